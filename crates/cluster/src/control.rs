@@ -1,0 +1,166 @@
+//! What the control group records: who is in the venue, and who owns them.
+
+use std::sync::Arc;
+
+use quayside_wire::Schedule;
+use quayside_world::{BodyId, Bounds, Digest, Place, Roster, Tick, Venue};
+use serde::{Deserialize, Serialize};
+
+use crate::address::{DirectorId, NodeId, numbered};
+use crate::finality::Checkpoint;
+
+numbered! {
+    /// The islands and pieces that one owner steps together. A lot is a set of bodies, not a place.
+    LotId(u16);
+    /// Counts the plans that the control group has accepted.
+    PlanId(u64);
+    /// Counts casts. Output that names an older cast than the latest may be from a deposed owner.
+    CastId(u64);
+}
+
+/// Everything that happens in one tick apart from inputs. It never changes once it is sealed.
+///
+/// A body is in at most one of a tick's joins, handoffs and leaves.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    pub tick: Tick,
+    /// The one plan under which this tick can become final.
+    pub plan: PlanId,
+    /// The taker steps these bodies through this tick, from the giver's state of the tick before.
+    pub handoffs: Vec<Handoff>,
+    /// By id. They appear after the crowd has moved, and before it acts.
+    pub joins: Vec<Join>,
+    /// By id. They go after the crowd has moved, so this tick's state is without them.
+    pub leaves: Vec<(BodyId, LotId)>,
+    /// Who is in each lot when the tick is over. A lot beyond the end is empty.
+    pub rosters: Vec<Roster>,
+    /// If it changes: who owns each lot, from this tick on.
+    pub cast: Option<Cast>,
+    /// If it changes, as it does in tick 1: the venue of this tick's joins and of every later move.
+    pub venue: Option<Venue>,
+    /// If it starts or restarts with this tick.
+    pub schedule: Option<Schedule>,
+    /// In tick 1: the version of the rules that this world is stepped by.
+    pub rules: Option<u32>,
+    /// The digests that were announced for some earlier ticks, each recorded once, for replay to match.
+    pub announced: Vec<(Tick, Digest)>,
+}
+
+impl Orders {
+    pub fn roster(&self, lot: LotId) -> Roster {
+        self.rosters.get(lot.index()).copied().unwrap_or_default()
+    }
+
+    /// The lots that have anyone in them when the tick is over.
+    pub fn peopled(&self) -> impl Iterator<Item = LotId> {
+        (0..self.rosters.len() as u16).map(LotId).filter(|&lot| !self.roster(lot).is_empty())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub body: BodyId,
+    pub place: Place,
+    pub lot: LotId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handoff {
+    pub giver: LotId,
+    pub taker: LotId,
+    /// By id.
+    pub bodies: Vec<BodyId>,
+}
+
+/// Which nodes step each lot. It never gets shorter: a lot that is not needed is only empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cast {
+    pub id: CastId,
+    pub roles: Vec<Role>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    pub owner: NodeId,
+    /// They run the lot's final lane on the owner's behalf, on other machines. Usually one; two while
+    /// one takes over from another.
+    pub understudies: Vec<NodeId>,
+}
+
+impl Role {
+    /// The owner first.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        std::iter::once(self.owner).chain(self.understudies.iter().copied())
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        self.nodes().any(|cast| cast == node)
+    }
+}
+
+impl Cast {
+    pub fn role(&self, lot: LotId) -> Option<&Role> {
+        self.roles.get(lot.index())
+    }
+
+    pub fn lots(&self) -> impl Iterator<Item = (LotId, &Role)> {
+        (0..).map(LotId).zip(&self.roles)
+    }
+}
+
+/// A change of ownership, as the director proposes it. It goes into the next orders to be sealed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Ignored unless its id follows that of the latest cast.
+    pub cast: Option<Cast>,
+    /// A body is left out if it is not in the giver's lot, or the taker is not cast.
+    pub handoffs: Vec<Handoff>,
+    /// Unless empty: from now on a joiner goes to the lot whose rectangle is nearest. At first, to lot 0.
+    pub landings: Vec<(LotId, Bounds)>,
+}
+
+/// What holds now, as far as one control replica has heard. It runs ahead of the sealed [`Orders`]:
+/// a node starts on a lot as soon as it is cast, and works on the logged owner's behalf until the tick
+/// from which the cast holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Notice {
+    /// From 1, and higher whenever anything below has changed. The same on every replica.
+    pub version: u64,
+    pub rules: u32,
+    pub schedule: Schedule,
+    pub venue: Arc<Venue>,
+    pub cast: Cast,
+    /// The director whose plans are accepted.
+    pub director: DirectorId,
+    /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
+    /// log keeps all orders and inputs after it. At first it is the empty venue of tick 0.
+    pub kept: Arc<Checkpoint>,
+    /// Every tick up to this one is in the object store.
+    pub archived: Tick,
+    /// Joins are refused because the director measures overload (P9).
+    pub overloaded: bool,
+    /// Joins are refused because an operator says so.
+    pub closed: bool,
+}
+
+/// A change for the control group to record. Each can safely be proposed twice.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Proposal {
+    /// From a standby director: let me place the islands, if `instead_of` still does.
+    Lead {
+        instead_of: DirectorId,
+    },
+    /// Ignored unless it comes from the leading director.
+    Plan(Plan),
+    /// Ignored unless it comes from the leading director.
+    Overloaded(bool),
+    /// Ignored unless it is later than the one in the notice. `digests` are those of every tick after an
+    /// earlier kept checkpoint, up to and including this one.
+    Kept {
+        checkpoint: Arc<Checkpoint>,
+        digests: Vec<Digest>,
+    },
+    Archived(Tick),
+    Closed(bool),
+    Venue(Venue),
+}

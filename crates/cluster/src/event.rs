@@ -1,0 +1,47 @@
+//! What parts tell about themselves: the stuff of reports, metrics and logs. No part ever reads one.
+
+use quayside_world::{Digest, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::address::NodeId;
+use crate::control::{Cast, LotId, PlanId};
+
+/// Whoever records an event adds the time, and which part it came from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    /// A log replica has become its group's leader, or a director the one that places islands; or it has
+    /// stopped being so.
+    Leads(bool),
+    /// A group's leader has learnt that a seal is committed.
+    Sealed { tick: Tick },
+
+    /// A sim node has stepped a lot through a tick, from sealed inputs, and reported it.
+    Stepped { tick: Tick, lot: LotId, plan: PlanId, bodies: u32, owner: bool },
+    /// A sim node has run one pass of its provisional lane, up to the tick `frame`.
+    RolledBack {
+        frame: Tick,
+        lot: LotId,
+        /// How many ticks that had been stepped before were stepped again.
+        depth: u32,
+        /// Of the lot's own inputs that were new to this pass, how many were for `frame`, for the tick
+        /// before it, and so on.
+        late_inputs: Vec<u32>,
+        /// Bodies stepped, summed over the pass's ticks, and how many more a full pass would have stepped.
+        stepped: u32,
+        skipped: u32,
+    },
+    /// A sim node has started a lot from a checkpoint.
+    Restored { tick: Tick, lot: LotId },
+
+    /// A director has announced a tick.
+    Announced { tick: Tick, digest: Digest },
+    /// The leading director has proposed a plan that takes bodies from these owners, or gives them some.
+    Proposed { involves: Vec<NodeId> },
+    /// The leading director has seen a new cast in the log.
+    Recast(Cast),
+    /// Two results that must be equal are not. Finality stops here.
+    Alarm { tick: Tick, what: String },
+
+    /// A gate has heard, for the first time, that a tick is final.
+    HeardFinal { tick: Tick, digest: Digest },
+}

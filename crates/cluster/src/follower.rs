@@ -1,0 +1,118 @@
+//! Keeps any part up to date with the control group.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use crate::address::{Group, ReplicaId};
+use crate::control::{Notice, Orders, Proposal};
+use crate::message::{Bulletin, NotLeader, PullOrders};
+use crate::{Address, Layout, Outbox};
+
+/// Orders come every tick, so a replica that is silent for two is passed over.
+const ORDERS_PATIENCE: Duration = Duration::from_millis(60);
+/// Notices are rare, so silence means little. This bounds how stale a dead replica can leave us.
+const NOTICE_PATIENCE: Duration = Duration::from_millis(150);
+
+/// Follows the notice, and on request a run of consecutive orders.
+#[derive(Debug)]
+pub struct Follower {
+    layout: Layout,
+    replica: ReplicaId,
+    leader: ReplicaId,
+    notice: Option<Arc<Notice>>,
+    /// The tick of `orders[0]`, if orders are wanted.
+    first: Option<Tick>,
+    orders: VecDeque<Arc<Orders>>,
+    /// When the pull that is out will be given up, if one is.
+    overdue: Option<Time>,
+}
+
+impl Follower {
+    /// `spread` is any number that differs among askers, so that they do not all ask one replica.
+    pub fn new(layout: Layout, spread: usize) -> Follower {
+        let replica = ReplicaId((spread % usize::from(layout.replicas)) as u8);
+        let orders = VecDeque::new();
+        Follower { layout, replica, leader: replica, notice: None, first: None, orders, overdue: None }
+    }
+
+    pub fn notice(&self) -> Option<&Arc<Notice>> {
+        self.notice.as_ref()
+    }
+
+    pub fn orders(&self, tick: Tick) -> Option<&Arc<Orders>> {
+        self.orders.get(tick.0.checked_sub(self.first?.0)? as usize)
+    }
+
+    /// Holds the orders of `first` and every later tick, or none. Call it again to forget the oldest.
+    pub fn keep_from(&mut self, first: Option<Tick>) {
+        let awaited = self.awaited();
+        match (self.first, first) {
+            (Some(old), Some(new)) if old <= new => {
+                self.orders.drain(..self.orders.len().min(new.since(old) as usize));
+            }
+            _ => self.orders.clear(),
+        }
+        self.first = first;
+        if self.awaited() != awaited {
+            self.overdue = None;
+        }
+    }
+
+    pub fn hear(&mut self, bulletin: Bulletin) {
+        let before = (self.version(), self.awaited());
+        self.leader = bulletin.leader.unwrap_or(self.leader);
+        if let Some(notice) = bulletin.notice.filter(|notice| notice.version > self.version()) {
+            self.notice = Some(notice);
+        }
+        for orders in bulletin.orders {
+            if Some(orders.tick) == self.awaited() {
+                self.orders.push_back(orders);
+            }
+        }
+        // Only news earns another pull at once. Otherwise two replicas' answers would each start a loop.
+        if (self.version(), self.awaited()) != before {
+            self.overdue = None;
+        }
+    }
+
+    pub fn redirect(&mut self, hint: NotLeader) {
+        self.leader = hint.leader.unwrap_or(self.layout.replica_after(self.leader));
+    }
+
+    /// Sends a proposal to whichever replica is believed to lead. Only the notice and the orders tell
+    /// whether it was taken.
+    pub fn propose<Job>(&self, proposal: Proposal, out: &mut Outbox<Job>) {
+        out.send(self.leader(), proposal);
+    }
+
+    pub fn leader(&self) -> Address {
+        Address::Log(Group::Control, self.leader)
+    }
+
+    pub fn wake<Job>(&mut self, now: Time, out: &mut Outbox<Job>) {
+        match self.overdue {
+            Some(overdue) if now < overdue => return,
+            Some(_) => self.replica = self.layout.replica_after(self.replica),
+            None => {}
+        }
+        let pull = PullOrders { notice: self.version(), from: self.awaited() };
+        self.overdue = Some(now + if pull.from.is_some() { ORDERS_PATIENCE } else { NOTICE_PATIENCE });
+        out.send(Address::Log(Group::Control, self.replica), pull);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.overdue.unwrap_or_default()
+    }
+
+    fn version(&self) -> u64 {
+        self.notice.as_ref().map_or(0, |notice| notice.version)
+    }
+
+    fn awaited(&self) -> Option<Tick> {
+        self.first.map(|first| first + self.orders.len() as u64)
+    }
+}

@@ -1,0 +1,16 @@
+//! The logic of every part of the cluster. Nothing here touches a socket, a disk, a clock or a thread:
+//! each part is a [`Part`], which a thin shell drives in production and a seeded simulator in tests.
+
+pub mod address;
+pub mod control;
+pub mod event;
+pub mod finality;
+pub mod follower;
+pub mod message;
+pub mod packed;
+pub mod part;
+
+pub use address::{Address, Layout};
+pub use event::Event;
+pub use message::Message;
+pub use part::{Outbox, Part, Worker};

@@ -1,0 +1,137 @@
+//! What is said to the log, and what it answers.
+
+use std::sync::Arc;
+
+use quayside_wire::{Answer, PlayerId, Refusal, Turnaway};
+use quayside_world::{BodyId, Bounds, Input, InputNumber, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::address::ReplicaId;
+use crate::control::{Notice, Orders};
+use crate::packed::Packed;
+
+/// A gate to a shard's leader. The gate sends an input again until it has its answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submit {
+    pub inputs: Vec<Submitted>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submitted {
+    pub tick: Tick,
+    pub input: Input,
+    /// What the gate saw wrong with it when it first arrived. Only the log can refuse, because only the
+    /// log knows whether this is a resend of an input that was accepted.
+    pub objection: Option<Refusal>,
+}
+
+/// A shard to a gate. Each of these is committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answers {
+    pub answers: Vec<(BodyId, InputNumber, Answer)>,
+}
+
+/// The reply to anything that only a leader can take. What was sent has been dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NotLeader {
+    pub leader: Option<ReplicaId>,
+}
+
+/// A gate to the control group's leader, about who comes and goes. Sent again until it is answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usher {
+    /// A player who has a body already gets that body, even in a full venue.
+    pub joins: Vec<(PlayerId, Area)>,
+    pub leaves: Vec<(PlayerId, BodyId)>,
+    /// Connected to this gate. A body that no gate has named for a long time is shown out. Not answered.
+    pub present: Vec<BodyId>,
+}
+
+/// Where a ticket lets its holder in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Area {
+    Anywhere,
+    Zone(String),
+    Rect(Bounds),
+}
+
+/// The control group to a gate.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ushered {
+    pub admitted: Vec<Admitted>,
+    pub turned_away: Vec<(PlayerId, Turnaway)>,
+    /// Their leaving is committed. They go at a later tick than any input of theirs that was accepted.
+    pub leaving: Vec<(PlayerId, BodyId)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Admitted {
+    pub player: PlayerId,
+    pub body: BodyId,
+    /// The tick in which the body joined, and the first for which it can have an input.
+    pub since: Tick,
+    /// The highest number that this body's shard has answered, so that a client with no memory can go on.
+    pub last_input: InputNumber,
+}
+
+/// A position in a shard's log. It means the same on every replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogIndex(pub u64);
+
+/// Anyone to any replica of a shard: the accepted inputs of some bodies, for ticks from `from` on.
+///
+/// It is answered once `from` is sealed and the replica has applied `since`, or dropped after a second.
+/// It holds all that its answer depends on, so it can be sent to any replica, or to two at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PullInputs {
+    /// Given back in the answer.
+    pub tag: u64,
+    pub from: Tick,
+    pub bodies: Whose,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Whose {
+    /// For the final and provisional lanes. Every tick from `from` on is covered, sealed or not.
+    These {
+        /// Of these, only the inputs that were logged after `since`.
+        known: Packed<BodyId>,
+        since: LogIndex,
+        /// Of these, all.
+        fresh: Packed<BodyId>,
+    },
+    /// For the archive, and for lanes far behind: every input of the ticks up to `through`, of all bodies
+    /// or of the ones named. The answer may stop sooner, and says so by its `sealed`.
+    Sealed { through: Tick, only: Option<Packed<BodyId>> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inputs {
+    pub tag: u64,
+    /// Everything logged up to here was looked at.
+    pub index: LogIndex,
+    /// With this answer, the asker has every input of those bodies up to this tick. At least `from`.
+    pub sealed: Tick,
+    /// By tick. Within a tick, in any order.
+    pub inputs: Vec<(Tick, Packed<Input>)>,
+}
+
+/// Anyone to any control replica. It is answered once there is a newer notice or `from` is sealed, or
+/// dropped after a second. A new pull replaces the asker's last one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PullOrders {
+    /// The version that the asker has, or 0.
+    pub notice: u64,
+    pub from: Option<Tick>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// If it is newer than the asker's.
+    pub notice: Option<Arc<Notice>>,
+    /// Of consecutive ticks, starting at `from`. There may be more to come. None if `from` is no longer kept.
+    pub orders: Vec<Arc<Orders>>,
+    /// The last tick that this replica knows to be sealed, and who it believes leads.
+    pub sealed: Tick,
+    pub leader: Option<ReplicaId>,
+}

@@ -1,0 +1,57 @@
+//! Everything that parts say to each other.
+
+mod log;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::log::*;
+use crate::control::Proposal;
+use crate::finality::Announcement;
+
+macro_rules! messages {
+    ($($kind:ident,)*) => {
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        pub enum Message {
+            $($kind($kind),)*
+        }
+
+        $(impl From<$kind> for Message {
+            fn from(message: $kind) -> Message {
+                Message::$kind(message)
+            }
+        })*
+    };
+}
+
+messages! {
+    // With the log.
+    Submit,
+    Answers,
+    NotLeader,
+    Usher,
+    Ushered,
+    Proposal,
+    PullInputs,
+    Inputs,
+    PullOrders,
+    Bulletin,
+
+    // With the directors.
+    Subscribe,
+    Announcement,
+
+    // Between sim nodes.
+
+    // Between sim nodes and gates.
+
+    // With the archives.
+
+    // About the time.
+}
+
+/// A gate to every director, a few times a second: send me each [`Announcement`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subscribe {
+    /// The first tick that the gate has not heard of. If it is recent and overdue it is sent again.
+    pub next: Option<quayside_world::Tick>,
+}

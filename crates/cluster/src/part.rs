@@ -1,0 +1,67 @@
+//! The one shape that every part's logic has.
+
+use quayside_wire::Time;
+
+use crate::{Address, Event, Message};
+
+/// A state machine. Whoever drives it hands over everything that has arrived, then calls [`Part::wake`],
+/// then empties the outbox, and sleeps until more arrives or [`Part::next_wake`].
+///
+/// `now` is the venue's clock as this process best knows it. It never runs backwards, and may be wrong.
+/// Messages may be lost, delayed, doubled and reordered, so whoever needs something asks again.
+pub trait Part {
+    /// What this part does off its own thread, so that it never keeps a tick waiting.
+    type Job: Send + 'static;
+    type Done: Send + 'static;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Self::Job>);
+
+    /// A job has ended. Jobs end in the order in which they began.
+    fn finish(&mut self, now: Time, done: Self::Done, out: &mut Outbox<Self::Job>);
+
+    /// Does whatever has become possible or due. May be called at any time.
+    fn wake(&mut self, now: Time, out: &mut Outbox<Self::Job>);
+
+    fn next_wake(&self) -> Time;
+
+    /// Asks the part to leave in good order: to hand its work to others.
+    fn drain(&mut self) {}
+
+    /// Whether, having been asked to leave, it may now be stopped at no cost to the show.
+    fn is_drained(&self) -> bool {
+        true
+    }
+}
+
+/// Does a part's jobs, one at a time: a disk that syncs, a planner, a provisional lane.
+pub trait Worker<P: Part> {
+    fn work(&mut self, job: P::Job) -> P::Done;
+}
+
+/// All that a part does to the world outside it.
+#[derive(Debug)]
+pub struct Outbox<Job> {
+    pub messages: Vec<(Address, Message)>,
+    pub jobs: Vec<Job>,
+    pub events: Vec<Event>,
+}
+
+impl<Job> Default for Outbox<Job> {
+    fn default() -> Self {
+        Outbox { messages: Vec::new(), jobs: Vec::new(), events: Vec::new() }
+    }
+}
+
+impl<Job> Outbox<Job> {
+    pub fn send(&mut self, to: Address, message: impl Into<Message>) {
+        self.messages.push((to, message.into()));
+    }
+
+    pub fn begin(&mut self, job: Job) {
+        self.jobs.push(job);
+    }
+
+    pub fn note(&mut self, event: Event) {
+        self.events.push(event);
+    }
+}

@@ -1,0 +1,42 @@
+//! What the log says to a player.
+
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+/// Names a person, as their ticket does. A player has at most one body at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PlayerId(pub u64);
+
+/// The one answer that an input gets, however often and through whichever gate it is sent (P2, P3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    /// Saved, and applied exactly once, at this tick.
+    Accepted(Tick),
+    /// Never applied.
+    Refused(Refusal),
+    /// The answer to this number, if it had one, has been forgotten. This sending has no effect.
+    TooOldToTell,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    /// It missed its tick's window.
+    Late,
+    /// It was stamped, or numbered, too far ahead.
+    Early,
+    /// The body had not joined by that tick, or has left.
+    Absent,
+}
+
+/// Why a join was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Turnaway {
+    /// The venue holds as many bodies as it may.
+    Full,
+    /// The cluster is struggling with those who are in (P9).
+    Overloaded,
+    /// An operator has closed the doors, or the venue has not opened yet.
+    Closed,
+    /// The ticket's area is not in this venue, or has no ground to stand on.
+    NoSuchArea,
+}

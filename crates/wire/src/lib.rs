@@ -1,0 +1,7 @@
+//! The protocol between a player and a gate.
+
+mod answer;
+mod time;
+
+pub use answer::{Answer, PlayerId, Refusal, Turnaway};
+pub use time::{FINAL_WITHIN, INPUT_WINDOW, MAX_LEAD_TICKS, Schedule, TICK, Time};

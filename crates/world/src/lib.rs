@@ -5,14 +5,26 @@
 //! neighbour. So the costly half can be done before the tick's inputs are sealed, and a halo needs
 //! no inputs.
 
+mod act;
+mod body;
 mod digest;
+mod ground;
 mod ids;
 mod input;
+mod si;
+mod solver;
 mod space;
 mod venue;
 
+pub use act::act_all;
+pub use body::{Body, MAX_MOVE};
 pub use digest::{Digest, Roster, StateSum};
+pub use ground::Ground;
 pub use ids::{BodyId, TICKS_PER_SECOND, Tick};
 pub use input::{Input, InputNumber, Intent, Stance};
+pub use solver::{HALO_DEPTH, REACH, Solver, Touch, may_touch, passed_through};
 pub use space::{Bounds, Place, UNITS_PER_METRE, metres, units};
 pub use venue::{Block, Venue};
+
+/// Changes whenever the same log would give other bits. The log records it.
+pub const RULES_VERSION: u32 = 1;

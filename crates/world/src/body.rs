@@ -1,0 +1,153 @@
+//! One avatar: all that the world remembers of it.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::digest::mix;
+use crate::si::{self, METRES_PER_UNIT};
+use crate::{BodyId, InputNumber, Intent, Place, StateSum, units};
+
+/// The most that a body moves along any axis in a tick, push-out included.
+pub const MAX_MOVE: i32 = units(0.2) & !1;
+
+const MIN_RADIUS: i32 = units(0.17);
+const MAX_RADIUS: i32 = units(0.21);
+const MIN_HEIGHT: i32 = units(1.52);
+const MAX_HEIGHT: i32 = units(1.94);
+
+/// A body's whole state. The solver keeps nothing else from one tick to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Body {
+    pub id: BodyId,
+    pub(crate) x: i32,
+    pub(crate) y: i32,
+    /// Of its lowest point.
+    pub(crate) z: i32,
+    /// Units a tick.
+    pub(crate) velocity: [i16; 3],
+    /// Newtons: half the sum of all that pressed on it at the end of the last advance.
+    pub(crate) squeeze: u16,
+    pub(crate) intent: Intent,
+    pub(crate) last_input: InputNumber,
+    /// A hash of every input applied and of its moment, so that even one that moves nothing shows in the digest.
+    pub(crate) trail: u32,
+    /// Ticks since it arrived, wrapping.
+    pub(crate) age: u16,
+    /// Ticks for which its feet have been off the ground, saturating.
+    pub(crate) aloft: u8,
+    /// Ticks for which a jump still waits for the feet to land.
+    pub(crate) jump_wait: u8,
+    /// Ticks for which its arms are still out.
+    pub(crate) shove_left: u8,
+    pub(crate) emote: u8,
+    pub(crate) emote_left: u8,
+    /// From 0, upright, to [`Body::FLAT`].
+    pub(crate) recline: u8,
+    /// Where its feet point when it reclines, in 256ths of a turn.
+    pub(crate) spine: u8,
+    pub(crate) build: Build,
+}
+
+/// Where a body stands in the range of each measure, from 0 to 255.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Build {
+    girth: u8,
+    stature: u8,
+    weight: u8,
+}
+
+impl Build {
+    /// Girth is spread evenly, as equal discs would freeze into a crystal. Weight follows size.
+    fn of(id: BodyId) -> Build {
+        let [girth, a, b, ..] = mix(id.0.into()).to_le_bytes();
+        let stature = a.midpoint(b);
+        Build { girth, stature, weight: girth.midpoint(stature) }
+    }
+}
+
+impl Body {
+    /// Bits of [`Body::pose`]. The four above them hold the emote.
+    pub const SURFING: u8 = 1;
+    pub const AIRBORNE: u8 = 2;
+    pub const SHOVING: u8 = 4;
+    pub const EMOTE_SHIFT: u8 = 4;
+
+    pub(crate) const FLAT: u8 = 16;
+
+    /// A body that stands still on the floor. Its build follows from its id.
+    pub fn arrive(id: BodyId, place: Place) -> Body {
+        Body { id, x: place.x, y: place.y, build: Build::of(id), ..Body::zeroed() }
+    }
+
+    pub fn place(&self) -> Place {
+        Place { x: self.x, y: self.y }
+    }
+
+    /// Of the feet, or of the underside of a surfer.
+    pub fn elevation(&self) -> i32 {
+        self.z
+    }
+
+    /// Metres a second.
+    pub fn velocity(&self) -> [f32; 3] {
+        self.velocity.map(si::speed)
+    }
+
+    pub fn facing(&self) -> u8 {
+        self.intent.facing
+    }
+
+    /// The part of its last input that still holds.
+    pub fn intent(&self) -> Intent {
+        self.intent
+    }
+
+    /// What a client draws: [`Body::SURFING`], [`Body::AIRBORNE`], [`Body::SHOVING`] and the emote.
+    pub fn pose(&self) -> u8 {
+        let bit = |set: bool, bit: u8| if set { bit } else { 0 };
+        bit(self.recline >= Body::FLAT / 2, Body::SURFING)
+            | bit(self.aloft > 0 || self.jump_wait > 0, Body::AIRBORNE)
+            | bit(self.shove_left > 0, Body::SHOVING)
+            | self.emote << Body::EMOTE_SHIFT
+    }
+
+    /// The highest number applied so far.
+    pub fn last_input(&self) -> InputNumber {
+        self.last_input
+    }
+
+    /// Newtons. A chest between two others that each press with 300 N reads 300.
+    pub fn squeeze(&self) -> f32 {
+        self.squeeze.into()
+    }
+
+    pub fn radius(&self) -> i32 {
+        MIN_RADIUS + i32::from(self.build.girth) * ((MAX_RADIUS - MIN_RADIUS) / 255)
+    }
+
+    pub fn height(&self) -> i32 {
+        MIN_HEIGHT + i32::from(self.build.stature) * ((MAX_HEIGHT - MIN_HEIGHT) / 255)
+    }
+
+    /// Kilograms.
+    pub fn mass(&self) -> f32 {
+        50.0 + f32::from(self.build.weight) * (46.0 / 255.0)
+    }
+
+    pub(crate) fn radius_m(&self) -> f32 {
+        self.radius() as f32 * METRES_PER_UNIT
+    }
+
+    /// Every step is a bijection of the hash so far, so a change to any one word changes the result.
+    fn hash(&self) -> u64 {
+        let words: [u64; 6] = bytemuck::cast(*self);
+        words.into_iter().fold(0, |hash, word| mix(hash ^ u64::from_le(word)))
+    }
+}
+
+impl StateSum {
+    pub fn of(bodies: &[Body]) -> StateSum {
+        bodies.iter().map(|body| StateSum(body.hash())).sum()
+    }
+}

@@ -1,0 +1,196 @@
+//! The floor, the walls and the blocks, as a body meets them.
+//!
+//! They are hard: a move that would end inside one is turned aside, or not made. As a body moves less
+//! than its own radius at a time, no force can carry it through a wall, however thin.
+
+use crate::{Block, Body, Bounds, Place, Venue, units};
+
+/// A body steps up onto anything this low.
+const KERB: i32 = units(0.12);
+/// How far rounding may leave a body inside a wall.
+const SLOP: i32 = units(0.001);
+/// A block is listed in every cell from which a body might reach it within a tick.
+const BLOCK_MARGIN: i32 = units(1.0);
+/// Cells are made larger until there are no more than this.
+const MOST_CELLS: i64 = 1 << 16;
+/// How many times a move is turned aside before it is given up.
+const SLIDES: usize = 3;
+
+/// A venue's solids, indexed for stepping.
+#[derive(Clone, Debug)]
+pub struct Ground {
+    size: Place,
+    /// A cell is 2 to this power units wide.
+    shift: u32,
+    columns: usize,
+    /// The blocks of cell `c` are `blocks[starts[c]..starts[c + 1]]`, in the venue's order.
+    starts: Vec<u32>,
+    blocks: Vec<Block>,
+}
+
+/// What walls see of a body: a disc, and all that is above it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Disc {
+    pub centre: Place,
+    pub z: i32,
+    pub radius: i32,
+}
+
+impl Disc {
+    fn of(body: &Body) -> Disc {
+        Disc { centre: body.place(), z: body.z, radius: body.radius() }
+    }
+
+    fn moved(self, [x, y]: [i32; 2]) -> Disc {
+        Disc {
+            centre: Place { x: self.centre.x.saturating_add(x), y: self.centre.y.saturating_add(y) },
+            ..self
+        }
+    }
+
+    /// How far the disc is into `rect` seen from above, and the shortest way out.
+    fn intrusion(self, rect: Bounds) -> Option<Intrusion> {
+        let Place { x, y } = self.centre;
+        if !rect.grown(self.radius).contains(self.centre) {
+            return None;
+        }
+        let dx = (x - x.max(rect.min.x).min(rect.max.x)) as f32;
+        let dy = (y - y.max(rect.min.y).min(rect.max.y)) as f32;
+        let distance = (dx * dx + dy * dy).sqrt();
+        if distance > 0.0 {
+            let depth = self.radius - distance as i32;
+            return (depth > 0).then(|| Intrusion { depth, out: [dx / distance, dy / distance] });
+        }
+        Intrusion::exits(self, rect).into_iter().min_by_key(|exit| exit.depth)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Intrusion {
+    depth: i32,
+    out: [f32; 2],
+}
+
+impl Intrusion {
+    /// The ways out through each of a rectangle's faces.
+    fn exits(disc: Disc, rect: Bounds) -> [Intrusion; 4] {
+        let Place { x, y } = disc.centre;
+        [
+            (x, rect.min.x, [-1.0, 0.0]),
+            (rect.max.x, x, [1.0, 0.0]),
+            (y, rect.min.y, [0.0, -1.0]),
+            (rect.max.y, y, [0.0, 1.0]),
+        ]
+        .map(|(a, b, out)| Intrusion { depth: a.saturating_sub(b).saturating_add(disc.radius), out })
+    }
+
+    fn way_out(self) -> [i32; 2] {
+        self.out.map(|share| (share * self.depth as f32) as i32)
+    }
+}
+
+impl Ground {
+    pub fn new(venue: &Venue) -> Ground {
+        let size = Place { x: venue.size.x.max(0), y: venue.size.y.max(0) };
+        let cells = |shift: u32| i64::from((size.x >> shift) + 1) * i64::from((size.y >> shift) + 1);
+        let shift =
+            (16..31).find(|&shift| cells(shift) <= MOST_CELLS).expect("two by two cells span any venue");
+        let columns = (size.x >> shift) as usize + 1;
+        let mut ground = Ground { size, shift, columns, starts: Vec::new(), blocks: Vec::new() };
+
+        let mut listed = Vec::new();
+        for block in &venue.blocks {
+            let near = block.rect.grown(BLOCK_MARGIN);
+            let ((west, south), (east, north)) = (ground.cell(near.min), ground.cell(near.max));
+            for row in south..=north {
+                listed.extend((west..=east).map(|column| (row * columns + column, *block)));
+            }
+        }
+        listed.sort_by_key(|&(cell, _)| cell);
+        ground.starts = (0..=cells(shift) as usize)
+            .map(|c| listed.partition_point(|&(cell, _)| cell < c) as u32)
+            .collect();
+        ground.blocks = listed.into_iter().map(|(_, block)| block).collect();
+        ground
+    }
+
+    /// How far a body is inside a wall, a block or the floor, in units.
+    pub fn depth_in_solid(&self, body: &Body) -> i32 {
+        let disc = Disc::of(body);
+        let blocks = self.blocks_near(disc.centre).iter();
+        let in_blocks =
+            blocks.filter_map(|b| Some(disc.intrusion(b.rect)?.depth.min(b.height.saturating_sub(disc.z))));
+        let in_walls = self.outer_walls(disc).map(|wall| wall.depth);
+        in_blocks.chain(in_walls).fold(disc.z.saturating_neg().max(0), i32::max)
+    }
+
+    /// Whether a body's centre went into or through a solid between two ticks.
+    pub fn crossed(&self, before: &Body, after: &Body) -> bool {
+        let (from, to) = (before.place(), after.place());
+        let venue = Bounds { min: Place::default(), max: self.size };
+        let highest = before.z.max(after.z);
+        let in_the_way =
+            |b: &Block| b.height > highest && !b.rect.contains(from) && line_meets(from, to, b.rect);
+        let path = Bounds::at(from).union(Bounds::at(to));
+        let near = Bounds::at(from).grown(BLOCK_MARGIN).contains(to);
+        let blocks = if near { self.blocks_near(from) } else { &self.blocks };
+        (venue.contains(from) && !venue.contains(to))
+            || blocks.iter().filter(|b| b.rect.meets(path)).any(in_the_way)
+    }
+
+    /// Whether there is nothing but floor within a tick's reach.
+    #[inline]
+    pub(crate) fn is_open(&self, place: Place) -> bool {
+        let inside = Bounds { min: Place::default(), max: self.size }.grown(-BLOCK_MARGIN);
+        inside.contains(place) && self.blocks_near(place).is_empty()
+    }
+
+    /// The height of what is underfoot.
+    pub(crate) fn floor(&self, disc: Disc) -> i32 {
+        let below = self.blocks_near(disc.centre).iter().filter(|b| b.height <= disc.z.saturating_add(KERB));
+        below.filter(|b| disc.intrusion(b.rect).is_some()).fold(0, |floor, b| floor.max(b.height))
+    }
+
+    /// The move that is made instead of `step`: one that slides along whatever is in the way.
+    pub(crate) fn slide(&self, disc: Disc, mut step: [i32; 2], most: i32) -> [i32; 2] {
+        for _ in 0..SLIDES {
+            let Some(wall) = self.deepest(disc.moved(step)) else { return step };
+            let out = wall.way_out();
+            step = [0, 1].map(|axis| step[axis].saturating_add(out[axis]).clamp(-most, most));
+        }
+        let depth = |disc| self.deepest(disc).map_or(0, |wall| wall.depth);
+        if depth(disc.moved(step)) <= depth(disc).max(SLOP) { step } else { [0, 0] }
+    }
+
+    fn deepest(&self, disc: Disc) -> Option<Intrusion> {
+        let walls = self.blocks_near(disc.centre).iter().filter(|b| b.height > disc.z.saturating_add(KERB));
+        let all = walls.filter_map(|b| disc.intrusion(b.rect)).chain(self.outer_walls(disc));
+        all.filter(|wall| wall.depth > 2).max_by_key(|wall| wall.depth)
+    }
+
+    fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {
+        Intrusion::exits(disc, Bounds { min: self.size, max: Place::default() })
+    }
+
+    #[inline]
+    fn blocks_near(&self, place: Place) -> &[Block] {
+        let (column, row) = self.cell(place);
+        let cell = row * self.columns + column;
+        &self.blocks[self.starts[cell] as usize..self.starts[cell + 1] as usize]
+    }
+
+    #[inline]
+    fn cell(&self, place: Place) -> (usize, usize) {
+        let index = |at: i32, size: i32| (at.min(size).max(0) >> self.shift) as usize;
+        (index(place.x, self.size.x), index(place.y, self.size.y))
+    }
+}
+
+/// Whether the line through two places has corners of `rect` on both sides, or on it.
+fn line_meets(from: Place, to: Place, rect: Bounds) -> bool {
+    let along = |a: i32, b: i32| i128::from(b) - i128::from(a);
+    let side =
+        |(x, y)| (along(from.x, to.x) * along(from.y, y) - along(from.y, to.y) * along(from.x, x)).signum();
+    let Bounds { min, max } = rect;
+    [(min.x, min.y), (min.x, max.y), (max.x, min.y), (max.x, max.y)].map(side).iter().sum::<i128>().abs() < 4
+}

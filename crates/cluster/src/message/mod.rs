@@ -1,9 +1,11 @@
 //! Everything that parts say to each other.
 
+mod archive;
 mod log;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::archive::*;
 pub use self::log::*;
 use crate::control::Proposal;
 use crate::finality::Announcement;
@@ -45,6 +47,10 @@ messages! {
     // Between sim nodes and gates.
 
     // With the archives.
+    Deposit,
+    Withdraw,
+    Keep,
+    Stored,
 
     // About the time.
 }

@@ -11,6 +11,7 @@ mod digest;
 mod ground;
 mod ids;
 mod input;
+pub mod scenes;
 mod si;
 mod solver;
 mod space;

@@ -94,3 +94,9 @@ pub fn between(a: &Mover, b: &Mover) -> (Load, i32) {
     };
     (load, (depth / METRES_PER_UNIT) as i32)
 }
+
+/// Newtons with which two bodies at rest push each other apart when they overlap by `depth` units.
+pub fn chest_force(depth: i32) -> f32 {
+    let d = (depth as f32 * METRES_PER_UNIT).clamp(0.0, DEEPEST);
+    d * (SOFT + STIFF * d * d * d)
+}

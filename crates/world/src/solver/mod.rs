@@ -10,6 +10,7 @@ mod pairs;
 use crate::si::TICK_SECONDS;
 use crate::{Body, Ground};
 use contact::Load;
+pub use contact::chest_force;
 use mover::Mover;
 pub use pairs::may_touch;
 use pairs::{PAIR_REACH, Pairs};
@@ -68,6 +69,11 @@ impl Solver {
     /// The pairs that were touching at the start of the last advance, with at least one of the two its own.
     pub fn touches(&self) -> impl Iterator<Item = Touch> {
         self.touches.iter().copied()
+    }
+
+    /// The pairs that might have touched during the last advance.
+    pub(crate) fn pairs(&self) -> impl Iterator<Item = [usize; 2]> {
+        self.pairs.list().iter().map(|pair| pair.map(|i| i as usize))
     }
 }
 

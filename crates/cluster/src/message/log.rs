@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Answer, PlayerId, Refusal, Turnaway};
-use quayside_world::{BodyId, Bounds, Input, InputNumber, Tick};
+use quayside_wire::{Answer, Area, PlayerId, Refusal, Turnaway};
+use quayside_world::{BodyId, Input, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::ReplicaId;
@@ -45,14 +45,6 @@ pub struct Usher {
     pub leaves: Vec<(PlayerId, BodyId)>,
     /// Connected to this gate. A body that no gate has named for a long time is shown out. Not answered.
     pub present: Vec<BodyId>,
-}
-
-/// Where a ticket lets its holder in.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Area {
-    Anywhere,
-    Zone(String),
-    Rect(Bounds),
 }
 
 /// The control group to a gate.

@@ -10,7 +10,7 @@ use crate::{BodyId, InputNumber, Intent, Place, StateSum, units};
 pub const MAX_MOVE: i32 = units(0.2) & !1;
 
 const MIN_RADIUS: i32 = units(0.17);
-const MAX_RADIUS: i32 = units(0.21);
+pub(crate) const MAX_RADIUS: i32 = units(0.21);
 const MIN_HEIGHT: i32 = units(1.52);
 const MAX_HEIGHT: i32 = units(1.94);
 

@@ -11,11 +11,13 @@ mod digest;
 mod ground;
 mod ids;
 mod input;
+mod piece;
 pub mod scenes;
 mod si;
 mod solver;
 mod space;
 mod venue;
+mod world;
 
 pub use act::act_all;
 pub use body::{Body, MAX_MOVE};
@@ -23,9 +25,11 @@ pub use digest::{Digest, Roster, StateSum};
 pub use ground::Ground;
 pub use ids::{BodyId, TICKS_PER_SECOND, Tick};
 pub use input::{Input, InputNumber, Intent, Stance};
+pub use piece::Piece;
 pub use solver::{HALO_DEPTH, REACH, Solver, Touch, may_touch, passed_through};
-pub use space::{Bounds, Place, UNITS_PER_METRE, metres, units};
-pub use venue::{Block, Venue};
+pub use space::{Axis, Bounds, Place, UNITS_PER_METRE, metres, units};
+pub use venue::{Block, FileError, Flaw, JOINS_PER_SQUARE_METRE, Lattice, Venue, VenueSpec};
+pub use world::{Events, Moved, World};
 
 /// Changes whenever the same log would give other bits. The log records it.
 pub const RULES_VERSION: u32 = 1;

@@ -25,6 +25,19 @@ impl Place {
     pub const fn from_metres(x: f64, y: f64) -> Place {
         Place { x: units(x), y: units(y) }
     }
+
+    pub fn along(self, axis: Axis) -> i32 {
+        match axis {
+            Axis::X => self.x,
+            Axis::Y => self.y,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Axis {
+    X,
+    Y,
 }
 
 /// A rectangle on the ground, edges included.
@@ -60,6 +73,25 @@ impl Bounds {
             min: Place { x: self.min.x.saturating_sub(by), y: self.min.y.saturating_sub(by) },
             max: Place { x: self.max.x.saturating_add(by), y: self.max.y.saturating_add(by) },
         }
+    }
+
+    /// What the two have in common, if anything.
+    pub fn overlap(self, other: Bounds) -> Option<Bounds> {
+        let min = Place { x: self.min.x.max(other.min.x), y: self.min.y.max(other.min.y) };
+        let max = Place { x: self.max.x.min(other.max.x), y: self.max.y.min(other.max.y) };
+        (min.x <= max.x && min.y <= max.y).then_some(Bounds { min, max })
+    }
+
+    pub fn centre(self) -> Place {
+        Place { x: self.min.x.midpoint(self.max.x), y: self.min.y.midpoint(self.max.y) }
+    }
+
+    pub fn extent(self, axis: Axis) -> u32 {
+        self.max.along(axis).abs_diff(self.min.along(axis))
+    }
+
+    pub fn longer_axis(self) -> Axis {
+        if self.extent(Axis::X) >= self.extent(Axis::Y) { Axis::X } else { Axis::Y }
     }
 
     pub fn contains(self, place: Place) -> bool {

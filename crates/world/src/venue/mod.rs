@@ -1,10 +1,15 @@
 //! The place where the show is held. It is data: the log records it, and every change to it.
 
+mod lattice;
+mod spec;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, Place, units};
+pub use lattice::{JOINS_PER_SQUARE_METRE, Lattice};
+pub use spec::{FileError, Flaw, VenueSpec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Venue {
@@ -36,5 +41,10 @@ impl Venue {
             zones: zones.map(|(name, rect)| (name.to_owned(), Bounds::from_metres(rect))).into(),
             blocks: vec![stage],
         }
+    }
+
+    /// All that is inside the walls.
+    pub fn bounds(&self) -> Bounds {
+        Bounds { min: Place::default(), max: self.size }
     }
 }

@@ -1,0 +1,104 @@
+//! Where joiners land. A search for free ground would have to know the whole crowd, and places drawn at
+//! random jam at about half of a full pit. So an area has a fixed lattice, dealt out in a fixed order.
+
+use crate::body::MAX_RADIUS;
+use crate::{Axis, Bounds, Place, Venue, metres};
+
+/// What an empty area takes before anyone lands on anyone else.
+pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
+/// Between the rows of a hexagonal lattice of that density.
+const ROW_PITCH_M: f64 = 0.393;
+/// An area counts as solid if this many evenly spread places in a row are.
+const MOST_TRIES: u32 = 1 << 14;
+
+/// The places of one area. It is cheap to make and holds no state: the caller keeps a cursor for the area.
+#[derive(Clone, Debug)]
+pub struct Lattice {
+    /// Where a centre may be.
+    room: Bounds,
+    columns: u32,
+    rows: u32,
+    /// Where a centre may not be.
+    solids: Vec<Bounds>,
+}
+
+impl Lattice {
+    /// Any rectangle will do. What lies outside the venue is cut off, or else moved to the nearest wall.
+    pub fn new(venue: &Venue, area: Bounds) -> Lattice {
+        let area = clamped(area.union(Bounds::at(area.max)).union(Bounds::at(area.min)), venue.bounds());
+        let [width, depth] = [Axis::X, Axis::Y].map(|axis| metres(area.extent(axis) as i32));
+        let rows = (depth / ROW_PITCH_M).round().max(1.0);
+        let columns = (JOINS_PER_SQUARE_METRE * width * depth / rows).ceil().max(1.0);
+        let room = clamped(inset(area), inset(venue.bounds()));
+        let solids = venue.blocks.iter().map(|block| block.rect.grown(MAX_RADIUS - 1));
+        let solids = solids.filter(|solid| solid.meets(room)).collect();
+        Lattice { room, columns: columns as u32, rows: rows as u32, solids }
+    }
+
+    /// The next place, or none if the area is all blocks. Start `cursor` at 0.
+    ///
+    /// However few have been dealt, they are spread evenly. Once all have been, the lattice is dealt again
+    /// a little to one side, and the solver eases the newcomers in.
+    pub fn deal(&self, cursor: &mut u64) -> Option<Place> {
+        (0..MOST_TRIES).find_map(|_| {
+            let place = self.place(*cursor);
+            *cursor = cursor.wrapping_add(1);
+            place
+        })
+    }
+
+    /// Every place in turn, without end unless the area is all blocks.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        let mut cursor = 0;
+        std::iter::from_fn(move || self.deal(&mut cursor))
+    }
+
+    /// The lattice is padded to powers of two, so that Sobol's sequence visits each place once in a lap.
+    fn place(&self, n: u64) -> Option<Place> {
+        let [x_bits, y_bits] = [self.columns, self.rows].map(|count| count.next_power_of_two().ilog2());
+        let [u, v] = sobol(n & ((1 << (x_bits + y_bits)) - 1));
+        let [column, row] = [u.unbounded_shr(64 - x_bits), v.unbounded_shr(64 - y_bits)];
+        if column >= self.columns.into() || row >= self.rows.into() {
+            return None;
+        }
+        // In 256ths of the lattice's pitch. The first lap's shift is 0.
+        let [east, north] = sobol(n >> (x_bits + y_bits)).map(|shift| shift >> 56);
+        let x =
+            self.along(Axis::X, column * 256 + row % 2 * 128 + east, u64::from(self.columns) * 256 - 128)?;
+        let y = self.along(Axis::Y, row * 256 + north, (u64::from(self.rows) * 256 - 256).max(256))?;
+        let place = Place { x, y };
+        (!self.solids.iter().any(|solid| solid.contains(place))).then_some(place)
+    }
+
+    /// The point `share / whole` of the way across the room. None if that is past the far side.
+    fn along(&self, axis: Axis, share: u64, whole: u64) -> Option<i32> {
+        let offset = u64::from(self.room.extent(axis)) * share / whole;
+        (share <= whole).then(|| self.room.min.along(axis) + offset as i32)
+    }
+}
+
+/// The n-th point of Sobol's sequence (1967) in the unit square. For any a and b, the first 2^(a+b)
+/// points have exactly one in each cell of a grid of 2^a by 2^b.
+fn sobol(n: u64) -> [u64; 2] {
+    let (mut v, mut direction) = (0, 1 << 63);
+    for bit in 0..u64::BITS - n.leading_zeros() {
+        v ^= direction * (n >> bit & 1);
+        direction ^= direction >> 1;
+    }
+    [n.reverse_bits(), v]
+}
+
+/// Less a body's radius all round, but never less than its middle.
+fn inset(rect: Bounds) -> Bounds {
+    let Bounds { min, max } = rect.grown(-MAX_RADIUS);
+    let middle = rect.centre();
+    Bounds {
+        min: Place { x: min.x.min(middle.x), y: min.y.min(middle.y) },
+        max: Place { x: max.x.max(middle.x), y: max.y.max(middle.y) },
+    }
+}
+
+fn clamped(rect: Bounds, Bounds { min, max }: Bounds) -> Bounds {
+    let clamp = |at: Place| Place { x: at.x.min(max.x).max(min.x), y: at.y.min(max.y).max(min.y) };
+    Bounds { min: clamp(rect.min), max: clamp(rect.max) }
+}

@@ -1,0 +1,177 @@
+//! A venue as an operator writes it: TOML, in metres.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
+
+use crate::{Block, Bounds, Place, Venue, metres, units};
+
+/// Places are 32-bit, which runs out at 32,768 m.
+const LONGEST_SIDE_M: f64 = 30_000.0;
+const SHORTEST_SIDE_M: f64 = 1.0;
+const THINNEST_BLOCK_M: f64 = 0.1;
+const TALLEST_BLOCK_M: f64 = 1_000.0;
+/// So that a block from 0.2 to 0.3 counts as 0.1 thick.
+const ROUNDING_M: f64 = 1e-6;
+
+/// The `[venue]` table of a scenario, or the whole of a venue file.
+///
+/// What is left out is as in Quayside Plaza, except that a venue with a size of its own has no stage, and
+/// only those of the Plaza's zones that fit.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VenueSpec {
+    size: Option<Numbers>,
+    zones: Option<BTreeMap<String, Numbers>>,
+    blocks: Option<Vec<BlockSpec>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BlockSpec {
+    rect: Numbers,
+    height: Spanned<f64>,
+}
+
+/// Not an array, which would be read from a list that is too long without a word.
+type Numbers = Spanned<Vec<f64>>;
+
+/// A value that cannot be, and the bytes of the file that hold it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flaw {
+    pub span: Range<usize>,
+    pub problem: String,
+}
+
+/// A flaw as its author needs to hear of it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{file}:{line}: {}{problem}", if key.is_empty() { String::new() } else { format!("`{key}`: ") })]
+pub struct FileError {
+    pub file: String,
+    pub line: usize,
+    /// Like `venue.blocks[2].height`. Empty if the flaw is in no value.
+    pub key: String,
+    pub problem: String,
+}
+
+impl Flaw {
+    pub fn of<T>(value: &Spanned<T>, problem: impl Into<String>) -> Flaw {
+        Flaw { span: value.span(), problem: problem.into() }
+    }
+
+    /// Reads any TOML document.
+    pub fn parse<T: DeserializeOwned>(text: &str) -> Result<T, Flaw> {
+        toml::from_str(text)
+            .map_err(|error| Flaw { span: error.span().unwrap_or(0..0), problem: error.message().to_owned() })
+    }
+
+    /// Finds the line and the key in `text`, which is what was parsed.
+    pub fn in_file(self, file: &str, text: &str) -> FileError {
+        let line = 1 + text.bytes().take(self.span.start).filter(|&byte| byte == b'\n').count();
+        let document = DeValue::Table(DeTable::parse_recoverable(text).0.into_inner());
+        let path = path_to(&document, &self.span).unwrap_or_default();
+        let key = path.trim_start_matches('.').to_owned();
+        FileError { file: file.to_owned(), line, key, problem: self.problem }
+    }
+}
+
+/// The path to the innermost key or value that covers `span`.
+fn path_to(value: &DeValue, span: &Range<usize>) -> Option<String> {
+    let covers = |outer: Range<usize>| outer.start <= span.start && span.end <= outer.end;
+    let within = |value: &Spanned<DeValue>| {
+        path_to(value.get_ref(), span).or_else(|| covers(value.span()).then(String::new))
+    };
+    match value {
+        DeValue::Table(table) => table.iter().find_map(|(key, value)| {
+            let rest = within(value).or_else(|| covers(key.span()).then(String::new))?;
+            Some(format!(".{}{rest}", key.get_ref()))
+        }),
+        DeValue::Array(items) => {
+            items.iter().enumerate().find_map(|(index, item)| Some(format!("[{index}]{}", within(item)?)))
+        }
+        _ => None,
+    }
+}
+
+impl VenueSpec {
+    pub fn venue(&self) -> Result<Venue, Flaw> {
+        let mut venue = Venue::plaza();
+        if let Some(size) = &self.size {
+            let size = read_size(size)?;
+            if size != venue.size {
+                venue.blocks.clear();
+            }
+            venue.size = size;
+            venue.zones.retain(|_, zone| zone.max.x <= size.x && zone.max.y <= size.y);
+        }
+        if let Some(zones) = &self.zones {
+            let read = |(name, rect): (&String, _)| Ok((name.clone(), venue.read_rect(rect)?));
+            venue.zones = zones.iter().map(read).collect::<Result<_, Flaw>>()?;
+        }
+        if let Some(blocks) = &self.blocks {
+            venue.blocks = blocks.iter().map(|block| block.read(&venue)).collect::<Result<_, _>>()?;
+        }
+        Ok(venue)
+    }
+}
+
+fn read_size(size: &Numbers) -> Result<Place, Flaw> {
+    let fits = |side| (SHORTEST_SIDE_M..=LONGEST_SIDE_M).contains(&side);
+    match size.get_ref()[..] {
+        [x, y] if fits(x) && fits(y) => Ok(Place::from_metres(x, y)),
+        _ => Err(Flaw::of(size, format!("write [x, y], each from {SHORTEST_SIDE_M} to {LONGEST_SIDE_M} m"))),
+    }
+}
+
+impl BlockSpec {
+    fn read(&self, venue: &Venue) -> Result<Block, Flaw> {
+        let rect = venue.read_rect(&self.rect)?;
+        let corners = self.rect.get_ref();
+        if (corners[2] - corners[0]).min(corners[3] - corners[1]) < THINNEST_BLOCK_M - ROUNDING_M {
+            return Err(Flaw::of(&self.rect, format!("a block must be at least {THINNEST_BLOCK_M} m thick")));
+        }
+        let height = *self.height.get_ref();
+        if !(height > 0.0 && height <= TALLEST_BLOCK_M) {
+            return Err(Flaw::of(&self.height, format!("must be above 0 and at most {TALLEST_BLOCK_M} m")));
+        }
+        Ok(Block { rect, height: units(height) })
+    }
+}
+
+impl Venue {
+    /// Reads a venue file. `file` is its name, for errors.
+    pub fn from_toml(file: &str, text: &str) -> Result<Venue, FileError> {
+        Flaw::parse(text).and_then(|spec: VenueSpec| spec.venue()).map_err(|flaw| flaw.in_file(file, text))
+    }
+
+    /// The rectangle `[x0, y0, x1, y1]`, in metres, if it is inside this venue. If not, what to change.
+    pub fn rect(&self, corners: &[f64]) -> Result<Bounds, String> {
+        let &[x0, y0, x1, y1] = corners else {
+            return Err(format!("a rectangle is [x0, y0, x1, y1], but this has {} numbers", corners.len()));
+        };
+        if !(x0 < x1 && y0 < y1) {
+            return Err("a rectangle is [x0, y0, x1, y1], with x0 below x1 and y0 below y1".to_owned());
+        }
+        let rect = Bounds::from_metres([x0, y0, x1, y1]);
+        if self.bounds().union(rect) != self.bounds() {
+            let (x, y) = (metres(self.size.x), metres(self.size.y));
+            return Err(format!("reaches outside the venue, which is [0, 0, {x:.2}, {y:.2}]"));
+        }
+        Ok(rect)
+    }
+
+    /// The zone of this name. If there is none, what to change.
+    pub fn zone(&self, name: &str) -> Result<Bounds, String> {
+        self.zones.get(name).copied().ok_or_else(|| {
+            format!("the venue has no zone {name:?}; its zones are {:?}", Vec::from_iter(self.zones.keys()))
+        })
+    }
+
+    fn read_rect(&self, corners: &Numbers) -> Result<Bounds, Flaw> {
+        self.rect(corners.get_ref()).map_err(|problem| Flaw::of(corners, problem))
+    }
+}

@@ -1,0 +1,4 @@
+//! Rehearsing a show: bots play a [`scenario`] against a real cluster, and what they record is checked
+//! against the promises.
+
+pub mod scenario;

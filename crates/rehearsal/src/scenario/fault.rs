@@ -1,0 +1,170 @@
+//! What breaks, and when.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::reader::{Field, Result, Table};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fault {
+    pub at: Duration,
+    pub harm: Harm,
+    pub target: Target,
+    pub count: u32,
+    pub pick: Pick,
+    /// It is undone, or the process started again, after this long.
+    pub lasts: Option<Duration>,
+    pub every: Option<Duration>,
+    pub until: Option<Duration>,
+    /// Wait until a plan that takes bodies from the target, or gives it some, is proposed, and strike
+    /// before that plan's first tick is final.
+    pub in_handoff: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Harm {
+    Kill,
+    Pause,
+    /// It loses its traffic with the rest. If `one_way`, it still hears them.
+    Cut {
+        one_way: bool,
+    },
+    /// It gets a tenth of a core.
+    Slow,
+    /// Kill it, and empty its disk.
+    Wipe,
+    /// Kill it, and put back its disk as it was 10 s earlier.
+    Rewind,
+    /// Its clock is off by this much.
+    Skew {
+        micros: i64,
+    },
+    /// Its disk takes no more.
+    Full,
+    /// It is asked to leave in good order.
+    Drain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Sim,
+    Gate,
+    /// Any replica.
+    Log,
+    LogLeader,
+    /// Whichever process decides placement.
+    Director,
+    /// Every process of one failure domain.
+    Machine,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pick {
+    BySeed,
+    Busiest,
+}
+
+impl Harm {
+    const ALL: [Harm; 9] = [
+        Harm::Kill,
+        Harm::Pause,
+        Harm::Cut { one_way: false },
+        Harm::Slow,
+        Harm::Wipe,
+        Harm::Rewind,
+        Harm::Skew { micros: 0 },
+        Harm::Full,
+        Harm::Drain,
+    ];
+
+    /// As a scenario and a report spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Harm::Kill => "kill",
+            Harm::Pause => "pause",
+            Harm::Cut { .. } => "cut",
+            Harm::Slow => "slow",
+            Harm::Wipe => "wipe",
+            Harm::Rewind => "rewind",
+            Harm::Skew { .. } => "skew",
+            Harm::Full => "full",
+            Harm::Drain => "drain",
+        }
+    }
+
+    fn read(table: Table) -> Result<Harm> {
+        let harm = table.need("do")?.one_of(&Harm::ALL.map(|harm| (harm.name(), harm)))?;
+        let one_way = table.read("one_way", Field::flag)?.unwrap_or(false);
+        match (harm, table.get("ms")) {
+            (Harm::Cut { .. }, None) => Ok(Harm::Cut { one_way }),
+            _ if one_way && !matches!(harm, Harm::Cut { .. }) => {
+                Err(table.need("one_way")?.error("goes only with do = \"cut\""))
+            }
+            (Harm::Skew { .. }, _) => {
+                Ok(Harm::Skew { micros: (table.need("ms")?.number(-1e12..=1e12)? * 1000.0) as i64 })
+            }
+            (_, Some(ms)) => Err(ms.error("goes only with do = \"skew\"")),
+            (harm, None) => Ok(harm),
+        }
+    }
+}
+
+impl Target {
+    const EVERY: [Target; 7] = [
+        Target::Sim,
+        Target::Gate,
+        Target::Log,
+        Target::LogLeader,
+        Target::Director,
+        Target::Machine,
+        Target::All,
+    ];
+
+    /// As a scenario and a report spell it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Target::Sim => "sim",
+            Target::Gate => "gate",
+            Target::Log => "log",
+            Target::LogLeader => "log-leader",
+            Target::Director => "director",
+            Target::Machine => "machine",
+            Target::All => "all",
+        }
+    }
+}
+
+impl Fault {
+    /// When it is due, in a script that ends at `end`. A repeat that falls on `until` is the last.
+    pub fn times(&self, end: Duration) -> impl Iterator<Item = Duration> + use<> {
+        let (every, until) = (self.every, self.until.unwrap_or(end));
+        std::iter::successors(Some(self.at), move |&time| Some(time + every?))
+            .take_while(move |&time| time <= until && time < end)
+    }
+
+    pub(super) fn read(field: Field, duration: Duration) -> Result<Fault> {
+        const PICKS: [(&str, Pick); 3] =
+            [("busiest", Pick::Busiest), ("seed", Pick::BySeed), ("random", Pick::BySeed)];
+        let table = field.table()?;
+        table.allow(&[
+            "at_s", "do", "target", "count", "pick", "for_s", "every_s", "until_s", "when", "one_way", "ms",
+        ])?;
+        let at = table.need("at_s")?.seconds_before(duration)?;
+        let until = table.read("until_s", |until| {
+            Some(until.seconds()?).filter(|&time| time >= at).ok_or_else(|| until.must_be("at_s or later"))
+        })?;
+        Ok(Fault {
+            at,
+            harm: Harm::read(table)?,
+            target: table.need("target")?.one_of(&Target::EVERY.map(|target| (target.name(), target)))?,
+            count: table.read("count", |count| count.whole(1..=100_000))?.unwrap_or(1),
+            pick: table.read("pick", |pick| pick.one_of(&PICKS))?.unwrap_or(Pick::BySeed),
+            lasts: table.read("for_s", Field::seconds)?,
+            every: table.read("every_s", Field::some_seconds)?,
+            until,
+            in_handoff: table.read("when", |when| when.one_of(&[("handoff", ())]))?.is_some(),
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! A scenario file: who comes to the show, what they do, over what connections, and what breaks.
+//! `docs/scenarios.md` describes the format. All times count from the start of the script.
+
+mod crowd;
+mod cue;
+mod fault;
+mod reader;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::time::Duration;
+
+use quayside_world::{Block, Place, Venue, units};
+
+pub use crowd::{Crowd, Link, MAX_INPUTS_PER_S};
+pub use cue::{Abuse, Action, Cue, Deed, Line, Movement};
+pub use fault::{Fault, Harm, Pick, Target};
+pub use reader::ScenarioError;
+use reader::{Field, Result, Source};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    pub name: String,
+    /// The same seed gives the same script.
+    pub seed: u64,
+    pub duration: Duration,
+    /// Latency figures start here. Safety checks cover the whole run.
+    pub warmup: Duration,
+    /// The venue refuses joins past this many bodies.
+    pub capacity: Option<u32>,
+    pub venue: Venue,
+    pub crowds: Vec<Crowd>,
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Scenario> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|cause| ScenarioError::Unreadable { file: path.to_owned(), cause })?;
+        Scenario::parse(path, &text)
+    }
+
+    /// `file` is only for error messages, and for the name if the text gives none.
+    pub fn parse(file: &Path, text: &str) -> Result<Scenario> {
+        let source = Source::parse(file, text)?;
+        let top = source.top();
+        top.allow(&["name", "seed", "duration_s", "warmup_s", "capacity", "venue", "crowd", "fault"])?;
+
+        let duration = top.need("duration_s")?.some_seconds()?;
+        let venue = top.read("venue", venue)?.unwrap_or_else(Venue::plaza);
+        let stem = || file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        Ok(Scenario {
+            name: top.read("name", Field::text)?.map_or_else(stem, str::to_owned),
+            seed: top.read("seed", |seed| seed.whole(0..=u64::MAX))?.unwrap_or(0),
+            duration,
+            warmup: top.read("warmup_s", |warmup| warmup.seconds_before(duration))?.unwrap_or_default(),
+            capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
+            crowds: top.each("crowd", |crowd| Crowd::read(crowd, &venue, duration))?,
+            faults: top.each("fault", |fault| Fault::read(fault, duration))?,
+            venue,
+        })
+    }
+
+    /// How many players want to come.
+    pub fn players(&self) -> u32 {
+        self.crowds.iter().map(|crowd| crowd.count).sum()
+    }
+}
+
+fn venue(field: Field) -> Result<Venue> {
+    let table = field.table()?;
+    table.allow(&["size", "zones", "blocks"])?;
+    let [x, y] = table.need("size")?.numbers(1.0..=30_000.0)?;
+    let mut venue = Venue { size: Place::from_metres(x, y), zones: Default::default(), blocks: Vec::new() };
+    for zone in table.read("zones", Field::table)?.iter().flat_map(|zones| zones.fields()) {
+        let rect = zone.area_inside(&venue)?;
+        venue.zones.insert(zone.key().to_owned(), rect);
+    }
+    venue.blocks = table.each("blocks", |block| {
+        let block = block.table()?;
+        block.allow(&["rect", "height"])?;
+        let height = units(block.need("height")?.number(0.01..=1000.0)?);
+        Ok(Block { rect: block.need("rect")?.area_inside(&venue)?, height })
+    })?;
+    Ok(venue)
+}

@@ -2,6 +2,7 @@
 //! each part is a [`Part`], which a thin shell drives in production and a seeded simulator in tests.
 
 pub mod address;
+pub mod archive;
 pub mod control;
 pub mod event;
 pub mod finality;

@@ -1,0 +1,226 @@
+//! Copies the log to the object store, a segment at a time.
+//!
+//! Any archive can write any segment, so nobody is elected. One that sees the notice's `archived` stand
+//! still goes on duty, and one that sees it pass its own work stands down. The log keeps whatever is not
+//! archived, so a store that is away costs the log space, and the archive nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
+use quayside_world::{Input, Tick};
+
+use super::{Job, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
+use crate::address::{ArchiveId, Group, ReplicaId};
+use crate::control::{Notice, Orders, Proposal};
+use crate::follower::Follower;
+use crate::message::{Inputs, PullInputs, Whose};
+use crate::packed::Packed;
+use crate::{Address, Layout, Outbox};
+
+/// Each pull is this short, so that no answer keeps a replica from the lanes for long.
+const PULL_TICKS: u64 = 3;
+const PULL_PATIENCE: Duration = Duration::from_millis(250);
+/// Each archive keeps this far behind the one before it, so that of two on duty one soon stands down.
+const RANK_GAP: Duration = Duration::from_millis(500);
+const TRACK_EVERY: Duration = Duration::from_millis(20);
+const SHIP_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const PROPOSE_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(super) struct Historian {
+    layout: Layout,
+    id: ArchiveId,
+    /// What the notice says, and since when.
+    archived: Option<(Tick, Time)>,
+    /// Every tick up to here is in the store. It can be ahead of the notice.
+    shipped: Tick,
+    propose_at: Time,
+    duty: Duty,
+    landmark: Option<Snapshot>,
+    next_wake: Time,
+}
+
+#[derive(Debug)]
+enum Duty {
+    Standby,
+    Gathering(Gathering),
+    /// `next` is the job to begin and its time. There is none while the worker has one.
+    Shipping { parcel: Arc<Parcel>, next: Option<(Time, Job)> },
+}
+
+impl Historian {
+    pub fn new(layout: Layout, id: ArchiveId) -> Historian {
+        Historian {
+            layout,
+            id,
+            archived: None,
+            shipped: Tick::OPENING,
+            propose_at: Time::default(),
+            duty: Duty::Standby,
+            landmark: None,
+            next_wake: Time::NEVER,
+        }
+    }
+
+    /// Sends a snapshot with the next segment, if this archive writes that.
+    pub fn enclose(&mut self, landmark: Snapshot) {
+        self.landmark = Some(landmark);
+    }
+
+    pub fn hear(&mut self, from: Address, inputs: Inputs) {
+        if let (Duty::Gathering(gathering), Address::Log(Group::Shard(shard), _)) = (&mut self.duty, from) {
+            gathering.hear(shard.index(), inputs);
+        }
+    }
+
+    pub fn tracked(&mut self, now: Time, shipping: Shipping) {
+        let Duty::Shipping { parcel, next } = &mut self.duty else { panic!("no parcel was on its way") };
+        match shipping {
+            Shipping::UnderWay => *next = Some((now + TRACK_EVERY, Job::Track)),
+            Shipping::Failed => *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone()))),
+            Shipping::Arrived => {
+                self.shipped = self.shipped.max(parcel.pages[0].orders.tick + (SEGMENT_TICKS - 1));
+                self.propose_at = now;
+                self.duty = self.gather();
+            }
+        }
+    }
+
+    pub fn wake(&mut self, now: Time, notice: &Notice, follower: &mut Follower, out: &mut Outbox<Job>) {
+        self.next_wake = Time::NEVER;
+        self.review_duty(now, notice.archived);
+        if let Duty::Gathering(gathering) = &mut self.duty {
+            gathering.copy_orders(follower);
+            let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
+            self.next_wake = gathering.pull(now, self.layout, notice.schedule, behind, out);
+            if let Some(pages) = gathering.take_if_complete() {
+                let parcel = Arc::new(Parcel { pages, landmark: self.landmark.take() });
+                self.duty = Duty::Shipping { next: Some((now, Job::Ship(parcel.clone()))), parcel };
+            }
+        }
+        if let Duty::Shipping { next, .. } = &mut self.duty {
+            if let Some((_, job)) = next.take_if(|(at, _)| now >= *at) {
+                out.begin(job);
+            }
+            self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
+        }
+        follower.keep_from(match &self.duty {
+            Duty::Gathering(gathering) => gathering.next_orders(),
+            _ => None,
+        });
+        if self.shipped > notice.archived {
+            if now >= self.propose_at {
+                follower.propose(Proposal::Archived(self.shipped), out);
+                self.propose_at = now + PROPOSE_EVERY;
+            }
+            self.next_wake = self.next_wake.min(self.propose_at);
+        }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    fn review_duty(&mut self, now: Time, archived: Tick) {
+        let first_look = self.archived.is_none();
+        let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
+        self.archived = Some((archived, since));
+        self.shipped = self.shipped.max(archived);
+        let stalled_at = since + TICK * SEGMENT_TICKS as u32 * (2 + u32::from(self.id.0));
+        match &self.duty {
+            Duty::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => self.duty = self.gather(),
+            Duty::Standby => self.next_wake = stalled_at,
+            Duty::Gathering(gathering) if gathering.first <= archived => self.duty = Duty::Standby,
+            // A parcel that is with the store has to be waited for. One that has failed can be dropped.
+            Duty::Shipping { parcel, next: Some((_, Job::Ship(_))) } if parcel.pages[0].orders.tick <= archived => {
+                self.duty = Duty::Standby;
+            }
+            _ => {}
+        }
+    }
+
+    fn gather(&self) -> Duty {
+        let first = self.shipped.next();
+        let pull = Pull { from: first, replica: ReplicaId(self.id.0 % self.layout.replicas), overdue: None };
+        Duty::Gathering(Gathering {
+            first,
+            orders: Vec::new(),
+            inputs: vec![Vec::new(); SEGMENT_TICKS as usize],
+            pulls: vec![pull; self.layout.shards.into()],
+        })
+    }
+}
+
+/// A segment that is still being read from the log.
+#[derive(Debug)]
+struct Gathering {
+    first: Tick,
+    orders: Vec<Arc<Orders>>,
+    inputs: Vec<Vec<Packed<Input>>>,
+    /// By shard.
+    pulls: Vec<Pull>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pull {
+    from: Tick,
+    replica: ReplicaId,
+    overdue: Option<Time>,
+}
+
+impl Gathering {
+    fn last(&self) -> Tick {
+        self.first + (SEGMENT_TICKS - 1)
+    }
+
+    fn next_orders(&self) -> Option<Tick> {
+        Some(self.first + self.orders.len() as u64).filter(|&tick| tick <= self.last())
+    }
+
+    fn copy_orders(&mut self, follower: &Follower) {
+        while let Some(orders) = self.next_orders().and_then(|tick| follower.orders(tick)) {
+            self.orders.push(orders.clone());
+        }
+    }
+
+    /// Asks each shard for ticks that started at least `behind` ago, and tells when to come back.
+    fn pull(&mut self, now: Time, layout: Layout, schedule: Schedule, behind: Duration, out: &mut Outbox<Job>) -> Time {
+        let (last, mut next_wake) = (self.last(), Time::NEVER);
+        for (shard, pull) in layout.shards().zip(&mut self.pulls).filter(|(_, pull)| pull.from <= last) {
+            let through = last.min(pull.from + (PULL_TICKS - 1));
+            let mut due = pull.overdue.unwrap_or(schedule.start_of(through) + behind);
+            if now >= due {
+                if pull.overdue.is_some() {
+                    pull.replica = layout.replica_after(pull.replica);
+                }
+                let bodies = Whose::Sealed { through, only: None };
+                let request = PullInputs { tag: pull.from.0, from: pull.from, bodies };
+                out.send(Address::Log(Group::Shard(shard), pull.replica), request);
+                due = now + PULL_PATIENCE;
+                pull.overdue = Some(due);
+            }
+            next_wake = next_wake.min(due);
+        }
+        next_wake
+    }
+
+    fn hear(&mut self, shard: usize, answer: Inputs) {
+        let last = self.last();
+        let Some(pull) = self.pulls.get_mut(shard).filter(|pull| pull.from.0 == answer.tag) else { return };
+        let covered = pull.from..=answer.sealed.min(last).min(pull.from + (PULL_TICKS - 1));
+        if covered.is_empty() {
+            return;
+        }
+        for (tick, inputs) in answer.inputs.into_iter().filter(|(tick, _)| covered.contains(tick)) {
+            self.inputs[tick.since(self.first) as usize].push(inputs);
+        }
+        (pull.from, pull.overdue) = (covered.end().next(), None);
+    }
+
+    fn take_if_complete(&mut self) -> Option<Vec<Page>> {
+        let complete = self.next_orders().is_none() && self.pulls.iter().all(|pull| pull.from > self.last());
+        let page = |(orders, inputs)| Page { orders, inputs };
+        complete.then(|| self.orders.drain(..).zip(self.inputs.drain(..)).map(page).collect())
+    }
+}

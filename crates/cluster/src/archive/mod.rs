@@ -1,0 +1,141 @@
+//! An archive keeps two things: the latest checkpoints, on its own disk, for lanes to start from; and the
+//! venue's history, in the object store, so that the live log can stay short.
+
+mod historian;
+#[cfg(test)]
+mod tests;
+mod vault;
+
+use std::sync::Arc;
+
+use quayside_wire::Time;
+use quayside_world::{Body, Input, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::address::ArchiveId;
+use crate::control::{LotId, Orders};
+use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::follower::Follower;
+use crate::packed::Packed;
+use crate::{Address, Layout, Message, Outbox, Part};
+use historian::Historian;
+use vault::Vault;
+
+/// A segment ends at each multiple of this, whoever writes it. So writing one twice does no harm.
+pub const SEGMENT_TICKS: u64 = 60;
+/// The checkpoints of the multiples of this go to the object store too, for a replay to start from.
+pub const LANDMARK_EVERY: u64 = 10 * CHECKPOINT_EVERY;
+
+/// A checkpoint with its bodies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub checkpoint: Arc<Checkpoint>,
+    pub lots: Vec<(LotId, Packed<Body>)>,
+}
+
+/// All that the log holds about one tick.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Page {
+    pub orders: Arc<Orders>,
+    /// In any order.
+    pub inputs: Vec<Packed<Input>>,
+}
+
+/// What goes to the object store at one time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Parcel {
+    /// One segment: [`SEGMENT_TICKS`] consecutive ticks.
+    pub pages: Vec<Page>,
+    pub landmark: Option<Snapshot>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Job {
+    /// Sync this to the archive's own disk.
+    Save(Snapshot),
+    Load(Tick),
+    /// Delete the snapshots of earlier ticks than this.
+    DiscardBefore(Tick),
+    /// Start sending this to the object store. The job must not wait for the store, because checkpoints
+    /// queue behind it. No other parcel is on its way.
+    Ship(Arc<Parcel>),
+    /// Tell what has become of the parcel.
+    Track,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Done {
+    Saved { tick: Tick, synced: bool },
+    /// Nothing, if it is missing or damaged.
+    Loaded(Tick, Option<Snapshot>),
+    Discarded,
+    /// The answer to both [`Job::Ship`] and [`Job::Track`].
+    Shipping(Shipping),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shipping {
+    UnderWay,
+    /// It is durable in the store.
+    Arrived,
+    Failed,
+}
+
+#[derive(Debug)]
+pub struct Archive {
+    follower: Follower,
+    vault: Vault,
+    historian: Historian,
+}
+
+impl Archive {
+    pub fn new(layout: Layout, id: ArchiveId) -> Archive {
+        Archive {
+            follower: Follower::new(layout, id.index()),
+            vault: Vault::new(layout, id),
+            historian: Historian::new(layout, id),
+        }
+    }
+}
+
+impl Part for Archive {
+    type Job = Job;
+    type Done = Done;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
+        match message {
+            Message::Deposit(deposit) => self.vault.deposit(deposit),
+            Message::Keep(keep) => self.vault.keep(now, from, keep.checkpoint, out),
+            Message::Withdraw(withdraw) => self.vault.withdraw(from, withdraw, out),
+            Message::Inputs(inputs) => self.historian.hear(from, inputs),
+            Message::Bulletin(bulletin) => self.follower.hear(bulletin),
+            Message::NotLeader(hint) => self.follower.redirect(hint),
+            _ => {}
+        }
+    }
+
+    fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
+        match done {
+            Done::Saved { tick, synced } => self.vault.saved(now, tick, synced, out),
+            Done::Loaded(tick, snapshot) => self.vault.loaded(tick, snapshot),
+            Done::Discarded => {}
+            Done::Shipping(shipping) => self.historian.tracked(now, shipping),
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let notice = self.follower.notice().cloned();
+        self.vault.wake(now, notice.as_deref(), out);
+        if let Some(landmark) = self.vault.take_landmark() {
+            self.historian.enclose(landmark);
+        }
+        if let Some(notice) = notice {
+            self.historian.wake(now, &notice, &mut self.follower, out);
+        }
+        self.follower.wake(now, out);
+    }
+
+    fn next_wake(&self) -> Time {
+        self.follower.next_wake().min(self.vault.next_wake()).min(self.historian.next_wake())
+    }
+}

@@ -1,0 +1,272 @@
+//! Three archives against a scripted log, disks and store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quayside_wire::Schedule;
+use quayside_world::{BodyId, InputNumber, Intent, Place, Roster, StateSum, Venue};
+
+use super::*;
+use crate::address::{DirectorId, Group, NodeId};
+use crate::control::{Notice, Proposal};
+use crate::message::{Bulletin, Deposit, Inputs, Keep, LogIndex, Stored, Whose, Withdraw};
+
+const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
+const DIRECTOR: Address = Address::Director(DirectorId(0));
+const NODE: Address = Address::Sim(NodeId(0));
+
+#[derive(Default)]
+struct Machine {
+    archive: Option<Archive>,
+    disk: BTreeMap<Tick, Snapshot>,
+    full: bool,
+    parcel: Option<Arc<Parcel>>,
+    pulls: usize,
+}
+
+struct Rig {
+    now: Time,
+    notice: Notice,
+    machines: [Machine; 3],
+    mail: VecDeque<(Address, usize, Message)>,
+    /// What the archives have said to directors and nodes.
+    heard: Vec<(usize, Message)>,
+    store: BTreeMap<Tick, Page>,
+    /// What the store does with a parcel.
+    shipping: Shipping,
+    sent: usize,
+}
+
+fn input(tick: Tick, shard: u8) -> Input {
+    Input { body: BodyId(shard.into()), number: InputNumber(tick.0 as u32), intent: Intent::default() }
+}
+
+fn bodies(tick: u64, lot: u16) -> Packed<Body> {
+    vec![Body::arrive(BodyId(lot.into()), Place { x: tick as i32, y: 0 })].into()
+}
+
+fn checkpoint(tick: u64) -> Arc<Checkpoint> {
+    let lot = |lot: u16| (LotId(lot), Roster::of([BodyId(lot.into())]), StateSum::of(&bodies(tick, lot)));
+    Arc::new(Checkpoint { tick: Tick(tick), lots: vec![lot(0), lot(1)], ..Checkpoint::opening(Venue::plaza()) })
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let notice = Notice {
+            version: 1,
+            rules: 1,
+            schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
+            venue: Venue::plaza().into(),
+            cast: Default::default(),
+            director: DirectorId(0),
+            kept: Checkpoint::opening(Venue::plaza()).into(),
+            archived: Tick::OPENING,
+            overloaded: false,
+            closed: false,
+        };
+        let (machines, mail, heard, store) = Default::default();
+        let mut rig = Rig { now: Time(0), notice, machines, mail, heard, store, shipping: Shipping::Arrived, sent: 0 };
+        (0..3).for_each(|at| rig.start(at));
+        rig
+    }
+
+    fn start(&mut self, at: usize) {
+        self.machines[at].archive = Some(Archive::new(LAYOUT, ArchiveId(at as u8)));
+    }
+
+    fn offer(&mut self, at: usize, tick: u64) {
+        for lot in 0..2 {
+            let deposit = Deposit { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
+            self.mail.push_back((NODE, at, deposit.into()));
+        }
+        self.mail.push_back((DIRECTOR, at, Keep { checkpoint: checkpoint(tick) }.into()));
+    }
+
+    fn log_kept(&mut self, tick: u64) {
+        self.notice.kept = checkpoint(tick);
+        self.notice.version += 1;
+    }
+
+    fn has_stored(&self, at: usize, tick: u64) -> bool {
+        self.heard.contains(&(at, Stored { tick: Tick(tick) }.into()))
+    }
+
+    fn gives_back(&mut self, at: usize, tick: u64) -> bool {
+        self.mail.push_back((NODE, at, Withdraw { tick: Tick(tick), lot: LotId(1) }.into()));
+        self.run(5);
+        let deposit = Deposit { tick: Tick(tick), lot: LotId(1), bodies: bodies(tick, 1) };
+        self.heard.contains(&(at, deposit.into()))
+    }
+
+    fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now = self.now + Duration::from_millis(1);
+            let mail = std::mem::take(&mut self.mail);
+            (0..3).for_each(|at| self.turn(at, mail.iter().filter(|(_, to, _)| *to == at)));
+        }
+    }
+
+    fn turn<'a>(&mut self, at: usize, mail: impl Iterator<Item = &'a (Address, usize, Message)>) {
+        let Some(mut archive) = self.machines[at].archive.take() else { return };
+        let mut out = Outbox::default();
+        let letters = mail.map(|(from, _, message)| archive.handle(self.now, *from, message.clone(), &mut out));
+        if letters.count() > 0 || self.now >= archive.next_wake() {
+            archive.wake(self.now, &mut out);
+        }
+        while !out.jobs.is_empty() {
+            let done = self.work(at, out.jobs.remove(0));
+            archive.finish(self.now, done, &mut out);
+            archive.wake(self.now, &mut out);
+        }
+        assert!(archive.next_wake() > self.now, "an archive would spin");
+        out.messages.into_iter().for_each(|(to, message)| self.deliver(at, to, message));
+        self.machines[at].archive = Some(archive);
+    }
+
+    fn work(&mut self, at: usize, job: Job) -> Done {
+        let machine = &mut self.machines[at];
+        match job {
+            Job::Save(snapshot) => {
+                let tick = snapshot.checkpoint.tick;
+                machine.disk.extend((!machine.full).then_some((tick, snapshot)));
+                Done::Saved { tick, synced: !machine.full }
+            }
+            Job::Load(tick) => Done::Loaded(tick, machine.disk.get(&tick).cloned()),
+            Job::DiscardBefore(tick) => {
+                machine.disk = machine.disk.split_off(&tick);
+                Done::Discarded
+            }
+            Job::Ship(parcel) => {
+                machine.parcel = Some(parcel);
+                Done::Shipping(Shipping::UnderWay)
+            }
+            Job::Track => {
+                let pages = &machine.parcel.as_ref().unwrap().pages;
+                if self.shipping == Shipping::Arrived {
+                    self.store.extend(pages.iter().map(|page| (page.orders.tick, page.clone())));
+                }
+                Done::Shipping(self.shipping)
+            }
+        }
+    }
+
+    /// The log loses every eleventh request, and answers every other one twice.
+    fn deliver(&mut self, at: usize, to: Address, message: Message) {
+        let sealed = self.notice.schedule.tick_at(self.now) - 10;
+        self.sent += 1;
+        let answer: Message = match (to, message) {
+            (Address::Archive(peer), message) => {
+                return self.mail.push_back((Address::Archive(ArchiveId(at as u8)), peer.index(), message));
+            }
+            (Address::Log(..), _) if self.sent.is_multiple_of(11) => return,
+            (_, Message::Proposal(Proposal::Archived(tick))) => {
+                assert!(Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)), "history has a hole");
+                self.notice.archived = self.notice.archived.max(tick);
+                return self.notice.version += 1;
+            }
+            (_, Message::PullOrders(pull)) => {
+                let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
+                let orders = ticks.map(|tick| Arc::new(Orders { tick, ..Orders::default() })).collect();
+                Bulletin { notice: Some(self.notice.clone().into()), orders, sealed, leader: None }.into()
+            }
+            (Address::Log(Group::Shard(shard), _), Message::PullInputs(pull)) => {
+                let Whose::Sealed { through, .. } = pull.bodies else { panic!("an archive wants all") };
+                let sealed = sealed.min(through).min(pull.from + self.sent as u64 % 4);
+                let inputs = pull.from.through(sealed).map(|tick| (tick, vec![input(tick, shard.0)].into()));
+                self.machines[at].pulls += 1;
+                Inputs { tag: pull.tag, index: LogIndex(0), sealed, inputs: inputs.collect() }.into()
+            }
+            (_, message) => return self.heard.push((at, message)),
+        };
+        self.mail.extend([(to, at, answer.clone()), (to, at, answer)]);
+    }
+
+    fn assert_history_is_whole_and_fresh(&self) {
+        assert!(self.notice.archived + 3 * SEGMENT_TICKS >= self.notice.schedule.tick_at(self.now));
+        for (&tick, page) in &self.store {
+            let mut inputs = Vec::from_iter(page.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+            inputs.sort();
+            assert_eq!(inputs, [input(tick, 0), input(tick, 1)]);
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_is_stored_only_once_every_lot_matches_and_is_synced() {
+    let mut rig = Rig::new();
+    let wrong = Deposit { tick: Tick(30), lot: LotId(1), bodies: bodies(31, 1) };
+    rig.mail.push_back((NODE, 0, wrong.into()));
+    rig.offer(0, 30);
+    rig.run(500);
+    assert!(!rig.has_stored(0, 30), "a wrong deposit was stored");
+
+    rig.machines[0].full = true;
+    rig.offer(0, 30);
+    rig.run(500);
+    assert!(!rig.has_stored(0, 30), "a full disk stored it");
+
+    rig.machines[0].full = false;
+    rig.run(600);
+    assert!(rig.has_stored(0, 30) && rig.gives_back(0, 30));
+}
+
+#[test]
+fn a_stored_checkpoint_outlives_a_restart_and_any_number_of_later_ones() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new();
+        for tick in (1..=3 * vault::MOST_SHELVES as u64).map(|n| n * 30) {
+            rig.offer(0, tick);
+            rig.run(10);
+        }
+        assert!(!rig.gives_back(0, 60), "memory is not bounded");
+        if restarts {
+            rig.start(0);
+        }
+        rig.log_kept(60);
+        rig.run(320);
+        assert!(rig.gives_back(0, 60));
+        assert_eq!(rig.machines[0].disk.keys().next(), Some(&Tick(60)));
+    }
+}
+
+#[test]
+fn an_archive_with_an_empty_disk_fetches_the_kept_checkpoint_from_a_peer() {
+    let mut rig = Rig::new();
+    rig.offer(2, 30);
+    rig.machines[1].archive = None;
+    rig.log_kept(30);
+    rig.run(500);
+    assert!(rig.machines[0].disk.contains_key(&Tick(30)) && rig.gives_back(0, 30));
+}
+
+#[test]
+fn one_archive_writes_the_history_and_another_takes_over_when_it_dies() {
+    let mut rig = Rig::new();
+    rig.run(20_000);
+    rig.assert_history_is_whole_and_fresh();
+    assert_eq!(rig.machines[1].pulls + rig.machines[2].pulls, 0);
+
+    rig.machines[0].archive = None;
+    rig.run(20_000);
+    rig.assert_history_is_whole_and_fresh();
+}
+
+#[test]
+fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
+    for away in [Shipping::UnderWay, Shipping::Failed] {
+        let mut rig = Rig::new();
+        rig.shipping = away;
+        rig.run(30_000);
+        rig.offer(0, 900);
+        rig.run(2);
+        assert!(rig.has_stored(0, 900) && rig.notice.archived == Tick::OPENING);
+
+        rig.shipping = Shipping::Arrived;
+        rig.run(60_000);
+        rig.assert_history_is_whole_and_fresh();
+        let before = rig.machines.each_ref().map(|machine| machine.pulls);
+        rig.run(4_000);
+        let on_duty = rig.machines.iter().zip(before).filter(|(machine, before)| machine.pulls > *before);
+        assert_eq!(on_duty.count(), 1);
+    }
+}

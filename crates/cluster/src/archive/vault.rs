@@ -1,0 +1,205 @@
+//! Collects checkpoints from the lanes, syncs them, and gives them back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::{Body, Roster, StateSum, Tick};
+
+use super::{Job, LANDMARK_EVERY, Snapshot};
+use crate::address::ArchiveId;
+use crate::control::{LotId, Notice, Role};
+use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::message::{Deposit, Stored, Withdraw};
+use crate::packed::Packed;
+use crate::{Address, Layout, Outbox};
+
+/// How many checkpoints are held in memory. One that is pushed out stays on disk.
+pub(super) const MOST_SHELVES: usize = 6;
+/// A deposit is larger than the report that was sent with it, so it may come a little after the `Keep`.
+const ASK_AFTER: Duration = Duration::from_millis(50);
+const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(super) struct Vault {
+    layout: Layout,
+    id: ArchiveId,
+    kept: Tick,
+    shelves: BTreeMap<Tick, Shelf>,
+    /// One job at a time, so that a slow disk grows no queue.
+    disk_busy: bool,
+    landmark: Option<Snapshot>,
+    next_wake: Time,
+}
+
+/// One tick's deposits. Once the checkpoint is known, it holds only those that match it.
+#[derive(Debug, Default)]
+struct Shelf {
+    checkpoint: Option<Arc<Checkpoint>>,
+    lots: BTreeMap<LotId, Packed<Body>>,
+    /// Whether the disk has been searched for it, in case it was stored before a restart.
+    searched: bool,
+    stored: bool,
+    /// When to ask again for what is missing, or to try the disk again.
+    retry_at: Time,
+    asked: usize,
+}
+
+impl Vault {
+    pub fn new(layout: Layout, id: ArchiveId) -> Vault {
+        let shelves = BTreeMap::new();
+        Vault { layout, id, kept: Tick::OPENING, shelves, disk_busy: false, landmark: None, next_wake: Time::NEVER }
+    }
+
+    pub fn deposit(&mut self, Deposit { tick, lot, bodies }: Deposit) {
+        if tick >= self.kept {
+            self.shelves.entry(tick).or_default().put(lot, bodies);
+            self.make_room();
+        }
+    }
+
+    pub fn keep(&mut self, now: Time, from: Address, checkpoint: Arc<Checkpoint>, out: &mut Outbox<Job>) {
+        let tick = checkpoint.tick;
+        if self.shelves.get(&tick).is_some_and(|shelf| shelf.stored) {
+            out.send(from, Stored { tick });
+        } else if tick >= self.kept {
+            self.shelves.entry(tick).or_default().label(now, checkpoint);
+            self.make_room();
+        }
+    }
+
+    pub fn withdraw(&self, from: Address, Withdraw { tick, lot }: Withdraw, out: &mut Outbox<Job>) {
+        if let Some(bodies) = self.shelves.get(&tick).and_then(|shelf| shelf.bodies(lot)) {
+            out.send(from, Deposit { tick, lot, bodies });
+        }
+    }
+
+    pub fn saved(&mut self, now: Time, tick: Tick, synced: bool, out: &mut Outbox<Job>) {
+        self.disk_busy = false;
+        if let Some(shelf) = self.shelves.get_mut(&tick) {
+            shelf.stored = synced;
+            shelf.retry_at = now + SAVE_AGAIN_AFTER;
+        }
+        if synced {
+            self.layout.directors().for_each(|director| out.send(director, Stored { tick }));
+        }
+    }
+
+    /// What was on the disk is trusted no more than a deposit, and is synced again before it counts.
+    pub fn loaded(&mut self, tick: Tick, snapshot: Option<Snapshot>) {
+        self.disk_busy = false;
+        let Some(shelf) = self.shelves.get_mut(&tick) else { return };
+        for (lot, bodies) in snapshot.into_iter().flat_map(|snapshot| snapshot.lots) {
+            shelf.put(lot, bodies);
+        }
+    }
+
+    pub fn wake(&mut self, now: Time, notice: Option<&Notice>, out: &mut Outbox<Job>) {
+        if let Some(notice) = notice.filter(|notice| notice.kept.tick > self.kept) {
+            self.move_on(now, notice.kept.clone(), out);
+        }
+        self.next_wake = Time::NEVER;
+        let unfinished = self.shelves.iter().filter(|(_, shelf)| shelf.checkpoint.is_some() && !shelf.stored);
+        let (kept, ticks) = (self.kept, Vec::from_iter(unfinished.map(|(&tick, _)| tick)));
+        for tick in ticks.into_iter().filter(|&tick| tick >= kept) {
+            self.tend(now, tick, notice, out);
+        }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    pub fn take_landmark(&mut self) -> Option<Snapshot> {
+        self.landmark.take()
+    }
+
+    fn move_on(&mut self, now: Time, kept: Arc<Checkpoint>, out: &mut Outbox<Job>) {
+        self.kept = kept.tick;
+        // The one before stays in memory for a node whose notice is a moment older than ours.
+        self.shelves = self.shelves.split_off(&(kept.tick - CHECKPOINT_EVERY));
+        self.shelves.entry(kept.tick).or_default().label(now, kept);
+        self.make_room();
+        out.begin(Job::DiscardBefore(self.kept));
+    }
+
+    fn make_room(&mut self) {
+        while self.shelves.len() > MOST_SHELVES {
+            let oldest = self.shelves.keys().copied().find(|&tick| tick != self.kept);
+            self.shelves.remove(&oldest.expect("only one shelf is the kept one"));
+        }
+    }
+
+    /// Takes the next step toward having a checkpoint on disk.
+    fn tend(&mut self, now: Time, tick: Tick, notice: Option<&Notice>, out: &mut Outbox<Job>) {
+        let shelf = self.shelves.get_mut(&tick).expect("only shelves are tended");
+        let missing = Vec::from_iter(shelf.missing());
+        if missing.is_empty() {
+            if now >= shelf.retry_at && !self.disk_busy {
+                let snapshot = shelf.snapshot();
+                if tick.0.is_multiple_of(LANDMARK_EVERY) {
+                    self.landmark = Some(snapshot.clone());
+                }
+                self.disk_busy = true;
+                out.begin(Job::Save(snapshot));
+            }
+        } else if !shelf.searched && !self.disk_busy {
+            (shelf.searched, self.disk_busy) = (true, true);
+            out.begin(Job::Load(tick));
+        } else if now >= shelf.retry_at {
+            let peers = self.layout.archives().filter(|&peer| peer != Address::Archive(self.id));
+            for lot in missing {
+                let cast = notice.and_then(|notice| notice.cast.role(lot)).into_iter().flat_map(Role::nodes);
+                let holders = Vec::from_iter(peers.clone().chain(cast.map(Address::Sim)));
+                if let Some(turn) = shelf.asked.checked_rem(holders.len()) {
+                    out.send(holders[turn], Withdraw { tick, lot });
+                }
+            }
+            shelf.asked += 1;
+            shelf.retry_at = now + ASK_AFTER;
+        }
+        if now < shelf.retry_at {
+            self.next_wake = self.next_wake.min(shelf.retry_at);
+        }
+    }
+}
+
+impl Shelf {
+    fn label(&mut self, now: Time, checkpoint: Arc<Checkpoint>) {
+        if self.checkpoint.is_none() {
+            self.lots.retain(|&lot, bodies| matches(&checkpoint, lot, bodies));
+            self.checkpoint = Some(checkpoint);
+            self.retry_at = if self.missing().next().is_some() { now + ASK_AFTER } else { now };
+        }
+    }
+
+    fn put(&mut self, lot: LotId, bodies: Packed<Body>) {
+        let wanted = |checkpoint: &Arc<Checkpoint>| matches(checkpoint, lot, &bodies);
+        if !self.lots.contains_key(&lot) && self.checkpoint.as_ref().is_none_or(wanted) {
+            self.lots.insert(lot, bodies);
+            if self.missing().next().is_none() {
+                self.retry_at = Time::default();
+            }
+        }
+    }
+
+    fn bodies(&self, lot: LotId) -> Option<Packed<Body>> {
+        let is_empty = |checkpoint: &Arc<Checkpoint>| checkpoint.lots.iter().all(|&(other, ..)| other != lot);
+        self.lots.get(&lot).cloned().or_else(|| self.checkpoint.as_ref().is_some_and(is_empty).then(Packed::default))
+    }
+
+    fn missing(&self) -> impl Iterator<Item = LotId> {
+        let wanted = self.checkpoint.iter().flat_map(|checkpoint| &checkpoint.lots);
+        wanted.map(|&(lot, ..)| lot).filter(|lot| !self.lots.contains_key(lot))
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        let checkpoint = self.checkpoint.clone().expect("only a labelled shelf is complete");
+        Snapshot { checkpoint, lots: self.lots.iter().map(|(&lot, bodies)| (lot, bodies.clone())).collect() }
+    }
+}
+
+fn matches(checkpoint: &Checkpoint, lot: LotId, bodies: &[Body]) -> bool {
+    checkpoint.lots.contains(&(lot, Roster::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies)))
+}

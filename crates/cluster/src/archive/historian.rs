@@ -46,7 +46,10 @@ enum Duty {
     Standby,
     Gathering(Gathering),
     /// `next` is the job to begin and its time. There is none while the worker has one.
-    Shipping { parcel: Arc<Parcel>, next: Option<(Time, Job)> },
+    Shipping {
+        parcel: Arc<Parcel>,
+        next: Option<(Time, Job)>,
+    },
 }
 
 impl Historian {
@@ -133,7 +136,9 @@ impl Historian {
             Duty::Standby => self.next_wake = stalled_at,
             Duty::Gathering(gathering) if gathering.first <= archived => self.duty = Duty::Standby,
             // A parcel that is with the store has to be waited for. One that has failed can be dropped.
-            Duty::Shipping { parcel, next: Some((_, Job::Ship(_))) } if parcel.pages[0].orders.tick <= archived => {
+            Duty::Shipping { parcel, next: Some((_, Job::Ship(_))) }
+                if parcel.pages[0].orders.tick <= archived =>
+            {
                 self.duty = Duty::Standby;
             }
             _ => {}
@@ -185,7 +190,14 @@ impl Gathering {
     }
 
     /// Asks each shard for ticks that started at least `behind` ago, and tells when to come back.
-    fn pull(&mut self, now: Time, layout: Layout, schedule: Schedule, behind: Duration, out: &mut Outbox<Job>) -> Time {
+    fn pull(
+        &mut self,
+        now: Time,
+        layout: Layout,
+        schedule: Schedule,
+        behind: Duration,
+        out: &mut Outbox<Job>,
+    ) -> Time {
         let (last, mut next_wake) = (self.last(), Time::NEVER);
         for (shard, pull) in layout.shards().zip(&mut self.pulls).filter(|(_, pull)| pull.from <= last) {
             let through = last.min(pull.from + (PULL_TICKS - 1));

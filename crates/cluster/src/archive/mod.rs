@@ -65,7 +65,10 @@ pub enum Job {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Done {
-    Saved { tick: Tick, synced: bool },
+    Saved {
+        tick: Tick,
+        synced: bool,
+    },
     /// Nothing, if it is missing or damaged.
     Loaded(Tick, Option<Snapshot>),
     Discarded,

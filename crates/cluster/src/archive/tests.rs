@@ -47,7 +47,11 @@ fn bodies(tick: u64, lot: u16) -> Packed<Body> {
 
 fn checkpoint(tick: u64) -> Arc<Checkpoint> {
     let lot = |lot: u16| (LotId(lot), Roster::of([BodyId(lot.into())]), StateSum::of(&bodies(tick, lot)));
-    Arc::new(Checkpoint { tick: Tick(tick), lots: vec![lot(0), lot(1)], ..Checkpoint::opening(Venue::plaza()) })
+    Arc::new(Checkpoint {
+        tick: Tick(tick),
+        lots: vec![lot(0), lot(1)],
+        ..Checkpoint::opening(Venue::plaza())
+    })
 }
 
 impl Rig {
@@ -65,7 +69,8 @@ impl Rig {
             closed: false,
         };
         let (machines, mail, heard, store) = Default::default();
-        let mut rig = Rig { now: Time(0), notice, machines, mail, heard, store, shipping: Shipping::Arrived, sent: 0 };
+        let mut rig =
+            Rig { now: Time(0), notice, machines, mail, heard, store, shipping: Shipping::Arrived, sent: 0 };
         (0..3).for_each(|at| rig.start(at));
         rig
     }
@@ -109,7 +114,8 @@ impl Rig {
     fn turn<'a>(&mut self, at: usize, mail: impl Iterator<Item = &'a (Address, usize, Message)>) {
         let Some(mut archive) = self.machines[at].archive.take() else { return };
         let mut out = Outbox::default();
-        let letters = mail.map(|(from, _, message)| archive.handle(self.now, *from, message.clone(), &mut out));
+        let letters =
+            mail.map(|(from, _, message)| archive.handle(self.now, *from, message.clone(), &mut out));
         if letters.count() > 0 || self.now >= archive.next_wake() {
             archive.wake(self.now, &mut out);
         }
@@ -160,7 +166,10 @@ impl Rig {
             }
             (Address::Log(..), _) if self.sent.is_multiple_of(11) => return,
             (_, Message::Proposal(Proposal::Archived(tick))) => {
-                assert!(Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)), "history has a hole");
+                assert!(
+                    Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)),
+                    "history has a hole"
+                );
                 self.notice.archived = self.notice.archived.max(tick);
                 return self.notice.version += 1;
             }

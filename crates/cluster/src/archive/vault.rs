@@ -49,7 +49,15 @@ struct Shelf {
 impl Vault {
     pub fn new(layout: Layout, id: ArchiveId) -> Vault {
         let shelves = BTreeMap::new();
-        Vault { layout, id, kept: Tick::OPENING, shelves, disk_busy: false, landmark: None, next_wake: Time::NEVER }
+        Vault {
+            layout,
+            id,
+            kept: Tick::OPENING,
+            shelves,
+            disk_busy: false,
+            landmark: None,
+            next_wake: Time::NEVER,
+        }
     }
 
     pub fn deposit(&mut self, Deposit { tick, lot, bodies }: Deposit) {
@@ -186,7 +194,10 @@ impl Shelf {
 
     fn bodies(&self, lot: LotId) -> Option<Packed<Body>> {
         let is_empty = |checkpoint: &Arc<Checkpoint>| checkpoint.lots.iter().all(|&(other, ..)| other != lot);
-        self.lots.get(&lot).cloned().or_else(|| self.checkpoint.as_ref().is_some_and(is_empty).then(Packed::default))
+        self.lots
+            .get(&lot)
+            .cloned()
+            .or_else(|| self.checkpoint.as_ref().is_some_and(is_empty).then(Packed::default))
     }
 
     fn missing(&self) -> impl Iterator<Item = LotId> {

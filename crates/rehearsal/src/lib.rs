@@ -1,4 +1,5 @@
 //! Rehearsing a show: bots play a [`scenario`] against a real cluster, and what they record is checked
 //! against the promises.
 
+pub mod record;
 pub mod scenario;

@@ -11,7 +11,7 @@ mod tests;
 use std::path::Path;
 use std::time::Duration;
 
-use quayside_world::{Block, Place, Venue, units};
+use quayside_world::Venue;
 
 pub use crowd::{Crowd, Link, MAX_INPUTS_PER_S};
 pub use cue::{Abuse, Action, Cue, Deed, Line, Movement};
@@ -48,7 +48,7 @@ impl Scenario {
         top.allow(&["name", "seed", "duration_s", "warmup_s", "capacity", "venue", "crowd", "fault"])?;
 
         let duration = top.need("duration_s")?.some_seconds()?;
-        let venue = top.read("venue", venue)?.unwrap_or_else(Venue::plaza);
+        let venue = top.read("venue", Field::venue)?.unwrap_or_else(Venue::plaza);
         let stem = || file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         Ok(Scenario {
             name: top.read("name", Field::text)?.map_or_else(stem, str::to_owned),
@@ -66,22 +66,4 @@ impl Scenario {
     pub fn players(&self) -> u32 {
         self.crowds.iter().map(|crowd| crowd.count).sum()
     }
-}
-
-fn venue(field: Field) -> Result<Venue> {
-    let table = field.table()?;
-    table.allow(&["size", "zones", "blocks"])?;
-    let [x, y] = table.need("size")?.numbers(1.0..=30_000.0)?;
-    let mut venue = Venue { size: Place::from_metres(x, y), zones: Default::default(), blocks: Vec::new() };
-    for zone in table.read("zones", Field::table)?.iter().flat_map(|zones| zones.fields()) {
-        let rect = zone.area_inside(&venue)?;
-        venue.zones.insert(zone.key().to_owned(), rect);
-    }
-    venue.blocks = table.each("blocks", |block| {
-        let block = block.table()?;
-        block.allow(&["rect", "height"])?;
-        let height = units(block.need("height")?.number(0.01..=1000.0)?);
-        Ok(Block { rect: block.need("rect")?.area_inside(&venue)?, height })
-    })?;
-    Ok(venue)
 }

@@ -7,9 +7,10 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quayside_world::{Bounds, Place, Venue, metres};
+use quayside_world::{Bounds, FileError, Flaw, Place, Venue, VenueSpec, metres};
+use serde::Deserialize;
 use toml::Spanned;
-use toml::de::{DeTable, DeValue};
+use toml::de::{DeTable, DeValue, ValueDeserializer};
 
 pub type Result<T> = std::result::Result<T, ScenarioError>;
 
@@ -26,6 +27,8 @@ pub enum ScenarioError {
     Syntax { file: PathBuf, line: usize, text: String, problem: String },
     #[error("{}:{line}: `{key}` {problem}", file.display())]
     Key { file: PathBuf, line: usize, key: String, problem: String },
+    #[error(transparent)]
+    Venue(FileError),
 }
 
 pub struct Source<'a> {
@@ -66,7 +69,7 @@ pub struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    pub fn fields(self) -> impl Iterator<Item = Field<'a>> {
+    fn fields(self) -> impl Iterator<Item = Field<'a>> {
         self.entries.iter().map(move |(key, value)| Field { source: self.source, key: key.get_ref(), value })
     }
 
@@ -105,10 +108,6 @@ pub struct Field<'a> {
 }
 
 impl<'a> Field<'a> {
-    pub fn key(self) -> &'a str {
-        self.key
-    }
-
     pub fn error(self, problem: impl Display) -> ScenarioError {
         self.source.error(self.value.span().start, self.key, problem)
     }
@@ -202,13 +201,24 @@ impl<'a> Field<'a> {
             .ok_or_else(|| self.must_be(format!("less than duration_s ({})", end.as_secs_f64())))
     }
 
+    pub fn venue(self) -> Result<Venue> {
+        let Source { file, text, .. } = self.source;
+        VenueSpec::deserialize(ValueDeserializer::from(self.value.clone()))
+            .map_err(|error| Flaw {
+                span: error.span().unwrap_or(self.value.span()),
+                problem: error.message().into(),
+            })
+            .and_then(|spec| spec.venue())
+            .map_err(|flaw| ScenarioError::Venue(flaw.in_file(&file.to_string_lossy(), text)))
+    }
+
     pub fn point(self) -> Result<Place> {
         let [x, y] = self.numbers(-MOST_METRES..=MOST_METRES)?;
         Ok(Place::from_metres(x, y))
     }
 
     pub fn point_inside(self, venue: &Venue) -> Result<Place> {
-        Some(self.point()?).filter(|&point| floor(venue).contains(point)).ok_or_else(|| self.outside(venue))
+        Some(self.point()?).filter(|&point| venue.bounds().contains(point)).ok_or_else(|| self.outside(venue))
     }
 
     /// A zone's name, or a rectangle.
@@ -226,7 +236,7 @@ impl<'a> Field<'a> {
     }
 
     pub fn area_inside(self, venue: &Venue) -> Result<Bounds> {
-        let inside = |area: &Bounds| floor(venue).union(*area) == floor(venue);
+        let inside = |area: &Bounds| venue.bounds().union(*area) == venue.bounds();
         Some(self.area(venue)?).filter(inside).ok_or_else(|| self.outside(venue))
     }
 
@@ -234,8 +244,4 @@ impl<'a> Field<'a> {
         let (x, y) = (metres(venue.size.x), metres(venue.size.y));
         self.must_be(format!("inside the venue, which is {x} by {y} m"))
     }
-}
-
-fn floor(venue: &Venue) -> Bounds {
-    Bounds { min: Place::default(), max: venue.size }
 }

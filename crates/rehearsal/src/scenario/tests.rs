@@ -41,7 +41,7 @@ fn a_mistake_is_named_by_file_line_and_key() {
         (fault("target = \"sim\"\nms = 4"), "show.toml:9: `ms` goes only with"),
         (fault("target = \"sim\"\none_way = true"), "show.toml:9: `one_way` goes only with"),
         (fault("target = \"sim\"\nevery_s = 0"), "show.toml:9: `every_s` must be a number"),
-        ("[venue]\nsize = [200, 160]\nroof = true".to_owned(), "show.toml:7: `roof`"),
+        ("[venue]\nsize = [200, 160]\nroof = true".to_owned(), "show.toml:7: `venue.roof`"),
     ];
     for (tail, complaint) in cases {
         let error = parse(&format!("{HEAD}{tail}")).unwrap_err().to_string();

@@ -1,0 +1,199 @@
+//! What the bots write down for the checker.
+//!
+//! A full house sends 200 million inputs and is sent 30 billion views, so the bots reduce as they go.
+//! Inputs and final views become order-free sums of hashes, which the checker recomputes from the log and
+//! the replay. Latencies become histograms, one for each second. What needs neither log nor replay, the
+//! bots check themselves, and they record the [`Breach`]es.
+//!
+//! Times are on the bots' computer's own clock, which no cue or fault touches. The bots look at a message
+//! when it comes off the socket, before its emulated link delays or loses it, and time an input from when
+//! it goes onto the socket. So every latency is already "beyond the player's own delay".
+
+mod breach;
+mod file;
+mod inputs;
+mod samples;
+mod second;
+mod views;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{PlayerId, Schedule, Time, Turnaway};
+use quayside_world::{BodyId, Digest, Tick};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+pub use breach::{Breach, BreachKind, Breaches};
+pub use file::RecordError;
+pub use inputs::{Band, InputCounts, SentInput, Tally};
+pub use samples::{Sampler, Samples};
+pub use second::Second;
+pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, ViewMark};
+
+use crate::scenario::Abuse;
+
+/// What one process of bots saw or, after [`Record::join`], what several did.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Which of the `of` parts of the crowd this holds, from 0.
+    pub parts: Vec<u32>,
+    pub of: u32,
+    /// When the script began.
+    pub start: Time,
+    /// "webtransport" or "websocket".
+    pub transport: String,
+    pub players_per_connection: u32,
+    pub players_wanted: u32,
+    /// As they were at first. Reconnections are not counted.
+    pub connections: u32,
+    /// Every schedule that a gate announced, by first tick.
+    pub schedules: Vec<Schedule>,
+    /// One for each body that a player was given.
+    pub lives: Vec<Life>,
+    pub refused_joins: Vec<RefusedJoin>,
+    pub outages: Vec<Outage>,
+    pub announced: BTreeMap<Tick, Announced>,
+    /// The inputs that were answered "accepted", by tick, of honest players and abusers alike. The log's
+    /// inputs must add up to the same, once those that are [`Life::unsettled`] are left out.
+    pub accepted: BTreeMap<Tick, Tally>,
+    /// Every honest input that is unsettled. If `lists_every_input`, then all other honest ones too.
+    pub inputs: Vec<SentInput>,
+    pub lists_every_input: bool,
+    /// In no order, and a tick may come more than once. Each must hold by itself.
+    pub final_views: Vec<FinalViews>,
+    /// Views of a process's own players' bodies are in `final_views` for every tick. Views of others are
+    /// there for one tick in this many. All copies in a process are compared with each other regardless.
+    pub strangers_stride: u32,
+    pub exact: Vec<Exact>,
+    pub glimpses: Vec<Glimpse>,
+    /// Indexed by whole seconds since `start`. It runs past the script's end, while answers are awaited.
+    pub seconds: Vec<Second>,
+    pub breaches: Breaches,
+}
+
+/// One body, from its join to its leaving or the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Life {
+    pub player: PlayerId,
+    pub body: BodyId,
+    /// The tick in which it joined, as the player was told.
+    pub since: Tick,
+    pub asked: Time,
+    pub admitted: Time,
+    pub asked_to_leave: Option<Time>,
+    /// When the venue confirmed that.
+    pub left: Option<Time>,
+    /// A player is honest if no abuse cue ever picked it.
+    pub abuses: Vec<Abuse>,
+    /// This body's share of [`Record::accepted`].
+    pub accepted: Tally,
+    /// The numbers that were sent, but got no answer or only "too old to tell". The log may hold each of
+    /// them once, or not at all.
+    pub unsettled: RoaringBitmap,
+    /// All that was sent to it, transport overhead included, and for how long it was in.
+    pub bytes_received: u64,
+    pub time_in: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefusedJoin {
+    pub player: PlayerId,
+    pub at: Time,
+    pub why: Turnaway,
+}
+
+/// A time for which an honest player who had a body had no connection.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outage {
+    pub player: PlayerId,
+    /// A `reconnect` cue cut it, and this is when the cue let it dial again. Otherwise the venue lost it,
+    /// and this is when it last heard from its gate.
+    pub scripted: bool,
+    pub from: Time,
+    /// When it was back in and had a frame. This includes what its own link added to the exchange.
+    pub playing_again: Option<Time>,
+}
+
+/// A final tick, as gates announced it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Announced {
+    pub digest: Digest,
+    pub first_heard: Time,
+}
+
+impl Life {
+    pub fn is_honest(&self) -> bool {
+        self.abuses.is_empty()
+    }
+
+    pub fn mean_kbit_per_s(&self) -> f64 {
+        self.bytes_received as f64 * 0.008 / self.time_in.as_secs_f64().max(1.0)
+    }
+}
+
+impl Record {
+    /// Adds what another part of the same crowd saw.
+    pub fn join(&mut self, other: Record) {
+        self.parts.extend(other.parts);
+        self.players_wanted += other.players_wanted;
+        self.connections += other.connections;
+        other.schedules.into_iter().for_each(|schedule| self.note_schedule(schedule));
+        self.lives.extend(other.lives);
+        self.refused_joins.extend(other.refused_joins);
+        self.outages.extend(other.outages);
+        other.announced.into_iter().for_each(|(tick, announced)| self.note_announced(tick, announced));
+        other.accepted.into_iter().for_each(|(tick, tally)| *self.accepted.entry(tick).or_default() += tally);
+        self.inputs.extend(other.inputs);
+        self.final_views.extend(other.final_views);
+        self.exact.extend(other.exact);
+        self.glimpses.extend(other.glimpses);
+        other.seconds.iter().enumerate().for_each(|(index, second)| self.second_mut(index).join(second));
+        self.breaches.join(other.breaches);
+    }
+
+    pub fn note_schedule(&mut self, schedule: Schedule) {
+        if !self.schedules.contains(&schedule) {
+            self.schedules.push(schedule);
+            self.schedules.sort_by_key(|schedule| (schedule.tick, schedule.starts));
+        }
+    }
+
+    pub fn note_announced(&mut self, tick: Tick, announced: Announced) {
+        let known = self.announced.entry(tick).or_insert(announced);
+        known.first_heard = known.first_heard.min(announced.first_heard);
+        if known.digest != announced.digest {
+            let detail = format!("tick {tick} has the digests {} and {}", known.digest, announced.digest);
+            self.breaches.note(BreachKind::DigestsDiffer, announced.first_heard, || detail);
+        }
+    }
+
+    pub fn second_mut(&mut self, index: usize) -> &mut Second {
+        if self.seconds.len() <= index {
+            self.seconds.resize_with(index + 1, Second::default);
+        }
+        &mut self.seconds[index]
+    }
+
+    /// The sum of the seconds that `counts`, given when each begins and ends.
+    pub fn total(&self, counts: impl Fn(Time, Time) -> bool) -> Second {
+        let time = |index: usize| self.start + Duration::from_secs(index as u64);
+        let mut total = Second::default();
+        for (index, second) in self.seconds.iter().enumerate() {
+            if counts(time(index), time(index + 1)) {
+                total.join(second);
+            }
+        }
+        total
+    }
+
+    /// Why the run is void, if the bots fell behind their script: by a tick more than once in a hundred
+    /// times, or ever by a second.
+    pub fn fell_behind(&self) -> Option<String> {
+        let behind = self.total(|_, _| true).behind_script_ms;
+        let (p99, worst) = (behind.quantile(0.99)?, behind.max()?);
+        (p99 > quayside_wire::TICK.as_secs_f64() * 1000.0 || worst > 1000.0).then(|| {
+            format!("the bots fell behind their script, by {p99:.0} ms at p99 and {worst:.0} ms at worst")
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! The figures of one second, so that the checker can leave out the warm-up and the faults.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Band, InputCounts, Samples};
+
+/// Honest players only. A sample belongs to the second in which it was taken, which for a latency is its
+/// end. An input is counted in the second in which it first went onto the socket, or else was made.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Second {
+    /// Indexed by [`Band`].
+    pub inputs: [InputCounts; Band::COUNT],
+    /// Inputs that were accepted, though they went onto the socket more than [`Second::CLOCK_SLACK_MS`]
+    /// after their window had closed. Only a wrong clock in the venue excuses one.
+    pub accepted_late: u64,
+    /// From an input's first going onto the socket to its first answer, accepted or refused.
+    pub ack_extra_ms: Samples,
+    /// From the start of a tick to a frame with its provisional state.
+    pub provisional_age_ms: Samples,
+    /// From the start of a tick to a frame with its final state.
+    pub final_age_ms: Samples,
+    /// From an accepted input's arrival, or its tick's start if that is later, to the first frame whose
+    /// provisional state has it, or a later input of the same body.
+    pub input_shows_ms: Samples,
+    /// From the first provisional place of a player's own body in a tick to its final one.
+    pub correction_cm: Samples,
+    /// What one player was sent in about this second, transport overhead included.
+    pub kbit: Samples,
+    /// Between two whole coarse grids.
+    pub grid_gap_ms: Samples,
+    /// Ticks that went by for players who were in and connected, and how many ticks' provisional and final
+    /// views of their own bodies they got. At 30 Hz the three are equal.
+    pub player_ticks: u64,
+    pub own_provisional: u64,
+    pub own_final: u64,
+    /// Final views received, of any body. Each was compared with every other copy in its process.
+    pub final_views: u64,
+    /// How late the bots did what was due.
+    pub behind_script_ms: Samples,
+    /// CPU time that the bots' processes used.
+    pub bot_cpu_micros: u64,
+}
+
+impl Second {
+    /// How far the venue's clock may be from the bots' without a fault.
+    pub const CLOCK_SLACK_MS: u64 = 10;
+
+    pub fn all_inputs(&self) -> InputCounts {
+        let mut all = InputCounts::default();
+        self.inputs.iter().for_each(|&band| all += band);
+        all
+    }
+
+    pub fn join(&mut self, other: &Second) {
+        self.inputs.iter_mut().zip(other.inputs).for_each(|(ours, theirs)| *ours += theirs);
+        self.accepted_late += other.accepted_late;
+        self.ack_extra_ms.join(&other.ack_extra_ms);
+        self.provisional_age_ms.join(&other.provisional_age_ms);
+        self.final_age_ms.join(&other.final_age_ms);
+        self.input_shows_ms.join(&other.input_shows_ms);
+        self.correction_cm.join(&other.correction_cm);
+        self.kbit.join(&other.kbit);
+        self.grid_gap_ms.join(&other.grid_gap_ms);
+        self.player_ticks += other.player_ticks;
+        self.own_provisional += other.own_provisional;
+        self.own_final += other.own_final;
+        self.final_views += other.final_views;
+        self.behind_script_ms.join(&other.behind_script_ms);
+        self.bot_cpu_micros += other.bot_cpu_micros;
+    }
+}

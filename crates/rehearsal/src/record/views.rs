@@ -1,0 +1,91 @@
+//! What players were shown, for the checker to hold against the replay.
+
+use std::hash::{Hash, Hasher};
+
+use quayside_wire::Time;
+use quayside_world::{BodyId, StateSum, Tick};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+/// The finaliser of SplitMix64 (Steele, Lea and Flood, 2014).
+pub(crate) const fn mix(word: u64) -> u64 {
+    let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
+}
+
+/// A body's id in the upper half, and a hash of its view in the lower. Never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ViewMark(pub u64);
+
+impl ViewMark {
+    pub fn of(body: BodyId, view: &impl Hash) -> ViewMark {
+        let mut hasher = std::hash::DefaultHasher::new();
+        view.hash(&mut hasher);
+        ViewMark(u64::from(body.0) << 32 | hasher.finish() >> 32 | 1)
+    }
+
+    pub fn body(self) -> BodyId {
+        BodyId((self.0 >> 32) as u32)
+    }
+}
+
+/// The final views of some bodies in one tick, as they were received.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FinalViews {
+    pub tick: Tick,
+    pub bodies: RoaringBitmap,
+    sum: u64,
+}
+
+impl FinalViews {
+    /// Each body may come once.
+    pub fn of(tick: Tick, marks: impl IntoIterator<Item = ViewMark>) -> FinalViews {
+        let mut views = FinalViews { tick, bodies: RoaringBitmap::new(), sum: 0 };
+        for mark in marks {
+            views.bodies.insert(mark.body().0);
+            views.sum = views.sum.wrapping_add(mix(mark.0));
+        }
+        views.bodies.optimize();
+        views
+    }
+
+    /// Whether players got exactly the true views. `truth` gives none for a body that is not in the tick.
+    pub fn agree_with(&self, mut truth: impl FnMut(BodyId) -> Option<ViewMark>) -> bool {
+        let add = |sum: u64, body| Some(sum.wrapping_add(mix(truth(BodyId(body))?.0)));
+        self.bodies.iter().try_fold(0, add) == Some(self.sum)
+    }
+}
+
+/// A query for a body's exact final state, and what came of it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exact {
+    pub asked: Time,
+    pub tick: Tick,
+    pub body: BodyId,
+    pub answered: bool,
+    /// `StateSum::of(&[body])`. None if the venue said that the tick has no such body, or did not answer.
+    pub state: Option<StateSum>,
+}
+
+/// Everyone that one honest player was shown in a run of consecutive ticks. Glimpses are a sample.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Glimpse {
+    pub body: BodyId,
+    /// One for each of [`Glimpse::TICKS`] ticks, in order, even if nothing came for it.
+    pub frames: Vec<GlimpsedFrame>,
+}
+
+impl Glimpse {
+    /// A body that is sent at 5 Hz or better comes at least once in this many ticks.
+    pub const TICKS: u64 = 6;
+}
+
+/// Whose provisional and whose final state in this tick came, the player's own included.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GlimpsedFrame {
+    pub tick: Tick,
+    pub provisional: Vec<BodyId>,
+    pub fin: Vec<BodyId>,
+}

@@ -1,9 +1,26 @@
-//! The protocol between a player and a gate.
+//! The protocol between a player and a gate. docs/protocol.md gives it byte by byte.
+//!
+//! To send, [`Up::encode`] or [`Down::encode`] one or more messages into a packet. To receive, find its
+//! [`envelopes`] and decode each.
 
 mod answer;
+mod bytes;
+mod down;
+mod frame;
+mod packet;
 mod ticket;
 mod time;
+mod up;
+mod venue;
+mod view;
 
 pub use answer::{Answer, PlayerId, Refusal, Turnaway};
+pub use bytes::Malformed;
+pub use down::{Close, Down, Finding, MAX_ANSWERS, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome};
+pub use frame::{Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, NEAREST, Scene, Section, Tier};
+pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use ticket::{Area, BadKey, BadTicket, MAX_TICKET_BYTES, Ticket, TicketChecker, TicketIssuer};
-pub use time::{FINAL_WITHIN, INPUT_WINDOW, MAX_LEAD_TICKS, Schedule, TICK, Time};
+pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, MAX_LEAD_TICKS, Schedule, TICK, Time};
+pub use up::{MAX_INPUTS, Stamped, Up};
+pub use venue::{VENUE_PART_BYTES, describe_venue, read_venue, venue_tag};
+pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};

@@ -1,0 +1,274 @@
+//! What a gate says to a player.
+
+use quayside_world::{Body, BodyId, Digest, InputNumber, Tick};
+
+use crate::bytes::{Field, Reader, Step, codes, fields};
+use crate::packet::enclose;
+use crate::{Answer, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat, Time, Turnaway};
+
+/// The most answers in one message, so that it fits a datagram whatever their numbers and ticks are.
+pub const MAX_ANSWERS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Down<'a> {
+    /// The reply to a hello, and to each repeat of it. Also sent when its `terms` change.
+    Welcome(Welcome),
+    TurnedAway(TurnedAway),
+    Pong(Pong),
+    /// An input that is sent again gets its answer again.
+    Answers(Vec<(InputNumber, Answer)>),
+    /// Some of what the player sent was dropped unread. It has no answer, and may be sent again.
+    SlowDown { retry_ms: u16 },
+    Frame(Frame<'a>),
+    /// The leaving is committed.
+    Left { body: BodyId },
+    Exact { tick: Tick, body: BodyId, finding: Finding },
+    VenuePart(VenuePart<'a>),
+    /// Please connect to another gate, and say hello there. This one serves the player until then.
+    /// An empty address means any other gate.
+    Move { address: &'a str },
+    /// The seat is freed, and its body stays. A connection with no other seat ends too.
+    Close(Close<'a>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Welcome {
+    pub attempt: u32,
+    pub player: PlayerId,
+    pub body: BodyId,
+    /// The tick in which the body joined, and the first for which it can have an input.
+    pub since: Tick,
+    /// The highest number that is known to have an answer. A client with no memory goes on after it.
+    pub last_input: InputNumber,
+    pub terms: Terms,
+}
+
+/// What is the same for everyone, and seldom changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// Of two terms, the one with the higher version is the newer, whichever gate they came from.
+    pub version: u64,
+    pub schedule: Schedule,
+    /// The [`venue_tag`](crate::venue_tag) of the venue's description. When it changes, ask for that again.
+    pub venue: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TurnedAway {
+    pub attempt: u32,
+    pub reason: Turnaway,
+    pub retry_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pong {
+    pub echo: u64,
+    /// When the ping reached the gate, and when this was written, on the venue's clock.
+    pub received: Time,
+    pub sent: Time,
+    pub terms: Terms,
+}
+
+/// The reply to a query for exact state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// With the tick's digest.
+    Found(Digest, Body),
+    /// The body was not in the venue in that tick.
+    Absent,
+    NotFinalYet,
+    NoLongerKept,
+    /// The player asks too often, or a node did not reply.
+    TryAgain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VenuePart<'a> {
+    pub tag: u32,
+    /// The length of the whole description, and where these bytes start in it.
+    pub total: u32,
+    pub offset: u32,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Close<'a> {
+    /// The attempt that this ends, or 0 if the seat had none.
+    pub attempt: u32,
+    pub reason: Reason,
+    /// A sentence for a person.
+    pub why: &'a str,
+}
+
+/// Why a seat or a connection was closed. Its code is also the transport's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reason {
+    Malformed,
+    Version,
+    BadTicket,
+    /// It named a body that is not its own.
+    Forbidden,
+    /// The same player has taken another seat at this gate.
+    Replaced,
+    /// It said nothing for too long.
+    Idle,
+    /// The gate is leaving. Come back through another.
+    Draining,
+    /// It sent far more than any client needs to.
+    Flood,
+    /// The body is no longer in the venue.
+    ShownOut,
+}
+
+codes!(Reason {
+    Malformed = 1, Version = 2, BadTicket = 3, Forbidden = 4, Replaced = 5, Idle = 6, Draining = 7, Flood = 8,
+    ShownOut = 9
+});
+codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4 });
+
+fields! {
+    Welcome { attempt, player, body, since, last_input, terms }
+    Terms { version, schedule, venue }
+    TurnedAway { attempt, reason, retry_ms }
+    Pong { echo, received, sent, terms }
+}
+
+const CLOSE: u8 = 128;
+const WELCOME: u8 = 129;
+const TURNED_AWAY: u8 = 130;
+const PONG: u8 = 131;
+const ANSWERS: u8 = 132;
+const SLOW_DOWN: u8 = 133;
+pub(crate) const FRAME: u8 = 134;
+const LEFT: u8 = 135;
+const EXACT: u8 = 136;
+const VENUE_PART: u8 = 137;
+const MOVE: u8 = 138;
+
+impl<'a> Down<'a> {
+    /// Appends this message to a packet.
+    pub fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
+        match self {
+            Down::Welcome(welcome) => enclose(WELCOME, seat, out, |out| welcome.put(out)),
+            Down::TurnedAway(refusal) => enclose(TURNED_AWAY, seat, out, |out| refusal.put(out)),
+            Down::Pong(pong) => enclose(PONG, seat, out, |out| pong.put(out)),
+            Down::Answers(answers) => Down::encode_answers(seat, answers, out),
+            Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
+            Down::Frame(frame) => enclose(FRAME, seat, out, |out| out.extend_from_slice(frame.contents())),
+            Down::Left { body } => enclose(LEFT, seat, out, |out| body.put(out)),
+            Down::Exact { tick, body, finding } => enclose(EXACT, seat, out, |out| {
+                tick.put(out);
+                body.put(out);
+                finding.put(out);
+            }),
+            Down::VenuePart(part) => enclose(VENUE_PART, seat, out, |out| {
+                [part.tag, part.total, part.offset].iter().for_each(|field| field.put(out));
+                out.extend_from_slice(part.bytes);
+            }),
+            Down::Move { address } => enclose(MOVE, seat, out, |out| out.extend(address.bytes())),
+            Down::Close(close) => enclose(CLOSE, seat, out, |out| {
+                close.attempt.put(out);
+                close.reason.put(out);
+                out.extend(close.why.bytes());
+            }),
+        }
+    }
+
+    /// Appends an `Answers` message of at most [`MAX_ANSWERS`]. Each number and each tick is a step from
+    /// the one before, so a far player's many repeats cost three bytes each.
+    pub fn encode_answers(seat: Seat, answers: &[(InputNumber, Answer)], out: &mut Vec<u8>) {
+        enclose(ANSWERS, seat, out, |out| {
+            let (mut last_number, mut last_tick) = (0, 0);
+            for &(InputNumber(number), answer) in answers {
+                Step(i64::from(number) - i64::from(last_number)).put(out);
+                last_number = number;
+                out.push(answer_code(answer));
+                if let Answer::Accepted(Tick(tick)) = answer {
+                    Step(tick.wrapping_sub(last_tick) as i64).put(out);
+                    last_tick = tick;
+                }
+            }
+        });
+    }
+
+    /// `None` is a kind that this version does not know, which a client skips.
+    pub fn decode(envelope: Envelope<'a>) -> Result<Option<Down<'a>>, Malformed> {
+        let mut from = envelope.contents();
+        let message = match envelope.kind {
+            WELCOME => Down::Welcome(from.get()?),
+            TURNED_AWAY => Down::TurnedAway(from.get()?),
+            PONG => Down::Pong(from.get()?),
+            ANSWERS => Down::Answers(answers(&mut from)?),
+            SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
+            FRAME => Down::Frame(Frame::read(from.rest())?),
+            LEFT => Down::Left { body: from.get()? },
+            EXACT => Down::Exact { tick: from.get()?, body: from.get()?, finding: from.get()? },
+            VENUE_PART => {
+                let (tag, total, offset) = (from.get()?, from.get()?, from.get()?);
+                Down::VenuePart(VenuePart { tag, total, offset, bytes: from.rest() })
+            }
+            MOVE => Down::Move { address: from.text()? },
+            CLOSE => Down::Close(Close { attempt: from.get()?, reason: from.get()?, why: from.text()? }),
+            _ => return Ok(None),
+        };
+        from.end(Some(message))
+    }
+}
+
+fn answer_code(answer: Answer) -> u8 {
+    match answer {
+        Answer::Accepted(_) => 0,
+        Answer::Refused(Refusal::Late) => 1,
+        Answer::Refused(Refusal::Early) => 2,
+        Answer::Refused(Refusal::Absent) => 3,
+        Answer::TooOldToTell => 4,
+    }
+}
+
+fn answers(from: &mut Reader) -> Result<Vec<(InputNumber, Answer)>, Malformed> {
+    let mut answers = Vec::with_capacity(from.0.len() / 2);
+    let (mut number, mut tick) = (0u32, 0u64);
+    while !from.0.is_empty() {
+        number = number.wrapping_add(from.get::<Step>()?.0 as u32);
+        let answer = match from.get::<u8>()? {
+            0 => {
+                tick = tick.wrapping_add_signed(from.get::<Step>()?.0);
+                Answer::Accepted(Tick(tick))
+            }
+            1 => Answer::Refused(Refusal::Late),
+            2 => Answer::Refused(Refusal::Early),
+            3 => Answer::Refused(Refusal::Absent),
+            4 => Answer::TooOldToTell,
+            _ => return Err(Malformed("it has an unknown answer")),
+        };
+        answers.push((InputNumber(number), answer));
+    }
+    Ok(answers)
+}
+
+impl Field for Finding {
+    fn put(&self, out: &mut Vec<u8>) {
+        match self {
+            Finding::Found(digest, body) => {
+                out.push(0);
+                digest.put(out);
+                body.put(out);
+            }
+            Finding::Absent => out.push(1),
+            Finding::NotFinalYet => out.push(2),
+            Finding::NoLongerKept => out.push(3),
+            Finding::TryAgain => out.push(4),
+        }
+    }
+
+    fn get(from: &mut Reader) -> Result<Finding, Malformed> {
+        Ok(match from.get::<u8>()? {
+            0 => Finding::Found(from.get()?, from.get()?),
+            1 => Finding::Absent,
+            2 => Finding::NotFinalYet,
+            3 => Finding::NoLongerKept,
+            4 => Finding::TryAgain,
+            _ => return Err(Malformed("it has an unknown finding")),
+        })
+    }
+}

@@ -1,0 +1,122 @@
+//! What a player says to a gate. Any of it may be lost, doubled or overtaken, so the player repeats each
+//! thing until it has its reply.
+
+use quayside_world::{BodyId, InputNumber, Intent, Tick};
+
+use crate::bytes::{Field, Reader, fields};
+use crate::packet::enclose;
+use crate::{Envelope, Malformed, Seat};
+
+/// The most inputs in one message. A client that has more unanswered sends several messages.
+pub const MAX_INPUTS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Up<'a> {
+    /// Asks for the ticket's body, or a new one. The reply is `Welcome`, `TurnedAway` or `Close`.
+    Hello {
+        version: u16,
+        /// The same in repeats, and higher for each new try on this seat: after being turned away, closed,
+        /// or having left. It keeps a stray copy of an old hello from bringing a player back.
+        attempt: u32,
+        ticket: &'a str,
+    },
+    /// Asks for the time. It needs no ticket. `echo` comes back as it is.
+    Ping { echo: u64 },
+    /// Every input that has no answer yet.
+    Inputs { body: BodyId, inputs: Vec<Stamped> },
+    /// Takes the body out of the venue. The reply is `Left`.
+    Leave { body: BodyId },
+    /// Asks for a body's exact final state. The reply is `Exact`.
+    AskExact { tick: Tick, body: BodyId },
+    /// Asks for the venue's description from this byte on. The reply is `VenuePart`.
+    AskVenue { offset: u32 },
+    /// Frees the seat, as the end of a connection would. The body stays. No reply.
+    Bye { attempt: u32 },
+}
+
+/// An input as its player sends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamped {
+    pub number: InputNumber,
+    pub tick: Tick,
+    pub intent: Intent,
+}
+
+fields! { Stamped { number, tick, intent } }
+
+const HELLO: u8 = 1;
+const PING: u8 = 2;
+const INPUTS: u8 = 3;
+const LEAVE: u8 = 4;
+const ASK_EXACT: u8 = 5;
+const ASK_VENUE: u8 = 6;
+const BYE: u8 = 7;
+
+impl<'a> Up<'a> {
+    /// Appends this message to a packet.
+    pub fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
+        match self {
+            Up::Hello { version, attempt, ticket } => enclose(HELLO, seat, out, |out| {
+                version.put(out);
+                attempt.put(out);
+                out.extend_from_slice(ticket.as_bytes());
+            }),
+            Up::Ping { echo } => enclose(PING, seat, out, |out| echo.put(out)),
+            Up::Inputs { body, inputs } => Up::encode_inputs(seat, *body, inputs.iter().copied(), out),
+            Up::Leave { body } => enclose(LEAVE, seat, out, |out| body.put(out)),
+            Up::AskExact { tick, body } => enclose(ASK_EXACT, seat, out, |out| {
+                tick.put(out);
+                body.put(out);
+            }),
+            Up::AskVenue { offset } => enclose(ASK_VENUE, seat, out, |out| offset.put(out)),
+            Up::Bye { attempt } => enclose(BYE, seat, out, |out| attempt.put(out)),
+        }
+    }
+
+    /// Appends an `Inputs` message of at most [`MAX_INPUTS`], without gathering them first.
+    pub fn encode_inputs(seat: Seat, body: BodyId, inputs: impl Iterator<Item = Stamped>, out: &mut Vec<u8>) {
+        enclose(INPUTS, seat, out, |out| {
+            body.put(out);
+            inputs.for_each(|input| input.put(out));
+        });
+    }
+
+    pub fn decode(envelope: Envelope<'a>) -> Result<Up<'a>, Malformed> {
+        let mut from = envelope.contents();
+        let message = match envelope.kind {
+            HELLO => hello(&mut from)?,
+            PING => Up::Ping { echo: from.get()? },
+            INPUTS => Up::Inputs { body: from.get()?, inputs: inputs(&mut from)? },
+            LEAVE => Up::Leave { body: from.get()? },
+            ASK_EXACT => Up::AskExact { tick: from.get()?, body: from.get()? },
+            ASK_VENUE => Up::AskVenue { offset: from.get()? },
+            BYE => Up::Bye { attempt: from.get()? },
+            _ => return Err(Malformed("its kind is not one that a player sends")),
+        };
+        from.end(message)
+    }
+}
+
+/// Only the version of another version's hello can be read, which is enough to say why it is refused.
+fn hello<'a>(from: &mut Reader<'a>) -> Result<Up<'a>, Malformed> {
+    let version = from.get()?;
+    if version == crate::VERSION {
+        return Ok(Up::Hello { version, attempt: from.get()?, ticket: from.text()? });
+    }
+    let attempt = from.get().unwrap_or(0);
+    from.rest();
+    Ok(Up::Hello { version, attempt, ticket: "" })
+}
+
+fn inputs(from: &mut Reader) -> Result<Vec<Stamped>, Malformed> {
+    const STAMPED_BYTES: usize = 16;
+    let count = from.0.len().div_ceil(STAMPED_BYTES);
+    if count > MAX_INPUTS {
+        return Err(Malformed("it holds more than 64 inputs"));
+    }
+    let mut inputs = Vec::with_capacity(count);
+    for _ in 0..count {
+        inputs.push(from.get()?);
+    }
+    Ok(inputs)
+}

@@ -7,6 +7,7 @@ pub mod control;
 pub mod event;
 pub mod finality;
 pub mod follower;
+pub mod gate;
 pub mod message;
 pub mod packed;
 pub mod part;

@@ -18,15 +18,25 @@ pub enum Down<'a> {
     /// An input that is sent again gets its answer again.
     Answers(Vec<(InputNumber, Answer)>),
     /// Some of what the player sent was dropped unread. It has no answer, and may be sent again.
-    SlowDown { retry_ms: u16 },
+    SlowDown {
+        retry_ms: u16,
+    },
     Frame(Frame<'a>),
     /// The leaving is committed.
-    Left { body: BodyId },
-    Exact { tick: Tick, body: BodyId, finding: Finding },
+    Left {
+        body: BodyId,
+    },
+    Exact {
+        tick: Tick,
+        body: BodyId,
+        finding: Finding,
+    },
     VenuePart(VenuePart<'a>),
     /// Please connect to another gate, and say hello there. This one serves the player until then.
     /// An empty address means any other gate.
-    Move { address: &'a str },
+    Move {
+        address: &'a str,
+    },
     /// The seat is freed, and its body stays. A connection with no other seat ends too.
     Close(Close<'a>),
 }

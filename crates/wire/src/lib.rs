@@ -17,7 +17,9 @@ mod view;
 pub use answer::{Answer, PlayerId, Refusal, Turnaway};
 pub use bytes::Malformed;
 pub use down::{Close, Down, Finding, MAX_ANSWERS, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome};
-pub use frame::{Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, NEAREST, Scene, Section, Tier};
+pub use frame::{
+    Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, NEAREST, Scene, Section, Tier,
+};
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use ticket::{Area, BadKey, BadTicket, MAX_TICKET_BYTES, Ticket, TicketChecker, TicketIssuer};
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, MAX_LEAD_TICKS, Schedule, TICK, Time};

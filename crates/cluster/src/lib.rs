@@ -11,6 +11,7 @@ pub mod gate;
 pub mod message;
 pub mod packed;
 pub mod part;
+pub mod placement;
 
 pub use address::{Address, Layout};
 pub use event::Event;

@@ -7,10 +7,13 @@
 
 mod act;
 mod body;
+mod cutter;
 mod digest;
 mod ground;
+mod groups;
 mod ids;
 mod input;
+mod islands;
 mod piece;
 pub mod scenes;
 mod si;
@@ -21,10 +24,13 @@ mod world;
 
 pub use act::act_all;
 pub use body::{Body, MAX_MOVE};
+pub use cutter::{Cutter, Parcel};
 pub use digest::{Digest, Roster, StateSum};
 pub use ground::Ground;
+pub use groups::Groups;
 pub use ids::{BodyId, TICKS_PER_SECOND, Tick};
 pub use input::{Input, InputNumber, Intent, Stance};
+pub use islands::{Churn, Island, Islands, Wholeness};
 pub use piece::Piece;
 pub use solver::{HALO_DEPTH, REACH, Solver, Touch, may_touch, passed_through};
 pub use space::{Axis, Bounds, Place, UNITS_PER_METRE, metres, units};

@@ -40,6 +40,12 @@ pub enum Axis {
     Y,
 }
 
+impl Axis {
+    pub fn other(self) -> Axis {
+        if self == Axis::X { Axis::Y } else { Axis::X }
+    }
+}
+
 /// A rectangle on the ground, edges included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bounds {

@@ -2,11 +2,13 @@
 
 mod archive;
 mod log;
+mod survey;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::*;
 pub use self::log::*;
+pub use self::survey::*;
 use crate::control::Proposal;
 use crate::finality::Announcement;
 
@@ -41,6 +43,7 @@ messages! {
     // With the directors.
     Subscribe,
     Announcement,
+    Survey,
 
     // Between sim nodes.
 

@@ -1,0 +1,52 @@
+//! What the leading director is told of where bodies and islands are.
+
+use bytemuck::{Pod, Zeroable};
+use quayside_world::{BodyId, Place, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::control::LotId;
+use crate::packed::Packed;
+
+/// A lot's owner to the leading director, a few times a second. It is only advice: any placement is correct.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Survey {
+    pub tick: Tick,
+    pub lot: LotId,
+    /// Sightings are measured from here, in steps of `step` units.
+    pub origin: Place,
+    pub step: u16,
+    /// By id: the bodies that the lot moved through this tick, which is before its joins and leaves.
+    pub sightings: Packed<Sighting>,
+    /// The other lot reports each of these too.
+    pub contacts: Packed<Contact>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Sighting {
+    pub body: BodyId,
+    pub steps: [u16; 2],
+    /// The index of the sighting that stands for its island, which is its own if it touches nobody.
+    pub island: u32,
+}
+
+/// A touch between a body of this lot and a body of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Contact {
+    /// The index of our body's sighting.
+    pub ours: u32,
+    pub theirs: BodyId,
+    /// For how many ticks this lot has seen the island that they are in.
+    pub lasted: u32,
+}
+
+impl Survey {
+    pub fn place(&self, sighting: &Sighting) -> Place {
+        let [east, north] = sighting.steps.map(|steps| u32::from(steps) * u32::from(self.step));
+        Place {
+            x: self.origin.x.saturating_add_unsigned(east),
+            y: self.origin.y.saturating_add_unsigned(north),
+        }
+    }
+}

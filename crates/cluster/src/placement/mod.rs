@@ -1,0 +1,17 @@
+//! Which lot each body should be in. Each owner's [`Surveyor`] follows its islands, and the leading
+//! director's [`Planner`] turns their surveys into handoffs.
+//!
+//! Halos make any placement correct, so all this is about cost: islands whole, lots compact and of about
+//! one size, and few handoffs.
+
+mod census;
+mod planner;
+mod sizing;
+mod surveyor;
+
+pub use planner::{Brief, Planner};
+pub use sizing::{budget, lots_wanted};
+pub use surveyor::Surveyor;
+
+/// A survey is taken of every tick that is a multiple of this.
+pub const SURVEY_EVERY: u64 = 6;

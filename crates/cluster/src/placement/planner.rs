@@ -1,0 +1,57 @@
+//! From surveys to handoffs.
+
+use std::sync::Arc;
+
+use quayside_world::{Bounds, Cutter};
+
+use super::budget;
+use super::census::{Census, Parcels};
+use crate::control::{Handoff, LotId, Orders, Plan};
+use crate::message::Survey;
+
+/// All the ground that any venue can have.
+const EVERYWHERE: Bounds = Bounds::from_metres([0.0, 0.0, 30_000.0, 30_000.0]);
+
+/// What a plan is made from.
+#[derive(Clone, Debug, Default)]
+pub struct Brief {
+    /// Of one tick, from every lot that had anyone in it.
+    pub surveys: Vec<Survey>,
+    /// Those that have been sealed since that tick, in order, so that their handoffs are not made again.
+    pub orders: Vec<Arc<Orders>>,
+    /// How many lots to spread the crowd over. Any lot beyond them is emptied.
+    pub lots: usize,
+}
+
+/// It remembers its cuts only so as to move few bodies: a new one can take over at any time.
+#[derive(Debug, Default)]
+pub struct Planner {
+    cutter: Cutter,
+}
+
+impl Planner {
+    /// Handoffs, and landings for every lot. The cast is left to the director.
+    pub fn plan(&mut self, brief: Brief) -> Plan {
+        let mut census = Census::of(&brief.surveys);
+        brief.orders.iter().flat_map(|orders| &orders.handoffs).for_each(|handoff| census.hand_off(handoff));
+        let mut parcels = census.parcels(budget(census.people.len(), brief.lots));
+        self.cutter.cut(&mut parcels.list, brief.lots);
+        let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
+        Plan { cast: None, handoffs: handoffs(&census, &parcels), landings: landings.collect() }
+    }
+}
+
+/// By giver, then by taker.
+fn handoffs(census: &Census, parcels: &Parcels) -> Vec<Handoff> {
+    let mut takers = vec![LotId::default(); parcels.list.len()];
+    parcels.list.iter().for_each(|parcel| takers[parcel.label as usize] = LotId(parcel.piece));
+    let everyone = census.people.iter().zip(&parcels.labels);
+    let moves = everyone.map(|(person, &label)| ((person.lot, takers[label as usize]), person.body));
+    let mut moves: Vec<_> = moves.filter(|((giver, taker), _)| giver != taker).collect();
+    moves.sort_unstable();
+    let handoff = |moves: &[((LotId, LotId), _)]| {
+        let (giver, taker) = moves[0].0;
+        Handoff { giver, taker, bodies: moves.iter().map(|&(_, body)| body).collect() }
+    };
+    moves.chunk_by(|a, b| a.0 == b.0).map(handoff).collect()
+}

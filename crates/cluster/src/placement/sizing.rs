@@ -1,0 +1,44 @@
+//! How many lots a crowd is spread over. Smaller lots step sooner, but more of each is halo, and a tick
+//! waits for the slowest of more machines.
+
+/// A lot's size when nodes are plentiful.
+const USUAL_LOT: usize = 850;
+/// While there are few lots, one is added for this many bodies, so that a small show uses its nodes too.
+const SMALL_LOT: usize = 400;
+const FEW_LOTS: usize = 8;
+
+/// How many lots to spread `bodies` over: at least one, and at most one for each healthy node. Lots are
+/// added as the crowd grows, but not dropped until it has shrunk by a quarter.
+pub fn lots_wanted(bodies: usize, healthy_nodes: usize, lots_now: usize) -> usize {
+    lots_now.clamp(lots_for(bodies, healthy_nodes), lots_for(bodies + bodies / 3, healthy_nodes))
+}
+
+/// The largest island that fits a node: one lot's share of the crowd. It makes no difference whether
+/// `nodes` counts all healthy nodes or only the lots that [`lots_wanted`] made of them.
+pub fn budget(bodies: usize, nodes: usize) -> usize {
+    bodies.div_ceil(lots_for(bodies, nodes))
+}
+
+fn lots_for(bodies: usize, nodes: usize) -> usize {
+    bodies.div_ceil(USUAL_LOT).max(bodies.div_ceil(SMALL_LOT).min(FEW_LOTS)).min(nodes).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_show_uses_the_nodes_that_it_needs_of_those_that_it_has() {
+        let shows = [(0, 0), (300, 8), (2_000, 8), (8_500, 16), (40_000, 400), (40_000, 8)];
+        assert_eq!(shows.map(|(bodies, nodes)| lots_wanted(bodies, nodes, 0)), [1, 1, 5, 10, 48, 8]);
+    }
+
+    #[test]
+    fn one_player_who_comes_and_goes_does_not_add_and_drop_a_lot() {
+        for bodies in 3..50_000 {
+            let lots = lots_wanted(bodies + 1, 400, 0);
+            assert_eq!(lots_wanted(bodies, 400, lots), lots);
+            assert_eq!(budget(bodies, lots), budget(bodies, 400));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! One straight cut: where it is best made, and who falls on which side.
+
+use super::Parcel;
+use crate::{Axis, Bounds, units};
+
+/// How far a parcel may stray over a cut before it changes sides. More saves handoffs of those who only
+/// sway, and widens every halo.
+const SLACK: i32 = units(0.5);
+/// Whoever is this close to a cut is in the halo of the other side.
+const SEAM: i32 = units(4.0);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Cut {
+    pub axis: Axis,
+    pub at: i32,
+}
+
+/// For each piece, which way its parcels lean: -1 if it is on the low side of the cut in hand, 1 if it is on
+/// the high side, and 0 if it is on neither.
+pub struct Leanings(Vec<i8>);
+
+impl Leanings {
+    pub fn new(pieces: usize) -> Leanings {
+        Leanings(vec![0; pieces])
+    }
+
+    pub fn set(&mut self, low: &[u16], high: &[u16]) {
+        self.0.fill(0);
+        low.iter().for_each(|&piece| self.0[usize::from(piece)] = -1);
+        high.iter().for_each(|&piece| self.0[usize::from(piece)] = 1);
+    }
+
+    /// Where a parcel counts as being.
+    fn along(&self, axis: Axis, parcel: &Parcel) -> i32 {
+        let leaning = self.0.get(usize::from(parcel.piece)).copied().unwrap_or(0);
+        parcel.centre.along(axis).saturating_add(i32::from(leaning) * SLACK)
+    }
+}
+
+impl Cut {
+    /// The cut that comes nearest to leaving `wanted` weight on its low side.
+    pub fn leaving(mut wanted: u64, axis: Axis, parcels: &[Parcel], leanings: &Leanings) -> Cut {
+        let mut keys: Vec<_> =
+            parcels.iter().map(|parcel| (leanings.along(axis, parcel), parcel.weight)).collect();
+        let (mut rest, mut at) = (&mut keys[..], 0);
+        // Quickselect, by weight and not by count.
+        while !rest.is_empty() {
+            let (below, &mut (key, weight), above) = rest.select_nth_unstable(rest.len() / 2);
+            let low: u64 = below.iter().map(|&(_, weight)| u64::from(weight)).sum();
+            if low + u64::from(weight / 2) >= wanted {
+                (rest, at) = (below, key);
+            } else {
+                (rest, at) = (above, key.saturating_add(1));
+                wanted = wanted.saturating_sub(low + u64::from(weight));
+            }
+        }
+        Cut { axis, at }
+    }
+
+    pub fn weight_below(self, parcels: &[Parcel], leanings: &Leanings) -> u64 {
+        parcels
+            .iter()
+            .map(|parcel| u64::from(parcel.weight) * u64::from(self.is_below(parcel, leanings)))
+            .sum()
+    }
+
+    /// The weight that has to be sent across it in every tick.
+    pub fn seam(self, parcels: &[Parcel]) -> u64 {
+        let near = |parcel: &&Parcel| parcel.centre.along(self.axis).abs_diff(self.at) <= SEAM.unsigned_abs();
+        weight(parcels.iter().filter(near))
+    }
+
+    /// The low side, and the high side.
+    pub fn divide<'a>(self, parcels: &'a mut [Parcel], leanings: &Leanings) -> [&'a mut [Parcel]; 2] {
+        let mut below = 0;
+        for index in 0..parcels.len() {
+            parcels.swap(below, index);
+            below += usize::from(self.is_below(&parcels[below], leanings));
+        }
+        parcels.split_at_mut(below).into()
+    }
+
+    pub fn halves(self, cell: Bounds) -> [Bounds; 2] {
+        let at = self.at.clamp(cell.min.along(self.axis), cell.max.along(self.axis));
+        let (mut low, mut high) = (cell, cell);
+        match self.axis {
+            Axis::X => (low.max.x, high.min.x) = (at, at),
+            Axis::Y => (low.max.y, high.min.y) = (at, at),
+        }
+        [low, high]
+    }
+
+    fn is_below(self, parcel: &Parcel, leanings: &Leanings) -> bool {
+        leanings.along(self.axis, parcel) < self.at
+    }
+}
+
+pub fn weight<'a>(parcels: impl IntoIterator<Item = &'a Parcel>) -> u64 {
+    parcels.into_iter().map(|parcel| u64::from(parcel.weight)).sum()
+}

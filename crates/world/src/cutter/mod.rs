@@ -1,0 +1,66 @@
+//! Divides a crowd into compact pieces of about equal weight, and moves few when it does so again.
+//!
+//! It is recursive coordinate bisection (Berger and Bokhari, 1987) with a memory: a cut stays where it
+//! is until one side is too heavy or the crowd has changed its shape, and whoever is close to a cut stays
+//! on the side that they were on. It deals in *parcels*, which it never divides: a whole island, or one
+//! body of an island that is too big.
+
+mod cut;
+mod tree;
+
+use crate::{Bounds, Place};
+use tree::{Round, Tree};
+
+/// Something to be kept in one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Parcel {
+    pub centre: Place,
+    pub weight: u32,
+    /// The piece that it is in, or [`Parcel::NO_PIECE`].
+    pub piece: u16,
+    /// For the caller to know it by.
+    pub label: u32,
+}
+
+impl Parcel {
+    pub const NO_PIECE: u16 = u16::MAX;
+}
+
+/// The cuts that were last made.
+#[derive(Clone, Debug, Default)]
+pub struct Cutter {
+    tree: Option<Tree>,
+    rounds: u64,
+}
+
+impl Cutter {
+    /// Asking whether a cut should be turned costs more than all the rest, so it is done once in this many.
+    const REVIEW_EVERY: u64 = 5;
+
+    /// Puts each parcel in a piece below `pieces`, and leaves them in another order.
+    pub fn cut(&mut self, parcels: &mut [Parcel], pieces: usize) {
+        let pieces = pieces.clamp(1, Parcel::NO_PIECE.into());
+        let mut loads = vec![0; pieces];
+        for parcel in &*parcels {
+            if let Some(load) = loads.get_mut(usize::from(parcel.piece)) {
+                *load += u64::from(parcel.weight);
+            }
+        }
+        let mut tree = match self.tree.take().and_then(|tree| tree.without_pieces_from(pieces as u16)) {
+            Some(tree) => tree.with_pieces_for(&loads),
+            None => Tree::Uncut((0..pieces as u16).collect()),
+        };
+        self.rounds += 1;
+        let mut round = Round::new(parcels, pieces, self.rounds.is_multiple_of(Self::REVIEW_EVERY));
+        tree.deal(parcels, &mut round);
+        self.tree = Some(tree);
+    }
+
+    /// Where in `ground` each piece is, give or take what overhangs its cuts. By piece.
+    pub fn cells(&self, ground: Bounds) -> Vec<(u16, Bounds)> {
+        let mut cells = Vec::new();
+        self.tree.iter().for_each(|tree| tree.list_cells(ground, &mut cells));
+        cells.sort_unstable_by_key(|&(piece, _)| piece);
+        cells
+    }
+}

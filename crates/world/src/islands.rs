@@ -1,0 +1,183 @@
+//! Islands: bodies that touch, directly or through others, followed from tick to tick.
+//!
+//! They are found afresh in every tick, which costs less than the step that found the touches. Nothing in
+//! the step depends on them: they say only what is best stepped together.
+
+use std::cmp::Reverse;
+use std::ops::AddAssign;
+
+use crate::{Body, BodyId, Groups, TICKS_PER_SECOND, Tick, Touch};
+
+/// Two or more bodies in contact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Island {
+    pub size: u32,
+    /// When it formed. An island lives on in its *heir*: the next tick's island that has the most of its
+    /// bodies, and at least two. The heir of several is as old as the one that gave it the most.
+    pub since: Tick,
+}
+
+/// What happened between two ticks. Here a body on its own counts as an island of one, so three that come
+/// together are two merges, whatever their sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Churn {
+    pub merges: u32,
+    pub splits: u32,
+}
+
+/// How well islands are placed. Bodies that touch nobody are left out, as they cannot be placed wrongly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wholeness {
+    /// Bodies in islands that fit the budget and have lasted a second.
+    pub counted: u64,
+    /// Those of them whose island has one owner.
+    pub whole: u64,
+    /// The most owners that any one island has.
+    pub most_pieces: usize,
+}
+
+/// The islands of the latest tick. It knows bodies by id, so they may come, go and change order.
+#[derive(Clone, Debug, Default)]
+pub struct Islands {
+    tick: Tick,
+    /// In the order of their lowest ids.
+    islands: Vec<Island>,
+    /// By id.
+    members: Vec<Member>,
+    groups: Groups,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Member {
+    id: BodyId,
+    /// Where it was among the bodies that were observed.
+    index: u32,
+    island: u32,
+}
+
+/// How many bodies went from an island of the tick before to one of this tick.
+#[derive(Clone, Copy, Debug)]
+struct Bequest {
+    from: u32,
+    to: u32,
+    bodies: usize,
+}
+
+impl Islands {
+    /// Takes in the next tick. The touches' indices are into `bodies`.
+    pub fn observe(
+        &mut self,
+        tick: Tick,
+        bodies: &[Body],
+        touches: impl IntoIterator<Item = Touch>,
+    ) -> Churn {
+        let (old_islands, old_members) =
+            (std::mem::take(&mut self.islands), std::mem::take(&mut self.members));
+        self.tick = tick;
+        self.find(bodies, touches);
+        let bequests = bequests(&old_members, &self.members);
+        self.inherit(&old_islands, &bequests);
+
+        let stayed: usize = bequests.iter().map(|bequest| bequest.bodies).sum();
+        let beyond_one_each =
+            |members: &[Member], islands: &[Island]| bequests.len() + members.len() - stayed - islands.len();
+        Churn {
+            merges: beyond_one_each(&self.members, &self.islands) as u32,
+            splits: beyond_one_each(&old_members, &old_islands) as u32,
+        }
+    }
+
+    pub fn list(&self) -> &[Island] {
+        &self.islands
+    }
+
+    /// Everyone who is in an island, by id: its index among the observed bodies, and its island's in
+    /// [`Islands::list`].
+    pub fn members(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.members.iter().map(|member| (member.index as usize, member.island as usize))
+    }
+
+    pub fn of(&self, body: BodyId) -> Option<Island> {
+        let at = self.members.binary_search_by_key(&body, |member| member.id).ok()?;
+        Some(self.islands[self.members[at].island as usize])
+    }
+
+    /// The size of the largest, or 0.
+    pub fn largest(&self) -> usize {
+        self.islands.iter().map(|island| island.size as usize).max().unwrap_or(0)
+    }
+
+    pub fn wholeness<Owner: Ord + Copy>(&self, budget: usize, owner: impl Fn(BodyId) -> Owner) -> Wholeness {
+        let mut pieces: Vec<_> =
+            self.members.iter().map(|member| (member.island, owner(member.id))).collect();
+        pieces.sort_unstable();
+        pieces.dedup();
+        let mut all = Wholeness::default();
+        for (island, pieces) in self.islands.iter().zip(pieces.chunk_by(|a, b| a.0 == b.0)) {
+            let counts = island.size as usize <= budget && self.tick.since(island.since) >= TICKS_PER_SECOND;
+            let counted = if counts { island.size.into() } else { 0 };
+            let whole = if pieces.len() == 1 { counted } else { 0 };
+            all += Wholeness { counted, whole, most_pieces: pieces.len() };
+        }
+        all
+    }
+
+    fn find(&mut self, bodies: &[Body], touches: impl IntoIterator<Item = Touch>) {
+        self.groups.reset(bodies.iter().map(|_| 1));
+        touches.into_iter().for_each(|touch| self.groups.join(touch.a, touch.b));
+        let touching = (0..).zip(bodies).filter(|&(index, _)| self.groups.weight(index) > 1);
+        self.members.extend(touching.map(|(index, body)| Member { id: body.id, index, island: 0 }));
+        self.members.sort_by_key(|member| member.id);
+
+        let mut island_of_root = vec![None; bodies.len()];
+        for member in &mut self.members {
+            let root = self.groups.root(member.index);
+            member.island = *island_of_root[root as usize].get_or_insert_with(|| {
+                self.islands.push(Island { size: self.groups.weight(root), since: self.tick });
+                self.islands.len() as u32 - 1
+            });
+        }
+    }
+
+    fn inherit(&mut self, old_islands: &[Island], bequests: &[Bequest]) {
+        let mut most_received = vec![1; self.islands.len()];
+        for estate in bequests.chunk_by(|a, b| a.from == b.from) {
+            let largest = estate.iter().min_by_key(|bequest| Reverse(bequest.bodies));
+            let &Bequest { from, to, bodies } = largest.expect("no chunk is empty");
+            if bodies > most_received[to as usize] {
+                most_received[to as usize] = bodies;
+                self.islands[to as usize].since = old_islands[from as usize].since;
+            }
+        }
+    }
+}
+
+/// Sorted by where they come from.
+fn bequests(old: &[Member], new: &[Member]) -> Vec<Bequest> {
+    let mut old = old.iter().peekable();
+    let moves = new.iter().filter_map(|member| {
+        while old.next_if(|old| old.id < member.id).is_some() {}
+        old.next_if(|old| old.id == member.id)
+            .map(|old| u64::from(old.island) << 32 | u64::from(member.island))
+    });
+    let mut moves: Vec<u64> = moves.collect();
+    moves.sort_unstable();
+    let bequest =
+        |same: &[u64]| Bequest { from: (same[0] >> 32) as u32, to: same[0] as u32, bodies: same.len() };
+    moves.chunk_by(u64::eq).map(bequest).collect()
+}
+
+impl Wholeness {
+    /// None if nobody was counted.
+    pub fn share(self) -> Option<f64> {
+        (self.counted > 0).then(|| self.whole as f64 / self.counted as f64)
+    }
+}
+
+impl AddAssign for Wholeness {
+    fn add_assign(&mut self, other: Wholeness) {
+        self.counted += other.counted;
+        self.whole += other.whole;
+        self.most_pieces = self.most_pieces.max(other.most_pieces);
+    }
+}

@@ -1,12 +1,14 @@
 //! Everything that parts say to each other.
 
 mod archive;
+mod clock;
 mod log;
 mod survey;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::*;
+pub use self::clock::*;
 pub use self::log::*;
 pub use self::survey::*;
 use crate::control::Proposal;
@@ -56,6 +58,8 @@ messages! {
     Stored,
 
     // About the time.
+    AskTime,
+    TellTime,
 }
 
 /// A gate to every director, a few times a second: send me each [`Announcement`].

@@ -1,0 +1,210 @@
+//! The venue's clock.
+//!
+//! The control replicas keep it. They set it from the median of their wall clocks when none of them has
+//! it, carry it on their monotonic clocks, and from then on let that median steer it only very gently.
+//! So no wall clock that steps can move a show, not even all of them at once. Every process follows the
+//! median of what the keepers say.
+//!
+//! An answer says only that the time was read between question and answer, and a clock that lies in that
+//! span is left alone. A slow answer, or a pause, therefore makes a wide span and never a wrong one.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use crate::address::Group;
+use crate::message::{AskTime, TellTime};
+use crate::{Address, Layout, Message, Outbox};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// The first answers are slowed by handshakes, so a new process asks more often for a while.
+const ASK_EVERY_AT_FIRST: Duration = Duration::from_millis(40);
+const HASTY_ROUNDS: u32 = 5;
+/// A keeper that has been silent for this long has no say.
+const SAY_LASTS: Duration = Duration::from_millis(3500);
+/// An answer that took longer is no basis for setting the clock.
+const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
+/// How long a majority of keepers waits for the others, one of which may have the time already.
+const WAIT_FOR_ALL: Duration = Duration::from_millis(200);
+/// A clock that is ahead loses one part in this many until it is right.
+const FALL_BACK_ONE_IN: i64 = 10;
+/// The wall clocks steer by one part in this many: twice the drift of a poor crystal.
+const STEER_ONE_IN: i64 = 5000;
+
+/// A machine's two clocks, read together.
+#[derive(Clone, Copy, Debug)]
+pub struct Local {
+    /// Monotonic. It goes on while the process is paused.
+    pub uptime: Duration,
+    pub wall: Time,
+}
+
+/// Microseconds to add to the uptime.
+type Offset = i64;
+
+#[derive(Clone, Copy, Debug)]
+struct Reading {
+    asked: Duration,
+    answered: Duration,
+    wall: Time,
+    venue: Option<Time>,
+}
+
+impl Reading {
+    /// The offset nearest to `ours` that agrees with `told`. With none of ours, the earliest that does.
+    fn nearest(&self, told: Time, ours: Option<Offset>) -> Offset {
+        let offset_at = |uptime| (told.0 as i64).saturating_sub(micros(uptime));
+        ours.unwrap_or(Offset::MIN).clamp(offset_at(self.answered), offset_at(self.asked))
+    }
+}
+
+#[derive(Debug)]
+pub struct Clock {
+    layout: Layout,
+    me: Address,
+    life: u64,
+    /// The latest from each keeper but this one.
+    readings: Vec<Option<Reading>>,
+    offset: Option<Offset>,
+    /// How far ahead the clock was at `corrected`. It loses that gradually, as it may not run backwards.
+    excess: i64,
+    corrected: Duration,
+    majority_since: Option<Duration>,
+    hasty_rounds: u32,
+    next_round: Duration,
+}
+
+impl Clock {
+    /// `life` is any number that earlier runs of this process did not use.
+    pub fn new(layout: Layout, me: Address, life: u64) -> Clock {
+        Clock {
+            layout,
+            me,
+            life,
+            readings: vec![None; layout.replicas.into()],
+            offset: None,
+            excess: 0,
+            corrected: Duration::ZERO,
+            majority_since: None,
+            hasty_rounds: HASTY_ROUNDS,
+            next_round: Duration::ZERO,
+        }
+    }
+
+    /// None until the clock is first set.
+    pub fn now(&self, uptime: Duration) -> Option<Time> {
+        Some(Time(self.offset_at(uptime)?.saturating_add(micros(uptime)).max(0) as u64))
+    }
+
+    /// Takes the messages that are about the time, and gives any other back.
+    pub fn handle<Job>(
+        &mut self,
+        local: Local,
+        from: Address,
+        message: Message,
+        out: &mut Outbox<Job>,
+    ) -> Option<Message> {
+        match message {
+            Message::AskTime(question) => {
+                out.send(from, TellTime { question, wall: local.wall, venue: self.now(local.uptime) });
+            }
+            Message::TellTime(answer) => self.hear(local, from, answer),
+            other => return Some(other),
+        }
+        None
+    }
+
+    pub fn wake<Job>(&mut self, local: Local, out: &mut Outbox<Job>) {
+        if local.uptime < self.next_round {
+            return;
+        }
+        self.correct(local);
+        self.hasty_rounds = self.hasty_rounds.saturating_sub(self.offset.is_some().into());
+        self.next_round = local.uptime + if self.hasty_rounds > 0 { ASK_EVERY_AT_FIRST } else { ASK_EVERY };
+        for keeper in self.layout.replicas_of(Group::Control).filter(|&keeper| keeper != self.me) {
+            out.send(keeper, AskTime { life: self.life, asked: local.uptime });
+        }
+    }
+
+    /// As an uptime.
+    pub fn next_wake(&self) -> Duration {
+        self.next_round
+    }
+
+    fn hear(&mut self, local: Local, from: Address, TellTime { question, wall, venue }: TellTime) {
+        let Address::Log(Group::Control, keeper) = from else { return };
+        let Some(latest) = self.readings.get_mut(keeper.index()) else { return };
+        let took = local.uptime.checked_sub(question.asked);
+        let timely = question.life == self.life && took.is_some_and(|took| took <= SLOWEST_ANSWER);
+        if timely && latest.is_none_or(|latest| latest.asked < question.asked) {
+            *latest = Some(Reading { asked: question.asked, answered: local.uptime, wall, venue });
+            self.correct(local);
+        }
+    }
+
+    fn correct(&mut self, local: Local) {
+        let Some(ours) = self.offset_at(local.uptime) else {
+            self.offset = self.agreed(local, None).or_else(|| self.first_setting(local));
+            self.corrected = local.uptime;
+            return;
+        };
+        let most = micros(local.uptime - self.corrected) / STEER_ONE_IN;
+        let steer = self.walls(local, Some(ours)).map_or(0, |walls| (walls - ours).clamp(-most, most));
+        let agreed = self.agreed(local, Some(ours)).unwrap_or(ours);
+        // What was left to lose of earlier steering is kept, or frequent corrections would undo it.
+        let owed = if agreed == ours { (self.excess - self.lost(local.uptime)).min(most) } else { 0 };
+        let target = agreed + steer - owed;
+        self.offset = Some(ours.max(target));
+        self.excess = (ours - target).max(0);
+        self.corrected = local.uptime;
+    }
+
+    /// The median of the keepers' venue clocks. Of two the later, as catching up takes no time.
+    fn agreed(&self, local: Local, ours: Option<Offset>) -> Option<Offset> {
+        let told = self.recent(local).filter_map(|reading| Some(reading.nearest(reading.venue?, ours)));
+        let offsets = sorted(told.chain(ours.filter(|_| self.is_keeper())));
+        offsets.get(offsets.len() / 2).copied()
+    }
+
+    /// For a keeper that hears a majority, the median of their wall clocks. Of two the earlier, as time
+    /// that has been sealed cannot be taken back.
+    fn walls(&self, local: Local, ours: Option<Offset>) -> Option<Offset> {
+        let own = local.wall.0 as i64 - micros(local.uptime);
+        let offsets =
+            sorted(self.recent(local).map(|reading| reading.nearest(reading.wall, ours)).chain([own]));
+        (self.is_keeper() && 2 * offsets.len() > self.readings.len())
+            .then(|| offsets[(offsets.len() - 1) / 2])
+    }
+
+    fn first_setting(&mut self, local: Local) -> Option<Offset> {
+        let walls = self.walls(local, None)?;
+        let waited = local.uptime - *self.majority_since.get_or_insert(local.uptime);
+        (waited >= WAIT_FOR_ALL || self.recent(local).count() + 1 == self.readings.len()).then_some(walls)
+    }
+
+    fn recent(&self, local: Local) -> impl Iterator<Item = &Reading> {
+        self.readings.iter().flatten().filter(move |reading| local.uptime - reading.answered < SAY_LASTS)
+    }
+
+    fn offset_at(&self, uptime: Duration) -> Option<Offset> {
+        Some(self.offset? - self.lost(uptime))
+    }
+
+    fn lost(&self, uptime: Duration) -> i64 {
+        self.excess.min(micros(uptime.saturating_sub(self.corrected)) / FALL_BACK_ONE_IN)
+    }
+
+    fn is_keeper(&self) -> bool {
+        matches!(self.me, Address::Log(Group::Control, _))
+    }
+}
+
+fn micros(span: Duration) -> i64 {
+    span.as_micros() as i64
+}
+
+fn sorted(offsets: impl Iterator<Item = Offset>) -> Vec<Offset> {
+    let mut offsets: Vec<_> = offsets.collect();
+    offsets.sort_unstable();
+    offsets
+}

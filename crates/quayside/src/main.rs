@@ -1,0 +1,46 @@
+//! The command line. Each command has a file of its own, with its options and a `run`.
+
+mod run;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use quayside_server::{Misuse, process};
+use tracing_subscriber::EnvFilter;
+
+/// The server for a persistent virtual venue with one shared, physical crowd.
+///
+/// Every command exits 0 on success, 1 when a promise is broken or a run fails or is void, and 2 on bad
+/// usage or a bad file. Set RUST_LOG (such as `debug`) for more of the log, and QUAYSIDE_LOG_JSON for JSON.
+#[derive(Parser)]
+#[command(name = "quayside", version)]
+enum Command {
+    Run(run::Options),
+}
+
+fn main() -> ExitCode {
+    process::die_with_parent();
+    let command = Command::parse();
+    start_logging();
+    let outcome = match command {
+        Command::Run(options) => options.run(),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(if error.is::<Misuse>() { 2 } else { 1 })
+    })
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,quayside=info"));
+    // A log that cannot be written, as on a full disk, is no reason to stop.
+    let log = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    match std::env::var_os("QUAYSIDE_LOG_JSON") {
+        Some(_) => log.json().init(),
+        None => log.with_ansi(std::io::stderr().is_terminal()).init(),
+    }
+}

@@ -1,0 +1,166 @@
+//! The one file that describes a whole cluster. Every part is given the same one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quayside_cluster::address::{Group, MachineId};
+use quayside_cluster::{Address, Layout};
+use quayside_world::Venue;
+use serde::{Deserialize, Serialize};
+
+use crate::{Misuse, misuse};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The file that this was read from, or will be saved to. Relative paths start from its folder.
+    #[serde(skip)]
+    pub path: PathBuf,
+    /// The folder of certificates and keys.
+    pub keys: PathBuf,
+    /// Where the archives put history: a folder, or a URL such as `s3://bucket/prefix`.
+    pub store: String,
+    /// Joins are refused past this many bodies.
+    pub capacity: Option<u32>,
+    pub layout: Layout,
+    /// The venue that a new world opens with. From then on the log says what it is.
+    pub venue: Venue,
+    #[serde(with = "by_name")]
+    pub parts: BTreeMap<Address, Post>,
+}
+
+/// Where one part is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Post {
+    pub machine: MachineId,
+    /// `host:port`, at which the other parts reach it.
+    pub inner: String,
+    /// For a gate: `host:port`, at which players reach it, over both UDP and TCP.
+    pub public: Option<String>,
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Config, Misuse> {
+        let name = path.display();
+        let text = fs::read_to_string(path)
+            .map_err(|error| misuse!("cannot read {name}: {error}; `quayside init` writes such a file"))?;
+        let mut config: Config = toml::from_str(&text).map_err(|error| misuse!("{name}: {error}"))?;
+        config.path = path.to_owned();
+        config.validate().map_err(|flaw| misuse!("{name}: {flaw}"))?;
+        Ok(config)
+    }
+
+    /// Replaces the file in one step, as running parts may read it at any time.
+    pub fn save(&self) -> anyhow::Result<()> {
+        let draft = self.path.with_extension("draft");
+        fs::write(&draft, toml::to_string(self)?)?;
+        Ok(fs::rename(draft, &self.path)?)
+    }
+
+    pub fn post(&self, part: Address) -> Result<&Post, Misuse> {
+        let missing = || misuse!("{} has no part `{part}`; add it under [parts]", self.path.display());
+        self.parts.get(&part).ok_or_else(missing)
+    }
+
+    pub fn keys_folder(&self) -> PathBuf {
+        self.beside(&self.keys)
+    }
+
+    /// A path from the file, as seen from the working directory.
+    pub fn beside(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.path.parent().unwrap_or(Path::new("")).join(path)
+    }
+
+    pub fn machines(&self) -> BTreeSet<MachineId> {
+        self.parts.values().map(|post| post.machine).collect()
+    }
+
+    pub fn parts_on(&self, machine: MachineId) -> impl Iterator<Item = Address> {
+        self.parts.iter().filter(move |(_, post)| post.machine == machine).map(|(&part, _)| part)
+    }
+
+    /// Each gate, with its public address.
+    pub fn gates(&self) -> impl Iterator<Item = (Address, &str)> {
+        self.parts.iter().filter_map(|(&part, post)| Some((part, post.public.as_deref()?)))
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let Layout { shards, replicas, directors, archives } = self.layout;
+        if ![3, 5].contains(&replicas) {
+            return Err(format!("layout.replicas is {replicas}; make it 3 or 5"));
+        }
+        if shards == 0 || directors == 0 || archives == 0 {
+            return Err("the layout needs at least one shard, one director and one archive".into());
+        }
+        let teams = teams(self.layout);
+        teams.iter().try_for_each(|team| self.validate_team(team))?;
+        self.parts.iter().try_for_each(|(&part, post)| {
+            let comes_and_goes = matches!(part, Address::Sim(_) | Address::Gate(_));
+            if !comes_and_goes && !teams.iter().any(|team| team.contains(&part)) {
+                return Err(format!("[layout] has no room for `{part}`; remove it from [parts]"));
+            }
+            post.validate(part)
+        })
+    }
+
+    fn validate_team(&self, team: &[Address]) -> Result<(), String> {
+        let mut seen = BTreeMap::new();
+        for part in team {
+            let post =
+                self.parts.get(part).ok_or_else(|| format!("[layout] needs `{part}`; add it to [parts]"))?;
+            if let Some(other) = seen.insert(post.machine, part) {
+                return Err(format!(
+                    "`{other}` and `{part}` would fail together; move one to another machine"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Post {
+    fn validate(&self, part: Address) -> Result<(), String> {
+        if matches!(part, Address::Gate(_)) != self.public.is_some() {
+            return Err(format!(
+                "parts.{part}: every gate needs a `public` address, and no other part has one"
+            ));
+        }
+        for address in [&self.inner].into_iter().chain(&self.public) {
+            if address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
+                return Err(format!("parts.{part}: write `{address}` as host:port"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The sets of parts that stand in for each other, and so must be on different machines.
+pub fn teams(layout: Layout) -> Vec<Vec<Address>> {
+    let groups = [Group::Control].into_iter().chain(layout.shards().map(Group::Shard));
+    let replicas = groups.map(|group| layout.replicas_of(group).collect());
+    replicas.chain([layout.directors().collect(), layout.archives().collect()]).collect()
+}
+
+/// For `#[serde(with)]`: a map whose keys are parts, written by name.
+pub mod by_name {
+    use std::collections::BTreeMap;
+
+    use quayside_cluster::Address;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+    pub fn serialize<S: Serializer, T: Serialize>(
+        map: &BTreeMap<Address, T>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.collect_map(map.iter().map(|(part, value)| (part.to_string(), value)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+        from: D,
+    ) -> Result<BTreeMap<Address, T>, D::Error> {
+        let named = BTreeMap::<String, T>::deserialize(from)?.into_iter();
+        named.map(|(name, value)| Ok((name.parse().map_err(de::Error::custom)?, value))).collect()
+    }
+}

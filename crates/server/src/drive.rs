@@ -1,0 +1,71 @@
+//! The loop that runs a part, and the thread that runs its worker.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{io, thread};
+
+use quayside_cluster::{Outbox, Part, Worker};
+
+use crate::Shell;
+use crate::process::Precedence;
+
+/// Runs a part until it is told to leave.
+pub fn drive<P: Part>(
+    mut shell: Shell,
+    mut part: P,
+    worker: impl Worker<P> + Send + 'static,
+    precedence_of_jobs: Precedence,
+) -> anyhow::Result<()> {
+    let workshop = Workshop::open(&shell, worker, precedence_of_jobs)?;
+    let mut out = Outbox::default();
+    let mut draining = false;
+    loop {
+        let now = shell.now();
+        shell.arrivals().for_each(|(from, message)| part.handle(now, from, message, &mut out));
+        workshop.finished().for_each(|done| part.finish(now, done, &mut out));
+        if shell.is_draining() && !std::mem::replace(&mut draining, true) {
+            part.drain();
+        }
+        part.wake(shell.now(), &mut out);
+        out.jobs.drain(..).for_each(|job| workshop.begin(job));
+        shell.dispatch(&mut out);
+        if shell.may_leave(draining && part.is_drained()) {
+            return Ok(());
+        }
+        shell.wait(part.next_wake())?;
+    }
+}
+
+/// A worker on a thread of its own. Its queues need no bound: a part knows which of its jobs have ended.
+pub struct Workshop<P: Part> {
+    jobs: Sender<P::Job>,
+    finished: Receiver<P::Done>,
+}
+
+impl<P: Part> Workshop<P> {
+    pub fn open(
+        shell: &Shell,
+        mut worker: impl Worker<P> + Send + 'static,
+        precedence: Precedence,
+    ) -> io::Result<Workshop<P>> {
+        let (jobs, begun) = mpsc::channel();
+        let (finish, finished) = mpsc::channel();
+        let waker = shell.waker();
+        thread::Builder::new().name("worker".into()).spawn(move || {
+            precedence.assume();
+            for job in begun {
+                if finish.send(worker.work(job)).is_err() || waker.wake().is_err() {
+                    return;
+                }
+            }
+        })?;
+        Ok(Workshop { jobs, finished })
+    }
+
+    pub fn begin(&self, job: P::Job) {
+        self.jobs.send(job).expect("the worker lives as long as its part");
+    }
+
+    pub fn finished(&self) -> impl Iterator<Item = P::Done> {
+        self.finished.try_iter()
+    }
+}

@@ -1,0 +1,115 @@
+//! The certificates by which parts know each other. Each cluster has an authority of its own, and each
+//! part a certificate that names it, so that one part cannot speak as another.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+
+use crate::{Config, misuse};
+
+const AUTHORITY: &str = "authority.pem";
+/// Only needed to add parts. It can be kept away from the cluster's machines.
+const AUTHORITY_KEY: &str = "authority.key";
+
+/// Makes whichever keys the cluster lacks, and leaves the others as they are.
+pub fn make_missing(config: &Config) -> anyhow::Result<()> {
+    let folder = config.keys_folder();
+    fs::create_dir_all(&folder).with_context(|| misuse!("cannot make the folder {}", folder.display()))?;
+    let issuer = authority(&folder)?;
+    for &part in config.parts.keys() {
+        let path = folder.join(format!("{part}.pem"));
+        if !path.exists() {
+            let key = KeyPair::generate_for(&PKCS_ED25519)?;
+            let certificate = CertificateParams::new([host_name(part)])?.signed_by(&key, &issuer)?;
+            write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
+        }
+    }
+    Ok(())
+}
+
+fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Quayside cluster");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    let key_path = folder.join(AUTHORITY_KEY);
+    if !folder.join(AUTHORITY).exists() {
+        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        write_secret(&key_path, key.serialize_pem().as_bytes())?;
+        write_secret(&folder.join(AUTHORITY), params.self_signed(&key)?.pem().as_bytes())?;
+    }
+    let key = fs::read_to_string(&key_path)
+        .with_context(|| misuse!("new keys are signed with {}; put it back", key_path.display()))?;
+    Ok(Issuer::new(params, KeyPair::from_pem(&key)?))
+}
+
+/// Writes a file that only its owner can read, and that is either whole or absent after a power cut.
+pub fn write_secret(path: &Path, secret: &[u8]) -> anyhow::Result<()> {
+    let draft = path.with_extension("draft");
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(secret)?;
+        file.sync_data()?;
+        fs::rename(&draft, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn host_name(part: Address) -> String {
+    format!("{part}.quayside.internal")
+}
+
+pub(crate) fn server_name(part: Address) -> ServerName<'static> {
+    host_name(part).try_into().expect("a part's name is a host name")
+}
+
+/// One part's side of mutual TLS.
+pub struct Credentials {
+    pub(crate) client: Arc<ClientConfig>,
+    pub(crate) server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    pub fn load(folder: &Path, part: Address) -> anyhow::Result<Credentials> {
+        let advice = "make them with `quayside keys --config FILE`, and copy the folder to every machine";
+        Credentials::read(folder, part)
+            .with_context(|| misuse!("cannot use the keys of {part} in {}; {advice}", folder.display()))
+    }
+
+    fn read(folder: &Path, part: Address) -> anyhow::Result<Credentials> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(folder.join(AUTHORITY))?)?;
+        let roots = Arc::new(roots);
+        let pem = fs::read(folder.join(format!("{part}.pem")))?;
+        let (chain, key) =
+            (vec![CertificateDer::from_pem_slice(&pem)?], PrivateKeyDer::from_pem_slice(&pem)?);
+        let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        #[allow(deprecated, reason = "no post-quantum key exchange, but it builds without CMake")]
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        client.resumption = Resumption::disabled();
+
+        let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_client_cert_verifier(members)
+            .with_single_cert(chain, key)?;
+        server.send_tls13_tickets = 0;
+        Ok(Credentials { client: client.into(), server: server.into() })
+    }
+}

@@ -1,0 +1,20 @@
+//! The shells around the cluster's parts: everything that touches a socket, a disk, a clock, a thread or a
+//! process, and nothing that decides.
+
+pub mod config;
+pub mod drive;
+pub mod keys;
+pub mod mesh;
+mod misuse;
+pub mod process;
+pub mod recorder;
+mod run;
+pub mod sabotage;
+pub mod shell;
+mod signals;
+
+pub use config::Config;
+pub use drive::drive;
+pub use misuse::Misuse;
+pub use run::run;
+pub use shell::{Launch, Shell};

@@ -1,0 +1,117 @@
+//! What crosses an inner connection: a hello from each side, then messages. Each is a frame: four bytes
+//! of length, little-endian, then postcard.
+
+use quayside_cluster::{Address, Layout};
+use quayside_world::RULES_VERSION;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Changes whenever a message does.
+pub const PROTOCOL_VERSION: u32 = 1;
+/// Room for a snapshot of a full house's shard, several times over.
+pub const MAX_FRAME: usize = 256 << 20;
+const HEADER: usize = 4;
+/// A buffer that grew beyond this for one large frame is given back.
+const BUFFER_KEPT: usize = 256 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Flaw {
+    #[error("it sent a frame of {0} bytes, and the most is {MAX_FRAME}")]
+    Oversized(usize),
+    #[error("it sent a frame that cannot be read ({0}); run the same build on every machine")]
+    Garbled(#[from] postcard::Error),
+    #[error(
+        "it has version {theirs} of the {what} and this process has {ours}; run the same build on every machine"
+    )]
+    Version { what: &'static str, theirs: u32, ours: u32 },
+    #[error("its layout is {theirs:?} and ours is {ours:?}; give every part the same configuration file")]
+    Layout { theirs: Layout, ours: Layout },
+    #[error("it says that it is {0}, and its certificate does not")]
+    Impostor(Address),
+}
+
+/// Large messages have a connection of their own, so that small ones never wait behind them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Channel {
+    Prompt,
+    Bulk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// These two come first in every version.
+    pub protocol: u32,
+    pub rules: u32,
+    pub layout: Layout,
+    pub from: Address,
+    pub channel: Channel,
+}
+
+impl Hello {
+    pub fn new(layout: Layout, from: Address) -> Hello {
+        Hello { protocol: PROTOCOL_VERSION, rules: RULES_VERSION, layout, from, channel: Channel::Prompt }
+    }
+
+    /// Reads the other side's hello, and checks that the two can work together.
+    pub fn meet(&self, frame: &[u8]) -> Result<Hello, Flaw> {
+        let (protocol, rules) = decode(frame)?;
+        for (what, theirs, ours) in
+            [("inner protocol", protocol, self.protocol), ("rules", rules, self.rules)]
+        {
+            if theirs != ours {
+                return Err(Flaw::Version { what, theirs, ours });
+            }
+        }
+        let theirs: Hello = decode(frame)?;
+        if theirs.layout != self.layout {
+            return Err(Flaw::Layout { theirs: theirs.layout, ours: self.layout });
+        }
+        Ok(theirs)
+    }
+}
+
+/// Replaces what `frame` holds.
+pub fn encode(value: &impl Serialize, frame: &mut Vec<u8>) {
+    frame.clear();
+    frame.shrink_to(2 * BUFFER_KEPT);
+    frame.extend([0; HEADER]);
+    postcard::to_io(value, &mut *frame).expect("every message can be written to memory");
+    let length = (frame.len() - HEADER) as u32;
+    frame[..HEADER].copy_from_slice(&length.to_le_bytes());
+}
+
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Flaw> {
+    Ok(postcard::from_bytes(frame)?)
+}
+
+/// Cuts a stream into frames. It holds only bytes that have really come, whatever a header claims.
+#[derive(Debug, Default)]
+pub struct Deframer {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Deframer {
+    pub fn feed(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub fn take(&mut self) -> Result<Option<&[u8]>, Flaw> {
+        let start = self.taken + HEADER;
+        if let Some(&header) = self.bytes[self.taken..].first_chunk() {
+            let length = u32::from_le_bytes(header) as usize;
+            if length > MAX_FRAME {
+                return Err(Flaw::Oversized(length));
+            }
+            if start + length <= self.bytes.len() {
+                self.taken = start + length;
+                return Ok(Some(&self.bytes[start..self.taken]));
+            }
+        }
+        if self.taken > 0 {
+            self.bytes.drain(..std::mem::take(&mut self.taken));
+            self.bytes.shrink_to(BUFFER_KEPT);
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,274 @@
+//! The inner network: messages between parts, over TCP with mutual TLS.
+//!
+//! It promises what a part expects, and no more: a message may be lost. So it never waits for a peer, and
+//! drops what has gone stale. It runs on the part's own thread, so a message costs one wake-up.
+
+mod backlog;
+mod directory;
+pub mod frame;
+mod link;
+mod listen;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use quayside_cluster::{Address, Message};
+use slab::Slab;
+
+use self::backlog::Backlog;
+use self::directory::Directory;
+use self::frame::{Channel, Hello, MAX_FRAME};
+use self::link::{Breakage, Link};
+pub use self::listen::{bind_address, listen};
+use crate::Config;
+use crate::keys::Credentials;
+
+/// The mesh uses this token and all above it.
+pub const FIRST_TOKEN: usize = usize::MAX / 2;
+const LISTENER: Token = Token(usize::MAX - 1);
+
+/// Two milliseconds of a gigabit line.
+const BULK_FROM: usize = 256 << 10;
+/// Callers that have yet to prove themselves. Beyond this many, the one that has waited longest goes.
+const MAX_UNGREETED: usize = 1024;
+const FIRST_REDIAL: Duration = Duration::from_millis(5);
+const LATEST_REDIAL: Duration = Duration::from_millis(100);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Route {
+    peer: Address,
+    channel: Channel,
+}
+
+struct Outlet {
+    backlog: Backlog,
+    /// The link that was greeted last, or else the one being dialled.
+    link: Option<usize>,
+    redial_at: Instant,
+    redial_after: Duration,
+}
+
+pub struct Mesh {
+    hello: Hello,
+    keys: Credentials,
+    directory: Directory,
+    registry: Registry,
+    listener: TcpListener,
+    links: Slab<Link>,
+    outlets: BTreeMap<Route, Outlet>,
+    /// Routes with a backlog.
+    waiting: BTreeSet<Route>,
+    ungreeted: BTreeSet<usize>,
+    unread: BTreeSet<usize>,
+    unwritten: BTreeSet<usize>,
+    complained: Option<Instant>,
+    encoded: Vec<u8>,
+    scratch: Box<[u8]>,
+}
+
+impl Mesh {
+    pub fn open(config: &Config, me: Address, registry: &Registry) -> anyhow::Result<Mesh> {
+        Mesh::open_as(config, Hello::new(config.layout, me), registry)
+    }
+
+    fn open_as(config: &Config, hello: Hello, registry: &Registry) -> anyhow::Result<Mesh> {
+        let mut listener = listen(&config.post(hello.from)?.inner, &format!("parts.{}.inner", hello.from))?;
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Mesh {
+            hello,
+            keys: Credentials::load(&config.keys_folder(), hello.from)?,
+            directory: Directory::new(config),
+            registry: registry.try_clone()?,
+            listener,
+            links: Slab::new(),
+            outlets: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            ungreeted: BTreeSet::new(),
+            unread: BTreeSet::new(),
+            unwritten: BTreeSet::new(),
+            complained: None,
+            encoded: Vec::new(),
+            scratch: vec![0; 64 << 10].into(),
+        })
+    }
+
+    /// Takes note of an event for one of the mesh's tokens.
+    pub fn notice(&mut self, event: &mio::event::Event) {
+        let slot = event.token().0 - FIRST_TOKEN;
+        if event.token() == LISTENER {
+            self.accept();
+        } else if let Some(link) = self.links.get_mut(slot) {
+            link.closing |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || link.closing {
+                self.unread.insert(slot);
+            }
+            self.unwritten.insert(slot);
+        }
+    }
+
+    pub fn receive(&mut self, inbox: &mut Vec<(Address, Message)>) {
+        for slot in std::mem::take(&mut self.unread) {
+            match self.links[slot].read(&self.hello, &mut self.scratch, inbox) {
+                Ok(more) => {
+                    self.unread.extend(more.then_some(slot));
+                    if self.links[slot].greeted && self.ungreeted.remove(&slot) {
+                        self.adopt(slot);
+                    }
+                }
+                Err(breakage) => self.close(slot, &breakage),
+            }
+        }
+    }
+
+    /// Sends what it can, in one write for each peer, and keeps the rest for a while.
+    pub fn send(&mut self, messages: impl IntoIterator<Item = (Address, Message)>) {
+        let now = Instant::now();
+        for (peer, message) in messages {
+            self.enqueue(now, peer, &message);
+        }
+        for route in std::mem::take(&mut self.waiting) {
+            self.serve(now, route);
+        }
+        for slot in std::mem::take(&mut self.unwritten) {
+            self.write(slot);
+        }
+        while let Some(slot) = self.longest_ungreeted().filter(|&slot| self.links[slot].deadline() <= now) {
+            self.close(slot, &io::Error::from(ErrorKind::TimedOut).into());
+        }
+    }
+
+    /// When [`Mesh::receive`] and [`Mesh::send`] must be called again, even if nothing happens.
+    pub fn next_wake(&self) -> Option<Instant> {
+        if !self.unread.is_empty() || !self.unwritten.is_empty() {
+            return Some(Instant::now());
+        }
+        let outlets = self.waiting.iter().map(|route| &self.outlets[route]);
+        let redials = outlets.filter(|outlet| outlet.link.is_none()).map(|outlet| outlet.redial_at);
+        redials.chain(self.longest_ungreeted().map(|slot| self.links[slot].deadline())).min()
+    }
+
+    /// Drops every connection, and with them whatever has piled up in the kernel.
+    pub fn hang_up(&mut self) {
+        for slot in self.links.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.close(slot, &io::Error::other("its backlog is stale").into());
+        }
+    }
+
+    fn enqueue(&mut self, now: Instant, peer: Address, message: &Message) {
+        frame::encode(message, &mut self.encoded);
+        if self.encoded.len() > MAX_FRAME {
+            return tracing::error!(%peer, bytes = self.encoded.len(), "a message is too large to send");
+        }
+        let channel = if self.encoded.len() < BULK_FROM { Channel::Prompt } else { Channel::Bulk };
+        let route = Route { peer, channel };
+        self.outlets.entry(route).or_insert_with(|| Outlet::new(channel)).backlog.push(now, &self.encoded);
+        self.waiting.insert(route);
+    }
+
+    fn serve(&mut self, now: Instant, route: Route) {
+        let outlet = self.outlet(route);
+        outlet.backlog.drop_stale(now);
+        if outlet.link.is_none() && !outlet.backlog.is_empty() && outlet.redial_at <= now {
+            self.dial(now, route);
+        }
+        if let Some(slot) = self.outlets[&route].link {
+            self.unwritten.remove(&slot);
+            self.write(slot);
+        }
+        if !self.outlets[&route].backlog.is_empty() {
+            self.waiting.insert(route);
+        }
+    }
+
+    fn write(&mut self, slot: usize) {
+        let link = &mut self.links[slot];
+        let outlet = link.route.and_then(|route| self.outlets.get_mut(&route));
+        match link.write(outlet.filter(|outlet| outlet.link == Some(slot)).map(|outlet| &mut outlet.backlog))
+        {
+            Ok(more) => self.unwritten.extend(more.then_some(slot)),
+            Err(breakage) => self.close(slot, &breakage),
+        }
+    }
+
+    fn dial(&mut self, now: Instant, route: Route) {
+        let stream = self.directory.find(route.peer).and_then(|address| TcpStream::connect(address).ok());
+        let link = stream.and_then(|stream| Link::dial(stream, route, &self.keys, self.hello).ok());
+        match link.and_then(|link| self.enrol(link)) {
+            Some(slot) => self.outlet(route).link = Some(slot),
+            None => self.back_off(now, route),
+        }
+    }
+
+    fn accept(&mut self) {
+        while let Ok((stream, _)) = self.listener.accept() {
+            if self.ungreeted.len() >= MAX_UNGREETED
+                && let Some(slot) = self.longest_ungreeted()
+            {
+                self.close(slot, &io::Error::other("too many callers").into());
+            }
+            if let Ok(link) = Link::answer(stream, &self.keys, self.hello) {
+                self.enrol(link);
+            }
+        }
+    }
+
+    fn enrol(&mut self, mut link: Link) -> Option<usize> {
+        let slot = self.links.vacant_key();
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut link.stream, Token(FIRST_TOKEN + slot), interest).ok()?;
+        self.ungreeted.insert(slot);
+        Some(self.links.insert(link))
+    }
+
+    /// A peer that dials again may have lost power, so the newest link is the one to trust.
+    fn adopt(&mut self, slot: usize) {
+        let outlet = self.outlet(self.links[slot].route.expect("a greeted link has a route"));
+        outlet.link = Some(slot);
+        outlet.redial_after = Duration::ZERO;
+    }
+
+    fn close(&mut self, slot: usize, breakage: &Breakage) {
+        let link = self.links.remove(slot);
+        for set in [&mut self.ungreeted, &mut self.unread, &mut self.unwritten] {
+            set.remove(&slot);
+        }
+        let now = Instant::now();
+        if let Some(route) = link.route.filter(|route| self.outlet(*route).link == Some(slot)) {
+            self.back_off(now, route);
+        }
+        let part = link.route.map(|route| tracing::field::display(route.peer));
+        if matches!(breakage, Breakage::Lost(_)) {
+            tracing::debug!(part, "lost a connection: {breakage}");
+        } else if self.complained.is_none_or(|then| now - then > COMPLAIN_EVERY) {
+            self.complained = Some(now);
+            tracing::warn!(part, from = ?link.stream.peer_addr().ok(), "refused a connection: {breakage}");
+        }
+    }
+
+    fn back_off(&mut self, now: Instant, route: Route) {
+        self.directory.doubt(route.peer, now);
+        let outlet = self.outlet(route);
+        outlet.link = None;
+        outlet.redial_at = now + outlet.redial_after;
+        outlet.redial_after = (outlet.redial_after * 2).clamp(FIRST_REDIAL, LATEST_REDIAL);
+    }
+
+    fn longest_ungreeted(&self) -> Option<usize> {
+        self.ungreeted.iter().copied().min_by_key(|&slot| self.links[slot].deadline())
+    }
+
+    fn outlet(&mut self, route: Route) -> &mut Outlet {
+        self.outlets.entry(route).or_insert_with(|| Outlet::new(route.channel))
+    }
+}
+
+impl Outlet {
+    fn new(channel: Channel) -> Outlet {
+        let long_ago = Instant::now() - LATEST_REDIAL;
+        Outlet { backlog: Backlog::new(channel), link: None, redial_at: long_ago, redial_after: FIRST_REDIAL }
+    }
+}

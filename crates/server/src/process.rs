@@ -1,0 +1,56 @@
+//! What a process asks of the operating system for itself and its children.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::{self as os, Resource, Rlimit, Signal};
+
+const PARENT: &str = "QUAYSIDE_PARENT";
+
+/// Who goes first when cores are short. A tick waits for the log, the directors and the final lanes, and
+/// for nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    Finality = 0,
+    /// Gates, provisional lanes, archives, plans and bots.
+    Audience = 7,
+}
+
+impl Precedence {
+    /// Lowers the calling thread, and those that it starts from now on.
+    pub fn assume(self) {
+        let thread = Some(rustix::thread::gettid());
+        let lowered = os::getpriority_process(thread)
+            .and_then(|niceness| os::setpriority_process(thread, niceness + self as i32));
+        if let Err(error) = lowered {
+            tracing::warn!("cannot give way to more urgent work: {error}");
+        }
+    }
+}
+
+/// A command for a `quayside` program that cannot outlive the calling thread. Ctrl-C does not reach it,
+/// so that its parent can stop things in order.
+pub fn child(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.env(PARENT, std::process::id().to_string()).stdin(Stdio::null()).process_group(0);
+    command
+}
+
+/// The child's half of [`child`]. Call it first thing.
+pub fn die_with_parent() {
+    let Ok(parent) = std::env::var(PARENT) else { return };
+    os::set_parent_process_death_signal(Some(Signal::KILL)).expect("SIGKILL is a signal");
+    // It may have died before we asked to be told.
+    if parent != std::os::unix::process::parent_id().to_string() {
+        std::process::exit(1);
+    }
+}
+
+/// The usual soft limit of 1,024 is too few for a gate, or for a log replica among 400 nodes.
+pub fn allow_many_sockets() {
+    let maximum = os::getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = os::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}

@@ -1,0 +1,135 @@
+//! Each process's record of its own events, for rehearsals and their check.
+//!
+//! A record is a file of postcard values in COBS frames. The framing means that a frame torn by a kill
+//! spoils only itself, so the next run of the part simply appends.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+use quayside_cluster::{Address, Event};
+use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
+
+const EXTENSION: &str = "events";
+/// Turns of the part's loop that may wait for a slow disk, and bytes that may wait for a full one.
+const TURNS_WAITING: usize = 4096;
+const BYTES_WAITING: usize = 16 << 20;
+const RETRY_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recorded {
+    /// By the machine's wall clock, which no rehearsed fault touches.
+    pub at: Time,
+    /// By the venue's clock, as the part knew it.
+    pub venue_time: Time,
+    pub event: Event,
+}
+
+/// The machine's wall clock.
+pub fn wall_time() -> Time {
+    Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+}
+
+pub fn path_of(folder: &Path, part: Address) -> PathBuf {
+    folder.join(format!("{part}.{EXTENSION}"))
+}
+
+/// Writes on a thread of its own. Dropping it waits until all is written.
+pub struct Recorder(Option<(SyncSender<Vec<Recorded>>, JoinHandle<()>)>);
+
+impl Recorder {
+    pub fn open(folder: &Path, part: Address) -> io::Result<Recorder> {
+        fs::create_dir_all(folder)?;
+        let file = OpenOptions::new().append(true).create(true).open(path_of(folder, part))?;
+        let (sender, receiver) = mpsc::sync_channel(TURNS_WAITING);
+        let writer = thread::Builder::new().name("recorder".into()).spawn(move || write(file, &receiver))?;
+        Ok(Recorder(Some((sender, writer))))
+    }
+
+    pub fn record(&self, venue_time: Time, events: impl Iterator<Item = Event>) {
+        let at = wall_time();
+        let turn = events.map(|event| Recorded { at, venue_time, event }).collect();
+        if self.0.as_ref().is_some_and(|(sender, _)| sender.try_send(turn).is_err()) {
+            tracing::warn!("the record has fallen behind, and loses events");
+        }
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        if let Some((sender, writer)) = self.0.take() {
+            drop(sender);
+            let _ = writer.join();
+        }
+    }
+}
+
+fn write(mut file: File, turns: &Receiver<Vec<Recorded>>) {
+    // Ends whatever frame the last run left open.
+    let mut unwritten = vec![0];
+    loop {
+        let turn = turns.recv_timeout(if unwritten.is_empty() { Duration::MAX } else { RETRY_EVERY });
+        let ended = turn == Err(RecvTimeoutError::Disconnected);
+        for recorded in turn.into_iter().chain(turns.try_iter()).flatten() {
+            if unwritten.len() < BYTES_WAITING {
+                unwritten.extend(postcard::to_stdvec_cobs(&recorded).expect("every event can be written"));
+            }
+        }
+        while !unwritten.is_empty()
+            && let Ok(count @ 1..) = file.write(&unwritten)
+        {
+            unwritten.drain(..count);
+        }
+        if ended {
+            return;
+        }
+    }
+}
+
+/// Reads a record, even while it is being written or before it exists.
+pub struct Reader {
+    path: PathBuf,
+    file: Option<File>,
+    unfinished: Vec<u8>,
+}
+
+impl Reader {
+    pub fn new(folder: &Path, part: Address) -> Reader {
+        Reader { path: path_of(folder, part), file: None, unfinished: Vec::new() }
+    }
+
+    /// What has been added since the last call.
+    pub fn read(&mut self) -> io::Result<Vec<Recorded>> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            absent => match File::open(&self.path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+                opened => absent.insert(opened?),
+            },
+        };
+        file.read_to_end(&mut self.unfinished)?;
+        let whole = self.unfinished.iter().rposition(|&byte| byte == 0).map_or(0, |end| end + 1);
+        let frames = self.unfinished[..whole].split_mut(|&byte| byte == 0);
+        let recorded = frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).collect();
+        self.unfinished.drain(..whole);
+        Ok(recorded)
+    }
+}
+
+/// Every record in a folder, each in the order in which it was written.
+pub fn read_all(folder: &Path) -> io::Result<BTreeMap<Address, Vec<Recorded>>> {
+    let mut records = BTreeMap::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let part = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        if let Some(part) = part.filter(|&part| path == path_of(folder, part)) {
+            records.insert(part, Reader::new(folder, part).read()?);
+        }
+    }
+    Ok(records)
+}

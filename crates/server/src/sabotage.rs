@@ -1,0 +1,64 @@
+//! The faults that cannot be done to a process from outside without root.
+//!
+//! A part that was started with `--sabotage FOLDER` reads its file there when it starts and on SIGUSR1.
+//! Without that flag nothing here can be reached.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quayside_cluster::Address;
+use quayside_wire::Time;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sabotage {
+    /// What it sends is lost, to players too. Its connections stay open, so nobody is told.
+    pub mute: bool,
+    /// What is sent to it is lost, by players too.
+    pub deaf: bool,
+    /// Parts on the same side of the cut.
+    pub spared: Vec<Address>,
+    /// Added to its wall clock.
+    pub skew_us: i64,
+    /// The kernel refuses its writes to files.
+    pub disk_full: bool,
+}
+
+impl Sabotage {
+    pub fn write(&self, folder: &Path, part: Address) -> anyhow::Result<()> {
+        let path = path_of(folder, part);
+        let draft = path.with_extension("draft");
+        fs::write(&draft, toml::to_string(self)?)?;
+        Ok(fs::rename(draft, path)?)
+    }
+
+    /// No file means no harm.
+    pub(crate) fn read(folder: &Path, part: Address) -> anyhow::Result<Sabotage> {
+        Ok(toml::from_str(&fs::read_to_string(path_of(folder, part)).unwrap_or_default())?)
+    }
+
+    pub(crate) fn reaches(&self, part: Address) -> bool {
+        !self.mute || self.spared.contains(&part)
+    }
+
+    pub(crate) fn hears(&self, part: Address) -> bool {
+        !self.deaf || self.spared.contains(&part)
+    }
+
+    pub(crate) fn skewed(&self, wall: Time) -> Time {
+        Time(wall.0.saturating_add_signed(self.skew_us))
+    }
+}
+
+pub(crate) fn set_disk_full(full: bool) {
+    let maximum = getrlimit(Resource::Fsize).maximum;
+    let current = if full { Some(0) } else { maximum };
+    setrlimit(Resource::Fsize, Rlimit { current, maximum })
+        .expect("a soft limit may move below the hard one");
+}
+
+fn path_of(folder: &Path, part: Address) -> PathBuf {
+    folder.join(format!("{part}.toml"))
+}

@@ -1,0 +1,284 @@
+//! All that every part needs from the outside world, on one thread: the mesh, the clock, the record and
+//! signals.
+//!
+//! A turn of a part's loop is [`Shell::wait`], [`Shell::arrivals`], the part's own work, and
+//! [`Shell::dispatch`]. [`crate::drive`] is that loop. A part with sockets of its own registers them with
+//! [`Shell::registry`] and writes its own.
+
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, vec};
+
+use anyhow::Context;
+use mio::event::Event as Readiness;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use quayside_cluster::clock::{Clock, Local};
+use quayside_cluster::{Address, Event, Message, Outbox};
+use quayside_wire::Time;
+use rustix::time::{self as os, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
+
+use crate::mesh::{FIRST_TOKEN, Mesh};
+use crate::recorder::{Recorder, wall_time};
+use crate::sabotage::{Sabotage, set_disk_full};
+use crate::signals::Signals;
+use crate::{Config, misuse};
+
+/// Tokens below this are free for a part's own sockets.
+pub const FREE_TOKENS: usize = FIRST_TOKEN - 1;
+/// For the waker, the alarm and signals. None needs more than to end the wait.
+const NUDGE: Token = Token(FREE_TOKENS);
+
+/// How long a part that is asked to leave may take to hand its work over.
+pub const DRAIN_WITHIN: Duration = Duration::from_secs(5);
+/// A process that was stopped for this long throws away what piled up for it meanwhile.
+const LONG_ABSENCE: Duration = Duration::from_secs(1);
+
+/// What `quayside run` was told.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    pub config: Config,
+    pub me: Address,
+    /// This part's own folder.
+    pub data: PathBuf,
+    pub record: Option<PathBuf>,
+    pub sabotage: Option<PathBuf>,
+}
+
+pub struct Shell {
+    pub launch: Launch,
+    poll: Poll,
+    events: Events,
+    waker: Arc<Waker>,
+    alarm: Alarm,
+    signals: Signals,
+    mesh: Mesh,
+    clock: Clock,
+    started: Instant,
+    recorder: Option<Recorder>,
+    sabotage: Sabotage,
+    arrivals: Vec<(Address, Message)>,
+    /// The clock's, to go out with the part's.
+    outbox: Outbox<()>,
+    asked_to_leave: Option<Instant>,
+}
+
+impl Shell {
+    /// Returns once the venue's clock is set, or with none if the process is told to stop before that.
+    pub fn open(launch: Launch) -> anyhow::Result<Option<Shell>> {
+        let mut shell = Shell::new(launch)?;
+        shell.read_sabotage();
+        let mut complain_at = Duration::from_secs(3);
+        while shell.clock.now(shell.started.elapsed()).is_none() {
+            if shell.asked_to_leave.is_some() {
+                return Ok(None);
+            }
+            if shell.started.elapsed() > complain_at {
+                complain_at *= 2;
+                tracing::warn!("waiting for a majority of the control replicas, to learn the time");
+            }
+            shell.arrivals.clear();
+            shell.dispatch(&mut Outbox::<()>::default());
+            shell.wait_for(Duration::MAX)?;
+        }
+        Ok(Some(shell))
+    }
+
+    fn new(launch: Launch) -> anyhow::Result<Shell> {
+        let poll = Poll::new()?;
+        let recorder = launch.record.as_deref().map(|folder| {
+            Recorder::open(folder, launch.me)
+                .with_context(|| misuse!("cannot record in {}", folder.display()))
+        });
+        Ok(Shell {
+            events: Events::with_capacity(1024),
+            waker: Waker::new(poll.registry(), NUDGE)?.into(),
+            alarm: Alarm::new(poll.registry())?,
+            signals: Signals::catch(poll.registry(), NUDGE)?,
+            mesh: Mesh::open(&launch.config, launch.me, poll.registry())?,
+            clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
+            started: Instant::now(),
+            recorder: recorder.transpose()?,
+            sabotage: Sabotage::default(),
+            arrivals: Vec::new(),
+            outbox: Outbox::default(),
+            asked_to_leave: None,
+            poll,
+            launch,
+        })
+    }
+
+    /// The venue's clock.
+    pub fn now(&self) -> Time {
+        self.clock.now(self.started.elapsed()).expect("an open shell has the time")
+    }
+
+    /// For sockets of the part's own, with tokens below [`FREE_TOKENS`].
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Lets another thread end a wait.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    /// Sleeps until something arrives, or `until`. It may return sooner.
+    pub fn wait(&mut self, until: Time) -> io::Result<()> {
+        self.wait_for(until.since(self.now()))
+    }
+
+    /// Which of the part's own sockets the last wait found ready.
+    pub fn readiness(&self) -> impl Iterator<Item = &Readiness> {
+        self.events.iter().filter(|event| event.token() < NUDGE)
+    }
+
+    pub fn arrivals(&mut self) -> vec::Drain<'_, (Address, Message)> {
+        self.arrivals.drain(..)
+    }
+
+    /// Sends the messages and records the events. Jobs are left in the outbox. Call it in every turn.
+    pub fn dispatch<Job>(&mut self, out: &mut Outbox<Job>) {
+        self.clock.wake(self.local(), &mut self.outbox);
+        // Events first: a tick that others have heard of must not be missing from the record after a kill.
+        self.record(&mut out.events);
+        let messages = out.messages.drain(..).chain(self.outbox.messages.drain(..));
+        let to_itself = |(to, message)| {
+            if to != self.launch.me {
+                return self.sabotage.reaches(to).then_some((to, message));
+            }
+            self.arrivals.push((to, message));
+            None
+        };
+        self.mesh.send(messages.filter_map(to_itself));
+    }
+
+    /// Whether the part should hand its work to others.
+    pub fn is_draining(&self) -> bool {
+        self.asked_to_leave.is_some()
+    }
+
+    /// Whether the loop should end, given whether the part has drained.
+    pub fn may_leave(&self, drained: bool) -> bool {
+        let due = |asked: Instant| drained || asked.elapsed() > DRAIN_WITHIN || self.signals.must_stop();
+        self.asked_to_leave.is_some_and(due)
+    }
+
+    /// The rehearsed faults that now hold.
+    pub fn sabotage(&self) -> &Sabotage {
+        &self.sabotage
+    }
+
+    fn wait_for(&mut self, span: Duration) -> io::Result<()> {
+        let now = Instant::now();
+        let span = if self.arrivals.is_empty() { span.min(LONG_ABSENCE) } else { Duration::ZERO };
+        let until = (now + span).min(self.started + self.clock.next_wake());
+        let until = self.mesh.next_wake().map_or(until, |mesh| mesh.min(until));
+        let timeout =
+            if until > now { self.alarm.set(now, until).map(|()| None)? } else { Some(Duration::ZERO) };
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => self.events.clear(),
+            result => result?,
+        }
+        if until.max(now).elapsed() > LONG_ABSENCE {
+            tracing::warn!(ms = now.elapsed().as_millis() as u64, "this process was not run for a while");
+            self.mesh.hang_up();
+        }
+        self.heed_signals();
+        self.receive();
+        Ok(())
+    }
+
+    fn receive(&mut self) {
+        self.events.iter().filter(|event| event.token() > NUDGE).for_each(|event| self.mesh.notice(event));
+        let mut received = Vec::new();
+        self.mesh.receive(&mut received);
+        let local = self.local();
+        for (from, message) in received.into_iter().filter(|&(from, _)| self.sabotage.hears(from)) {
+            let others = self.clock.handle(local, from, message, &mut self.outbox);
+            self.arrivals.extend(others.map(|message| (from, message)));
+        }
+    }
+
+    fn heed_signals(&mut self) {
+        if self.signals.take_sabotage() {
+            self.read_sabotage();
+        }
+        if self.asked_to_leave.is_none() && self.signals.must_leave() {
+            tracing::info!("asked to leave");
+            self.asked_to_leave = Some(Instant::now());
+        }
+    }
+
+    fn read_sabotage(&mut self) {
+        let Some(folder) = &self.launch.sabotage else { return };
+        match Sabotage::read(folder, self.launch.me) {
+            Ok(sabotage) => self.sabotage = sabotage,
+            Err(error) => tracing::error!("cannot read the sabotage: {error}"),
+        }
+        // The other parts write nothing but their record, which is not meant to suffer.
+        let has_disk = matches!(self.launch.me, Address::Log(..) | Address::Archive(_));
+        set_disk_full(self.sabotage.disk_full && has_disk);
+    }
+
+    fn record(&self, events: &mut Vec<Event>) {
+        events.iter().for_each(log);
+        match &self.recorder {
+            Some(recorder) if !events.is_empty() => recorder.record(self.now(), events.drain(..)),
+            _ => events.clear(),
+        }
+    }
+
+    fn local(&self) -> Local {
+        Local { uptime: self.started.elapsed(), wall: self.sabotage.skewed(wall_time()) }
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        if self.sabotage.disk_full {
+            set_disk_full(false);
+        }
+    }
+}
+
+fn log(event: &Event) {
+    match event {
+        Event::Alarm { tick, what } => tracing::error!(tick = tick.0, "finality has stopped: {what}"),
+        Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
+        Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),
+        _ => tracing::trace!(?event),
+    }
+}
+
+/// Ends a wait to the microsecond. The poll's own time-out is rounded up to a millisecond, which every
+/// seal would pay.
+struct Alarm {
+    timer: OwnedFd,
+    set_for: Instant,
+}
+
+impl Alarm {
+    /// Deadlines are carried over from the venue's clock, so the same one comes out a little different.
+    const SAME: Duration = Duration::from_micros(20);
+
+    fn new(registry: &Registry) -> io::Result<Alarm> {
+        let timer = os::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        registry.register(&mut SourceFd(&timer.as_raw_fd()), NUDGE, Interest::READABLE)?;
+        Ok(Alarm { timer, set_for: Instant::now() })
+    }
+
+    /// An alarm that is already set for sooner is left so: waking early is harmless, and setting is not free.
+    fn set(&mut self, now: Instant, until: Instant) -> io::Result<()> {
+        if now < self.set_for && self.set_for <= until + Alarm::SAME {
+            return Ok(());
+        }
+        self.set_for = until;
+        let it_value = (until - now).try_into().expect("a wait is short");
+        let once = Itimerspec { it_value, it_interval: Default::default() };
+        os::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+        Ok(())
+    }
+}

@@ -1,5 +1,6 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+mod replay;
 mod run;
 
 use std::io::IsTerminal;
@@ -17,6 +18,7 @@ use tracing_subscriber::EnvFilter;
 #[command(name = "quayside", version)]
 enum Command {
     Run(run::Options),
+    Replay(replay::Options),
 }
 
 fn main() -> ExitCode {
@@ -25,6 +27,7 @@ fn main() -> ExitCode {
     start_logging();
     let outcome = match command {
         Command::Run(options) => options.run(),
+        Command::Replay(options) => options.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -2,4 +2,5 @@
 //! against the promises.
 
 pub mod record;
+pub mod replay;
 pub mod scenario;

@@ -1,6 +1,7 @@
 //! The shells around the cluster's parts: everything that touches a socket, a disk, a clock, a thread or a
 //! process, and nothing that decides.
 
+pub mod archive;
 pub mod config;
 pub mod drive;
 pub mod keys;

@@ -29,6 +29,6 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
 
         Address::Gate(_) => bail!("this build has no gate"),
 
-        Address::Archive(_) => bail!("this build has no archive"),
+        Address::Archive(id) => crate::archive::run(shell, id),
     }
 }

@@ -1,0 +1,40 @@
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quayside_rehearsal::replay;
+use quayside_server::misuse;
+use quayside_world::Tick;
+
+/// Recomputes a history from its archived log in one process, and compares every tick's digest.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside replay runs/club --pieces 37")]
+pub struct Options {
+    /// The --out folder of `rehearse`, the --data folder of `up`, or an object store: a folder or s3://bucket/prefix
+    dir: PathBuf,
+    /// Cut the crowd into this many pieces in every tick, each moved with only its halo
+    #[arg(long, value_name = "N")]
+    pieces: Option<NonZeroU16>,
+    /// Start from the last archived checkpoint at or before this tick
+    #[arg(long, value_name = "TICK", default_value_t = 0)]
+    from: u64,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let options = replay::Options { pieces: self.pieces.map(|n| n.get().into()), from: Tick(self.from) };
+        let outcome = replay::open(&self.dir).and_then(|history| replay::replay(&history, options, |_| ()));
+        let outcome = outcome.map_err(|error| misuse!("{error}"))?;
+        if let Some(tick) = outcome.first_mismatch {
+            eprintln!("The first tick that differs from what was announced is {tick}.");
+        }
+        if let Some(difference) = &outcome.difference {
+            eprintln!("Then, {difference}.");
+        }
+        if outcome.ticks == 0 {
+            eprintln!("Nothing was compared: the history ends before any tick's digest was logged.");
+        }
+        println!("{}", serde_json::to_string(&outcome)?);
+        Ok(if outcome.mismatches == 0 && outcome.ticks > 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}

@@ -1,0 +1,190 @@
+//! Recomputes a history from its archived log, in one process, and compares every tick's digest (P8).
+
+mod difference;
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Instant;
+
+use quayside_cluster::archive::SEGMENT_TICKS;
+use quayside_server::archive::{Entry, History, HistoryError};
+use quayside_world::{
+    BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
+};
+use rayon::prelude::*;
+use serde::Serialize;
+
+pub use difference::Difference;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Cut the crowd into this many pieces in each tick, and move them on several threads.
+    pub pieces: Option<usize>,
+    /// Start from the last archived checkpoint at or before this tick.
+    pub from: Tick,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplayError {
+    #[error("{0} holds no history; name the --out folder of `rehearse`, or the --data folder of `up`")]
+    NoHistory(String),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+    #[error("the archived log has no sound entry for tick {0}")]
+    Gap(Tick),
+    #[error(
+        "this history was made by version {0} of the rules; replay it with a program of that version, not {RULES_VERSION}"
+    )]
+    Rules(u32),
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Outcome {
+    /// Those whose digest was compared. The log records a digest a second or two after its tick, so the
+    /// last few ticks of a history have none.
+    pub ticks: u64,
+    /// Ticks whose digest differs or was never recorded, and archived checkpoints that differ.
+    pub mismatches: u64,
+    /// Of the last tick compared.
+    pub digest: String,
+    pub times_real_time: f64,
+    #[serde(skip)]
+    pub first_mismatch: Option<Tick>,
+    /// In the first archived checkpoint that differs.
+    #[serde(skip)]
+    pub difference: Option<Difference>,
+}
+
+/// One tick, just replayed.
+pub struct Step<'a> {
+    pub entry: Entry,
+    /// The pairs that touched in the tick before, by their indices in its bodies.
+    pub touches: Vec<Touch>,
+    pub world: &'a World,
+}
+
+/// The history of a rehearsal or of a local cluster, given its folder. Also takes the history's own folder,
+/// or an `s3://` address.
+pub fn open(place: &Path) -> Result<History, ReplayError> {
+    if let Some(address) = place.to_str().filter(|place| place.starts_with("s3://")) {
+        return Ok(History::in_s3(address)?);
+    }
+    let folders = ["cluster/history", "history", "."].map(|inner| place.join(inner));
+    let folder = folders.iter().find(|folder| folder.join("segments").is_dir());
+    Ok(History::in_folder(folder.ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))?)?)
+}
+
+/// Replays all that is archived, and shows each tick to `watch`.
+pub fn replay(
+    history: &History,
+    options: Options,
+    mut watch: impl FnMut(Step),
+) -> Result<Outcome, ReplayError> {
+    let began = Instant::now();
+    let landmarks = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
+    let start = landmarks.iter().copied().rfind(|&tick| tick <= options.from).unwrap_or_default();
+    let last = history.segments()?.last().map_or(start, |&(tick, _)| tick);
+    let mut world = world_at(history, start)?;
+    let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome: Outcome::default() };
+
+    std::thread::scope(|scope| {
+        let (ahead, segments) = mpsc::sync_channel(1);
+        let firsts = start.next().through(last).step_by(SEGMENT_TICKS as usize);
+        scope.spawn(move || {
+            firsts.map(|tick| history.segment(tick)).try_for_each(|read| ahead.send(read).ok())
+        });
+        for segment in segments {
+            for entry in segment?.entries {
+                let touches = step(&mut world, &entry, options.pieces)?;
+                ledger.waiting.push_back(world.digest());
+                entry.orders.announced.iter().for_each(|&(tick, digest)| ledger.compare(tick, digest));
+                if landmarks.binary_search(&world.tick()).is_ok() {
+                    ledger.note(Difference::between(&history.checkpoint(world.tick())?, &world));
+                }
+                watch(Step { entry, touches, world: &world });
+            }
+        }
+        Ok::<(), ReplayError>(())
+    })?;
+
+    let show_seconds = world.tick().since(start) as f64 / TICKS_PER_SECOND as f64;
+    Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..ledger.outcome })
+}
+
+fn world_at(history: &History, tick: Tick) -> Result<World, ReplayError> {
+    let opening = history.segment(Tick(1))?.entries.into_iter().next().map(|entry| entry.orders);
+    let (venue, rules) =
+        opening.and_then(|it| it.venue.clone().zip(it.rules)).ok_or(ReplayError::Gap(Tick(1)))?;
+    if rules != RULES_VERSION {
+        return Err(ReplayError::Rules(rules));
+    }
+    if tick == Tick::OPENING {
+        return Ok(World::new(venue));
+    }
+    let snapshot = history.checkpoint(tick)?;
+    let bodies = snapshot.lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()).collect();
+    Ok(World::restore(tick, snapshot.checkpoint.digest, snapshot.checkpoint.venue.clone(), bodies))
+}
+
+fn step(
+    world: &mut World,
+    Entry { orders, inputs }: &Entry,
+    pieces: Option<usize>,
+) -> Result<Vec<Touch>, ReplayError> {
+    if orders.tick != world.tick().next() {
+        return Err(ReplayError::Gap(world.tick().next()));
+    }
+    // A log that lets a body in twice is wrong. That shows as a mismatch, and need not end the replay.
+    let mut joins = Vec::from_iter(orders.joins.iter().map(|join| (join.body, join.place)));
+    joins.retain(|&(body, _)| world.body(body).is_none());
+    joins.dedup_by_key(|&mut (body, _)| body);
+    let leaves: Vec<BodyId> = orders.leaves.iter().map(|&(body, _)| body).collect();
+
+    let pieces = pieces.map(|count| {
+        let (mut pieces, ground) = (Piece::cut(world.bodies(), count), world.ground());
+        pieces.par_iter_mut().for_each_init(Solver::default, |solver, piece| piece.advance(ground, solver));
+        pieces
+    });
+    let moved = match &pieces {
+        Some(pieces) => world.gather(pieces),
+        None => world.advance(),
+    };
+    let touches = moved.touches().collect();
+    moved.act(Events { joins: &joins, leaves: &leaves, venue: orders.venue.as_ref(), inputs });
+    Ok(touches)
+}
+
+/// Holds each replayed digest until the log says what was announced.
+struct Ledger {
+    compared: Tick,
+    /// Of the ticks after `compared`.
+    waiting: VecDeque<Digest>,
+    outcome: Outcome,
+}
+
+impl Ledger {
+    fn compare(&mut self, tick: Tick, announced: Digest) {
+        while self.compared < tick {
+            let Some(ours) = self.waiting.pop_front() else { return self.mismatch(tick) };
+            self.compared = self.compared.next();
+            self.outcome.ticks += 1;
+            self.outcome.digest = ours.to_string();
+            if (self.compared, ours) != (tick, announced) {
+                self.mismatch(self.compared);
+            }
+        }
+    }
+
+    fn note(&mut self, difference: Option<Difference>) {
+        if let Some(difference) = difference {
+            self.mismatch(difference.tick);
+            self.outcome.difference.get_or_insert(difference);
+        }
+    }
+
+    fn mismatch(&mut self, tick: Tick) {
+        self.outcome.mismatches += 1;
+        self.outcome.first_mismatch = Some(self.outcome.first_mismatch.map_or(tick, |first| first.min(tick)));
+    }
+}

@@ -1,0 +1,150 @@
+//! The bytes of segments and checkpoints: a four-byte mark, then one zstd frame with its checksum.
+//!
+//! Inputs are nearly all of a segment. Each is written as its difference from the same body's input
+//! before it, one column for each field, so that a player who carries on as they were costs next to nothing.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use quayside_cluster::archive::{Page, Snapshot};
+use quayside_cluster::control::Orders;
+use quayside_cluster::packed::Packed;
+use quayside_world::{BodyId, Input, InputNumber, Intent};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// The last byte is the format's version.
+const SEGMENT_MARK: [u8; 4] = *b"QSG\x01";
+const SNAPSHOT_MARK: [u8; 4] = *b"QCP\x01";
+const ZSTD_LEVEL: i32 = 1;
+/// Far above any real file. It bounds what a damaged one can make us allocate.
+const MOST_BYTES: u64 = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+#[error("it is damaged, or from another version: {0}")]
+pub struct Damaged(String);
+
+/// Consecutive ticks of the log.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Segment {
+    pub entries: Vec<Entry>,
+}
+
+/// All that the log holds about one tick.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub orders: Arc<Orders>,
+    /// Sorted.
+    pub inputs: Vec<Input>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Columns {
+    /// Each tick's orders, and how many inputs it has.
+    ticks: Vec<(Arc<Orders>, u32)>,
+    /// From the body of the input before, in the same tick.
+    body_gaps: Vec<u32>,
+    /// From the number that would have been next.
+    number_gaps: Vec<i32>,
+    /// Apart, because zstd fits a code to each stretch of its input.
+    intents: [Packed<u8>; 4],
+}
+
+impl Segment {
+    pub fn of(pages: &[Page]) -> Segment {
+        let entry = |page: &Page| {
+            let mut inputs = Vec::from_iter(page.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+            inputs.sort_unstable_by_key(|input| u64::from(input.body.0) << 32 | u64::from(input.number.0));
+            Entry { orders: page.orders.clone(), inputs }
+        };
+        Segment { entries: pages.iter().map(entry).collect() }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let (mut columns, mut intents) = (Columns::default(), <[Vec<u8>; 4]>::default());
+        let mut latest = FxHashMap::<BodyId, (InputNumber, Intent)>::default();
+        for entry in &self.entries {
+            columns.ticks.push((entry.orders.clone(), entry.inputs.len() as u32));
+            let mut body = 0;
+            for input in &entry.inputs {
+                let (number, intent) =
+                    latest.insert(input.body, (input.number, input.intent)).unwrap_or_default();
+                columns.body_gaps.push(input.body.0 - body);
+                columns.number_gaps.push(input.number.0.wrapping_sub(number.0).wrapping_sub(1) as i32);
+                intents
+                    .iter_mut()
+                    .zip(change(intent, input.intent))
+                    .for_each(|(column, byte)| column.push(byte));
+                body = input.body.0;
+            }
+        }
+        wrap(SEGMENT_MARK, &Columns { intents: intents.map(Packed::from), ..columns })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Segment, Damaged> {
+        let Columns { ticks, body_gaps, number_gaps, intents } = unwrap(SEGMENT_MARK, bytes)?;
+        let total: usize = ticks.iter().map(|&(_, count)| count as usize).sum();
+        let mut lengths =
+            intents.iter().map(|column| column.len()).chain([body_gaps.len(), number_gaps.len()]);
+        if lengths.any(|length| length != total) {
+            return Err(Damaged("its columns differ in length".into()));
+        }
+        let mut latest = FxHashMap::<BodyId, (InputNumber, Intent)>::default();
+        let mut rows = 0..total;
+        let entry = |(orders, count)| {
+            let mut body = BodyId(0);
+            let input = |row: usize| {
+                body = BodyId(body.0.saturating_add(body_gaps[row]));
+                let (number, intent) = latest.entry(body).or_default();
+                number.0 = number.0.wrapping_add(1).wrapping_add_signed(number_gaps[row]);
+                *intent = changed(*intent, intents.each_ref().map(|column| column[row]));
+                Input { body, number: *number, intent: *intent }
+            };
+            Entry { orders, inputs: rows.by_ref().take(count as usize).map(input).collect() }
+        };
+        Ok(Segment { entries: ticks.into_iter().map(entry).collect() })
+    }
+}
+
+/// People mostly look where they go, so the facing is taken from the heading.
+fn change(old: Intent, new: Intent) -> [u8; 4] {
+    let turn = new.heading.wrapping_sub(old.heading);
+    let glance = new.facing.wrapping_sub(old.facing).wrapping_sub(turn);
+    [turn, glance, new.pace.wrapping_sub(old.pace), new.deeds ^ old.held().deeds]
+}
+
+fn changed(old: Intent, [turn, glance, pace, deeds]: [u8; 4]) -> Intent {
+    Intent {
+        heading: old.heading.wrapping_add(turn),
+        facing: old.facing.wrapping_add(turn).wrapping_add(glance),
+        pace: old.pace.wrapping_add(pace),
+        deeds: old.held().deeds ^ deeds,
+    }
+}
+
+pub(super) fn encode_snapshot(snapshot: &Snapshot) -> Vec<u8> {
+    wrap(SNAPSHOT_MARK, snapshot)
+}
+
+pub fn decode_snapshot(bytes: &[u8]) -> Result<Snapshot, Damaged> {
+    unwrap(SNAPSHOT_MARK, bytes)
+}
+
+fn wrap(mark: [u8; 4], value: &impl Serialize) -> Vec<u8> {
+    let plain = postcard::to_stdvec(value).expect("writing to memory cannot fail");
+    let compress = || {
+        let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
+        compressor.include_checksum(true)?;
+        compressor.compress(&plain)
+    };
+    [&mark[..], &compress().expect("compressing in memory cannot fail")].concat()
+}
+
+fn unwrap<T: for<'de> Deserialize<'de>>(mark: [u8; 4], bytes: &[u8]) -> Result<T, Damaged> {
+    let frame = bytes.strip_prefix(&mark).ok_or_else(|| Damaged("it starts with the wrong mark".into()))?;
+    let mut plain = Vec::new();
+    let read =
+        zstd::Decoder::with_buffer(frame).and_then(|frame| frame.take(MOST_BYTES).read_to_end(&mut plain));
+    read.map_err(|error| Damaged(error.to_string()))?;
+    postcard::from_bytes(&plain).map_err(|error| Damaged(error.to_string()))
+}

@@ -1,7 +1,13 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+mod init;
+mod keys;
+mod progress;
 mod replay;
 mod run;
+mod sizing;
+mod ticket;
+mod up;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -17,6 +23,10 @@ use tracing_subscriber::EnvFilter;
 #[derive(Parser)]
 #[command(name = "quayside", version)]
 enum Command {
+    Up(up::Options),
+    Ticket(ticket::Options),
+    Init(init::Options),
+    Keys(keys::Options),
     Run(run::Options),
     Replay(replay::Options),
 }
@@ -26,6 +36,10 @@ fn main() -> ExitCode {
     let command = Command::parse();
     start_logging();
     let outcome = match command {
+        Command::Up(options) => options.run(),
+        Command::Ticket(options) => options.run(),
+        Command::Init(options) => options.run(),
+        Command::Keys(options) => options.run(),
         Command::Run(options) => options.run(),
         Command::Replay(options) => options.run(),
     };

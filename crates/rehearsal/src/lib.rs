@@ -1,6 +1,7 @@
 //! Rehearsing a show: bots play a [`scenario`] against a real cluster, and what they record is checked
 //! against the promises.
 
+pub mod manifest;
 pub mod record;
 pub mod replay;
 pub mod scenario;

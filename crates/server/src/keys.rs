@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_wire::{TicketChecker, TicketIssuer};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
@@ -22,6 +23,10 @@ use crate::{Config, misuse};
 const AUTHORITY: &str = "authority.pem";
 /// Only needed to add parts. It can be kept away from the cluster's machines.
 const AUTHORITY_KEY: &str = "authority.key";
+/// Only needed to issue tickets. A gate has just the public half.
+const TICKET_ISSUER: &str = "tickets.key";
+const TICKET_CHECKER: &str = "tickets.pub";
+const MAKE_KEYS: &str = "make keys with `quayside keys --config FILE`, and copy them to every machine";
 
 /// Makes whichever keys the cluster lacks, and leaves the others as they are.
 pub fn make_missing(config: &Config) -> anyhow::Result<()> {
@@ -36,7 +41,32 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
             write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
         }
     }
-    Ok(())
+    make_ticket_keys(&folder)
+}
+
+/// An operator whose login service has a key of its own puts the public half there first.
+fn make_ticket_keys(folder: &Path) -> anyhow::Result<()> {
+    if folder.join(TICKET_CHECKER).exists() {
+        return Ok(());
+    }
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret)?;
+    let issuer = TicketIssuer::from_secret(secret);
+    write_secret(&folder.join(TICKET_ISSUER), issuer.to_pem().as_bytes())?;
+    write_secret(&folder.join(TICKET_CHECKER), issuer.checker().to_pem().as_bytes())
+}
+
+pub fn ticket_issuer(config: &Config) -> anyhow::Result<TicketIssuer> {
+    Ok(TicketIssuer::from_pem(&read_key(config, TICKET_ISSUER)?)?)
+}
+
+pub fn ticket_checker(config: &Config) -> anyhow::Result<TicketChecker> {
+    Ok(TicketChecker::from_pem(&read_key(config, TICKET_CHECKER)?)?)
+}
+
+fn read_key(config: &Config, name: &str) -> anyhow::Result<String> {
+    let path = config.keys_folder().join(name);
+    fs::read_to_string(&path).with_context(|| misuse!("cannot read {}; {MAKE_KEYS}", path.display()))
 }
 
 fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
@@ -82,9 +112,8 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(folder: &Path, part: Address) -> anyhow::Result<Credentials> {
-        let advice = "make them with `quayside keys --config FILE`, and copy the folder to every machine";
         Credentials::read(folder, part)
-            .with_context(|| misuse!("cannot use the keys of {part} in {}; {advice}", folder.display()))
+            .with_context(|| misuse!("cannot use the keys of {part} in {}; {MAKE_KEYS}", folder.display()))
     }
 
     fn read(folder: &Path, part: Address) -> anyhow::Result<Credentials> {

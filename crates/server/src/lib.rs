@@ -5,6 +5,7 @@ pub mod archive;
 pub mod config;
 pub mod drive;
 pub mod keys;
+pub mod launcher;
 pub mod mesh;
 mod misuse;
 pub mod process;

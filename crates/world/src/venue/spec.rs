@@ -15,8 +15,8 @@ const LONGEST_SIDE_M: f64 = 30_000.0;
 const SHORTEST_SIDE_M: f64 = 1.0;
 const THINNEST_BLOCK_M: f64 = 0.1;
 const TALLEST_BLOCK_M: f64 = 1_000.0;
-/// So that a block from 0.2 to 0.3 counts as 0.1 thick.
-const ROUNDING_M: f64 = 1e-6;
+/// So that a block from 0.2 to 0.3 counts as 0.1 thick, also once its corners are rounded to units.
+const ROUNDING_M: f64 = 2e-5;
 
 /// The `[venue]` table of a scenario, or the whole of a venue file.
 ///

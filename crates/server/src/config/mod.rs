@@ -1,5 +1,8 @@
 //! The one file that describes a whole cluster. Every part is given the same one.
 
+mod plan;
+mod venue;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,6 +12,7 @@ use quayside_cluster::{Address, Layout};
 use quayside_world::Venue;
 use serde::{Deserialize, Serialize};
 
+pub use self::plan::{Ports, Size};
 use crate::{Misuse, misuse};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +29,7 @@ pub struct Config {
     pub capacity: Option<u32>,
     pub layout: Layout,
     /// The venue that a new world opens with. From then on the log says what it is.
+    #[serde(with = "venue", default = "Venue::plaza")]
     pub venue: Venue,
     #[serde(with = "by_name")]
     pub parts: BTreeMap<Address, Post>,
@@ -52,8 +57,15 @@ impl Config {
         Ok(config)
     }
 
+    /// A cluster in Quayside Plaza with no parts yet, whose keys and history are beside its file.
+    pub fn new(path: PathBuf, layout: Layout) -> Config {
+        let (keys, store) = ("keys".into(), "history".into());
+        Config { path, keys, store, capacity: None, layout, venue: Venue::plaza(), parts: BTreeMap::new() }
+    }
+
     /// Replaces the file in one step, as running parts may read it at any time.
     pub fn save(&self) -> anyhow::Result<()> {
+        self.validate().map_err(Misuse)?;
         let draft = self.path.with_extension("draft");
         fs::write(&draft, toml::to_string(self)?)?;
         Ok(fs::rename(draft, &self.path)?)

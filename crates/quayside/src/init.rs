@@ -1,0 +1,77 @@
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use quayside_rehearsal::scenario::Scenario;
+use quayside_server::config::{Ports, Size};
+use quayside_server::launcher::Home;
+use quayside_server::{Config, Misuse, keys, misuse};
+
+use crate::sizing::Sizing;
+
+/// Writes a configuration file and keys for a cluster on several machines.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  quayside init --hosts a.internal,b.internal,c.internal --nodes 12 --out show"
+)]
+pub struct Options {
+    /// The machines' names or addresses: at least three. The first is machine 0
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// The folder for cluster.toml and keys/
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    sizing: Sizing,
+    /// How many players to size the gates and the log for
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    players: u32,
+    /// Take the venue, its capacity and the number of players from this scenario
+    #[arg(long, value_name = "FILE", conflicts_with = "players")]
+    scenario: Option<PathBuf>,
+    /// Each machine's parts take ports from this one up
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    first_port: u16,
+    /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they share
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let config = self.plan()?;
+        let (file, folder) = (config.path.display(), self.out.display());
+        if config.path.exists() {
+            return Err(misuse!("{file} exists; edit it, or give --out another folder").into());
+        }
+        fs::create_dir_all(&self.out)
+            .with_context(|| misuse!("cannot make {folder}; give --out another folder"))?;
+        config.save()?;
+        keys::make_missing(&config)?;
+        println!(
+            "Wrote {file}, with {} parts. Copy {folder} to each machine, and there:",
+            config.parts.len()
+        );
+        println!("  quayside run --config {file} --data DIR --machine NUMBER");
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn plan(&self) -> Result<Config, Misuse> {
+        let machines = u16::try_from(self.hosts.len()).ok().filter(|&machines| machines >= 3);
+        let machines =
+            machines.ok_or_else(|| misuse!("three replicas need three machines; add to --hosts"))?;
+        let scenario =
+            self.scenario.as_deref().map(Scenario::load).transpose().map_err(|error| misuse!("{error}"))?;
+        let players = scenario.as_ref().map_or(self.players, Scenario::players);
+        let size = self.sizing.or(Size::for_machines(machines, self.sizing.nodes, players));
+
+        let mut config = Config::new(Home(self.out.clone()).config(), size.layout());
+        config.place(size, Ports::on_hosts(&self.hosts, self.first_port))?;
+        config.store = self.store.clone().unwrap_or(config.store);
+        if let Some(scenario) = scenario {
+            (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,22 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quayside_server::{Config, keys};
+
+/// Makes the keys that a cluster lacks, as after adding a part to its file. Others stay as they are.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside keys --config show/cluster.toml")]
+pub struct Options {
+    /// The cluster's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let config = Config::load(&self.config)?;
+        keys::make_missing(&config)?;
+        println!("Every part has its keys in {}.", config.keys_folder().display());
+        Ok(ExitCode::SUCCESS)
+    }
+}

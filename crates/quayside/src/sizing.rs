@@ -1,0 +1,21 @@
+use quayside_server::config::Size;
+
+/// Options that every command which lays out a cluster shares.
+#[derive(clap::Args)]
+pub struct Sizing {
+    /// How many sim nodes to run
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=4000))]
+    pub nodes: u16,
+    /// How many gates to run [default: by the number of players]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
+    gates: Option<u16>,
+    /// How many shards a new world's log has [default: by the number of players]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    shards: Option<u8>,
+}
+
+impl Sizing {
+    pub fn or(&self, size: Size) -> Size {
+        Size { gates: self.gates.unwrap_or(size.gates), shards: self.shards.unwrap_or(size.shards), ..size }
+    }
+}

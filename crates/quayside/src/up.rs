@@ -1,0 +1,113 @@
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use quayside_server::config::{Ports, Size};
+use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
+use quayside_server::{Config, keys, misuse};
+use quayside_world::Venue;
+
+use crate::progress::Progress;
+use crate::sizing::Sizing;
+
+/// Starts a cluster on this computer, each part its own process, and stays in front.
+///
+/// Ctrl-C stops all of it. The same DIR continues the same world, with any number of nodes.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside up --nodes 4 --data show")]
+pub struct Options {
+    #[command(flatten)]
+    sizing: Sizing,
+    /// The folder that holds the world, its configuration, keys and logs
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// How many players to size the gates and a new world's log for
+    #[arg(long, value_name = "N", default_value_t = 800)]
+    players: u32,
+    /// Refuse joins past this many bodies
+    #[arg(long, value_name = "N")]
+    capacity: Option<u32>,
+    /// A new world's venue, written like a scenario's [venue] table [default: Quayside Plaza]
+    #[arg(long, value_name = "FILE")]
+    venue: Option<PathBuf>,
+    /// The address at which gates wait for players. Inner ports stay on loopback
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    listen: IpAddr,
+    /// The first gate's port; the other gates take the next ones [default: as last time, or any free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Leave a part that dies dead
+    #[arg(long)]
+    no_restart: bool,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let home = Home(self.data.clone());
+        let _lock = home.occupy()?;
+        let config = self.plan(&home)?;
+        config.save()?;
+        keys::make_missing(&config)?;
+        introduce(&config, &home);
+
+        let interrupt = Interrupt::catch()?;
+        let parts = Vec::from_iter(config.parts.keys().copied());
+        let mut supervisor = Supervisor::new(Launcher::new(&std::env::current_exe()?, config, home), parts);
+        let mut progress = Progress::new();
+        supervisor.tend()?;
+        while !interrupt.has_come() {
+            std::thread::sleep(Duration::from_millis(100));
+            match self.no_restart {
+                true => supervisor
+                    .launcher
+                    .reap()
+                    .iter()
+                    .for_each(|(part, how)| progress.say(&format!("{part} ended ({how})"))),
+                false => supervisor.tend()?.iter().for_each(|news| progress.say(news)),
+            }
+            progress.show(|| format!("{} parts running", supervisor.launcher.running()));
+        }
+        progress.say("Stopping.");
+        supervisor.launcher.stop();
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn plan(&self, home: &Home) -> anyhow::Result<Config> {
+        let size = self.sizing.or(Size::for_this_computer(self.sizing.nodes, self.players));
+        let mut config = match home.config().exists() {
+            true => Config::load(&home.config())?,
+            false => Config { venue: self.read_venue()?, ..Config::new(home.config(), size.layout()) },
+        };
+        config.capacity = self.capacity.or(config.capacity);
+        config.place(size, Ports::local())?;
+        for (part, post) in &mut config.parts {
+            if let (Address::Gate(gate), Some(public)) = (part, &mut post.public) {
+                let free = public.parse::<std::net::SocketAddr>()?.port();
+                let port = self.port.map_or(free, |first| first.saturating_add(gate.0));
+                *public = std::net::SocketAddr::new(self.listen, port).to_string();
+            }
+        }
+        Ok(config)
+    }
+
+    fn read_venue(&self) -> anyhow::Result<Venue> {
+        let Some(path) = &self.venue else { return Ok(Venue::plaza()) };
+        let name = path.display().to_string();
+        let text =
+            std::fs::read_to_string(path).with_context(|| misuse!("cannot read {name}; check --venue"))?;
+        Ok(Venue::from_toml(&name, &text).map_err(|error| misuse!("{error}"))?)
+    }
+}
+
+fn introduce(config: &Config, home: &Home) {
+    println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
+    for (gate, public) in config.gates() {
+        println!("  {gate}  https://{public}");
+    }
+    println!("  tickets quayside ticket --config {} --player 1", config.path.display());
+    println!("  logs    {}", home.logs().display());
+    println!("Ctrl-C stops everything.");
+}

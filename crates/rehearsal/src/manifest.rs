@@ -1,0 +1,124 @@
+//! What `rehearse` did and saw from outside, and where a run's files are.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use quayside_server::config::by_name;
+use quayside_server::launcher::Home;
+use quayside_server::{Config, misuse};
+use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::{Fault, Scenario};
+
+/// All times are by the computer's own clock, like [`quayside_server::recorder::Recorded::at`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The scenario's, unless the command line gave another.
+    pub seed: u64,
+    pub players_per_connection: u32,
+    /// When the script began.
+    pub start: Time,
+    /// When the bots had ended and faults were lifted. What follows is only the archive catching up.
+    pub end: Time,
+    /// Every fault that was due, struck or not, in the order in which they fell due.
+    pub strikes: Vec<Strike>,
+    /// Processes that ended unasked. Each was started again.
+    pub deaths: Vec<Death>,
+    /// Why the run proves nothing, if the bots or the rehearsal itself failed.
+    pub mishaps: Vec<String>,
+    /// CPU seconds a second, from the end of warm-up to the end of the script.
+    pub server_cores: Option<f64>,
+    pub bot_cores: Option<f64>,
+    #[serde(with = "by_name")]
+    pub parts: BTreeMap<Address, Cost>,
+}
+
+/// One occurrence of a scenario's fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Strike {
+    pub fault: Fault,
+    /// Since the script began. For a fault that repeats, this is not `fault.at`.
+    pub due: Duration,
+    /// None if it never struck, which voids the run.
+    pub struck: Option<Time>,
+    /// When it was undone or its victims were started again, if that was before the end.
+    pub undone: Option<Time>,
+    /// Every process that it hit.
+    pub victims: Vec<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Death {
+    pub part: Address,
+    pub at: Time,
+    pub status: String,
+    /// The end of its log.
+    pub last_words: String,
+    /// Its disk was full, which is a fair reason to stop.
+    pub excused: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cost {
+    pub cores: f64,
+    pub peak_resident_bytes: u64,
+}
+
+/// The folder that `rehearse --out` fills, and `check` and `replay` read.
+#[derive(Clone, Debug)]
+pub struct RunFolder(pub PathBuf);
+
+impl RunFolder {
+    pub fn new(path: &Path) -> RunFolder {
+        RunFolder(path.to_owned())
+    }
+
+    /// The cluster's configuration, disks and logs, laid out as `up` does.
+    pub fn home(&self) -> Home {
+        Home(self.0.clone())
+    }
+
+    /// The parts' records, for [`quayside_server::recorder::read_all`].
+    pub fn events(&self) -> PathBuf {
+        self.0.join("events")
+    }
+
+    /// The bots' records, one file for each of their processes.
+    pub fn bots(&self) -> PathBuf {
+        self.0.join("bots")
+    }
+
+    /// A copy of the file that was played.
+    pub fn scenario_file(&self) -> PathBuf {
+        self.0.join("scenario.toml")
+    }
+
+    pub fn manifest_file(&self) -> PathBuf {
+        self.0.join("manifest.json")
+    }
+
+    pub fn config(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(&self.home().config())?)
+    }
+
+    /// With the seed that was used.
+    pub fn scenario(&self) -> anyhow::Result<Scenario> {
+        let scenario = Scenario::load(&self.scenario_file()).map_err(|error| misuse!("{error}"))?;
+        Ok(Scenario { seed: self.manifest()?.seed, ..scenario })
+    }
+
+    pub fn manifest(&self) -> anyhow::Result<Manifest> {
+        let path = self.manifest_file();
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        read().with_context(|| misuse!("cannot read {}; name a folder that `rehearse` wrote", path.display()))
+    }
+
+    pub fn save(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        Ok(fs::write(self.manifest_file(), serde_json::to_vec_pretty(manifest)?)?)
+    }
+}

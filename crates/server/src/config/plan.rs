@@ -1,0 +1,155 @@
+//! Working out a configuration: how many of each part, on which machines, at which ports.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use quayside_cluster::address::{GateId, MachineId, NodeId};
+use quayside_cluster::{Address, Layout};
+
+use super::{Config, Post, teams};
+use crate::{Misuse, misuse};
+
+/// Below those that Linux hands to outgoing connections, so that a part's port is still free when it
+/// comes back from a crash.
+const LOCAL_PORTS: Range<u16> = 16_384..32_768;
+const PLAYERS_PER_GATE: u32 = 800;
+const PLAYERS_PER_SHARD: u32 = 8000;
+const NODES_PER_MACHINE: u16 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    pub nodes: u16,
+    pub gates: u16,
+    pub shards: u8,
+    pub machines: u16,
+}
+
+impl Size {
+    /// Gates are enough that the players of a dead one fit on the rest.
+    pub fn for_machines(machines: u16, nodes: u16, players: u32) -> Size {
+        let gates = (players.div_ceil(PLAYERS_PER_GATE) + 1).clamp(2, machines.max(2).into()) as u16;
+        Size { nodes, gates, shards: players.div_ceil(PLAYERS_PER_SHARD).clamp(1, 64) as u8, machines }
+    }
+
+    /// On one computer a machine is only a label, and more gates than its cores can serve would not help.
+    pub fn for_this_computer(nodes: u16, players: u32) -> Size {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
+        let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
+        Size { machines, ..Size::for_machines(cores * 3 / 8, nodes, players) }
+    }
+
+    pub fn layout(self) -> Layout {
+        Layout { shards: self.shards, replicas: 3, directors: 3, archives: 3 }
+    }
+
+    /// Deals the parts round the machines: teams first, so that no machine has two of one team, and none
+    /// has more of them than it must.
+    fn deal(self, layout: Layout) -> impl Iterator<Item = (Address, MachineId)> {
+        let gates = (0..self.gates).map(|gate| Address::Gate(GateId(gate)));
+        let sims = (0..self.nodes).map(|node| Address::Sim(NodeId(node)));
+        teams(layout)
+            .into_iter()
+            .flatten()
+            .chain(gates)
+            .chain(sims)
+            .zip((0..self.machines).map(MachineId).cycle())
+    }
+}
+
+/// Hands out addresses.
+pub enum Ports {
+    /// Loopback, at ports that are free now.
+    Local { taken: BTreeSet<u16> },
+    /// Each machine's host, and its next port.
+    Hosts(Vec<(String, u16)>),
+}
+
+impl Ports {
+    pub fn local() -> Ports {
+        Ports::Local { taken: BTreeSet::new() }
+    }
+
+    pub fn on_hosts(hosts: &[String], first_port: u16) -> Ports {
+        Ports::Hosts(hosts.iter().map(|host| (host.clone(), first_port)).collect())
+    }
+
+    /// On this computer, `earlier`'s port is given again if it is free.
+    fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
+        match self {
+            Ports::Local { taken } => {
+                let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
+                let drawn =
+                    std::iter::repeat_with(|| fastrand::u16(LOCAL_PORTS)).take(10 * LOCAL_PORTS.len());
+                let port = earlier.into_iter().chain(drawn).find(|&port| taken.insert(port) && is_free(port));
+                let port = port.ok_or_else(|| misuse!("too few ports are free; ask for fewer nodes"))?;
+                Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST))
+            }
+            Ports::Hosts(hosts) => {
+                let (host, port) = &mut hosts[machine.index()];
+                let address = format!("{host}:{port}");
+                *port = port.checked_add(1).ok_or_else(|| misuse!("the ports run out; start lower"))?;
+                Ok(address)
+            }
+        }
+    }
+}
+
+fn is_free(port: u16) -> bool {
+    let address = (Ipv4Addr::LOCALHOST, port);
+    TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+}
+
+impl Config {
+    /// Replaces the parts. The layout stays, as a world's log is sharded by it for life.
+    pub fn place(&mut self, size: Size, mut ports: Ports) -> Result<(), Misuse> {
+        let earlier = std::mem::take(&mut self.parts);
+        for (part, machine) in size.deal(self.layout) {
+            let earlier = earlier.get(&part);
+            let inner = ports.next(machine, earlier.map(|post| post.inner.as_str()))?;
+            let public = matches!(part, Address::Gate(_))
+                .then(|| ports.next(machine, earlier.and_then(|post| post.public.as_deref())));
+            self.parts.insert(part, Post { machine, inner, public: public.transpose()? });
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_world::Venue;
+
+    use super::*;
+
+    fn local(folder: &std::path::Path, nodes: u16, players: u32) -> Config {
+        let size = Size::for_this_computer(nodes, players);
+        let mut config = Config::new(folder.join("cluster.toml"), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        config
+    }
+
+    #[test]
+    fn a_planned_cluster_of_any_size_is_valid_and_reads_back_the_same() {
+        let folder = tempfile::tempdir().unwrap();
+        for (nodes, players, machines) in [(1, 0, 3), (4, 100, 4), (12, 3000, 6), (400, 40_000, 100)] {
+            let mut config = local(folder.path(), nodes, players);
+            let thin_wall = "blocks = [{ rect = [0.1, 1, 0.2, 9], height = 1 }]";
+            config.venue = Venue::from_toml("venue", thin_wall).unwrap();
+            config.save().unwrap();
+
+            assert_eq!(Config::load(&config.path).unwrap(), config);
+            assert_eq!(config.machines().len(), machines);
+            assert!(config.gates().count() >= 2);
+        }
+    }
+
+    #[test]
+    fn two_replicas_on_one_machine_are_refused_by_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = local(folder.path(), 4, 100);
+        config.parts.get_mut(&"control-2".parse().unwrap()).unwrap().machine = MachineId(0);
+
+        let error = config.save().unwrap_err().to_string();
+        assert!(error.contains("`control-0` and `control-2` would fail together"), "{error}");
+    }
+}

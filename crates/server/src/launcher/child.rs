@@ -1,0 +1,97 @@
+//! One child process, and what it has used.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::path::Path;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub peak_resident_bytes: u64,
+}
+
+impl Usage {
+    /// Of two runs, one after the other.
+    pub fn then(self, next: Usage) -> Usage {
+        let peak_resident_bytes = self.peak_resident_bytes.max(next.peak_resident_bytes);
+        Usage { cpu: self.cpu + next.cpu, peak_resident_bytes }
+    }
+}
+
+/// Dropping it kills the process.
+pub struct Child {
+    process: std::process::Child,
+    usage: Usage,
+    /// Once this is known, the process id may be another's.
+    ended: Option<ExitStatus>,
+}
+
+impl Child {
+    /// Its output is appended to `log`.
+    pub fn spawn(command: &mut Command, log: &Path) -> io::Result<Child> {
+        let log = OpenOptions::new().append(true).create(true).open(log)?;
+        let process = command.stdout(log.try_clone()?).stderr(log).spawn()?;
+        Ok(Child { process, usage: Usage::default(), ended: None })
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if self.ended.is_none() {
+            kill_process(Pid::from_child(&self.process), signal).expect("a child may be signalled");
+        }
+    }
+
+    /// Returns once it is gone.
+    pub fn kill(&mut self) {
+        self.signal(Signal::KILL);
+        self.measure();
+        self.ended = self.process.wait().ok();
+    }
+
+    pub fn ended(&mut self) -> Option<ExitStatus> {
+        self.ended = self.process.try_wait().expect("a child may be waited for");
+        self.ended
+    }
+
+    /// Of a process that has ended, this is what was last measured.
+    pub fn measure(&mut self) -> Usage {
+        if self.ended.is_none() {
+            self.usage.cpu = self.cpu().unwrap_or(self.usage.cpu);
+            self.usage.peak_resident_bytes = self.peak().unwrap_or(self.usage.peak_resident_bytes);
+        }
+        self.usage
+    }
+
+    /// Whether it has set up its handler, and so will not be killed by the signal.
+    pub fn catches(&self, signal: Signal) -> bool {
+        let mask = self.status("SigCgt:").and_then(|mask| u64::from_str_radix(&mask, 16).ok());
+        mask.is_some_and(|mask| mask >> (signal.as_raw() - 1) & 1 == 1)
+    }
+
+    fn cpu(&self) -> Option<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.process.id())).ok()?;
+        // After the name come the state and ten more fields, then user and system time.
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
+        Some(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
+    }
+
+    fn peak(&self) -> Option<u64> {
+        Some(self.status("VmHWM:")?.parse::<u64>().ok()? * 1024)
+    }
+
+    fn status(&self, field: &str) -> Option<String> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id())).ok()?;
+        Some(status.split_once(field)?.1.split_whitespace().next()?.to_owned())
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

@@ -1,0 +1,78 @@
+//! Keeping parts running until told to stop.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use quayside_cluster::Address;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use super::{Launcher, STOP_WITHIN, Signal};
+use crate::misuse;
+use crate::shell::DRAIN_WITHIN;
+
+/// A part that keeps dying is started no more often than this.
+const RESTART_EVERY: Duration = Duration::from_secs(1);
+
+/// Notes Ctrl-C and its like, in place of dying of them.
+pub struct Interrupt(Arc<AtomicUsize>);
+
+impl Interrupt {
+    pub fn catch() -> io::Result<Interrupt> {
+        let caught = Arc::new(AtomicUsize::new(0));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register_usize(signal, caught.clone(), signal as usize)?;
+        }
+        Ok(Interrupt(caught))
+    }
+
+    pub fn has_come(&self) -> bool {
+        self.0.load(SeqCst) != 0
+    }
+
+    pub fn asks_to_drain(&self) -> bool {
+        self.0.load(SeqCst) == SIGTERM as usize
+    }
+}
+
+pub struct Supervisor {
+    pub launcher: Launcher,
+    pub restarts: u32,
+    next_start: BTreeMap<Address, Instant>,
+}
+
+impl Supervisor {
+    pub fn new(launcher: Launcher, parts: impl IntoIterator<Item = Address>) -> Supervisor {
+        let now = Instant::now();
+        Supervisor { launcher, restarts: 0, next_start: parts.into_iter().map(|part| (part, now)).collect() }
+    }
+
+    /// Starts whatever is not running, and says what has died. It fails if a part finds fault with its
+    /// configuration at the outset, as starting it again would not help.
+    pub fn tend(&mut self) -> anyhow::Result<Vec<String>> {
+        let mut news = Vec::new();
+        for (part, status) in self.launcher.reap() {
+            if status.code() == Some(2) && self.restarts == 0 {
+                return Err(misuse!("{part} cannot start:\n{}", self.launcher.last_words(part)).into());
+            }
+            self.restarts += 1;
+            let log = self.launcher.home.log(part);
+            news.push(format!("{part} ended ({status}) and is started again; see {}", log.display()));
+        }
+        let now = Instant::now();
+        for (&part, next_start) in &mut self.next_start {
+            if *next_start <= now && self.launcher.child(part).is_none() {
+                *next_start = now + RESTART_EVERY;
+                self.launcher.start(part)?;
+            }
+        }
+        Ok(news)
+    }
+
+    /// Lets every part hand its work to other machines first.
+    pub fn drain(&mut self) {
+        self.launcher.stop_by(Signal::TERM, DRAIN_WITHIN + STOP_WITHIN);
+    }
+}

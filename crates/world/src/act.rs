@@ -9,15 +9,25 @@ const SPRINT: f32 = 4.0;
 /// The pace of someone who presses with all their effort and meets nobody.
 const PRESS_SPEED: f32 = 1.34;
 /// Legs close the gap to the speed that is wanted in about this long.
-const RESPONSE_SECONDS: f32 = 0.5;
+const RESPONSE_SECONDS: f32 = 0.55;
 /// The most that legs gain or lose, in metres a second each second.
-const GRIP: f32 = 3.5;
-/// The squeeze at which a walker stops pushing on, in newtons.
-const WALKER_YIELDS: f32 = 300.0;
-/// The same for someone who presses with all their effort.
-const PRESSER_YIELDS: f32 = 1000.0;
+const GRIP: f32 = 3.0;
+/// Newtons of squeeze at which nobody can push any more.
+const PINNED: f32 = 900.0;
+/// The squeeze that halves the effort of someone who presses.
+const PRESSER_HALVES: f32 = 110.0;
+/// A walker stops at this squeeze, and as much again for each metre a second of pace. Past it, they give way.
+const WALKER_STOPS: f32 = 50.0;
+/// The most of their pace with which they do.
+const GIVES_WAY: f32 = 0.8;
+/// How hard someone who is stuck jostles, as a share of their pace.
+const PRESSER_JOSTLES: f32 = 0.75;
+const WALKER_JOSTLES: f32 = 0.42;
+/// Metres a second. Even the idle shift when squeezed, which is what parts two who join on the very same spot.
+const FIDGET: f32 = 0.02;
+const WHIM_TICKS: u32 = 24;
 
-/// Rises 0.22 m, and lands in time for a beat of 140 a minute.
+/// Rises 0.21 m, and lands in time for a beat of 140 a minute.
 const JUMP_SPEED: f32 = 2.12;
 /// A jump that is asked for just before landing is made on landing.
 const JUMP_WAIT_TICKS: u8 = 4;
@@ -45,7 +55,8 @@ impl Body {
         if self.jump_wait > 0 && self.aloft == 0 {
             self.jump();
         }
-        if self.aloft <= HOP_TICKS {
+        // Someone who is stuck on top of others can still squirm.
+        if self.recline == 0 && (self.aloft <= HOP_TICKS || self.squeeze > 0) {
             self.stride();
         }
     }
@@ -85,27 +96,36 @@ impl Body {
     #[inline]
     fn stride(&mut self) {
         let [vx, vy, _] = self.velocity();
-        let [east, north] = si::direction(self.intent.heading);
-        let speed = self.wanted_speed();
-        let (ax, ay) = ((east * speed - vx) / RESPONSE_SECONDS, (north * speed - vy) / RESPONSE_SECONDS);
+        let [wx, wy] = self.wanted_velocity();
+        let (ax, ay) = ((wx - vx) * (1.0 / RESPONSE_SECONDS), (wy - vy) * (1.0 / RESPONSE_SECONDS));
         let seconds = TICK_SECONDS * GRIP / (ax * ax + ay * ay).sqrt().max(GRIP);
         self.velocity[0] = si::units_a_tick(vx + ax * seconds);
         self.velocity[1] = si::units_a_tick(vy + ay * seconds);
     }
 
     /// Effort fades as a body is squeezed. If it did not, the pushes of a deep crowd would add up to
-    /// ten times the load of the worst real crush.
-    fn wanted_speed(&self) -> f32 {
-        let pace = f32::from(self.intent.pace);
-        let (speed, yields) = match self.intent.stance() {
-            Stance::Press => {
-                let effort = pace / 255.0;
-                (PRESS_SPEED * effort, WALKER_YIELDS + (PRESSER_YIELDS - WALKER_YIELDS) * effort)
-            }
-            Stance::Walk | Stance::Surf => {
-                ((pace / Intent::PACE_PER_METRE_A_SECOND).min(SPRINT), WALKER_YIELDS)
-            }
+    /// ten times the load of the worst real crush. What is lost goes into jostling, which breaks the
+    /// arches that would block a gate for good.
+    #[inline]
+    fn wanted_velocity(&self) -> [f32; 2] {
+        let (pace, squeeze) = (f32::from(self.intent.pace), self.squeeze());
+        let (speed, will, jostle) = if self.intent.stance() == Stance::Press {
+            (pace * (PRESS_SPEED / 255.0), PRESSER_HALVES / (PRESSER_HALVES + squeeze), PRESSER_JOSTLES)
+        } else {
+            let speed = (pace * (1.0 / Intent::PACE_PER_METRE_A_SECOND)).min(SPRINT);
+            (speed, (1.0 - squeeze / (WALKER_STOPS * (1.0 + speed))).max(-GIVES_WAY), WALKER_JOSTLES)
         };
-        speed * (1.0 - self.squeeze() / yields).max(0.0)
+        let ahead = speed * will * (1.0 - squeeze * (1.0 / PINNED)).max(0.0);
+        let aside = (jostle * speed.min(PRESS_SPEED) + FIDGET) * (1.0 - will).min(1.0);
+        let (heading, whim) = (si::direction(self.intent.heading), si::direction(self.whim()));
+        [0, 1].map(|axis| heading[axis] * ahead + whim[axis] * aside)
+    }
+
+    /// A direction that changes at random, at other moments for each body.
+    #[inline]
+    fn whim(&self) -> u8 {
+        let own = self.id.0.wrapping_mul(0x9e37_79b9);
+        let spell = (u32::from(self.age) + (own >> 24)) / WHIM_TICKS;
+        (mix(u64::from(own) << 32 | u64::from(spell)) >> 56) as u8
     }
 }

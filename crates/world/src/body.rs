@@ -3,13 +3,15 @@
 use bytemuck::{Pod, Zeroable};
 
 use crate::digest::mix;
-use crate::si::{self, METRES_PER_UNIT};
+use crate::si;
 use crate::{BodyId, InputNumber, Intent, Place, StateSum, units};
 
 /// The most that a body moves along any axis in a tick, push-out included.
 pub const MAX_MOVE: i32 = units(0.2) & !1;
 
-const MIN_RADIUS: i32 = units(0.17);
+/// No body is further than this from the origin, or higher. That leaves room to reach past it without overflow.
+pub(crate) const FURTHEST: i32 = i32::MAX - units(16.0);
+
 pub(crate) const MAX_RADIUS: i32 = units(0.21);
 const MIN_HEIGHT: i32 = units(1.52);
 const MAX_HEIGHT: i32 = units(1.94);
@@ -73,11 +75,13 @@ impl Body {
     pub const SHOVING: u8 = 4;
     pub const EMOTE_SHIFT: u8 = 4;
 
+    pub(crate) const MIN_RADIUS: i32 = units(0.17);
     pub(crate) const FLAT: u8 = 16;
 
     /// A body that stands still on the floor. Its build follows from its id.
     pub fn arrive(id: BodyId, place: Place) -> Body {
-        Body { id, x: place.x, y: place.y, build: Build::of(id), ..Body::zeroed() }
+        let [x, y] = [place.x, place.y].map(|at| at.clamp(0, FURTHEST));
+        Body { id, x, y, build: Build::of(id), ..Body::zeroed() }
     }
 
     pub fn place(&self) -> Place {
@@ -123,7 +127,7 @@ impl Body {
     }
 
     pub fn radius(&self) -> i32 {
-        MIN_RADIUS + i32::from(self.build.girth) * ((MAX_RADIUS - MIN_RADIUS) / 255)
+        Body::MIN_RADIUS + i32::from(self.build.girth) * ((MAX_RADIUS - Body::MIN_RADIUS) / 255)
     }
 
     pub fn height(&self) -> i32 {
@@ -132,11 +136,11 @@ impl Body {
 
     /// Kilograms.
     pub fn mass(&self) -> f32 {
-        50.0 + f32::from(self.build.weight) * (46.0 / 255.0)
+        self.mass_sixteenths() as f32 / 16.0
     }
 
-    pub(crate) fn radius_m(&self) -> f32 {
-        self.radius() as f32 * METRES_PER_UNIT
+    pub(crate) fn mass_sixteenths(&self) -> i32 {
+        50 * 16 + 3 * i32::from(self.build.weight)
     }
 
     /// Every step is a bijection of the hash so far, so a change to any one word changes the result.

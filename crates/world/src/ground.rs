@@ -3,18 +3,21 @@
 //! They are hard: a move that would end inside one is turned aside, or not made. As a body moves less
 //! than its own radius at a time, no force can carry it through a wall, however thin.
 
+use crate::body::FURTHEST;
 use crate::{Block, Body, Bounds, Place, Venue, units};
 
 /// A body steps up onto anything this low.
 const KERB: i32 = units(0.12);
 /// How far rounding may leave a body inside a wall.
 const SLOP: i32 = units(0.001);
+/// How far in each move a body is eased out of a solid that it joined in, or that was built on it.
+const EASE: i32 = units(0.025);
 /// A block is listed in every cell from which a body might reach it within a tick.
 const BLOCK_MARGIN: i32 = units(1.0);
 /// Cells are made larger until there are no more than this.
 const MOST_CELLS: i64 = 1 << 16;
 /// How many times a move is turned aside before it is given up.
-const SLIDES: usize = 3;
+const SLIDES: usize = 4;
 
 /// A venue's solids, indexed for stepping.
 #[derive(Clone, Debug)]
@@ -34,6 +37,14 @@ pub(crate) struct Disc {
     pub centre: Place,
     pub z: i32,
     pub radius: i32,
+}
+
+/// The outcome of a move among walls.
+pub(crate) struct Walk {
+    pub step: [i32; 2],
+    /// The part of the step that the body goes on with.
+    pub kept: [i32; 2],
+    pub floor: i32,
 }
 
 impl Disc {
@@ -91,7 +102,7 @@ impl Intrusion {
 
 impl Ground {
     pub fn new(venue: &Venue) -> Ground {
-        let size = Place { x: venue.size.x.max(0), y: venue.size.y.max(0) };
+        let size = Place { x: venue.size.x.clamp(0, FURTHEST), y: venue.size.y.clamp(0, FURTHEST) };
         let cells = |shift: u32| i64::from((size.x >> shift) + 1) * i64::from((size.y >> shift) + 1);
         let shift =
             (16..31).find(|&shift| cells(shift) <= MOST_CELLS).expect("two by two cells span any venue");
@@ -100,10 +111,11 @@ impl Ground {
 
         let mut listed = Vec::new();
         for block in &venue.blocks {
+            let block = Block { height: block.height.min(FURTHEST), ..*block };
             let near = block.rect.grown(BLOCK_MARGIN);
             let ((west, south), (east, north)) = (ground.cell(near.min), ground.cell(near.max));
             for row in south..=north {
-                listed.extend((west..=east).map(|column| (row * columns + column, *block)));
+                listed.extend((west..=east).map(|column| (row * columns + column, block)));
             }
         }
         listed.sort_by_key(|&(cell, _)| cell);
@@ -145,27 +157,62 @@ impl Ground {
         inside.contains(place) && self.blocks_near(place).is_empty()
     }
 
+    /// Moves a body by `wanted`, sliding along whatever is within `clearance` of its centre, and by no
+    /// more than `most` on either axis. One that starts inside a solid is eased out.
+    pub(crate) fn walk(&self, body: Disc, clearance: i32, wanted: [i32; 2], most: i32) -> Walk {
+        let disc = Disc { radius: clearance, ..body };
+        let buried = self.depth(disc);
+        if buried > SLOP {
+            return self.dig_out(body, disc, wanted, most);
+        }
+        let step = self.slide(disc, wanted, 0, most).unwrap_or([0, 0]);
+        Walk { step, kept: step, floor: self.floor(body.moved(step)) }
+    }
+
+    /// Out by the nearest side, or if there is no room there, by the top. Neither gives it any speed.
+    fn dig_out(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
+        let buried = self.depth(disc);
+        let (step, kept) = match self.slide(disc, wanted, (buried - EASE).max(0), most) {
+            Some(step) if step == wanted => (step, step),
+            Some(step) => (step, [0, 0]),
+            None => ([0, 0], [0, 0]),
+        };
+        let wedged = step == [0, 0] && self.walls(body).any(|wall| wall.depth > SLOP);
+        Walk { step, kept, floor: if wedged { body.z + EASE } else { self.floor(body.moved(step)) } }
+    }
+
+    /// The move nearest to `step` that ends no more than `allowed` inside any wall, if one is found.
+    fn slide(&self, disc: Disc, mut step: [i32; 2], allowed: i32, most: i32) -> Option<[i32; 2]> {
+        for _ in 0..SLIDES {
+            let Some(wall) = self.deepest(disc.moved(step)).filter(|wall| wall.depth - allowed > SLOP / 8)
+            else {
+                return Some(step);
+            };
+            let out = Intrusion { depth: wall.depth - allowed, ..wall }.way_out();
+            step = [0, 1].map(|axis| step[axis].saturating_add(out[axis]).clamp(-most, most));
+        }
+        (self.depth(disc.moved(step)) - allowed <= SLOP).then_some(step)
+    }
+
     /// The height of what is underfoot.
-    pub(crate) fn floor(&self, disc: Disc) -> i32 {
-        let below = self.blocks_near(disc.centre).iter().filter(|b| b.height <= disc.z.saturating_add(KERB));
+    fn floor(&self, disc: Disc) -> i32 {
+        let below = self.blocks_near(disc.centre).iter().filter(|b| b.height <= disc.z + KERB);
         below.filter(|b| disc.intrusion(b.rect).is_some()).fold(0, |floor, b| floor.max(b.height))
     }
 
-    /// The move that is made instead of `step`: one that slides along whatever is in the way.
-    pub(crate) fn slide(&self, disc: Disc, mut step: [i32; 2], most: i32) -> [i32; 2] {
-        for _ in 0..SLIDES {
-            let Some(wall) = self.deepest(disc.moved(step)) else { return step };
-            let out = wall.way_out();
-            step = [0, 1].map(|axis| step[axis].saturating_add(out[axis]).clamp(-most, most));
-        }
-        let depth = |disc| self.deepest(disc).map_or(0, |wall| wall.depth);
-        if depth(disc.moved(step)) <= depth(disc).max(SLOP) { step } else { [0, 0] }
+    fn depth(&self, disc: Disc) -> i32 {
+        self.deepest(disc).map_or(0, |wall| wall.depth)
     }
 
     fn deepest(&self, disc: Disc) -> Option<Intrusion> {
-        let walls = self.blocks_near(disc.centre).iter().filter(|b| b.height > disc.z.saturating_add(KERB));
-        let all = walls.filter_map(|b| disc.intrusion(b.rect)).chain(self.outer_walls(disc));
-        all.filter(|wall| wall.depth > 2).max_by_key(|wall| wall.depth)
+        let outer = self.outer_walls(disc).into_iter().filter(|wall| wall.depth > 0);
+        self.walls(disc).chain(outer).max_by_key(|wall| wall.depth)
+    }
+
+    /// The blocks that the disc is in, and that are too high to step onto.
+    fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
+        let high = self.blocks_near(disc.centre).iter().filter(move |b| b.height > disc.z + KERB);
+        high.filter_map(move |b| disc.intrusion(b.rect))
     }
 
     fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {

@@ -8,13 +8,13 @@ use crate::{MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE};
 pub const METRES_PER_UNIT: f32 = 1.0 / UNITS_PER_METRE as f32;
 pub const TICK_SECONDS: f32 = 1.0 / TICKS_PER_SECOND as f32;
 pub const GRAVITY: f32 = 9.81;
-/// Metres a second, along any axis.
-pub const MAX_SPEED: f32 = MAX_MOVE as f32 * METRES_PER_UNIT / TICK_SECONDS;
+/// Metres a second in one unit a tick.
+pub const SPEED_PER_UNIT: f32 = METRES_PER_UNIT / TICK_SECONDS;
 
 /// Metres a second, from units a tick.
 #[inline]
 pub fn speed(units_a_tick: i16) -> f32 {
-    f32::from(units_a_tick) * (METRES_PER_UNIT / TICK_SECONDS)
+    f32::from(units_a_tick) * SPEED_PER_UNIT
 }
 
 /// Units a tick, capped. Rounds toward zero, so that a body that slows does come to rest.

@@ -2,7 +2,7 @@
 
 use super::{Movement, Role, Scene};
 use crate::si::{self, TICK_SECONDS};
-use crate::{Block, Body, Bounds, Place, Venue, metres, units};
+use crate::{Block, Body, Bounds, Place, Stance, Tick, Venue, metres, units};
 
 fn venue(width: f64, depth: f64, blocks: impl IntoIterator<Item = ([f64; 4], f64)>) -> Venue {
     let block = |(rect, height)| Block { rect: Bounds::from_metres(rect), height: units(height) };
@@ -39,7 +39,10 @@ pub fn riot(count: usize, seed: u64) -> Scene {
     let step = [x + size, 10.0, x + 2.0 * size, 10.0 + size];
     scene.venue.blocks.extend(venue(0.0, 0.0, [(barrier, 1.2), (step, 0.3)]).blocks);
     scene.ground = crate::Ground::new(&scene.venue);
-    for (body, role) in scene.bodies.iter().zip(&mut scene.roles) {
+    for (body, role) in scene.bodies.iter_mut().zip(&mut scene.roles) {
+        if scene.venue.blocks[2].rect.contains(body.place()) {
+            body.z = scene.venue.blocks[2].height;
+        }
         role.movement = match body.place() {
             place if mosh.contains(place) => Movement::Mosh { area: mosh },
             place if circle.contains(place) => Movement::Circle { centre, radius: radius as f32 },
@@ -86,7 +89,7 @@ pub fn wandering(count: usize) -> Scene {
 pub const GATE_LINE: [f64; 2] = [2.8, 100.0];
 
 /// The pen of `crowd-data/entrance-gate.csv`, whose gate is 0.5 m wide. `starts` are in the recording's
-/// frame. Those who are through walk on, out of the way.
+/// frame. The people were told that there was room for all, so they walk rather than press.
 pub fn entrance_gate(starts: &[[f64; 2]], gate_width: f64, seed: u64) -> Scene {
     const BEVEL: f64 = 0.15;
     const STAIRS: u8 = 5;
@@ -100,7 +103,10 @@ pub fn entrance_gate(starts: &[[f64; 2]], gate_width: f64, seed: u64) -> Scene {
     let mut scene = Scene::new(venue(2.0 * x, y + 30.0, jambs), seed);
     for [east, north] in starts {
         let to = Place::from_metres(x, y - BEVEL);
-        scene.add(Place::from_metres(x + east, y + north), Movement::Enter { to }.into());
+        scene.add(
+            Place::from_metres(x + east, y + north),
+            Movement::Enter { to, stance: Stance::Walk }.into(),
+        );
     }
     scene
 }
@@ -115,19 +121,13 @@ pub struct Row {
 impl Row {
     const PUSH_TICKS: u64 = 18;
 
-    /// `starts` are metres ahead of the first. Heads lean, so where the recorded ones are closer than
-    /// chests can be, the row is let out until the chests just touch.
+    /// `starts` are metres ahead of the first. Real chests are flatter than capsules, so the row may
+    /// overlap there, and is given time to ease apart and come to rest.
     pub fn new(starts: &[f64], wall_ahead: Option<f64>, newtons: f32) -> Row {
-        let mut scene = Scene::new(venue(20.0, 4.0, []), 1);
-        let mut let_out = units(1.0);
-        for &start in starts {
-            scene.add(Place { x: units(start) + let_out, y: units(2.0) }, Role::default());
-            if let [.., behind, body] = &mut scene.bodies[..] {
-                let overlap = (behind.x + behind.radius() + body.radius() - body.x).max(0);
-                body.x += overlap;
-                let_out += overlap;
-            }
-        }
+        let mut scene = Scene::new(venue(40.0, 4.0, []), 1);
+        starts.iter().for_each(|start| scene.add(Place::from_metres(5.0 + start, 2.0), Role::default()));
+        scene.run(4.0);
+        scene.tick = Tick::OPENING;
         if let (Some(gap), Some(front)) = (wall_ahead, scene.bodies.last()) {
             scene.venue.size.x = front.x + front.radius() + units(gap);
             scene.ground = crate::Ground::new(&scene.venue);
@@ -137,8 +137,8 @@ impl Row {
 
     pub fn step(&mut self) {
         if let (Some(first), ..Row::PUSH_TICKS) = (self.scene.bodies.first_mut(), self.scene.tick.0) {
-            first.velocity[0] =
-                si::units_a_tick(first.velocity()[0] + self.newtons / first.mass() * TICK_SECONDS);
+            let gained = self.newtons / first.mass() * TICK_SECONDS;
+            first.velocity[0] = si::units_a_tick(first.velocity()[0] + gained);
         }
         self.scene.step();
     }

@@ -83,9 +83,10 @@ impl Scene {
             faults.through_wall += usize::from(self.ground.crossed(before, after));
             faults.too_fast += usize::from(moves.iter().any(|by| by.abs() > MAX_MOVE));
         }
-        let swapped = |&[a, b]: &[usize; 2]| {
+        let swapped = |pair: &Touch| {
+            let (a, b) = (pair.a as usize, pair.b as usize);
             passed_through([&before[a], &before[b]], [&self.bodies[a], &self.bodies[b]])
         };
-        faults.through_body += self.solver.pairs().filter(swapped).count();
+        faults.through_body += self.solver.near().filter(swapped).count();
     }
 }

@@ -27,7 +27,7 @@ pub enum Movement {
     Wander {
         area: Bounds,
     },
-    /// Runs toward another random point of the area every second.
+    /// Runs another random way every second, and back into the area if it is outside.
     Mosh {
         area: Bounds,
     },
@@ -36,9 +36,10 @@ pub enum Movement {
         centre: Place,
         radius: f32,
     },
-    /// Presses toward `to` until south of it, then walks on south.
+    /// Walks or presses toward `to` until south of it, then walks on south.
     Enter {
         to: Place,
+        stance: Stance,
     },
 }
 
@@ -87,11 +88,17 @@ impl Movement {
             Movement::Idle => Intent::default(),
             Movement::Walk { to } => go(Stance::Walk, way(to), WALK),
             Movement::Surf { to } => go(Stance::Surf, way(to), WALK),
-            Movement::Enter { to } if at.y < to.y => go(Stance::Walk, [0.0, -1.0], WALK),
-            Movement::Press { to } | Movement::Enter { to } => {
+            Movement::Enter { to, .. } if at.y < to.y => go(Stance::Walk, [0.0, -1.0], WALK),
+            Movement::Enter { to, stance: Stance::Walk } => {
+                go(Stance::Walk, way(to).map(|part| part * 100.0), WALK)
+            }
+            Movement::Press { to } | Movement::Enter { to, .. } => {
                 Intent::new(Stance::Press, heading(way(to)), u8::MAX)
             }
             Movement::Wander { area } => go(Stance::Walk, way(point_in(area, whim(10))), WALK),
+            Movement::Mosh { area } if area.contains(at) => {
+                go(Stance::Walk, si::direction(whim(1) as u8).map(|part| part * RUN), RUN)
+            }
             Movement::Mosh { area } => go(Stance::Walk, way(point_in(area, whim(1))), RUN),
             Movement::Circle { centre, radius } => {
                 let [x, y] = way(centre);

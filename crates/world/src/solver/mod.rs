@@ -3,17 +3,26 @@
 //! Pairs are fixed at the start. Then come two substeps. In each, every pair works out its force from
 //! the state before that substep, forces are summed as integers, and every body moves by its own sum.
 
+mod arms;
 mod contact;
+mod grid;
+mod lanes;
 mod mover;
-mod pairs;
+mod sweep;
+mod vicinity;
+
+use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd_macros::simd;
 
 use crate::si::TICK_SECONDS;
 use crate::{Body, Ground};
-use contact::Load;
 pub use contact::chest_force;
-use mover::Mover;
-pub use pairs::may_touch;
-use pairs::{PAIR_REACH, Pairs};
+use contact::{LANES, Load};
+use grid::{Grid, Pairs};
+use mover::{Mover, Walker};
+pub use sweep::may_touch;
+use sweep::{PAIR_REACH, Sweep};
+use vicinity::Vicinity;
 
 /// How many stages of a tick read a neighbour: a body's next state depends on bodies this many pairs away.
 pub const HALO_DEPTH: usize = 2;
@@ -22,7 +31,8 @@ pub const REACH: i32 = HALO_DEPTH as i32 * PAIR_REACH;
 
 const SUBSTEP_SECONDS: f32 = TICK_SECONDS / HALO_DEPTH as f32;
 
-/// Two bodies that touch, by their indices, and how far they overlap in units.
+/// Two bodies that touch, by their indices, and how far they overlap in units. Hands that carry or
+/// shove touch with no overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Touch {
     pub a: u32,
@@ -31,49 +41,114 @@ pub struct Touch {
 }
 
 /// Scratch space. Nothing in it outlasts an advance, except what [`Solver::touches`] reports.
-#[derive(Default)]
+///
+/// Bodies are worked on in *slots*, which are in the grid's order, so that neighbours are near in memory.
 pub struct Solver {
-    pairs: Pairs,
+    level: Level,
+    own: usize,
+    vicinity: Vicinity,
+    grid: Grid,
+    /// Pairs of upright bodies with their arms down, which is nearly all of them.
+    plain: Pairs,
+    /// Pairs in which one shoves or surfs.
+    armed: Pairs,
     movers: Vec<Mover>,
+    walkers: Vec<Walker>,
     loads: Vec<Load>,
-    touches: Vec<Touch>,
+}
+
+impl Default for Solver {
+    fn default() -> Solver {
+        Solver::at_level(Level::new())
+    }
 }
 
 impl Solver {
+    /// A solver that uses these SIMD instructions rather than the best that the processor has. All give the same bits.
+    pub fn at_level(level: Level) -> Solver {
+        Solver {
+            level,
+            own: 0,
+            vicinity: Vicinity::default(),
+            grid: Grid::default(),
+            plain: Pairs::default(),
+            armed: Pairs::default(),
+            movers: Vec::new(),
+            walkers: Vec::new(),
+            loads: Vec::new(),
+        }
+    }
+
     /// Moves `bodies[..own]`. The rest are only read, and may be any superset of the halo, in any order.
     pub fn advance(&mut self, ground: &Ground, bodies: &mut [Body], own: usize) {
-        self.pairs.find(bodies, own);
-        self.movers.clear();
-        self.movers.extend(bodies.iter().map(Mover::of));
-        self.touches.clear();
-        for substep in 0..HALO_DEPTH {
-            self.loads.clear();
-            self.loads.resize(bodies.len(), Load::default());
-            for &[a, b] in self.pairs.list() {
-                let (load, depth) = contact::between(&self.movers[a as usize], &self.movers[b as usize]);
-                self.loads[a as usize].add(load);
-                self.loads[b as usize].add(load.reaction());
-                if substep == 0 && depth >= 0 && (a.min(b) as usize) < own {
-                    self.touches.push(Touch { a, b, depth });
-                }
+        self.own = own;
+        dispatch!(self.level, simd => {
+            self.find_pairs(simd, bodies);
+            self.load(simd, ground, bodies);
+            for substep in 0..HALO_DEPTH {
+                self.push(simd, bodies, substep == 0);
+                self.step(simd, ground);
             }
-            for (mover, load) in self.movers.iter_mut().zip(&self.loads) {
-                mover.step(load, ground);
-            }
-        }
-        for (body, mover) in bodies[..own].iter_mut().zip(&self.movers) {
-            mover.store(body);
-        }
+            self.store(simd, bodies);
+        });
     }
 
     /// The pairs that were touching at the start of the last advance, with at least one of the two its own.
     pub fn touches(&self) -> impl Iterator<Item = Touch> {
-        self.touches.iter().copied()
+        self.near().filter(|pair| pair.depth >= 0 && (pair.a.min(pair.b) as usize) < self.own)
     }
 
-    /// The pairs that might have touched during the last advance.
-    pub(crate) fn pairs(&self) -> impl Iterator<Item = [usize; 2]> {
-        self.pairs.list().iter().map(|pair| pair.map(|i| i as usize))
+    /// The pairs that might have touched during the last advance. Those that did not at its start have
+    /// a negative depth.
+    pub(crate) fn near(&self) -> impl Iterator<Item = Touch> {
+        let index = |slot: u32| self.grid.indices()[slot as usize];
+        let all = self.plain.iter().chain(self.armed.iter());
+        all.map(move |(a, b, depth)| Touch { a: index(a), b: index(b), depth })
+    }
+
+    #[simd]
+    fn find_pairs<S: Simd>(&mut self, simd: S, bodies: &[Body]) {
+        self.grid.sort(self.vicinity.select(bodies, self.own));
+        self.grid.find_pairs(simd, bodies, &mut self.plain, &mut self.armed);
+    }
+
+    #[simd]
+    fn load<S: Simd>(&mut self, _: S, ground: &Ground, bodies: &[Body]) {
+        self.movers.clear();
+        self.walkers.clear();
+        for &index in self.grid.indices() {
+            self.movers.push(Mover::of(&bodies[index as usize]));
+            self.walkers.push(Walker::of(&bodies[index as usize], ground));
+        }
+    }
+
+    /// The stage that reads neighbours.
+    #[simd]
+    fn push<S: Simd>(&mut self, simd: S, bodies: &[Body], first: bool) {
+        self.loads.clear();
+        self.loads.resize(self.movers.len(), Load::default());
+        let (indices, movers, loads) = (self.grid.indices(), &self.movers[..], &mut self.loads[..]);
+        let party = |slot: usize| (&bodies[indices[slot] as usize], &movers[slot]);
+        contact::press(simd, &mut self.plain, first, loads, |a, b| movers[a].against(simd, &movers[b]));
+        contact::press(simd, &mut self.armed, first, loads, |a, b| arms::gap(simd, party(a), party(b)));
+        arms::reach(&mut self.armed, first, loads, party);
+    }
+
+    #[simd]
+    fn step<S: Simd>(&mut self, _: S, ground: &Ground) {
+        for ((mover, walker), load) in self.movers.iter_mut().zip(&mut self.walkers).zip(&mut self.loads) {
+            mover.step(walker, load, ground);
+        }
+    }
+
+    #[simd]
+    fn store<S: Simd>(&self, _: S, bodies: &mut [Body]) {
+        for (slot, &index) in self.grid.indices().iter().enumerate() {
+            if let Some(body) = bodies[..self.own].get_mut(index as usize) {
+                self.movers[slot].store(&self.walkers[slot], &self.loads[slot], body);
+                arms::recline(body, &self.loads[slot]);
+            }
+        }
     }
 }
 

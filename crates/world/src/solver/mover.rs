@@ -1,73 +1,129 @@
-//! A body in the middle of a tick.
+//! A body in the middle of a tick, and how it moves under its load.
 
-use super::{HALO_DEPTH, Load, SUBSTEP_SECONDS};
+use bytemuck::{Pod, Zeroable};
+use fearless_simd::{i32x8, prelude::*};
+
+use super::{HALO_DEPTH, Load, SUBSTEP_SECONDS, arms};
 use crate::ground::Disc;
-use crate::si::{self, GRAVITY, MAX_SPEED, METRES_PER_UNIT};
+use crate::si::{GRAVITY, SPEED_PER_UNIT};
 use crate::{Body, Ground, MAX_MOVE, Place};
 
-const MAX_STEP: i32 = MAX_MOVE / HALO_DEPTH as i32;
-/// Units moved in a substep at a metre a second.
-const STEP_PER_SPEED: f32 = SUBSTEP_SECONDS / METRES_PER_UNIT;
+const SUBSTEPS: i32 = HALO_DEPTH as i32;
+/// Units a tick that are gained in a substep: from gravity, and from one newton on each kilogram.
+const FALL: i32 = (GRAVITY * GAIN) as i32;
+const GAIN: f32 = SUBSTEP_SECONDS / SPEED_PER_UNIT;
+/// The top speed of a tangled body, along any axis. Without it the speeds at which the layers of a pile
+/// part would add up, and fling its rim.
+const UNTANGLING: i32 = (1.0 / SPEED_PER_UNIT) as i32;
 
+/// What a neighbour sees of a body: a capsule, in units and units a tick.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(32))]
 pub struct Mover {
-    pub id: u32,
-    pub x: i32,
-    pub y: i32,
-    pub z: i32,
-    pub velocity: [f32; 3],
-    pub radius: f32,
-    pub height: f32,
-    mass: f32,
-    pressure: f32,
+    pub centre: [i32; 3],
+    pub velocity: [i32; 3],
+    radius: i32,
+    /// Half the length of its upright axis.
+    trunk: i32,
+}
+
+/// The rest of what moving needs.
+pub struct Walker {
+    /// As in a [`Load`].
+    mass: i32,
+    /// How far it keeps from walls, if there are any near.
+    clearance: Option<i32>,
     landed: bool,
 }
 
+impl Walker {
+    #[inline(always)]
+    pub fn of(body: &Body, ground: &Ground) -> Walker {
+        let clearance = (!ground.is_open(body.place())).then(|| body.radius() + arms::half_spine(body));
+        Walker { mass: body.mass_sixteenths(), clearance, landed: false }
+    }
+}
+
 impl Mover {
+    #[inline(always)]
     pub fn of(body: &Body) -> Mover {
-        Mover {
-            id: body.id.0,
-            x: body.x,
-            y: body.y,
-            z: body.z,
-            velocity: body.velocity(),
-            radius: body.radius_m(),
-            height: body.height() as f32 * METRES_PER_UNIT,
-            mass: body.mass(),
-            pressure: 0.0,
-            landed: false,
-        }
+        let radius = body.radius();
+        let trunk =
+            (body.height() / 2 - radius) * i32::from(Body::FLAT - body.recline) / i32::from(Body::FLAT);
+        let [vx, vy, vz] = body.velocity;
+        let centre = [body.x, body.y, body.z.wrapping_add(radius + trunk)];
+        Mover { centre, velocity: [vx.into(), vy.into(), vz.into()], radius, trunk }
     }
 
-    pub fn step(&mut self, load: &Load, ground: &Ground) {
-        let gain = SUBSTEP_SECONDS / self.mass.max(load.ballast());
-        let force = load.force();
-        self.velocity[2] -= GRAVITY * SUBSTEP_SECONDS;
-        self.velocity = [0, 1, 2].map(|i| (self.velocity[i] + force[i] * gain).clamp(-MAX_SPEED, MAX_SPEED));
-        self.pressure = load.pressure();
-        let [dx, dy, dz] = self.velocity.map(|speed| (speed * STEP_PER_SPEED) as i32);
-        let (mut step, mut floor) = ([dx, dy], 0);
-        let centre = Place { x: self.x, y: self.y };
-        if !ground.is_open(centre) {
-            let disc = Disc { centre, z: self.z, radius: (self.radius / METRES_PER_UNIT) as i32 };
-            step = ground.slide(disc, step, MAX_STEP);
-            let centre = Place { x: self.x + step[0], y: self.y + step[1] };
-            floor = ground.floor(Disc { centre, ..disc });
-            if step != [dx, dy] {
-                self.velocity[0] = step[0] as f32 / STEP_PER_SPEED;
-                self.velocity[1] = step[1] as f32 / STEP_PER_SPEED;
+    /// The differences of place and of velocity, and the sums of radius and of trunk. (Those come out a
+    /// unit too large, whichever way round, as `!n` is `-n - 1`.)
+    #[inline(always)]
+    pub fn against<S: Simd>(&self, simd: S, other: &Mover) -> i32x8<S> {
+        let summed = i32x8::load_array(simd, [0, 0, 0, 0, 0, 0, -1, -1]);
+        let other = i32x8::load_array_ref(simd, bytemuck::cast_ref(other));
+        i32x8::load_array_ref(simd, bytemuck::cast_ref(self)) - (other ^ summed)
+    }
+
+    #[inline(always)]
+    pub fn bottom(&self) -> i32 {
+        self.centre[2].wrapping_sub(self.radius + self.trunk)
+    }
+
+    pub fn top(&self) -> i32 {
+        self.centre[2].wrapping_add(self.radius + self.trunk)
+    }
+
+    /// One substep of semi-implicit Euler. A body that is lighter than its ballast moves as if it
+    /// weighed that, which keeps any pile stable without a stage that counts contacts first.
+    #[inline(always)]
+    pub fn step(&mut self, walker: &mut Walker, load: &mut Load, ground: &Ground) {
+        const ONE: i64 = 1 << 20;
+        let gain = i64::from((GAIN * ONE as f32) as u32 / walker.mass.max(load.ballast) as u32);
+        let fastest = if load.tangles == 0 { MAX_MOVE } else { UNTANGLING };
+        self.velocity[2] -= FALL;
+        for (velocity, force) in self.velocity.iter_mut().zip(load.force) {
+            let gained = (i64::from(force) * gain + ONE / 2) >> ONE.ilog2();
+            *velocity = (*velocity + gained as i32).max(-fastest).min(fastest);
+        }
+        let floor = match walker.clearance {
+            Some(clearance) => self.move_among_walls(clearance, walker.mass, load, ground),
+            None => {
+                self.move_by([self.velocity[0] / SUBSTEPS, self.velocity[1] / SUBSTEPS]);
+                0
             }
-        }
-        (self.x, self.y, self.z) = (self.x + step[0], self.y + step[1], self.z + dz);
-        self.landed = self.z <= floor;
-        if self.landed {
-            (self.z, self.velocity[2]) = (floor, 0.0);
-        }
+        };
+        let bottom = self.bottom().wrapping_add(self.velocity[2] / SUBSTEPS);
+        walker.landed = bottom <= floor;
+        self.centre[2] = bottom.max(floor).wrapping_add(self.radius + self.trunk);
+        self.velocity[2] = if walker.landed { 0 } else { self.velocity[2] };
     }
 
-    pub fn store(&self, body: &mut Body) {
-        (body.x, body.y, body.z) = (self.x, self.y, self.z);
-        body.velocity = self.velocity.map(si::units_a_tick);
-        body.squeeze = (self.pressure / 2.0) as u16;
-        body.aloft = if self.landed { 0 } else { body.aloft.saturating_add(1) };
+    /// Returns the height of the floor where it ends. What a wall takes from its speed counts as pressure.
+    fn move_among_walls(&mut self, clearance: i32, mass: i32, load: &mut Load, ground: &Ground) -> i32 {
+        let wanted = [self.velocity[0] / SUBSTEPS, self.velocity[1] / SUBSTEPS];
+        let centre = Place { x: self.centre[0], y: self.centre[1] };
+        let disc = Disc { centre, z: self.bottom(), radius: self.radius };
+        let walk = ground.walk(disc, clearance, wanted, MAX_MOVE / SUBSTEPS);
+        self.move_by(walk.step);
+        if walk.kept != wanted {
+            let [x, y] = [0, 1].map(|axis| ((wanted[axis] - walk.kept[axis]) * SUBSTEPS) as f32);
+            load.pressure = load.pressure.wrapping_add(((x * x + y * y).sqrt() * mass as f32 / GAIN) as i32);
+            [self.velocity[0], self.velocity[1]] = walk.kept.map(|step| step * SUBSTEPS);
+        }
+        walk.floor
+    }
+
+    #[inline(always)]
+    fn move_by(&mut self, [x, y]: [i32; 2]) {
+        self.centre[0] = self.centre[0].wrapping_add(x);
+        self.centre[1] = self.centre[1].wrapping_add(y);
+    }
+
+    #[inline(always)]
+    pub fn store(&self, walker: &Walker, load: &Load, body: &mut Body) {
+        (body.x, body.y, body.z) = (self.centre[0], self.centre[1], self.bottom());
+        body.velocity = [self.velocity[0] as i16, self.velocity[1] as i16, self.velocity[2] as i16];
+        body.squeeze = (load.pressure as u32 / (2 * Load::SCALE as u32)).min(u16::MAX.into()) as u16;
+        body.aloft = if walker.landed { 0 } else { body.aloft.saturating_add(1) };
     }
 }

@@ -1,0 +1,213 @@
+//! The broad phase: finds exactly the pairs that [`super::may_touch`] accepts.
+//!
+//! The ground is cut into cells, and its rows of cells are laid into a ring of a few cells for each
+//! body, each row starting 0.618 of a turn after the one before. That spreads any shape of crowd
+//! evenly (Knuth's Fibonacci hashing), costs nothing for empty ground, and keeps neighbours in a row
+//! side by side, where eight are tested at once. Strangers that share a cell fail the test of distance.
+
+use std::ops::Range;
+
+use fearless_simd::{f32x8, i32x8, prelude::*, u32x8};
+
+use super::sweep::within_pair_reach;
+use super::vicinity::Member;
+use super::{LANES, arms};
+use crate::{Body, Place};
+
+/// A cell is 0.25 m wide and 0.5 m deep.
+const COLUMN_SHIFT: u32 = 14;
+const ROW_SHIFT: u32 = 15;
+/// Two sweeps of this radius or less meet only from the next row, or from two columns away. Larger ones are *wide*.
+const NARROW: i32 = 1 << COLUMN_SHIFT;
+/// With this many cells, the rows that the widest sweep searches do not overlap in the ring.
+const FEWEST_CELLS: usize = 512;
+
+/// Pairs of slots, and the overlap of each at the start of the tick.
+#[derive(Default)]
+pub struct Pairs {
+    pub len: usize,
+    /// These three are longer than `len` by a whole batch or more. What is past it means nothing.
+    pub a: Vec<u32>,
+    pub b: Vec<u32>,
+    pub depths: Vec<i32>,
+}
+
+impl Pairs {
+    pub fn iter(&self) -> impl Iterator<Item = (u32, u32, i32)> {
+        (0..self.len).map(|pair| (self.a[pair], self.b[pair], self.depths[pair]))
+    }
+
+    /// Adds `a` paired with each of the first `count` of `others`.
+    #[inline(always)]
+    fn add(&mut self, a: u32, others: [u32; LANES], count: usize) {
+        if self.a.len() < self.len + 2 * LANES {
+            self.grow();
+        }
+        self.a[self.len..self.len + LANES].fill(a);
+        self.b[self.len..self.len + LANES].copy_from_slice(&others);
+        self.len += count;
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let room = 2 * (self.len + LANES);
+        self.a.resize(room, 0);
+        self.b.resize(room, 0);
+        self.depths.resize(room, 0);
+    }
+}
+
+#[derive(Default)]
+pub struct Grid {
+    /// Cell `c` has the slots `starts[c]..starts[c + 1]`.
+    starts: Vec<u32>,
+    mask: usize,
+    row_step: usize,
+    /// By slot: which body it is.
+    indices: Vec<u32>,
+    /// By slot, with a batch of padding: the sweeps.
+    xs: Vec<i32>,
+    ys: Vec<i32>,
+    radii: Vec<i32>,
+}
+
+impl Grid {
+    pub fn indices(&self) -> &[u32] {
+        &self.indices
+    }
+
+    /// A counting sort by cell.
+    #[inline(always)]
+    pub fn sort(&mut self, members: &[Member]) {
+        let cells = (2 * members.len()).next_power_of_two().max(FEWEST_CELLS);
+        (self.mask, self.row_step) = (cells - 1, (cells as f64 * 0.618_034) as usize | 1);
+        self.starts.clear();
+        self.starts.resize(cells + 1, 0);
+        for member in members {
+            let cell = self.cell(member.sweep.centre);
+            self.starts[cell] += 1;
+        }
+        let mut total = 0;
+        for start in &mut self.starts {
+            total += *start;
+            *start = total;
+        }
+
+        self.indices.resize(members.len(), 0);
+        for column in [&mut self.xs, &mut self.ys, &mut self.radii] {
+            column.resize(members.len() + LANES, 0);
+        }
+        for &Member { index, sweep } in members {
+            let cell = self.cell(sweep.centre);
+            self.starts[cell] -= 1;
+            let slot = self.starts[cell] as usize;
+            (self.indices[slot], self.radii[slot]) = (index, sweep.radius);
+            (self.xs[slot], self.ys[slot]) = (sweep.centre.x, sweep.centre.y);
+        }
+    }
+
+    #[inline(always)]
+    pub fn find_pairs<S: Simd>(&self, simd: S, bodies: &[Body], plain: &mut Pairs, armed: &mut Pairs) {
+        (plain.len, armed.len) = (0, 0);
+        for slot in 0..self.indices.len() {
+            if self.radii[slot] <= NARROW {
+                self.pair_narrow(simd, slot, plain);
+            } else {
+                self.pair_wide(simd, slot, bodies, plain, armed);
+            }
+        }
+    }
+
+    /// Pairs a narrow sweep with the narrow ones after it in its row, and with those in the next row.
+    #[inline(always)]
+    fn pair_narrow<S: Simd>(&self, simd: S, slot: usize, pairs: &mut Pairs) {
+        let cell = self.cell(Place { x: self.xs[slot], y: self.ys[slot] });
+        let (beside, beside_wrapped) = self.slots(cell, 3);
+        let (above, above_wrapped) = self.slots((cell + self.row_step - 2) & self.mask, 5);
+        let mut found = |others, count| pairs.add(slot as u32, others, count);
+        self.scan(simd, slot, slot + 1..beside.end, NARROW, &mut found);
+        self.scan(simd, slot, above, NARROW, &mut found);
+        if let Some(wrapped) = beside_wrapped.or(above_wrapped) {
+            self.scan(simd, slot, wrapped, NARROW, &mut found);
+        }
+    }
+
+    /// Pairs a wide sweep with all that are smaller, on every side.
+    #[inline(always)]
+    fn pair_wide<S: Simd>(
+        &self,
+        simd: S,
+        slot: usize,
+        bodies: &[Body],
+        plain: &mut Pairs,
+        armed: &mut Pairs,
+    ) {
+        let body = |slot: usize| &bodies[self.indices[slot] as usize];
+        let (x, y, radius) = (self.xs[slot], self.ys[slot], self.radii[slot]);
+        let (west, east) = (x.wrapping_sub(2 * radius), x.wrapping_add(2 * radius));
+        let columns = ((east >> COLUMN_SHIFT) - (west >> COLUMN_SHIFT) + 1) as usize;
+        let mut found = |others: [u32; LANES], count: usize| {
+            for &other in &others[..count] {
+                let (a, b) = (body(slot), body(other as usize));
+                let smaller = (self.radii[other as usize], other as usize) < (radius, slot);
+                if smaller && within_pair_reach(a, b) {
+                    let pairs = if arms::span(a) + arms::span(b) > 0 { &mut *armed } else { &mut *plain };
+                    pairs.add(slot as u32, [other; LANES], 1);
+                }
+            }
+        };
+        for row in y.wrapping_sub(2 * radius) >> ROW_SHIFT..=y.wrapping_add(2 * radius) >> ROW_SHIFT {
+            let (run, wrapped) = self.slots(self.cell(Place { x: west, y: row << ROW_SHIFT }), columns);
+            self.scan(simd, slot, run, radius, &mut found);
+            if let Some(wrapped) = wrapped {
+                self.scan(simd, slot, wrapped, radius, &mut found);
+            }
+        }
+    }
+
+    /// Reports those of `others` whose sweeps meet that of `slot`, and are no larger than `largest`.
+    #[inline(always)]
+    fn scan<S: Simd>(
+        &self,
+        simd: S,
+        slot: usize,
+        mut others: Range<usize>,
+        largest: i32,
+        found: &mut impl FnMut([u32; LANES], usize),
+    ) {
+        // The first batch is tested even if it is empty: that is cheaper than a branch that cannot be foreseen.
+        loop {
+            let batch = others.start..others.start + LANES;
+            let radii = i32x8::from_slice(simd, &self.radii[batch.clone()]);
+            let dx: f32x8<S> = (i32x8::from_slice(simd, &self.xs[batch.clone()]) - self.xs[slot]).to_float();
+            let dy: f32x8<S> = (i32x8::from_slice(simd, &self.ys[batch.clone()]) - self.ys[slot]).to_float();
+            let reach: f32x8<S> = (radii + self.radii[slot]).to_float();
+            let slots = i32x8::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7]) + others.start as i32;
+            let meet = (dx * dx + dy * dy).simd_le(reach * reach)
+                & radii.simd_le(largest)
+                & slots.simd_lt(others.end as i32);
+            found(
+                slots.compress(meet).bitcast::<u32x8<S>>().to_array(),
+                meet.to_bitmask().count_ones() as usize,
+            );
+            others.start = batch.end;
+            if others.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// The slots of `count` cells from `first` on, and those of the cells past the ring's seam, if any.
+    #[inline(always)]
+    fn slots(&self, first: usize, count: usize) -> (Range<usize>, Option<Range<usize>>) {
+        let (end, cells) = (first + count, self.mask + 1);
+        let start = |cell: usize| self.starts[cell] as usize;
+        (start(first)..start(end.min(cells)), (end > cells).then(|| 0..start(end - cells)))
+    }
+
+    #[inline(always)]
+    fn cell(&self, place: Place) -> usize {
+        let (column, row) = ((place.x >> COLUMN_SHIFT) as usize, (place.y >> ROW_SHIFT) as usize);
+        row.wrapping_mul(self.row_step).wrapping_add(column) & self.mask
+    }
+}

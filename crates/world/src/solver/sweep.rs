@@ -1,0 +1,53 @@
+//! The ground that a body may cover in a tick, and from it the test of which pairs may touch.
+
+use super::arms;
+use crate::{Body, Bounds, Place, units};
+
+/// No pair is further apart than this on either ground axis.
+pub const PAIR_REACH: i32 = units(1.25);
+/// Room for what forces add to a body's path within the tick.
+const SKIN: i32 = units(0.004);
+
+/// A circle on the ground, around a body's path and whatever it reaches for.
+#[derive(Clone, Copy, Debug)]
+pub struct Sweep {
+    pub centre: Place,
+    pub radius: i32,
+}
+
+impl Sweep {
+    #[inline(always)]
+    pub fn of(body: &Body) -> Sweep {
+        let [east, north] = [0, 1].map(|axis| i32::from(body.velocity[axis]) / 2);
+        // Never less than the length of (east, north), and at most 12% more.
+        let travel = east.abs().max(north.abs()) + (east.abs().min(north.abs()) + 1) / 2;
+        Sweep {
+            centre: Place { x: body.x.wrapping_add(east), y: body.y.wrapping_add(north) },
+            radius: body.radius() + SKIN + travel + arms::span(body),
+        }
+    }
+
+    #[inline(always)]
+    pub fn bounds(self) -> Bounds {
+        let corner = |by: i32| Place { x: self.centre.x.wrapping_add(by), y: self.centre.y.wrapping_add(by) };
+        Bounds { min: corner(-self.radius), max: corner(self.radius) }
+    }
+
+    /// The grid does the very same sums, eight at a time.
+    fn meets(self, other: Sweep) -> bool {
+        let dx = self.centre.x.wrapping_sub(other.centre.x) as f32;
+        let dy = self.centre.y.wrapping_sub(other.centre.y) as f32;
+        let reach = (self.radius + other.radius) as f32;
+        dx * dx + dy * dy <= reach * reach
+    }
+}
+
+/// The pair test. It is symmetric, and reads the two bodies alone.
+pub fn may_touch(a: &Body, b: &Body) -> bool {
+    within_pair_reach(a, b) && Sweep::of(a).meets(Sweep::of(b))
+}
+
+#[inline(always)]
+pub fn within_pair_reach(a: &Body, b: &Body) -> bool {
+    a.x.abs_diff(b.x).max(a.y.abs_diff(b.y)) <= PAIR_REACH.unsigned_abs()
+}

@@ -1,0 +1,125 @@
+//! What a player knows of the venue's clock, and of the path to it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayside_wire::{Pong, Time};
+
+/// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
+/// offset between them, and `down` is the way back minus it.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    up: i64,
+    down: i64,
+}
+
+impl Sample {
+    fn round_trip(self) -> i64 {
+        self.up + self.down
+    }
+}
+
+/// What the samples come to.
+#[derive(Clone, Copy, Debug)]
+pub struct Estimate {
+    offset: i64,
+    /// The path is at least this long one way, even if every sample was unlucky.
+    pub surely_beyond: Duration,
+    /// Hardly any packet takes longer than this to the gate.
+    pub longest_way_up: Duration,
+    pub round_trip: Duration,
+}
+
+impl Estimate {
+    pub fn venue_time(&self, now: Duration) -> Time {
+        Time((now.as_micros() as u64).saturating_add_signed(self.offset))
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Clock {
+    samples: VecDeque<Sample>,
+    /// How many of the latest samples were taken since the path last changed.
+    on_this_path: usize,
+    estimate: Option<Estimate>,
+}
+
+impl Clock {
+    const KEPT: usize = 16;
+    /// With fewer samples than this, ping quickly.
+    const ENOUGH: usize = 8;
+    /// This many samples in a row that are unlike the others mean a new path, not jitter.
+    const NEW_PATH_AFTER: usize = 3;
+    /// How far two good clocks drift apart while the samples are kept.
+    const DRIFT_US: i64 = 3_000;
+    /// Assumed of every path, since a few samples can agree by chance.
+    const LEAST_JITTER_US: i64 = 15_000;
+
+    pub fn estimate(&self) -> Option<&Estimate> {
+        self.estimate.as_ref()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.on_this_path >= Self::ENOUGH
+    }
+
+    /// `pong.echo` is when the ping was sent, on the same clock as `now`.
+    pub fn learn(&mut self, now: Duration, pong: &Pong) {
+        // Far beyond any real time, and small enough that no sum of a few overflows.
+        let micros = |time: u64| time.min(1 << 56) as i64;
+        let up = micros(pong.received.0) - micros(pong.echo);
+        let sample = Sample { up, down: micros(now.as_micros() as u64) - micros(pong.sent.0) };
+
+        // No trip takes less than no time. If these would, one of the clocks has jumped in between.
+        self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);
+        if self.samples.len() == Self::KEPT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+        self.on_this_path = (self.on_this_path + 1).min(self.samples.len());
+        if self.path_has_changed() {
+            self.on_this_path = Self::NEW_PATH_AFTER;
+        }
+        self.estimate = Some(self.reckon());
+    }
+
+    /// Newest first.
+    fn path(&self) -> impl Iterator<Item = Sample> + Clone {
+        self.samples.iter().rev().take(self.on_this_path).copied()
+    }
+
+    fn path_has_changed(&self) -> bool {
+        let trips = self.path().map(Sample::round_trip);
+        let older = trips.clone().skip(Self::NEW_PATH_AFTER);
+        let Some((least, most)) = older.clone().min().zip(older.max()) else { return false };
+        let usual = least - Self::LEAST_JITTER_US..=most + Self::LEAST_JITTER_US;
+        trips.take(Self::NEW_PATH_AFTER).all(|trip| !usual.contains(&trip))
+    }
+
+    fn reckon(&self) -> Estimate {
+        let least = |trips: &mut dyn Iterator<Item = i64>| trips.min().expect("there is a sample");
+        // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
+        let offset = (least(&mut self.samples.iter().map(|it| it.up))
+            - least(&mut self.samples.iter().map(|it| it.down)))
+            / 2;
+
+        let count = self.on_this_path;
+        let mut ups = [0; Self::KEPT];
+        ups.iter_mut().zip(self.path()).for_each(|(up, sample)| *up = sample.up - offset);
+        let ups = &mut ups[..count];
+        ups.sort_unstable();
+        // One ping that was held up says little about the next packet, so the median bounds the spread.
+        let seen = (ups[count - 1] - ups[0]).min(3 * (ups[count / 2] - ups[0]) + Self::LEAST_JITTER_US);
+        // What so few samples may have missed, at either end of the spread.
+        let unseen = 2 * seen.max(Self::LEAST_JITTER_US) / count as i64;
+        let one_way = (ups[0] + offset + least(&mut self.path().map(|it| it.down))) / 2;
+
+        let span = |micros: i64| Duration::from_micros(micros.max(0) as u64);
+        Estimate {
+            offset,
+            surely_beyond: span(one_way - unseen),
+            longest_way_up: span(ups[0] + seen + unseen),
+            round_trip: span(2 * (one_way + seen)),
+        }
+    }
+}

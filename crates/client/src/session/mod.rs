@@ -1,0 +1,288 @@
+//! One player's side of the protocol: bytes and time in, bytes and events out.
+
+mod clock;
+mod inputs;
+mod questions;
+mod receive;
+mod watch;
+
+use std::time::Duration;
+
+use quayside_wire::{Schedule, Seat, Terms, Time, Up, VERSION, Welcome};
+use quayside_world::{BodyId, Intent, Tick};
+
+use self::clock::Clock;
+use self::inputs::Inputs;
+pub use self::inputs::{Acted, CannotAct};
+use self::questions::Questions;
+pub use self::receive::Event;
+use self::watch::Watch;
+
+const NEVER: Duration = Duration::MAX;
+const HELLO_EVERY: Duration = Duration::from_millis(300);
+const PING_EVERY: Duration = Duration::from_millis(1_500);
+const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
+/// A ping goes this much early if that lets it share a packet.
+const PING_MAY_RIDE: Duration = Duration::from_millis(500);
+/// Beyond the round trip, before a question or a leave is sent again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// Until one has been measured.
+const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
+
+/// One player, across any number of connections.
+///
+/// Every `now` is the time on one monotonic clock of the owner's, from any origin. The owner's loop is:
+///
+/// 1. if [`Session::needs_gate`], connect to one (another, if it had one) and call [`Session::connected`];
+/// 2. [`Session::receive`] what has come, and [`Session::act`] as the player does;
+/// 3. [`Session::transmit`] until it returns false, and sleep no later than [`Session::next_wake`].
+#[derive(Debug)]
+pub struct Session {
+    ticket: Box<str>,
+    wish: Wish,
+    line: Line,
+    attempt: u32,
+    terms: Option<Terms>,
+    clock: Clock,
+    clock_error_us: i64,
+    ping_due: Duration,
+    watch: Watch,
+    /// While the player has a body.
+    inputs: Option<Inputs>,
+    questions: Questions,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Wish {
+    Play,
+    /// Once every input has its answer, which could not be asked for afterwards.
+    Leave {
+        since: Duration,
+        due: Duration,
+    },
+    StayOut,
+}
+
+#[derive(Debug)]
+enum Line {
+    None,
+    /// There is a connection, and the player wants nothing of it.
+    Unused,
+    Greeting {
+        hello_due: Duration,
+        welcome: Option<Box<Welcome>>,
+    },
+    Seated,
+}
+
+impl Session {
+    /// A player who wants to join, and needs a gate.
+    pub fn new(ticket: &str) -> Session {
+        Session {
+            ticket: ticket.into(),
+            wish: Wish::Play,
+            line: Line::None,
+            attempt: 0,
+            terms: None,
+            clock: Clock::default(),
+            clock_error_us: 0,
+            ping_due: NEVER,
+            watch: Watch::default(),
+            inputs: None,
+            questions: Questions::default(),
+        }
+    }
+
+    /// A ticket is shown at every new gate, so one that expires during the show has to be renewed.
+    pub fn renew_ticket(&mut self, ticket: &str) {
+        self.ticket = ticket.into();
+    }
+
+    /// Makes the player believe that the venue's clock is this far ahead of what was measured.
+    pub fn set_clock_error(&mut self, micros: i64) {
+        self.clock_error_us = micros;
+    }
+
+    /// Whether the player wants to be in and has no gate, or one that has stopped serving.
+    pub fn needs_gate(&self, now: Duration) -> bool {
+        now >= self.needs_gate_at()
+    }
+
+    /// From now on, what is transmitted goes to a new gate. It need not have finished its handshake.
+    pub fn connected(&mut self, now: Duration) {
+        self.line = Line::Unused;
+        if !matches!(self.wish, Wish::StayOut) {
+            self.greet(now);
+        }
+    }
+
+    /// The connection has ended. The player can go on acting, and their inputs wait for the next.
+    pub fn disconnected(&mut self) {
+        self.line = Line::None;
+    }
+
+    /// Tries again, after being turned away, ended, or having left.
+    pub fn join(&mut self, now: Duration) {
+        self.wish = Wish::Play;
+        if matches!(self.line, Line::Unused) {
+            self.greet(now);
+        }
+    }
+
+    /// Takes the body out of the venue, once every input has its answer. Ends in [`Event::Left`].
+    pub fn leave(&mut self, now: Duration) {
+        if matches!(self.wish, Wish::Play) {
+            self.wish = Wish::Leave { since: now, due: now };
+        }
+    }
+
+    /// Stamps and numbers an input. The next [`Session::transmit`] sends it.
+    pub fn act(&mut self, now: Duration, intent: Intent) -> Result<Acted, CannotAct> {
+        let known = (self.wish, self.venue_time(now), self.terms, self.clock.estimate(), &mut self.inputs);
+        let (Wish::Play, Some(time), Some(terms), Some(path), Some(inputs)) = known else {
+            return Err(CannotAct::Outside);
+        };
+        inputs.act((now, time), terms.schedule, path, intent)
+    }
+
+    /// Asks for a body's exact state in a final tick, to come as [`Event::Exact`]. Returns false, and does
+    /// not ask, while four such questions are open.
+    pub fn ask_exact(&mut self, tick: Tick, body: BodyId) -> bool {
+        self.questions.ask_exact(tick, body)
+    }
+
+    /// Asks for [`Event::Venue`], now and whenever the venue changes.
+    pub fn follow_venue(&mut self) {
+        self.questions.follow_venue();
+    }
+
+    pub fn body(&self) -> Option<BodyId> {
+        self.inputs.as_ref().map(|inputs| inputs.body)
+    }
+
+    /// Whether a gate has welcomed the player on the present connection.
+    pub fn is_seated(&self) -> bool {
+        matches!(self.line, Line::Seated)
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.inputs.as_ref().map_or(0, |inputs| inputs.unanswered().len())
+    }
+
+    /// The venue's clock, as the player believes it to be.
+    pub fn venue_time(&self, now: Duration) -> Option<Time> {
+        let measured = self.clock.estimate()?.venue_time(now);
+        Some(Time(measured.0.saturating_add_signed(self.clock_error_us)))
+    }
+
+    pub fn schedule(&self) -> Option<Schedule> {
+        self.terms.map(|terms| terms.schedule)
+    }
+
+    /// The last tick to have started, as the player believes.
+    pub fn tick(&self, now: Duration) -> Option<Tick> {
+        Some(self.schedule()?.tick_at(self.venue_time(now)?))
+    }
+
+    /// With its jitter.
+    pub fn round_trip(&self) -> Duration {
+        self.clock.estimate().map_or(ASSUMED_ROUND_TRIP, |path| path.round_trip)
+    }
+
+    /// When there will next be something to transmit, or a gate needed. [`Duration::MAX`] is never.
+    pub fn next_wake(&self) -> Duration {
+        self.next_packet().min(self.needs_gate_at())
+    }
+
+    /// Appends one packet, which fits a datagram, if one is due. A player alone on a connection has seat 0.
+    /// On a shared one each has a seat of their own, which is not given to another.
+    pub fn transmit(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
+        if now < self.next_packet() {
+            return false;
+        }
+        match &mut self.line {
+            Line::Greeting { hello_due, .. } if *hello_due <= now => {
+                *hello_due = now + HELLO_EVERY;
+                Up::Hello { version: VERSION, attempt: self.attempt, ticket: &self.ticket }.encode(seat, out);
+            }
+            Line::Seated => self.write_play(now, seat, out),
+            _ => {}
+        }
+        self.write_ping(now, seat, out);
+        true
+    }
+
+    /// While a new gate has not yet welcomed the player, appends the inputs that are due for the old one.
+    /// An owner that keeps the old connection until [`Event::Resumed`] thus moves without a late input.
+    pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
+        let (round_trip, greeting) = (self.round_trip(), matches!(self.line, Line::Greeting { .. }));
+        let inputs = self.inputs.as_mut().filter(|inputs| greeting && inputs.due() <= now);
+        inputs.map(|inputs| inputs.write(now, round_trip, seat, out)).is_some()
+    }
+
+    /// The message that frees the present seat, for a shared connection that goes on without this player.
+    /// Take it before [`Session::connected`].
+    pub fn bye(&self) -> Up<'static> {
+        Up::Bye { attempt: self.attempt }
+    }
+
+    fn greet(&mut self, now: Duration) {
+        self.attempt += 1;
+        self.line = Line::Greeting { hello_due: now, welcome: None };
+        self.ping_due = now;
+        self.watch.on_new_gate(now);
+    }
+
+    fn needs_gate_at(&self) -> Duration {
+        match (&self.line, self.wish) {
+            (_, Wish::StayOut) | (Line::Unused, _) => NEVER,
+            (Line::None, _) => Duration::ZERO,
+            (Line::Greeting { .. }, _) => self.watch.deadline_for_welcome(self.round_trip()),
+            (Line::Seated, wish) => {
+                let leaving = if let Wish::Leave { since, .. } = wish { Some(since) } else { None };
+                let waiting_since = self.inputs.as_ref().and_then(Inputs::waiting_since).or(leaving);
+                self.watch.deadline_in_play(self.round_trip(), waiting_since)
+            }
+        }
+    }
+
+    fn next_packet(&self) -> Duration {
+        match (&self.line, &self.inputs) {
+            (Line::Greeting { hello_due, .. }, _) => self.ping_due.min(*hello_due),
+            (Line::Seated, Some(inputs)) => {
+                self.ping_due.min(inputs.due()).min(self.questions.due()).min(self.leave_due())
+            }
+            _ => NEVER,
+        }
+    }
+
+    fn leave_due(&self) -> Duration {
+        match self.wish {
+            Wish::Leave { due, .. } if self.unanswered() == 0 => due,
+            _ => NEVER,
+        }
+    }
+
+    fn write_play(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+        let (round_trip, leave_due) = (self.round_trip(), self.leave_due());
+        let again_at = now + round_trip + ASK_AGAIN_AFTER;
+        let inputs = self.inputs.as_mut().expect("a seated player has a body");
+        inputs.write(now, round_trip, seat, out);
+        self.questions.write(now, again_at, seat, out);
+        if let Wish::Leave { due, .. } = &mut self.wish
+            && leave_due <= now
+        {
+            *due = now + ASK_AGAIN_AFTER;
+            Up::Leave { body: inputs.body }.encode(seat, out);
+        }
+    }
+
+    fn write_ping(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+        let at_ease = self.clock.is_settled() && self.is_seated();
+        let early = if at_ease { PING_MAY_RIDE } else { Duration::ZERO };
+        if now + early >= self.ping_due {
+            self.ping_due = now + if at_ease { PING_EVERY } else { HURRIED_PING_EVERY };
+            Up::Ping { echo: now.as_micros() as u64 }.encode(seat, out);
+        }
+    }
+}

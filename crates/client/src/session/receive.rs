@@ -1,0 +1,198 @@
+//! What a session makes of what it hears.
+
+use std::time::Duration;
+
+use quayside_wire::{
+    Answer, Close, Down, Finding, Frame, Malformed, Reason, Refusal, Stamped, Terms, Turnaway, Welcome,
+    envelopes,
+};
+use quayside_world::{BodyId, InputNumber, Tick, Venue};
+
+use super::inputs::Inputs;
+use super::{HURRIED_PING_EVERY, Line, Session, Wish};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// The player has a body, and can act from its tick `since` on.
+    Joined(Welcome),
+    /// The player is back with the same body, through a new connection. The old one can be dropped.
+    Resumed,
+    /// [`Session::join`] tries again.
+    TurnedAway {
+        reason: Turnaway,
+        retry_after: Duration,
+    },
+    /// Each input gets this once, or else `Abandoned`.
+    Answered {
+        input: Stamped,
+        answer: Answer,
+    },
+    /// The body has gone from the venue, so this input's answer can no longer be asked for.
+    Abandoned(Stamped),
+    /// Frames may be lost, doubled and overtaken. Each scene says which tick it shows.
+    Frame(Frame<'a>),
+    Exact {
+        tick: Tick,
+        body: BodyId,
+        finding: Finding,
+    },
+    Venue(Venue),
+    /// The gate asks the player to move to this one, or to any other if the address is empty. It goes on
+    /// serving meanwhile: see [`Session::transmit_to_old_gate`].
+    Move {
+        address: &'a str,
+    },
+    Left(BodyId),
+    /// The gate has ended the session, for a reason that another gate would share.
+    Ended {
+        reason: Reason,
+        why: &'a str,
+    },
+}
+
+impl Session {
+    /// Takes a packet, or one [`Envelope`](quayside_wire::Envelope)'s bytes on a shared connection.
+    pub fn receive<'a>(
+        &mut self,
+        now: Duration,
+        packet: &'a [u8],
+        mut tell: impl FnMut(Event<'a>),
+    ) -> Result<(), Malformed> {
+        for envelope in envelopes(packet) {
+            if let Some(message) = Down::decode(envelope?)? {
+                self.hear(now, message, &mut tell);
+            }
+        }
+        Ok(())
+    }
+
+    fn hear<'a>(&mut self, now: Duration, message: Down<'a>, tell: &mut impl FnMut(Event<'a>)) {
+        let greeting = matches!(self.line, Line::Greeting { .. });
+        match message {
+            Down::Frame(frame) if self.inputs.is_some() => {
+                if !greeting {
+                    self.watch.on_frame(now, self.unanswered() == 0);
+                }
+                tell(Event::Frame(frame));
+            }
+            Down::Answers(answers) => {
+                answers.into_iter().for_each(|(number, answer)| self.on_answer(now, number, answer, tell));
+            }
+            Down::Pong(pong) => {
+                self.clock.learn(now, &pong);
+                self.on_terms(pong.terms);
+                if greeting {
+                    self.watch.on_first_word(now);
+                }
+                self.enter(now, tell);
+            }
+            Down::Welcome(welcome) if welcome.attempt == self.attempt => {
+                self.on_terms(welcome.terms);
+                if let Line::Greeting { welcome: kept, .. } = &mut self.line {
+                    *kept = Some(Box::new(welcome));
+                }
+                self.enter(now, tell);
+            }
+            Down::TurnedAway(refusal) if refusal.attempt == self.attempt && greeting => {
+                self.watch.on_answer(now);
+                let retry_after = Duration::from_millis(refusal.retry_ms.into());
+                // Only a player with no body is turned away.
+                let event = match (self.wish, self.body()) {
+                    (Wish::Leave { .. }, Some(body)) => Event::Left(body),
+                    _ => Event::TurnedAway { reason: refusal.reason, retry_after },
+                };
+                self.go_out(event, tell);
+            }
+            Down::Left { body } if self.body() == Some(body) => self.go_out(Event::Left(body), tell),
+            Down::SlowDown { retry_ms } => {
+                let until = now + Duration::from_millis(retry_ms.into());
+                self.inputs.iter_mut().for_each(|inputs| inputs.hold_repeats(until));
+            }
+            Down::Exact { tick, body, finding } if self.questions.on_exact(tick, body) => {
+                tell(Event::Exact { tick, body, finding });
+            }
+            Down::VenuePart(part) => {
+                self.questions.on_venue_part(part).map(Event::Venue).into_iter().for_each(tell)
+            }
+            Down::Move { address } if matches!(self.line, Line::Seated) => tell(Event::Move { address }),
+            Down::Close(close) => self.on_close(close, tell),
+            // A reply to something that is over.
+            _ => {}
+        }
+    }
+
+    fn on_answer<'a>(
+        &mut self,
+        now: Duration,
+        number: InputNumber,
+        answer: Answer,
+        tell: &mut impl FnMut(Event<'a>),
+    ) {
+        let Some(input) = self.inputs.as_mut().and_then(|inputs| inputs.answer(number)) else { return };
+        if matches!(self.line, Line::Seated) {
+            self.watch.on_answer(now);
+        }
+        if matches!(answer, Answer::Refused(Refusal::Late | Refusal::Early)) {
+            // The path or a clock may have changed.
+            self.ping_due = self.ping_due.min(now + HURRIED_PING_EVERY);
+        }
+        tell(Event::Answered { input, answer });
+    }
+
+    fn on_terms(&mut self, terms: Terms) {
+        if self.terms.is_none_or(|known| known.version < terms.version) {
+            self.terms = Some(terms);
+            self.questions.on_venue_tag(terms.venue);
+        }
+    }
+
+    /// Play starts once there is both a welcome and a reading of the clock.
+    fn enter<'a>(&mut self, now: Duration, tell: &mut impl FnMut(Event<'a>)) {
+        let (Line::Greeting { welcome: Some(welcome), .. }, Some(_)) = (&self.line, self.clock.estimate())
+        else {
+            return;
+        };
+        let welcome = **welcome;
+        self.line = Line::Seated;
+        self.watch.on_welcome(now);
+        if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
+            inputs.resume(now, &welcome);
+            return tell(Event::Resumed);
+        }
+        self.abandon(tell);
+        self.inputs = Some(Inputs::new(&welcome));
+        tell(Event::Joined(welcome));
+    }
+
+    fn on_close<'a>(&mut self, close: Close<'a>, tell: &mut impl FnMut(Event<'a>)) {
+        let Close { attempt, reason, why } = close;
+        let ours = attempt == self.attempt;
+        match reason {
+            _ if matches!(self.wish, Wish::StayOut) || (attempt != 0 && !ours) => {}
+            Reason::Version => self.go_out(Event::Ended { reason, why }, tell),
+            Reason::Idle | Reason::Draining if ours => self.disconnected(),
+            _ if ours => self.go_out(Event::Ended { reason, why }, tell),
+            // The gate knows nothing of this seat. While greeting, that may be old news.
+            _ if matches!(self.line, Line::Seated) => self.disconnected(),
+            _ => {}
+        }
+    }
+
+    fn go_out<'a>(&mut self, event: Event<'a>, tell: &mut impl FnMut(Event<'a>)) {
+        self.wish = Wish::StayOut;
+        // After any other ending the body stays, and joining again finds it and the missing answers.
+        if !matches!(event, Event::Ended { reason, .. } if reason != Reason::ShownOut) {
+            self.abandon(tell);
+        }
+        if !matches!(self.line, Line::None) {
+            self.line = Line::Unused;
+        }
+        tell(event);
+    }
+
+    fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
+        if let Some(inputs) = self.inputs.take() {
+            inputs.unanswered().map(Event::Abandoned).for_each(tell);
+        }
+    }
+}

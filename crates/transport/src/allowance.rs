@@ -1,0 +1,124 @@
+//! How much of our time and memory a peer may take (P11).
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use slotmap::DefaultKey;
+
+use crate::Ending;
+
+/// What one connection may send and leave unread. It grows with the players who share the connection.
+#[derive(Debug)]
+pub struct Allowance {
+    /// None, until someone has shown a ticket.
+    players: Option<u32>,
+    second_ends: Instant,
+    packets: u64,
+    bytes: u64,
+}
+
+impl Allowance {
+    /// A hundred times what a player needs: the gate's own, tighter limits say "slow down" long before.
+    const PACKETS_PER_SECOND: u64 = 4_000;
+    const BYTES_PER_SECOND: u64 = 2 << 20;
+    const MORE_PACKETS_FOR_A_PLAYER: u64 = 1_000;
+    const MORE_BYTES_FOR_A_PLAYER: u64 = 256 << 10;
+    /// Three frames, so that what has waited is a tenth of a second old at most.
+    const BACKLOG_FOR_A_PLAYER: usize = 3 * crate::MAX_DATAGRAM_BYTES;
+
+    pub fn new(now: Instant) -> Allowance {
+        Allowance { players: None, second_ends: now, packets: 0, bytes: 0 }
+    }
+
+    pub fn admit(&mut self, players: u32) {
+        self.players = Some(players);
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.players.is_none()
+    }
+
+    pub fn players(&self) -> u32 {
+        self.players.unwrap_or(0).max(1)
+    }
+
+    /// How many bytes may wait for a path that is full.
+    pub fn backlog(&self) -> usize {
+        self.players() as usize * Self::BACKLOG_FOR_A_PLAYER
+    }
+
+    /// Counts a packet that has come in.
+    pub fn charge(&mut self, now: Instant, bytes: usize) -> Result<(), Ending> {
+        if now >= self.second_ends {
+            (self.second_ends, self.packets, self.bytes) = (now + Duration::from_secs(1), 0, 0);
+        }
+        self.packets += 1;
+        self.bytes += bytes as u64;
+        let others = u64::from(self.players() - 1);
+        if self.packets > Self::PACKETS_PER_SECOND + others * Self::MORE_PACKETS_FOR_A_PLAYER
+            || self.bytes > Self::BYTES_PER_SECOND + others * Self::MORE_BYTES_FOR_A_PLAYER
+        {
+            return Err(Ending::because("this connection sent far more than its players can need"));
+        }
+        Ok(())
+    }
+}
+
+/// The connections that have not shown a ticket, oldest first. They are few, and none stays long.
+#[derive(Debug, Default)]
+pub struct Strangers(VecDeque<(Instant, DefaultKey)>);
+
+impl Strangers {
+    const MOST: usize = 2_048;
+    /// Time for two handshakes and a hello over the longest path, with a packet lost in each.
+    const PATIENCE: Duration = Duration::from_secs(6);
+    /// When others wait to come in. Otherwise a few hundred idlers a second could keep everyone out.
+    const PATIENCE_WHEN_FULL: Duration = Duration::from_millis(1_500);
+
+    pub fn ending() -> Ending {
+        Ending::because("no valid ticket was shown in time")
+    }
+
+    pub fn enter(&mut self, now: Instant, key: DefaultKey) {
+        self.0.push_back((now, key));
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= Self::MOST
+    }
+
+    pub fn keep(&mut self, mut is_still_stranger: impl FnMut(DefaultKey) -> bool) {
+        self.0.retain(|&(_, key)| is_still_stranger(key));
+    }
+
+    /// The strangers whose time is up.
+    pub fn overstayed(&mut self, now: Instant) -> Vec<DefaultKey> {
+        let patience = if self.is_full() { Self::PATIENCE_WHEN_FULL } else { Self::PATIENCE };
+        let overdue = self.0.partition_point(|&(since, _)| now >= since + patience);
+        self.0.drain(..overdue).map(|(_, key)| key).collect()
+    }
+}
+
+/// A slice of the loop's time. Whatever does not fit waits for the next turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Slice(Instant);
+
+impl Slice {
+    pub fn for_reading() -> Slice {
+        Slice(Instant::now() + Duration::from_millis(2))
+    }
+
+    /// A handshake costs as much as a hundred packets, and a crowd may want one each at the same moment.
+    pub fn for_handshakes() -> Slice {
+        Slice(Instant::now() + Duration::from_millis(1))
+    }
+
+    /// The time, if the slice has some left.
+    pub fn now(self) -> Option<Instant> {
+        Some(Instant::now()).filter(|&now| now < self.0)
+    }
+}

@@ -1,0 +1,200 @@
+//! All of one thread's connections, behind one thing to wait on.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token, Waker};
+use slotmap::{DefaultKey, Key, KeyData};
+
+use crate::websocket::{self, WebSockets};
+use crate::webtransport::WebTransports;
+use crate::{Ending, Event, Identity, Pages, Route, Transport, Trust};
+
+/// Names one connection of one hub. Using it after the connection has ended does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+impl ConnectionId {
+    /// The top bit of a key's index, which no table grows to need.
+    const WEBSOCKET: u64 = 1 << 31;
+
+    pub fn transport(self) -> Transport {
+        if self.0 & Self::WEBSOCKET == 0 { Transport::WebTransport } else { Transport::WebSocket }
+    }
+
+    pub(crate) fn new(transport: Transport, key: DefaultKey) -> ConnectionId {
+        let flag = if transport == Transport::WebSocket { Self::WEBSOCKET } else { 0 };
+        ConnectionId(key.data().as_ffi() | flag)
+    }
+
+    fn key(self) -> DefaultKey {
+        KeyData::from_ffi(self.0 & !Self::WEBSOCKET).into()
+    }
+}
+
+/// A WebSocket's token is its id, which is never this small.
+const WAKER: Token = Token(0);
+pub(crate) const UDP: Token = Token(1);
+pub(crate) const TCP_LISTENER: Token = Token(2);
+
+/// How often timers are looked at. Nothing that a player waits for hangs on one.
+const SWEEP_EVERY: Duration = Duration::from_millis(10);
+
+/// A turn of its owner's loop is [`Hub::wait`], [`Hub::receive`], any number of [`Hub::send`], and
+/// [`Hub::flush`]. Only the first blocks, and none takes more than a few milliseconds on a peer's account.
+pub struct Hub {
+    poll: Poll,
+    events: Events,
+    webtransports: WebTransports,
+    websockets: WebSockets,
+    next_sweep: Instant,
+}
+
+impl Hub {
+    /// A gate's end: takes both transports on one port, and answers plain GETs from `pages`.
+    pub fn listening(
+        address: SocketAddr,
+        identity: &Identity,
+        pages: Pages,
+    ) -> io::Result<(Hub, SocketAddr)> {
+        let (tcp, udp) = bind_both(address)?;
+        let address = tcp.local_addr()?;
+        let poll = Poll::new()?;
+        let webtransports = WebTransports::listening(poll.registry(), udp, identity)?;
+        let websockets = WebSockets::listening(poll.registry(), tcp, identity, pages)?;
+        Ok((Hub::new(poll, webtransports, websockets), address))
+    }
+
+    /// A player's end.
+    pub fn dialling(trust: &Trust) -> io::Result<Hub> {
+        Ok(Hub::new(Poll::new()?, WebTransports::dialling(trust)?, WebSockets::dialling(trust)?))
+    }
+
+    fn new(poll: Poll, webtransports: WebTransports, websockets: WebSockets) -> Hub {
+        Hub {
+            poll,
+            events: Events::with_capacity(1024),
+            webtransports,
+            websockets,
+            next_sweep: Instant::now(),
+        }
+    }
+
+    /// Starts to connect. Messages may be sent at once, and the first few wait for the handshake.
+    pub fn dial(&mut self, route: &Route, transport: Transport) -> io::Result<ConnectionId> {
+        let key = match transport {
+            Transport::WebTransport => self.webtransports.dial(self.poll.registry(), route)?,
+            Transport::WebSocket => self.websockets.dial(self.poll.registry(), route)?,
+        };
+        Ok(ConnectionId::new(transport, key))
+    }
+
+    /// Says how many players with tickets use a connection, which sets its allowances. A gate's
+    /// connection of which this is never said is closed after a few seconds.
+    pub fn admit(&mut self, id: ConnectionId, players: u32) {
+        match id.transport() {
+            Transport::WebTransport => self.webtransports.admit(id.key(), players),
+            Transport::WebSocket => self.websockets.admit(id.key(), players),
+        }
+    }
+
+    /// Queues a message for the next [`Hub::flush`]. One that is too long for its transport is lost.
+    pub fn send(&mut self, id: ConnectionId, message: &[u8]) {
+        match id.transport() {
+            Transport::WebTransport => self.webtransports.send(id.key(), message),
+            Transport::WebSocket => self.websockets.send(id.key(), message),
+        }
+    }
+
+    /// Sends what was queued, tells the peer why, and ends the connection. No more events come from it.
+    pub fn close(&mut self, id: ConnectionId, reason: &str) {
+        match id.transport() {
+            Transport::WebTransport => self.webtransports.close(id.key(), &Ending::because(reason)),
+            Transport::WebSocket => self.websockets.close(id.key(), &Ending::because(reason)),
+        }
+    }
+
+    /// Stops reading from a connection for good, as a hostile player would.
+    pub fn deafen(&mut self, id: ConnectionId) {
+        match id.transport() {
+            Transport::WebTransport => self.webtransports.deafen(id.key()),
+            Transport::WebSocket => self.websockets.deafen(id.key()),
+        }
+    }
+
+    /// Connections that still hold memory, closing ones included.
+    pub fn connections(&self) -> usize {
+        self.webtransports.count() + self.websockets.count()
+    }
+
+    /// Lets another thread end a [`Hub::wait`]. A hub has one.
+    pub fn waker(&self) -> io::Result<Waker> {
+        Waker::new(self.poll.registry(), WAKER)
+    }
+
+    /// How long the hub can be left alone if nothing arrives.
+    pub fn patience(&self) -> Duration {
+        if self.webtransports.has_work() || self.websockets.has_work() {
+            Duration::ZERO
+        } else if self.connections() == 0 {
+            Duration::MAX
+        } else {
+            self.next_sweep.saturating_duration_since(Instant::now())
+        }
+    }
+
+    /// Sleeps until something arrives, or for `at_most`. An owner with other things to wait on can
+    /// instead watch the hub's file descriptor for [`Hub::patience`], and then call this with zero.
+    pub fn wait(&mut self, at_most: Duration) -> io::Result<()> {
+        let timeout = at_most.min(self.patience()).min(Duration::from_secs(60));
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            other => other?,
+        }
+        for event in &self.events {
+            match event.token() {
+                WAKER => {}
+                UDP => self.webtransports.on_readable(),
+                TCP_LISTENER => self.websockets.on_knock(),
+                Token(id) => self.websockets.on_ready(ConnectionId(id as u64).key()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells `listener` of what has arrived.
+    pub fn receive(&mut self, mut listener: impl FnMut(ConnectionId, Event<'_>)) {
+        self.webtransports.receive(&mut listener);
+        self.websockets.receive(self.poll.registry(), &mut listener);
+        let now = Instant::now();
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.webtransports.sweep(now, &mut listener);
+            self.websockets.sweep(now, &mut listener);
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.webtransports.flush();
+        self.websockets.flush();
+    }
+}
+
+impl AsRawFd for Hub {
+    fn as_raw_fd(&self) -> RawFd {
+        self.poll.as_raw_fd()
+    }
+}
+
+/// With port 0, looks for a number that is free for both TCP and UDP.
+fn bind_both(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+    let bind = || {
+        let tcp = websocket::bind(address)?;
+        let udp = UdpSocket::bind(tcp.local_addr()?)?;
+        Ok((tcp, udp))
+    };
+    let retries = if address.port() == 0 { 20 } else { 0 };
+    (0..retries).find_map(|_| bind().ok()).map_or_else(bind, Ok)
+}

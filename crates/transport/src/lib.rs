@@ -1,0 +1,94 @@
+//! Carries messages between players and gates, over WebTransport datagrams or a WebSocket.
+//!
+//! A [`Hub`] holds any number of connections on one thread, at either end. It knows nothing of what the
+//! messages say, and promises no more than a datagram does: a message arrives whole or not at all. When a
+//! path cannot keep up, messages are dropped rather than queued, because a newer one is always coming.
+
+mod allowance;
+mod hub;
+mod tls;
+mod websocket;
+mod webtransport;
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+pub use hub::{ConnectionId, Hub};
+pub use tls::{BadCertificate, CertificateHash, Identity, Trust};
+pub use websocket::{Page, Pages};
+
+/// The longest message that fits a WebTransport datagram on any path.
+pub const MAX_DATAGRAM_BYTES: usize = 1160;
+/// The longest message that a WebSocket takes.
+pub const MAX_WEBSOCKET_BYTES: usize = 64 * 1024;
+
+/// Where a gate takes players, over either transport.
+const PATH: &str = "/play";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Transport {
+    WebTransport,
+    WebSocket,
+}
+
+/// How to reach a gate. It takes WebTransport on this UDP port and WebSocket on the same TCP port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub address: SocketAddr,
+    /// The name in its certificate. With a pinned certificate, any name will do.
+    pub name: String,
+}
+
+impl From<SocketAddr> for Route {
+    fn from(address: SocketAddr) -> Route {
+        Route { address, name: address.ip().to_string() }
+    }
+}
+
+impl Route {
+    fn authority(&self) -> String {
+        let port = self.address.port();
+        if self.name.contains(':') {
+            format!("[{}]:{port}", self.name)
+        } else {
+            format!("{}:{port}", self.name)
+        }
+    }
+}
+
+/// What happened on a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// Comes before any message.
+    Opened,
+    Message(&'a [u8]),
+    /// The last event of a connection that was opened or dialled, unless [`Hub::close`] ended it.
+    Closed(Ending),
+}
+
+/// Why a connection ended, in a sentence for a person.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ending(pub String);
+
+impl Ending {
+    fn because(reason: impl fmt::Display) -> Ending {
+        Ending(reason.to_string())
+    }
+
+    /// As much of the reason as both transports can carry.
+    fn brief(&self) -> &str {
+        &self.0[..self.0.floor_char_boundary(123)]
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// Whoever is told of events. It is called from the middle of a read, so that no message is copied.
+type Listener<'a> = &'a mut dyn FnMut(ConnectionId, Event<'_>);

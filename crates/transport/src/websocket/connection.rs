@@ -1,0 +1,296 @@
+//! One TCP connection, from its first byte to its last.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use tungstenite::Message;
+use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
+
+use super::http::{self, Pages};
+use super::pipe::{Pipe, is_not_yet};
+use crate::allowance::Allowance;
+use crate::{Ending, Event, MAX_WEBSOCKET_BYTES};
+
+/// A peer that takes no byte for this long has stopped reading.
+const DEAF_AFTER: Duration = Duration::from_secs(5);
+/// How long last words are given to arrive. Closing a socket with bytes unread would wipe them out.
+const LINGER: Duration = Duration::from_secs(1);
+/// What may wait beyond the allowance, for bursts. Only a peer that pings and does not read gets past it.
+const MOST_UNSENT_BEYOND_ALLOWANCE: usize = 4 * MAX_WEBSOCKET_BYTES;
+const TLS_HANDSHAKE: u8 = 0x16;
+
+/// What a gate answers with.
+pub struct Host {
+    pub tls: Arc<rustls::ServerConfig>,
+    pub pages: Pages,
+}
+
+pub struct Connection {
+    pub allowance: Allowance,
+    pub deaf: bool,
+    /// Whether it is on the list of those to be read, and of those to be flushed.
+    pub ready: bool,
+    pub listed: bool,
+    pipe: Pipe,
+    role: Role,
+    phase: Phase,
+    /// When the kernel last took anything, if it has since refused more.
+    full_since: Option<Instant>,
+    /// A player's messages that wait for the handshake.
+    early: Vec<Bytes>,
+}
+
+enum Phase {
+    /// The first byte will tell whether this is TLS.
+    Unheard,
+    Head(Vec<u8>),
+    Open(Box<WebSocketContext>),
+    Lingering {
+        since: Instant,
+    },
+}
+
+impl Connection {
+    pub fn accepted(now: Instant, socket: TcpStream) -> Connection {
+        let _ = socket.set_nodelay(true);
+        let connection = Connection {
+            allowance: Allowance::new(now),
+            deaf: false,
+            ready: false,
+            listed: false,
+            pipe: Pipe::plain(socket),
+            role: Role::Server,
+            phase: Phase::Unheard,
+            full_since: None,
+            early: Vec::new(),
+        };
+        connection.bound_kernel_backlog();
+        connection
+    }
+
+    pub fn dialled(
+        now: Instant,
+        socket: TcpStream,
+        tls: rustls::ClientConnection,
+        request: &str,
+    ) -> Connection {
+        let accepted = Connection::accepted(now, socket);
+        let mut connection = Connection { role: Role::Client, phase: Phase::Head(Vec::new()), ..accepted };
+        connection.pipe.secure(tls);
+        connection.write_raw(request.as_bytes());
+        connection
+    }
+
+    pub fn socket(&mut self) -> &mut TcpStream {
+        &mut self.pipe.socket
+    }
+
+    pub fn admit(&mut self, players: u32) {
+        self.allowance.admit(players);
+        self.bound_kernel_backlog();
+    }
+
+    /// Left alone, the kernel would queue megabytes for a slow peer: minutes of stale frames.
+    fn bound_kernel_backlog(&self) {
+        #[cfg(target_os = "linux")]
+        let _ =
+            socket2::SockRef::from(&self.pipe.socket).set_tcp_notsent_lowat(self.allowance.backlog() as u32);
+    }
+
+    pub fn is_shaking_hands(&self) -> bool {
+        matches!(self.phase, Phase::Unheard | Phase::Head(_))
+    }
+
+    pub fn is_lingering(&self) -> bool {
+        matches!(self.phase, Phase::Lingering { .. })
+    }
+
+    /// Whether its owner has to be told when it ends.
+    pub fn is_known(&self) -> bool {
+        matches!((&self.phase, self.role), (Phase::Open(_), _) | (Phase::Head(_), Role::Client))
+    }
+
+    /// Whether time alone can end it.
+    pub fn is_on_the_clock(&self) -> bool {
+        self.full_since.is_some() || self.is_lingering()
+    }
+
+    pub fn check_clock(&self, now: Instant) -> Result<(), Ending> {
+        match (self.full_since, &self.phase) {
+            (Some(since), _) if now >= since + DEAF_AFTER => Err(Ending::because("the peer stopped reading")),
+            (None, Phase::Lingering { since }) if now >= *since + LINGER => Err(Ending::because("closed")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads once from the socket. Returns whether there may be more. After an error the socket is useless.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        host: Option<&Host>,
+        scratch: &mut [u8],
+        mut tell: impl FnMut(Event<'_>),
+    ) -> Result<bool, Ending> {
+        let count = match self.pipe.socket.read(scratch) {
+            Ok(0) => return Err(Ending::because("the peer hung up")),
+            Ok(count) => count,
+            Err(error) if is_not_yet(&error) => return Ok(false),
+            Err(error) => return Err(Ending::because(error)),
+        };
+        if self.is_lingering() {
+            self.charge(now, count)?;
+        } else if let Err(ending) = self.digest(now, host, &scratch[..count], &mut tell) {
+            self.fail(now, &ending, tell);
+        }
+        Ok(count == scratch.len())
+    }
+
+    fn charge(&mut self, now: Instant, bytes: usize) -> Result<(), Ending> {
+        if self.role == Role::Server { self.allowance.charge(now, bytes) } else { Ok(()) }
+    }
+
+    fn digest(
+        &mut self,
+        now: Instant,
+        host: Option<&Host>,
+        mut bytes: &[u8],
+        tell: &mut impl FnMut(Event<'_>),
+    ) -> Result<(), Ending> {
+        self.charge(now, bytes.len())?;
+        if let (Phase::Unheard, Some(host)) = (&self.phase, host) {
+            self.choose_layer(host, bytes[0])?;
+        }
+        while !bytes.is_empty() && !self.is_lingering() {
+            self.pipe.feed(&mut bytes).map_err(Ending::because)?;
+            self.read_head(now, host, tell)?;
+            self.read_messages(now, tell)?;
+        }
+        Ok(())
+    }
+
+    /// Browsers have no way to pin a WebSocket's certificate, so one on the gate's own computer may do
+    /// without TLS. So may a proxy there that has taken TLS off.
+    fn choose_layer(&mut self, host: &Host, first_byte: u8) -> Result<(), Ending> {
+        if first_byte == TLS_HANDSHAKE {
+            self.pipe.secure(rustls::ServerConnection::new(host.tls.clone()).map_err(Ending::because)?);
+        } else if !self.pipe.socket.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback()) {
+            return Err(Ending::because("From another computer, use https or wss."));
+        }
+        self.phase = Phase::Head(Vec::new());
+        Ok(())
+    }
+
+    fn read_head(
+        &mut self,
+        now: Instant,
+        host: Option<&Host>,
+        tell: &mut impl FnMut(Event<'_>),
+    ) -> Result<(), Ending> {
+        let Phase::Head(head) = &mut self.phase else { return Ok(()) };
+        // It stops with an error when there is no more, and keeps what it has read.
+        let _ = self.pipe.read_to_end(head);
+        let exchange = match host {
+            Some(host) => http::answer(head, &host.pages)?,
+            None => http::read_response(head)?,
+        };
+        let Some(exchange) = exchange else {
+            let fits = head.len() <= http::MOST_HEAD_BYTES;
+            return fits.then_some(()).ok_or_else(|| Ending::because("the request is too long"));
+        };
+        self.phase = match exchange.upgraded_after {
+            Some(length) => {
+                tell(Event::Opened);
+                let rest = head.split_off(length);
+                Phase::Open(Box::new(WebSocketContext::from_partially_read(rest, self.role, Some(framing()))))
+            }
+            None => Phase::Lingering { since: now },
+        };
+        self.write_raw(&exchange.reply);
+        std::mem::take(&mut self.early).iter().for_each(|message| self.send(message));
+        Ok(())
+    }
+
+    fn read_messages(&mut self, now: Instant, tell: &mut impl FnMut(Event<'_>)) -> Result<(), Ending> {
+        while let Phase::Open(socket) = &mut self.phase {
+            match socket.read(&mut self.pipe) {
+                Ok(Message::Binary(message)) => tell(Event::Message(&message)),
+                Ok(Message::Text(_)) => return Err(Ending::because("messages must be binary")),
+                Ok(Message::Close(frame)) => {
+                    return Err(Ending(frame.map(|it| it.reason.to_string()).unwrap_or_default()));
+                }
+                Ok(_) if self.pipe.unsent() > self.allowance.backlog() + MOST_UNSENT_BEYOND_ALLOWANCE => {
+                    return Err(Ending::because("the peer pings and does not read"));
+                }
+                Ok(_) => {}
+                Err(tungstenite::Error::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(Ending::because(error)),
+            }
+            self.charge(now, 0)?;
+        }
+        Ok(())
+    }
+
+    pub fn send(&mut self, message: &[u8]) {
+        match &mut self.phase {
+            _ if message.len() > MAX_WEBSOCKET_BYTES => {}
+            Phase::Open(_) if self.full_since.is_some() && self.pipe.unsent() > self.allowance.backlog() => {}
+            Phase::Open(socket) => drop(socket.write(&mut self.pipe, Message::binary(message.to_vec()))),
+            Phase::Head(_) if self.early.iter().map(Bytes::len).sum::<usize>() < self.allowance.backlog() => {
+                self.early.push(Bytes::copy_from_slice(message));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn flush(&mut self, now: Instant) -> Result<(), Ending> {
+        if let Phase::Open(socket) = &mut self.phase {
+            socket.flush(&mut self.pipe).map_err(Ending::because)?;
+        }
+        let before = self.pipe.unsent();
+        self.full_since = match self.pipe.drain().map_err(Ending::because)? {
+            true => None,
+            false if self.pipe.unsent() < before => Some(now),
+            false => self.full_since.or(Some(now)),
+        };
+        Ok(())
+    }
+
+    /// Ends the connection on our own account, and says so to its owner too.
+    pub fn fail(&mut self, now: Instant, ending: &Ending, mut tell: impl FnMut(Event<'_>)) {
+        if self.is_known() {
+            tell(Event::Closed(ending.clone()));
+        }
+        self.close(now, ending);
+    }
+
+    pub fn close(&mut self, now: Instant, ending: &Ending) {
+        match &mut self.phase {
+            Phase::Lingering { .. } => return,
+            Phase::Open(socket) => {
+                let frame = CloseFrame { code: CloseCode::Normal, reason: ending.brief().into() };
+                // Writing to a pipe cannot fail, and a peer that has closed needs no reason.
+                let _ = socket.close(&mut self.pipe, Some(frame));
+            }
+            _ if self.role == Role::Server => self.write_raw(&http::plainly("400 Bad Request", &ending.0)),
+            _ => {}
+        }
+        self.phase = Phase::Lingering { since: now };
+    }
+
+    fn write_raw(&mut self, bytes: &[u8]) {
+        self.pipe.write_all(bytes).expect("a pipe takes all that it is given");
+    }
+}
+
+fn framing() -> WebSocketConfig {
+    WebSocketConfig::default()
+        // Every connection holds this much, and it is wiped before each read.
+        .read_buffer_size(2 << 10)
+        .write_buffer_size(MAX_WEBSOCKET_BYTES)
+        .max_message_size(Some(MAX_WEBSOCKET_BYTES))
+        .max_frame_size(Some(MAX_WEBSOCKET_BYTES))
+}

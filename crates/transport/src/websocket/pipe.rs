@@ -1,0 +1,108 @@
+//! The bytes of one TCP connection, with TLS taken off and put on.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+
+use mio::net::TcpStream;
+
+/// Reads give what [`Pipe::feed`] has put in, and writes wait for [`Pipe::drain`]. So neither makes a
+/// system call, and one call moves many messages.
+pub struct Pipe {
+    pub socket: TcpStream,
+    layer: Layer,
+    /// About how many bytes have been written and not yet taken by the kernel.
+    unsent: usize,
+}
+
+enum Layer {
+    Tls(Box<rustls::Connection>),
+    Plain { incoming: VecDeque<u8>, outgoing: VecDeque<u8> },
+}
+
+impl Pipe {
+    pub fn plain(socket: TcpStream) -> Pipe {
+        Pipe {
+            socket,
+            layer: Layer::Plain { incoming: VecDeque::new(), outgoing: VecDeque::new() },
+            unsent: 0,
+        }
+    }
+
+    /// Must come before any bytes.
+    pub fn secure(&mut self, tls: impl Into<rustls::Connection>) {
+        let mut tls = tls.into();
+        // The connection bounds what it writes by whole messages, which this limit would split.
+        tls.set_buffer_limit(None);
+        self.layer = Layer::Tls(Box::new(tls));
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.unsent
+    }
+
+    /// Takes some of `bytes`, which came from the socket. Read all that they give before feeding more.
+    pub fn feed(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        match &mut self.layer {
+            Layer::Tls(tls) => {
+                if tls.read_tls(bytes)? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+                tls.process_new_packets().map_err(io::Error::other)?;
+            }
+            Layer::Plain { incoming, .. } => {
+                incoming.extend(bytes.split_off(..bytes.len().min(4096)).unwrap_or(&[]))
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the kernel all that it will take. Returns whether that was everything.
+    pub fn drain(&mut self) -> io::Result<bool> {
+        loop {
+            let written = match &mut self.layer {
+                Layer::Tls(tls) if tls.wants_write() => tls.write_tls(&mut self.socket),
+                Layer::Plain { outgoing, .. } if !outgoing.is_empty() => {
+                    self.socket.write(outgoing.as_slices().0).inspect(|&count| drop(outgoing.drain(..count)))
+                }
+                _ => {
+                    self.unsent = 0;
+                    return Ok(true);
+                }
+            };
+            match written {
+                Ok(count) => self.unsent = self.unsent.saturating_sub(count),
+                Err(error) if is_not_yet(&error) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+/// The socket is full, empty, or still connecting.
+pub fn is_not_yet(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected)
+}
+
+impl Read for Pipe {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.layer {
+            Layer::Tls(tls) => tls.reader().read(buffer),
+            Layer::Plain { incoming, .. } if incoming.is_empty() => Err(io::ErrorKind::WouldBlock.into()),
+            Layer::Plain { incoming, .. } => incoming.read(buffer),
+        }
+    }
+}
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.unsent += bytes.len();
+        match &mut self.layer {
+            Layer::Tls(tls) => tls.writer().write(bytes),
+            Layer::Plain { outgoing, .. } => outgoing.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

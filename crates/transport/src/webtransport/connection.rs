@@ -1,0 +1,222 @@
+//! One WebTransport session, on a QUIC connection of its own. No sockets here.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, StreamEvent, Transmit};
+
+use super::http3::{self, DATAGRAM_PREFIX, Http3};
+use super::tuning::{self, HOLD_ACKS, PACKET_BYTES};
+use crate::allowance::Allowance;
+use crate::{Ending, Event};
+
+/// How long the reason for closing is given to arrive. A browser forgets it if the connection closes first.
+const LINGER: Duration = Duration::from_secs(1);
+
+pub struct Connection {
+    pub handle: ConnectionHandle,
+    pub allowance: Allowance,
+    pub deaf: bool,
+    /// Whether it is on the list of those to be flushed.
+    pub listed: bool,
+    quic: quinn_proto::Connection,
+    http3: Http3,
+    phase: Phase,
+    /// Datagrams that the path has had no room for. They wait here, where the oldest can still be dropped.
+    backlog: VecDeque<Bytes>,
+    backlog_bytes: usize,
+    /// The room in quinn's own queue when that is empty.
+    all_room: usize,
+}
+
+enum Phase {
+    Opening,
+    Open,
+    Lingering { until: Instant, ending: Ending },
+    Closed,
+}
+
+impl Connection {
+    pub fn new(
+        now: Instant,
+        handle: ConnectionHandle,
+        mut quic: quinn_proto::Connection,
+        http3: Http3,
+    ) -> Self {
+        Connection {
+            handle,
+            allowance: Allowance::new(now),
+            deaf: false,
+            listed: false,
+            all_room: quic.datagrams().send_buffer_space(),
+            quic,
+            http3,
+            phase: Phase::Opening,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+        }
+    }
+
+    pub fn admit(&mut self, players: u32) {
+        self.allowance.admit(players);
+        tuning::widen(&self.quic, self.allowance.players());
+    }
+
+    /// Whether all that it owes the peer is an acknowledgement, which can wait.
+    pub fn is_at_ease(&mut self) -> bool {
+        matches!(self.phase, Phase::Open) && self.queued_bytes() == 0
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.quic.is_drained()
+    }
+
+    /// When it must next be looked at, given that it has just sent all that it can.
+    pub fn due(&mut self, now: Instant) -> Option<Instant> {
+        let timeout = self.quic.poll_timeout();
+        if let Phase::Lingering { until, .. } = self.phase {
+            return Some(timeout.map_or(until, |timeout| timeout.min(until)));
+        }
+        if self.is_at_ease() { timeout.map(|timeout| timeout.max(now + HOLD_ACKS)) } else { timeout }
+    }
+
+    pub fn on_packet(
+        &mut self,
+        now: Instant,
+        packet: ConnectionEvent,
+        bytes: usize,
+        tell: impl FnMut(Event<'_>),
+    ) {
+        let charged = if self.quic.side().is_server() { self.allowance.charge(now, bytes) } else { Ok(()) };
+        match charged {
+            Ok(()) if self.deaf => {}
+            Ok(()) => {
+                self.quic.handle_event(packet);
+                self.report(now, tell);
+            }
+            Err(ending) => self.fail(now, ending, tell),
+        }
+    }
+
+    pub fn on_timeout(&mut self, now: Instant, tell: impl FnMut(Event<'_>)) {
+        if let Phase::Lingering { until, ending } = &self.phase
+            && now >= *until
+        {
+            self.hang_up(now, &ending.clone());
+        }
+        self.quic.handle_timeout(now);
+        self.report(now, tell);
+    }
+
+    /// Settles connection ids with the endpoint.
+    pub fn confer(&mut self, endpoint: &mut Endpoint) {
+        while let Some(event) = self.quic.poll_endpoint_events() {
+            if let Some(reply) = endpoint.handle_event(self.handle, event) {
+                self.quic.handle_event(reply);
+            }
+        }
+    }
+
+    pub fn send(&mut self, message: &[u8]) {
+        if matches!(self.phase, Phase::Opening | Phase::Open) {
+            self.backlog_bytes += 1 + message.len();
+            self.backlog.push_back([&[DATAGRAM_PREFIX], message].concat().into());
+        }
+    }
+
+    /// Writes the next packet into `buffer`. Once there is none, the backlog is within its allowance.
+    pub fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        while !self.quic.is_handshaking()
+            && self.queued_bytes() < PACKET_BYTES.into()
+            && let Some(datagram) = self.pop_backlog()
+        {
+            // Too long for the path, or for the peer: it is lost, as any datagram may be.
+            let _ = self.quic.datagrams().send(datagram, true);
+        }
+        let transmit = self.quic.poll_transmit(now, 1, buffer);
+        while transmit.is_none() && self.backlog_bytes > self.allowance.backlog() {
+            self.pop_backlog();
+        }
+        transmit
+    }
+
+    /// Ends the connection on our own account, and says so to its owner too.
+    pub fn fail(&mut self, now: Instant, ending: Ending, tell: impl FnMut(Event<'_>)) {
+        self.tell_closed(&ending, tell);
+        self.close(now, ending);
+    }
+
+    pub fn close(&mut self, now: Instant, ending: Ending) {
+        match self.phase {
+            Phase::Open if self.quic.side().is_server() => {
+                self.http3.close(&mut self.quic, &ending);
+                self.phase = Phase::Lingering { until: now + LINGER, ending };
+            }
+            Phase::Opening | Phase::Open => self.hang_up(now, &ending),
+            Phase::Lingering { .. } | Phase::Closed => {}
+        }
+    }
+
+    fn hang_up(&mut self, now: Instant, ending: &Ending) {
+        self.quic.close(now, http3::NO_ERROR.into(), Bytes::copy_from_slice(ending.brief().as_bytes()));
+        self.phase = Phase::Closed;
+    }
+
+    fn tell_closed(&self, ending: &Ending, mut tell: impl FnMut(Event<'_>)) {
+        let known = match self.phase {
+            Phase::Opening => self.quic.side().is_client(),
+            Phase::Open => true,
+            Phase::Lingering { .. } | Phase::Closed => false,
+        };
+        if known {
+            tell(Event::Closed(ending.clone()));
+        }
+    }
+
+    fn report(&mut self, now: Instant, mut tell: impl FnMut(Event<'_>)) {
+        let outcome = self.follow_events();
+        if self.http3.is_open() && matches!(self.phase, Phase::Opening) {
+            self.phase = Phase::Open;
+            tell(Event::Opened);
+        }
+        // Before the ending, so that a peer's last words are heard.
+        while matches!(self.phase, Phase::Open)
+            && let Some(datagram) = self.quic.datagrams().recv()
+        {
+            if let [DATAGRAM_PREFIX, message @ ..] = &datagram[..] {
+                tell(Event::Message(message));
+            }
+        }
+        if let Err(ending) = outcome {
+            self.tell_closed(&ending, tell);
+            self.hang_up(now, &ending);
+        }
+    }
+
+    fn follow_events(&mut self) -> Result<(), Ending> {
+        use quinn_proto::Event::{Connected, ConnectionLost, Stream};
+        while let Some(event) = self.quic.poll() {
+            match event {
+                Connected => self.http3.on_connected(&mut self.quic)?,
+                Stream(StreamEvent::Opened { .. } | StreamEvent::Readable { .. }) => {
+                    self.http3.on_readable(&mut self.quic)?
+                }
+                ConnectionLost { reason: ConnectionError::ApplicationClosed(close) } => {
+                    return Err(Ending::because(String::from_utf8_lossy(&close.reason)));
+                }
+                ConnectionLost { reason } => return Err(Ending::because(reason)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn queued_bytes(&mut self) -> usize {
+        self.all_room - self.quic.datagrams().send_buffer_space()
+    }
+
+    fn pop_backlog(&mut self) -> Option<Bytes> {
+        self.backlog.pop_front().inspect(|datagram| self.backlog_bytes -= datagram.len())
+    }
+}

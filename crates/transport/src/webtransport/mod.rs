@@ -1,0 +1,273 @@
+//! WebTransport: `quinn-proto` driven directly, with no task, lock or timer for each connection.
+
+mod connection;
+mod http3;
+mod tuning;
+mod udp;
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use mio::Registry;
+use quinn_proto::{
+    ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig, Transmit,
+};
+use slotmap::{DefaultKey, SecondaryMap, SlotMap};
+
+use self::connection::Connection;
+use self::http3::Http3;
+use self::udp::{Packet, Udp};
+use crate::allowance::{Slice, Strangers};
+use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
+
+/// With more strangers than this, a newcomer must first show that its address is its own. That costs it
+/// a round trip, and keeps forged addresses from taking the places of real players.
+const ASK_PROOF_ABOVE: usize = 1_024;
+/// A handshake that has waited this long has been given up by whoever began it.
+const STALE_AFTER: Duration = Duration::from_secs(3);
+
+pub struct WebTransports {
+    endpoint: Endpoint,
+    dial_with: Option<ClientConfig>,
+    /// For IPv4 and for IPv6.
+    sockets: [Option<Udp>; 2],
+    connections: SlotMap<DefaultKey, Box<Connection>>,
+    by_handle: Vec<DefaultKey>,
+    /// Apart from the connections, so that a sweep reads a few cache lines and not thousands.
+    due: SecondaryMap<DefaultKey, Instant>,
+    to_flush: Vec<DefaultKey>,
+    waiting: VecDeque<(Instant, Incoming)>,
+    strangers: Strangers,
+    packets: Vec<Packet>,
+    buffer: Vec<u8>,
+}
+
+impl WebTransports {
+    pub fn listening(registry: &Registry, socket: UdpSocket, identity: &Identity) -> io::Result<Self> {
+        let mut this = WebTransports::new(Some(tuning::server(identity)), None);
+        let family = family(socket.local_addr()?);
+        this.sockets[family] = Some(Udp::new(registry, socket)?);
+        Ok(this)
+    }
+
+    pub fn dialling(trust: &Trust) -> io::Result<Self> {
+        Ok(WebTransports::new(None, Some(tuning::client(trust)?)))
+    }
+
+    fn new(server: Option<ServerConfig>, dial_with: Option<ClientConfig>) -> Self {
+        WebTransports {
+            endpoint: Endpoint::new(Arc::default(), server.map(Arc::new), false, None),
+            dial_with,
+            sockets: [None, None],
+            connections: SlotMap::new(),
+            by_handle: Vec::new(),
+            due: SecondaryMap::new(),
+            to_flush: Vec::new(),
+            waiting: VecDeque::new(),
+            strangers: Strangers::default(),
+            packets: Vec::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn dial(&mut self, registry: &Registry, route: &Route) -> io::Result<DefaultKey> {
+        let config = self.dial_with.clone().ok_or(io::ErrorKind::Unsupported)?;
+        let http3 = Http3::asking(route).map_err(io::Error::other)?;
+        let family = family(route.address);
+        if self.sockets[family].is_none() {
+            let any: [IpAddr; 2] = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
+            self.sockets[family] = Some(Udp::new(registry, UdpSocket::bind((any[family], 0))?)?);
+        }
+        let now = Instant::now();
+        let (handle, quic) =
+            self.endpoint.connect(now, config, route.address, &route.name).map_err(io::Error::other)?;
+        Ok(self.insert(Connection::new(now, handle, quic, http3)))
+    }
+
+    pub fn admit(&mut self, key: DefaultKey, players: u32) {
+        if let Some(connection) = self.connections.get_mut(key) {
+            connection.admit(players);
+        }
+    }
+
+    pub fn send(&mut self, key: DefaultKey, message: &[u8]) {
+        if let Some(connection) = self.touch(key) {
+            connection.send(message);
+        }
+    }
+
+    pub fn close(&mut self, key: DefaultKey, ending: &Ending) {
+        // Once it is closed, QUIC sends nothing else.
+        self.transmit(Instant::now(), key);
+        if let Some(connection) = self.touch(key) {
+            connection.close(Instant::now(), ending.clone());
+        }
+    }
+
+    pub fn deafen(&mut self, key: DefaultKey) {
+        if let Some(connection) = self.connections.get_mut(key) {
+            connection.deaf = true;
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.sockets.iter().flatten().any(|socket| socket.readable)
+            || !self.to_flush.is_empty()
+            || !(self.waiting.is_empty() || self.strangers.is_full())
+    }
+
+    pub fn on_readable(&mut self) {
+        self.sockets.iter_mut().flatten().for_each(|socket| socket.readable = true);
+    }
+
+    pub fn receive(&mut self, listener: Listener<'_>) {
+        let slice = Slice::for_reading();
+        let mut packets = mem::take(&mut self.packets);
+        while let Some(socket) = self.sockets.iter_mut().flatten().find(|socket| socket.readable)
+            && let Some(now) = slice.now()
+        {
+            socket.receive(&mut packets);
+            packets.drain(..).for_each(|packet| self.on_packet(now, packet, listener));
+        }
+        self.packets = packets;
+        if !self.waiting.is_empty() {
+            self.shake_hands();
+        }
+    }
+
+    pub fn sweep(&mut self, now: Instant, listener: Listener<'_>) {
+        self.strangers.keep(|key| self.connections.get(key).is_some_and(|it| it.allowance.is_stranger()));
+        for key in self.strangers.overstayed(now) {
+            let connection = self.touch(key).expect("strangers are connected");
+            connection.fail(now, Strangers::ending(), tell(listener, key));
+        }
+        let due: Vec<_> = self.due.iter().filter(|&(_, &due)| due <= now).map(|(key, _)| key).collect();
+        for key in due {
+            self.touch(key).expect("only connections are due").on_timeout(now, tell(listener, key));
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let now = Instant::now();
+        let mut keys = mem::take(&mut self.to_flush);
+        for key in keys.drain(..) {
+            self.transmit(now, key);
+            let connection = &mut self.connections[key];
+            connection.listed = false;
+            match connection.due(now) {
+                Some(due) => self.due.insert(key, due),
+                None => self.due.remove(key),
+            };
+            if connection.is_gone() {
+                self.connections.remove(key);
+                self.due.remove(key);
+            }
+        }
+        self.to_flush = keys;
+    }
+
+    fn transmit(&mut self, now: Instant, key: DefaultKey) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.confer(&mut self.endpoint);
+        self.buffer.clear();
+        while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
+            send(&self.sockets, &transmit, &mut self.buffer);
+        }
+    }
+
+    fn on_packet(&mut self, now: Instant, packet: Packet, listener: Listener<'_>) {
+        let bytes = packet.bytes.len();
+        self.buffer.clear();
+        match self.endpoint.handle(now, packet.from, packet.to, None, packet.bytes, &mut self.buffer) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let key = self.by_handle[handle.0];
+                let connection = &mut self.connections[key];
+                let was_at_ease = connection.is_at_ease();
+                connection.on_packet(now, event, bytes, tell(listener, key));
+                if was_at_ease && connection.is_at_ease() {
+                    let hold = now + tuning::HOLD_ACKS;
+                    self.due.insert(key, self.due.get(key).map_or(hold, |&due| due.min(hold)));
+                } else {
+                    self.touch(key);
+                }
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.on_knock(now, incoming),
+            Some(DatagramEvent::Response(transmit)) => send(&self.sockets, &transmit, &mut self.buffer),
+            None => {}
+        }
+    }
+
+    fn on_knock(&mut self, now: Instant, incoming: Incoming) {
+        let crowded = self.strangers.count() + self.waiting.len() > ASK_PROOF_ABOVE;
+        if crowded && !incoming.remote_address_validated() {
+            let transmit = self.endpoint.retry(incoming, &mut self.buffer).expect("it has not been retried");
+            send(&self.sockets, &transmit, &mut self.buffer);
+        } else {
+            self.waiting.push_back((now, incoming));
+        }
+    }
+
+    fn shake_hands(&mut self) {
+        let slice = Slice::for_handshakes();
+        while !self.strangers.is_full()
+            && let Some(now) = slice.now()
+            && let Some((since, incoming)) = self.waiting.pop_front()
+        {
+            if now > since + STALE_AFTER {
+                self.endpoint.ignore(incoming);
+                continue;
+            }
+            self.buffer.clear();
+            match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
+                Ok((handle, quic)) => {
+                    let key = self.insert(Connection::new(now, handle, quic, Http3::answering()));
+                    self.strangers.enter(now, key);
+                    self.transmit(now, key);
+                }
+                Err(refusal) => {
+                    refusal.response.inspect(|transmit| send(&self.sockets, transmit, &mut self.buffer));
+                }
+            }
+        }
+    }
+
+    fn insert(&mut self, connection: Connection) -> DefaultKey {
+        let ConnectionHandle(handle) = connection.handle;
+        let key = self.connections.insert(Box::new(connection));
+        self.by_handle.resize(self.by_handle.len().max(handle + 1), key);
+        self.by_handle[handle] = key;
+        self.touch(key);
+        key
+    }
+
+    /// The connection, which the next flush will now visit.
+    fn touch(&mut self, key: DefaultKey) -> Option<&mut Connection> {
+        let connection = self.connections.get_mut(key)?;
+        if !mem::replace(&mut connection.listed, true) {
+            self.to_flush.push(key);
+        }
+        Some(connection)
+    }
+}
+
+fn family(address: SocketAddr) -> usize {
+    usize::from(address.is_ipv6())
+}
+
+fn send(sockets: &[Option<Udp>; 2], transmit: &Transmit, buffer: &mut Vec<u8>) {
+    if let Some(socket) = &sockets[family(transmit.destination)] {
+        socket.send(transmit, buffer);
+    }
+    buffer.clear();
+}
+
+fn tell(listener: Listener<'_>, key: DefaultKey) -> impl FnMut(Event<'_>) {
+    move |event| listener(ConnectionId::new(Transport::WebTransport, key), event)
+}

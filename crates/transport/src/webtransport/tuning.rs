@@ -1,0 +1,166 @@
+//! QUIC, set up for one small packet a tick rather than for files.
+
+use std::any::Any;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::{self, Keys, Session, UnsupportedVersion};
+use quinn_proto::transport_parameters::TransportParameters;
+use quinn_proto::{
+    ClientConfig, ConnectError, Connection, ConnectionId, RttEstimator, ServerConfig, Side, TransportConfig,
+};
+
+use crate::{Identity, Trust};
+
+/// How long an acknowledgement waits for a message to ride with. Nothing is ever sent again, so there is no
+/// hurry, and a packet of its own would cost both ends as much as a frame does.
+pub const HOLD_ACKS: Duration = Duration::from_millis(150);
+/// What the peer is told to expect: the hold, and some time for our loop to come round.
+const MAX_ACK_DELAY_MS: u16 = 200;
+/// The most that IPv6's least packet carries, so no path has to be probed.
+pub const PACKET_BYTES: u16 = 1232;
+/// Handshakes that may wait their turn.
+pub const MOST_WAITING: usize = 8_192;
+
+const HTTP3: &[u8] = b"h3";
+
+pub fn server(identity: &Identity) -> ServerConfig {
+    let tls = QuicServerConfig::try_from(identity.server_config(HTTP3)).expect("the provider has AES-128");
+    let mut config = ServerConfig::with_crypto(Arc::new(Unhurried(Arc::new(tls))));
+    config.transport_config(Arc::new(transport()));
+    config.max_incoming(MOST_WAITING).incoming_buffer_size(8 << 10).incoming_buffer_size_total(16 << 20);
+    config
+}
+
+pub fn client(trust: &Trust) -> io::Result<ClientConfig> {
+    let tls = QuicClientConfig::try_from(trust.client_config(HTTP3)?).expect("the provider has AES-128");
+    let mut transport = transport();
+    transport.keep_alive_interval(Some(Duration::from_secs(2)));
+    let mut config = ClientConfig::new(Arc::new(Unhurried(Arc::new(tls))));
+    config.transport_config(Arc::new(transport));
+    Ok(config)
+}
+
+fn transport() -> TransportConfig {
+    let mut config = TransportConfig::default();
+    config
+        // The request, and HTTP/3's three standing streams with one to spare. Players open no others.
+        .max_concurrent_bidi_streams(1u32.into())
+        .max_concurrent_uni_streams(4u32.into())
+        .stream_receive_window((8u32 << 10).into())
+        .receive_window((16u32 << 10).into())
+        .datagram_receive_buffer_size(Some(8 << 10))
+        .max_idle_timeout(Some(quinn_proto::VarInt::from_u32(8_000).into()))
+        // The default of 333 ms makes one lost handshake packet cost a second.
+        .initial_rtt(Duration::from_millis(100))
+        .initial_mtu(PACKET_BYTES)
+        .mtu_discovery_config(None)
+        .congestion_controller_factory(Arc::new(FreshWindow::default()));
+    config
+}
+
+/// Widens a connection's window for the players who share it.
+pub fn widen(connection: &Connection, players: u32) {
+    let window = connection.congestion_state().clone_box().into_any().downcast::<FreshWindow>();
+    window.expect("every connection has this controller").players.store(players, Ordering::Relaxed);
+}
+
+/// Congestion control for a flow whose rate is fixed and whose bytes go stale.
+///
+/// It lets through what the players' full rate puts in flight on the empty path, and a little more. Loss
+/// does not shrink it, because on a radio link loss is not congestion, and halving would only queue frames.
+/// A queue does: once the round trip grows past the slack, the window is full and frames are skipped.
+#[derive(Clone, Debug)]
+struct FreshWindow {
+    players: Arc<AtomicU32>,
+    least_round_trip: Duration,
+}
+
+impl FreshWindow {
+    /// 300 kbit/s.
+    const PLAYER_BYTES_PER_MS: u64 = 38;
+    const SLACK: Duration = Duration::from_millis(MAX_ACK_DELAY_MS as u64 + 100);
+    /// Assumed until one has been measured, and the most that is allowed for.
+    const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(800);
+}
+
+impl Default for FreshWindow {
+    fn default() -> FreshWindow {
+        FreshWindow { players: Arc::new(AtomicU32::new(1)), least_round_trip: Self::LONGEST_ROUND_TRIP }
+    }
+}
+
+impl ControllerFactory for FreshWindow {
+    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(FreshWindow::default())
+    }
+}
+
+impl Controller for FreshWindow {
+    fn on_ack(&mut self, now: Instant, sent: Instant, _bytes: u64, _app_limited: bool, _: &RttEstimator) {
+        self.least_round_trip = self.least_round_trip.min(now.saturating_duration_since(sent));
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _persistent: bool, _lost_bytes: u64) {}
+
+    fn on_mtu_update(&mut self, _mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
+        u64::from(self.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        FreshWindow::default().window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+/// Tells the peer how long we hold acknowledgements, so that it does not take the wait for loss. QUIC has
+/// a parameter for this (RFC 9000, 18.2) and quinn no setting, so it is added on its way to TLS.
+struct Unhurried<Tls>(Arc<Tls>);
+
+fn with_max_ack_delay(params: &TransportParameters, reader: Side) -> TransportParameters {
+    const ID: u8 = 0x0b;
+    const TWO_BYTE_VARINT: u16 = 0x4000;
+    let mut bytes = vec![ID, 2];
+    bytes.extend((TWO_BYTE_VARINT | MAX_ACK_DELAY_MS).to_be_bytes());
+    params.write(&mut bytes);
+    TransportParameters::read(reader, &mut &bytes[..]).expect("quinn leaves this parameter out")
+}
+
+impl crypto::ServerConfig for Unhurried<QuicServerConfig> {
+    fn initial_keys(&self, version: u32, id: &ConnectionId) -> Result<Keys, UnsupportedVersion> {
+        self.0.initial_keys(version, id)
+    }
+
+    fn retry_tag(&self, version: u32, id: &ConnectionId, packet: &[u8]) -> [u8; 16] {
+        self.0.retry_tag(version, id, packet)
+    }
+
+    fn start_session(self: Arc<Self>, version: u32, params: &TransportParameters) -> Box<dyn Session> {
+        self.0.clone().start_session(version, &with_max_ack_delay(params, Side::Client))
+    }
+}
+
+impl crypto::ClientConfig for Unhurried<QuicClientConfig> {
+    fn start_session(
+        self: Arc<Self>,
+        version: u32,
+        name: &str,
+        params: &TransportParameters,
+    ) -> Result<Box<dyn Session>, ConnectError> {
+        self.0.clone().start_session(version, name, &with_max_ack_delay(params, Side::Server))
+    }
+}

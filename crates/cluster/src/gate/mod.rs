@@ -1,48 +1,294 @@
-//! A gate: where players meet the cluster.
+//! A gate: where players meet the cluster. It keeps nothing that matters, and decides nothing that lasts.
+//!
+//! Inwards: `seats` reads each message, `door` lets players in, `inputs` and `relay` take their inputs to
+//! the log. Outwards: `lookout` asks sim nodes for scenes, `provisional` and `finals` draw them into
+//! `picture`s, and `rounds` sends each player the frame that `sight` chooses and `draft` packs.
 
+mod allowance;
+mod coarse;
+mod door;
+mod draft;
+mod exact;
+mod finals;
+mod inputs;
 mod line;
+mod lookout;
+mod picture;
+mod player;
+mod provisional;
+mod relay;
+mod rounds;
+mod seats;
+mod sight;
 
-use quayside_wire::{TicketChecker, Time};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
+use quayside_wire::{Down, Reason, Terms, TicketChecker, Time, describe_venue, venue_tag};
+use quayside_world::{BodyId, Place};
+use rustc_hash::FxHashMap;
+
+use self::coarse::Coarse;
+use self::door::Door;
+use self::exact::Queries;
+use self::finals::Finals;
+use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
-use crate::address::GateId;
-use crate::{Address, Layout, Message, Outbox, Part};
+use self::lookout::Lookout;
+use self::player::{Player, Players};
+use self::provisional::Provisional;
+use self::relay::Relay;
+use self::rounds::Rounds;
+use self::seats::Line;
+use crate::address::{GateId, Group};
+use crate::control::Notice;
+use crate::finality::Announcement;
+use crate::follower::Follower;
+use crate::message::{Lane, NotLeader, Subscribe};
+use crate::{Address, Event, Layout, Message, Outbox, Part};
+
+type Out = Outbox<Infallible>;
+
+const SUBSCRIBE_EVERY: Duration = Duration::from_millis(200);
+/// When an announcement seems to have been lost.
+const SUBSCRIBE_AGAIN: Duration = Duration::from_millis(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+const ROLL_EVERY_SWEEPS: u64 = 3;
+
+/// A gate that is leaving asks its players to move this often, and closes those who have not after so many.
+const NUDGE_EVERY: Duration = Duration::from_millis(300);
+const NUDGES: u32 = 8;
+const DRAINING: &str = "this gate is leaving; connect to another, and say hello there";
 
 /// Its shell hands over all that has arrived from players and from the cluster, calls [`Part::wake`], and
 /// then empties the outbox and [`Gate::poll_transmit`].
-pub struct Gate {}
+#[derive(Debug)]
+pub struct Gate {
+    layout: Layout,
+    /// The latest time that the gate has been told.
+    now: Time,
+    follower: Follower,
+    posted: Option<Posted>,
+
+    lines: FxHashMap<ConnectionId, Line>,
+    players: Players,
+    door: Door,
+    outgoing: Outgoing,
+
+    /// By shard.
+    relays: Vec<Relay>,
+    /// When each player's answers stop waiting for a frame.
+    answers_due: BinaryHeap<Reverse<(Time, BodyId)>>,
+    repeats_due: VecDeque<(Time, BodyId)>,
+
+    lookout: Lookout,
+    provisional: Provisional,
+    finals: Finals,
+    coarse: Coarse,
+    rounds: Rounds,
+    queries: Queries,
+
+    subscribed: Time,
+    next_sweep: Time,
+    sweeps: u64,
+    drain: Option<Drain>,
+}
+
+/// The notice, and what players are told of it.
+#[derive(Debug)]
+struct Posted {
+    notice: Arc<Notice>,
+    terms: Terms,
+    venue: Vec<u8>,
+}
+
+#[derive(Debug, Default)]
+struct Drain {
+    nudges: u32,
+    next_nudge: Time,
+}
 
 impl Gate {
-    pub fn new(_layout: Layout, _id: GateId, _tickets: TicketChecker) -> Gate {
-        Gate {}
+    pub fn new(layout: Layout, id: GateId, tickets: TicketChecker) -> Gate {
+        Gate {
+            layout,
+            now: Time::default(),
+            follower: Follower::new(layout, id.index()),
+            posted: None,
+            lines: FxHashMap::default(),
+            players: Players::default(),
+            door: Door::new(tickets),
+            outgoing: Outgoing::default(),
+            relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
+            answers_due: BinaryHeap::new(),
+            repeats_due: VecDeque::new(),
+            lookout: Lookout::new(Place::default()),
+            provisional: Provisional::default(),
+            finals: Finals::default(),
+            coarse: Coarse::new(Place::default()),
+            rounds: Rounds::default(),
+            queries: Queries::default(),
+            subscribed: Time::default(),
+            next_sweep: Time::default(),
+            sweeps: 0,
+            drain: None,
+        }
     }
 
-    pub fn opened(&mut self, _now: Time, _connection: ConnectionId, _carrier: Carrier) {}
-
-    /// `arrived` is when the packet came off the socket, which decides whether an input was in time.
-    pub fn received(&mut self, _arrived: Time, _connection: ConnectionId, _packet: &[u8]) {}
-
-    /// The connection has ended. Its players' bodies stay.
-    pub fn closed(&mut self, _connection: ConnectionId) {}
-
     pub fn poll_transmit(&mut self) -> Option<Transmit<'_>> {
-        None
+        self.outgoing.poll()
+    }
+
+    pub fn players(&self) -> usize {
+        self.players.count()
+    }
+
+    /// Whether it is thinning provisional updates and refusing joins, because it cannot keep up (P9).
+    pub fn is_overloaded(&self) -> bool {
+        self.rounds.strain.is_overloaded()
+    }
+
+    fn post_notice(&mut self) {
+        let Some(notice) = self.follower.notice().cloned() else { return };
+        let old = self.posted.as_ref().map(|posted| &*posted.notice);
+        if old.is_none_or(|old| old.venue.size != notice.venue.size) {
+            (self.lookout, self.coarse) = (Lookout::new(notice.venue.size), Coarse::new(notice.venue.size));
+        }
+        if old.is_some_and(|old| old.cast.id != notice.cast.id) {
+            self.lookout.hurry();
+        }
+        let same_terms = old.is_some_and(|old| old.schedule == notice.schedule && old.venue == notice.venue);
+        if let Some(posted) = self.posted.as_mut().filter(|_| same_terms) {
+            posted.notice = notice;
+            return;
+        }
+        let venue = describe_venue(&notice.venue);
+        let terms = Terms { version: notice.version, schedule: notice.schedule, venue: venue_tag(&venue) };
+        self.posted = Some(Posted { notice, terms, venue });
+        for player in self.players.iter_mut() {
+            player.send(self.now, player.welcome(terms), &mut self.outgoing);
+        }
+    }
+
+    fn hear_announcement(&mut self, now: Time, announcement: Announcement, out: &mut Out) {
+        if self.finals.hear_announcement(now, &announcement) {
+            out.note(Event::HeardFinal { tick: announcement.tick, digest: announcement.digest });
+        }
+    }
+
+    fn next_subscribe(&self) -> Time {
+        self.subscribed + if self.finals.has_gap() { SUBSCRIBE_AGAIN } else { SUBSCRIBE_EVERY }
+    }
+
+    fn sweep(&mut self, now: Time, out: &mut Out) {
+        (self.next_sweep, self.sweeps) = (now + SWEEP_EVERY, self.sweeps + 1);
+        self.sweep_seats();
+        if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
+            self.call_the_roll(out);
+        }
+    }
+
+    fn nudge(&mut self, now: Time) {
+        let Some(drain) = self.drain.as_mut().filter(|drain| now >= drain.next_nudge) else { return };
+        *drain = Drain { nudges: drain.nudges.saturating_add(1), next_nudge: now + NUDGE_EVERY };
+        if drain.nudges > NUDGES {
+            self.close_players(Reason::Draining, DRAINING, |_| true);
+        }
+        for player in self.players.iter_mut() {
+            player.send(now, Down::Move { address: "" }, &mut self.outgoing);
+        }
     }
 }
 
 impl Part for Gate {
-    type Job = std::convert::Infallible;
-    type Done = std::convert::Infallible;
+    type Job = Infallible;
+    type Done = Infallible;
 
-    fn handle(&mut self, _: Time, _: Address, _: Message, _: &mut Outbox<Self::Job>) {}
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Out) {
+        self.now = self.now.max(now);
+        match (from, message) {
+            (Address::Log(Group::Shard(shard), replica), Message::Answers(answers)) => {
+                self.hear_answers(now, (shard, replica), answers.answers);
+            }
+            (Address::Log(group, _), Message::NotLeader(NotLeader { leader: Some(leader) })) => match group {
+                Group::Control => self.door.follow(leader),
+                Group::Shard(shard) => self.relays[shard.index()].follow(leader),
+            },
+            (Address::Log(Group::Control, replica), Message::Ushered(ushered)) => {
+                self.door.follow(replica);
+                self.hear_ushered(ushered);
+            }
+            (_, Message::Bulletin(bulletin)) => {
+                bulletin.leader.into_iter().for_each(|leader| self.door.follow(leader));
+                self.follower.hear(bulletin);
+                self.post_notice();
+            }
+            (_, Message::Announcement(announcement)) => self.hear_announcement(now, announcement, out),
+            (Address::Sim(node), Message::Scene(scene)) => match (scene.lane, &self.posted) {
+                (Lane::Final, _) => self.finals.hear_scene(scene),
+                (Lane::Provisional, Some(posted)) => {
+                    self.provisional.hear(now, node, scene, &posted.notice.cast)
+                }
+                (Lane::Provisional, None) => {}
+            },
+            (_, Message::Census(census)) => self.coarse.hear(census),
+            (_, Message::ExactReply(reply)) => self.hear_exact(reply),
+            _ => {}
+        }
+    }
 
-    fn finish(&mut self, _: Time, done: Self::Done, _: &mut Outbox<Self::Job>) {
+    fn finish(&mut self, _: Time, done: Infallible, _: &mut Out) {
         match done {}
     }
 
-    fn wake(&mut self, _: Time, _: &mut Outbox<Self::Job>) {}
+    fn wake(&mut self, now: Time, out: &mut Out) {
+        self.now = self.now.max(now);
+        self.relays.iter_mut().for_each(|relay| relay.wake(now, out));
+        self.follower.wake(now, out);
+        if now >= self.next_subscribe() {
+            self.subscribed = now;
+            let next = self.finals.awaited();
+            self.layout.directors().for_each(|director| out.send(director, Subscribe { next }));
+        }
+        if now >= self.next_sweep {
+            self.sweep(now, out);
+        }
+        self.nudge(now);
+
+        let Some(notice) = self.posted.as_ref().map(|posted| Arc::clone(&posted.notice)) else { return };
+        self.wake_door(now, out);
+        self.wake_rounds(now, notice.schedule);
+        self.send_due_answers(now);
+        self.wake_queries(now, &notice.cast, out);
+        self.lookout.wake(now, &self.players, &notice.cast, self.coarse.tiling, out);
+    }
 
     fn next_wake(&self) -> Time {
-        Time::NEVER
+        let nudge = self.drain.as_ref().map_or(Time::NEVER, |drain| drain.next_nudge);
+        let always = self.follower.next_wake().min(self.next_subscribe()).min(self.next_sweep).min(nudge);
+        let Some(posted) = &self.posted else { return always };
+        let rounds = self.rounds.next_wake(posted.terms.schedule);
+        [
+            rounds,
+            self.door.next_wake(),
+            self.next_answer_due(),
+            self.queries.next_wake(),
+            self.lookout.next_wake(),
+        ]
+        .into_iter()
+        .chain(self.relays.iter().map(Relay::next_wake))
+        .fold(always, Time::min)
+    }
+
+    fn drain(&mut self) {
+        self.drain.get_or_insert_default();
+    }
+
+    /// An input that is still unanswered is safe with its player, but may have come here first.
+    fn is_drained(&self) -> bool {
+        self.players.count() == 0 && self.relays.iter().all(Relay::is_idle) && self.door.is_idle()
     }
 }

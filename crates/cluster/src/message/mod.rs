@@ -3,6 +3,7 @@
 mod archive;
 mod clock;
 mod log;
+mod scene;
 mod survey;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::archive::*;
 pub use self::clock::*;
 pub use self::log::*;
+pub use self::scene::*;
 pub use self::survey::*;
 use crate::control::Proposal;
 use crate::finality::Announcement;
@@ -50,6 +52,11 @@ messages! {
     // Between sim nodes.
 
     // Between sim nodes and gates.
+    Interest,
+    Scene,
+    Census,
+    ExactQuery,
+    ExactReply,
 
     // With the archives.
     Deposit,

@@ -1,0 +1,211 @@
+//! A sim node's side of what players see: which gate wants which bodies, and sending them.
+//!
+//! It runs on the final lane's thread. So a body is rounded and encoded once however many gates want it,
+//! and gates that want most of a lot all get the same shared copy of it.
+
+mod cells;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{Record, Time, View};
+use quayside_world::{Body, BodyId, InputNumber, Tick};
+
+pub use self::cells::{Cells, Tiling};
+use crate::address::GateId;
+use crate::control::{CastId, LotId};
+use crate::message::{Census, ExactQuery, ExactReply, Interest, Lane, Scene, Tally};
+use crate::packed::Packed;
+use crate::{Address, Outbox};
+
+/// A gate that has been silent for this long is gone.
+const INTEREST_LASTS: Duration = Duration::from_millis(1500);
+/// An interest that seems older than the one held, this long after it, is from a gate whose clock was reset.
+const OVERTAKES_BY: Duration = Duration::from_millis(150);
+/// A body that has gone from a lot's provisional lane is still shown by it, as it was last seen, for this
+/// many ticks: its taker may not have it yet. The gate prefers whichever copy is newer.
+const LINGER_TICKS: u64 = 10;
+const CENSUS_EVERY_TICKS: u64 = 15;
+
+/// What the cluster keeps in the bytes of a [`Record`] that are never sent to a player.
+pub trait Notes {
+    /// How many ticks older this is than the scene that holds it.
+    fn age(&self) -> u8;
+    fn aged(self, ticks: u64) -> Self;
+    /// The body's last applied input, given any number within 32,767 of it.
+    fn last_input(&self, near: InputNumber) -> InputNumber;
+}
+
+impl Notes for Record {
+    #[inline]
+    fn age(&self) -> u8 {
+        self.0[15]
+    }
+
+    #[inline]
+    fn aged(mut self, ticks: u64) -> Record {
+        self.0[15] = self.0[15].saturating_add(ticks.min(255) as u8);
+        self
+    }
+
+    fn last_input(&self, near: InputNumber) -> InputNumber {
+        let offset = u16::from_le_bytes([self.0[13], self.0[14]]).wrapping_sub(near.0 as u16) as i16;
+        InputNumber(near.0.saturating_add_signed(offset.into()))
+    }
+}
+
+pub fn record_of(body: &Body) -> Record {
+    let mut record = Record::new(View::of(body));
+    record.0[13..15].copy_from_slice(&(body.last_input().0 as u16).to_le_bytes());
+    record
+}
+
+#[derive(Debug, Default)]
+pub struct Audience {
+    /// With when each was heard.
+    gates: BTreeMap<GateId, (Time, Interest)>,
+    /// Each lot's last provisional scene, whole and by id.
+    last_shown: BTreeMap<LotId, (Tick, Packed<Record>)>,
+}
+
+impl Audience {
+    pub fn hear(&mut self, now: Time, gate: GateId, interest: Interest) {
+        self.forget_silent_gates(now);
+        let overtaken =
+            |(heard, held): &(Time, Interest)| interest.made < held.made && now < *heard + OVERTAKES_BY;
+        if !self.gates.get(&gate).is_some_and(overtaken) {
+            self.gates.insert(gate, (now, interest));
+        }
+    }
+
+    /// The owner calls this for each final tick as soon as it is stepped, and after each provisional pass.
+    /// `bodies` are the lot's own, by id, and may be none.
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of a scene")]
+    pub fn show<Job>(
+        &mut self,
+        now: Time,
+        lot: LotId,
+        cast: CastId,
+        tick: Tick,
+        lane: Lane,
+        bodies: &[Body],
+        out: &mut Outbox<Job>,
+    ) {
+        self.forget_silent_gates(now);
+        if self.gates.is_empty() {
+            return;
+        }
+        let records = match lane {
+            Lane::Provisional => self.with_lingerers(lot, tick, bodies),
+            Lane::Final => bodies.iter().map(record_of).collect(),
+        };
+        let mut cells = Tiled::default();
+        for (&gate, (_, interest)) in &self.gates {
+            let wanted = if lane == Lane::Final { &interest.finals } else { &interest.provisional };
+            let cells = cells.get(wanted.tiling, |tiling| {
+                records.iter().map(|record| tiling.cell(record.at())).collect::<Vec<_>>()
+            });
+            let records = select(&records, cells, wanted, &interest.seeking);
+            out.send(Address::Gate(gate), Scene { lot, cast, tick, lane, records });
+        }
+        if lane == Lane::Final && (tick + u64::from(lot.0)).0.is_multiple_of(CENSUS_EVERY_TICKS) {
+            self.send_census(lot, tick, bodies, out);
+        }
+    }
+
+    /// Answers a gate's query. `history` gives a lot's own bodies in a final tick, by id, if this node has
+    /// them. An understudy may answer too.
+    pub fn answer<'a, Job>(
+        gate: GateId,
+        ExactQuery { lot, wanted }: ExactQuery,
+        history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
+        out: &mut Outbox<Job>,
+    ) {
+        let mut reply = ExactReply { lot, found: Vec::new(), absent: Vec::new() };
+        for (tick, body) in wanted {
+            let Some(bodies) = history(lot, tick) else { continue };
+            match bodies.binary_search_by_key(&body, |body| body.id) {
+                Ok(at) => reply.found.push((tick, vec![bodies[at]].into())),
+                Err(_) => reply.absent.push((tick, body)),
+            }
+        }
+        out.send(Address::Gate(gate), reply);
+    }
+
+    fn forget_silent_gates(&mut self, now: Time) {
+        self.gates.retain(|_, (heard, _)| now < *heard + INTEREST_LASTS);
+    }
+
+    fn with_lingerers(&mut self, lot: LotId, tick: Tick, bodies: &[Body]) -> Packed<Record> {
+        self.last_shown.retain(|_, (shown, _)| tick.since(*shown) <= LINGER_TICKS);
+        let (shown, before) = self.last_shown.remove(&lot).unwrap_or_default();
+        let before = before.iter().map(|record| record.aged(tick.since(shown)));
+        let mut before = before.filter(|record| u64::from(record.age()) <= LINGER_TICKS).peekable();
+
+        let mut records = Vec::with_capacity(bodies.len());
+        for body in bodies {
+            while let Some(old) = before.next_if(|old| old.body() <= body.id) {
+                records.extend((old.body() < body.id).then_some(old));
+            }
+            records.push(record_of(body));
+        }
+        records.extend(before);
+        let records = Packed::from(records);
+        self.last_shown.insert(lot, (tick, records.clone()));
+        records
+    }
+
+    fn send_census<Job>(&self, lot: LotId, tick: Tick, bodies: &[Body], out: &mut Outbox<Job>) {
+        let mut tallies = Tiled::default();
+        for (&gate, (_, Interest { coarse, .. })) in &self.gates {
+            let tallies = tallies.get(*coarse, |tiling| tally(tiling, bodies)).clone();
+            out.send(Address::Gate(gate), Census { lot, tick, coarse: *coarse, tallies });
+        }
+    }
+}
+
+/// Something that depends on a tiling. All gates use the same one, except while the venue changes.
+#[derive(Default)]
+struct Tiled<T>(Option<Tiling>, T);
+
+impl<T> Tiled<T> {
+    fn get(&mut self, tiling: Tiling, make: impl FnOnce(Tiling) -> T) -> &T {
+        if self.0 != Some(tiling) {
+            *self = Tiled(Some(tiling), make(tiling));
+        }
+        &self.1
+    }
+}
+
+/// The records in the wanted cells, and those that are sought. Or all, if that is hardly more.
+fn select(records: &Packed<Record>, cells: &[usize], wanted: &Cells, seeking: &[BodyId]) -> Packed<Record> {
+    let count = cells.iter().filter(|&&cell| wanted.has(cell)).count();
+    if count * 8 >= records.len() * 7 {
+        return records.clone();
+    }
+    let mut selected = Vec::new();
+    if count > 0 {
+        selected.resize(count + 1, Record::default());
+        let mut next = 0;
+        for (record, &cell) in records.iter().zip(cells) {
+            selected[next] = *record;
+            next += usize::from(wanted.has(cell));
+        }
+        selected.truncate(count);
+    }
+    let sought = seeking.iter().filter_map(|id| records.binary_search_by_key(id, Record::body).ok());
+    selected.extend(sought.filter(|&at| !wanted.has(cells[at])).map(|at| records[at]));
+    selected.into()
+}
+
+fn tally(tiling: Tiling, bodies: &[Body]) -> Packed<Tally> {
+    let mut tallies: Vec<_> =
+        (0..tiling.cells() as u32).map(|cell| Tally { cell, ..Tally::default() }).collect();
+    for body in bodies {
+        let Some(tally) = tallies.get_mut(tiling.cell(View::steps(body.place()))) else { continue };
+        let [east, north, _] = body.velocity();
+        tally.bodies += 1;
+        tally.flow = [tally.flow[0] + east, tally.flow[1] + north];
+    }
+    tallies.into_iter().filter(|tally| tally.bodies > 0).collect()
+}

@@ -1,0 +1,138 @@
+//! One player's frame before it is written: fitting it into a packet, and into the player's traffic.
+
+use std::ops::Range;
+
+use quayside_wire::{FrameWriter, MAX_DATAGRAM, Record, Tier, Time};
+use quayside_world::{BodyId, Tick};
+
+use super::coarse::{CELLS_PER_FRAME, Coarse};
+use super::line::Outgoing;
+use super::picture::{Found, Picture};
+use super::player::{PACKET_OVERHEAD, Player};
+use crate::audience::Notes;
+
+/// The far tier is about 35 in a frame. This many fit a message at any width.
+const MOST_SPARE: usize = 80;
+
+#[derive(Clone, Debug)]
+struct Section {
+    tick: Tick,
+    tier: Tier,
+    width: usize,
+    records: Range<usize>,
+}
+
+impl Section {
+    fn bytes(&self) -> usize {
+        FrameWriter::scene_bytes(self.tier, self.width, self.records.len())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Draft {
+    /// The place of the first body that was added.
+    anchor: [u32; 2],
+    records: Vec<Record>,
+    sections: Vec<Section>,
+    /// How many more bytes the player's traffic allows.
+    allowed: usize,
+}
+
+impl Draft {
+    pub fn begin(&mut self, allowed: usize) {
+        self.records.clear();
+        self.sections.clear();
+        self.allowed = allowed.saturating_sub(PACKET_OVERHEAD + FrameWriter::EMPTY_BYTES);
+    }
+
+    pub fn has_provisional(&self, body: BodyId) -> bool {
+        let provisional = self.sections.iter().filter(|section| !matches!(section.tier, Tier::Final { .. }));
+        provisional.flat_map(|section| &self.records[section.records.clone()]).any(|held| held.body() == body)
+    }
+
+    /// Adds bodies that must be shown. Their ages count back from `tick`.
+    pub fn add(&mut self, tick: Tick, tier: Tier, records: impl Iterator<Item = Record>) {
+        let start = self.records.len();
+        records.for_each(|record| self.records.push(record));
+        let Some(first) = self.records.get(start) else { return };
+        if start == 0 {
+            self.anchor = first.at();
+        }
+        let (age, [x, y]) = (first.age(), self.anchor);
+        let (mut ids, mut reach, mut mixed) = (0, 0, false);
+        for record in &self.records[start..] {
+            ids |= record.body().0;
+            reach |= record.at()[0].abs_diff(x) | record.at()[1].abs_diff(y);
+            mixed |= record.age() != age;
+        }
+        // Lots that are at different ticks get a section each, so that no body is passed off as newer
+        // than it is. The sort is stable, and keeps the first body first.
+        if mixed {
+            self.records[start..].sort_by_key(|record| (record.age() != age, record.age()));
+        }
+        let (mut start, mut tier, width) = (start, tier, Record::width(BodyId(ids), reach));
+        for run in self.records[start..].chunk_by(|a, b| a.age() == b.age()) {
+            let records = start..start + run.len();
+            let section = Section { tick: tick - run[0].age().into(), tier, width, records };
+            self.allowed = self.allowed.saturating_sub(section.bytes());
+            self.sections.push(section);
+            (start, tier) = (start + run.len(), Tier::Others);
+        }
+    }
+
+    /// Adds as many of the nearest of `found` as the player's traffic allows.
+    pub fn add_spare(&mut self, tick: Tick, found: &mut [Found], picture: &Picture) {
+        let width = self.sections.first().map_or(Record::NARROW, |section| section.width);
+        let room = (self.allowed / width).saturating_sub(2).min(MOST_SPARE);
+        if found.len() > room {
+            found.select_nth_unstable(room);
+        }
+        self.add(tick, Tier::Others, found.iter().take(room).map(|&one| picture.record(one)));
+    }
+
+    /// Sends the player's answers and frame. Now and then they need a second packet.
+    pub fn send(&self, now: Time, player: &mut Player, coarse: &Coarse, outgoing: &mut Outgoing) {
+        if self.sections.is_empty() {
+            return;
+        }
+        let mut in_packet = player.send_answers(outgoing);
+        let mut sections = &self.sections[..];
+        while !sections.is_empty() {
+            let mut bytes = FrameWriter::EMPTY_BYTES;
+            if in_packet + bytes + sections[0].bytes() > MAX_DATAGRAM {
+                player.traffic.spend(now, std::mem::take(&mut in_packet) + PACKET_OVERHEAD);
+            }
+            let count = sections.iter().take_while(|section| {
+                let fits = in_packet + bytes + section.bytes() <= MAX_DATAGRAM;
+                bytes += if fits { section.bytes() } else { 0 };
+                fits
+            });
+            let (now_sent, later) = sections.split_at(count.count());
+            let room = if later.is_empty() { MAX_DATAGRAM - in_packet - bytes } else { 0 };
+            let cells = next_cells(player, coarse, room);
+            bytes += if cells.is_empty() { 0 } else { FrameWriter::grid_bytes(cells.len()) };
+
+            let mut frame = FrameWriter::new(player.seat, self.anchor, outgoing.room(player.outlet, bytes));
+            for Section { tick, tier, width, records } in now_sent {
+                frame.scene(*tick, *tier, *width, &self.records[records.clone()]);
+            }
+            if !cells.is_empty() {
+                frame.grid(coarse.shape(), cells.start as u16, &coarse.cells()[cells]);
+            }
+            (in_packet, sections) = (in_packet + bytes, later);
+        }
+        player.traffic.spend(now, in_packet + PACKET_OVERHEAD);
+    }
+}
+
+/// The player's next run of the coarse grid, if there is room for it.
+fn next_cells(player: &mut Player, coarse: &Coarse, room: usize) -> Range<usize> {
+    if room < FrameWriter::grid_bytes(CELLS_PER_FRAME) {
+        return 0..0;
+    }
+    let (all, next) = (coarse.cells().len(), usize::from(player.sight.next_cell));
+    let first = if next < all { next } else { 0 };
+    let end = all.min(first + CELLS_PER_FRAME);
+    player.sight.next_cell = end as u16;
+    first..end
+}

@@ -1,0 +1,112 @@
+//! Queries for a body's exact final state (P5). The gate does not know who owned the body, so it asks every
+//! lot of that tick, in batches. The body was absent only if all of them say so.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{Down, Finding, Time};
+use quayside_world::{BodyId, Tick};
+
+use super::finals::KEPT_TICKS;
+use super::{Gate, Out};
+use crate::Address;
+use crate::control::{Cast, LotId};
+use crate::message::{ExactQuery, ExactReply};
+
+const BATCH_EVERY: Duration = Duration::from_millis(25);
+/// Counted in batches. The owners are asked first, and then their understudies too.
+const ASK_AGAIN_AT: u8 = 4;
+const GIVE_UP_AT: u8 = 16;
+/// Each query costs every owner a little of its final lane's time.
+const MOST_OPEN: usize = 256;
+
+#[derive(Debug)]
+struct Query {
+    askers: Vec<BodyId>,
+    /// Those that have not replied.
+    lots: Vec<LotId>,
+    batches: u8,
+}
+
+#[derive(Debug, Default)]
+pub struct Queries {
+    open: BTreeMap<(Tick, BodyId), Query>,
+    next_batch: Time,
+}
+
+impl Queries {
+    pub fn next_wake(&self) -> Time {
+        if self.open.is_empty() { Time::NEVER } else { self.next_batch }
+    }
+}
+
+impl Gate {
+    pub(super) fn ask_exact(&mut self, now: Time, asker: BodyId, tick: Tick, body: BodyId) {
+        let player = self.players.get(asker).expect("a seat's player is in");
+        let finding = match (self.finals.digest(tick), self.finals.peopled(tick)) {
+            _ if !player.queries.take(now) => {
+                if !player.warnings.take(now) {
+                    return;
+                }
+                Finding::TryAgain
+            }
+            _ if tick > self.finals.latest() => Finding::NotFinalYet,
+            _ if tick < self.finals.latest() - KEPT_TICKS => Finding::NoLongerKept,
+            (Some(_), Some([])) => Finding::Absent,
+            (Some(_), Some(lots)) if self.queries.open.len() < MOST_OPEN => {
+                let new = || Query { askers: Vec::new(), lots: lots.to_vec(), batches: 0 };
+                return self.queries.open.entry((tick, body)).or_insert_with(new).askers.push(asker);
+            }
+            _ => Finding::TryAgain,
+        };
+        player.send(now, Down::Exact { tick, body, finding }, &mut self.outgoing);
+    }
+
+    pub(super) fn hear_exact(&mut self, reply: ExactReply) {
+        for (tick, bodies) in &reply.found {
+            let Some(digest) = self.finals.digest(*tick) else { continue };
+            bodies.iter().for_each(|&body| self.conclude((*tick, body.id), Finding::Found(digest, body)));
+        }
+        for wanted in reply.absent {
+            let Some(query) = self.queries.open.get_mut(&wanted) else { continue };
+            query.lots.retain(|&lot| lot != reply.lot);
+            if query.lots.is_empty() {
+                self.conclude(wanted, Finding::Absent);
+            }
+        }
+    }
+
+    pub(super) fn wake_queries(&mut self, now: Time, cast: &Cast, out: &mut Out) {
+        if now < self.queries.next_wake() {
+            return;
+        }
+        self.queries.next_batch = now + BATCH_EVERY;
+        let (mut batches, mut stale) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (&wanted, query) in &mut self.queries.open {
+            let nodes = match query.batches {
+                0 => 1,
+                ASK_AGAIN_AT => usize::MAX,
+                _ => 0,
+            };
+            for (lot, role) in query.lots.iter().filter_map(|&lot| Some((lot, cast.role(lot)?))) {
+                role.nodes()
+                    .take(nodes)
+                    .for_each(|node| batches.entry((node, lot)).or_default().push(wanted));
+            }
+            query.batches += 1;
+            stale.extend((query.batches > GIVE_UP_AT).then_some(wanted));
+        }
+        for ((node, lot), wanted) in batches {
+            out.send(Address::Sim(node), ExactQuery { lot, wanted });
+        }
+        stale.into_iter().for_each(|wanted| self.conclude(wanted, Finding::TryAgain));
+    }
+
+    fn conclude(&mut self, (tick, body): (Tick, BodyId), finding: Finding) {
+        for asker in self.queries.open.remove(&(tick, body)).into_iter().flat_map(|query| query.askers) {
+            if let Some(player) = self.players.get(asker) {
+                player.send(self.now, Down::Exact { tick, body, finding }, &mut self.outgoing);
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Final ticks: what has been announced, the scenes that go with it, and the pictures that may be shown.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quayside_wire::{Record, Time};
+use quayside_world::{Digest, Tick};
+
+use super::picture::{Picture, Roll};
+use crate::control::LotId;
+use crate::finality::{Announcement, HORIZON};
+use crate::message::Scene;
+use crate::packed::Packed;
+
+/// How many ticks back a player can ask for exact state. Lanes keep a little more.
+pub const KEPT_TICKS: u64 = 120;
+/// How long an announced tick waits for a lot's scene, which may never come if its owner has died.
+const SCENE_PATIENCE: Duration = Duration::from_millis(60);
+/// How long a tick waits for an announcement that has been overtaken by a later one.
+const GAP_PATIENCE: Duration = Duration::from_millis(100);
+/// A player who is further behind than this skips ticks. It happens only after a stall.
+const MOST_PICTURES: usize = 12;
+/// Lanes cannot run further ahead of the announcements than the horizon, so this is only a bound on memory.
+const MOST_UNSHOWN: usize = 32;
+
+/// One announced tick, as it is shown.
+#[derive(Debug, Default)]
+pub struct Final {
+    pub tick: Tick,
+    pub digest: Digest,
+    /// No lot's scene was missing.
+    pub complete: bool,
+    pub roll: Roll,
+    pub picture: Picture,
+}
+
+#[derive(Debug, Default)]
+pub struct Finals {
+    /// With when each was heard.
+    announced: BTreeMap<Tick, (Digest, Time)>,
+    /// The lots that may have bodies in each tick.
+    peopled: BTreeMap<Tick, Vec<LotId>>,
+    scenes: BTreeMap<Tick, BTreeMap<LotId, Packed<Record>>>,
+    /// The first tick that has been neither drawn nor passed over.
+    next: Tick,
+    /// By tick.
+    drawn: VecDeque<Final>,
+    spare: Vec<Final>,
+}
+
+impl Finals {
+    /// Returns whether it is news.
+    pub fn hear_announcement(&mut self, now: Time, announcement: &Announcement) -> bool {
+        let Announcement { tick, digest, chart } = announcement;
+        if *tick < self.latest() - KEPT_TICKS || self.announced.contains_key(tick) {
+            return false;
+        }
+        if self.announced.is_empty() {
+            self.next = *tick;
+        }
+        self.announced.insert(*tick, (*digest, now));
+        self.peopled.insert(*tick + HORIZON, chart.footprints.iter().map(|&(lot, _)| lot).collect());
+        let oldest = self.latest() - KEPT_TICKS;
+        forget_before(&mut self.announced, oldest);
+        forget_before(&mut self.peopled, oldest);
+        true
+    }
+
+    /// Final state is a pure function of the log, so it does not matter who has computed it.
+    pub fn hear_scene(&mut self, scene: Scene) {
+        if scene.tick >= self.next {
+            self.scenes.entry(scene.tick).or_default().entry(scene.lot).or_insert(scene.records);
+        }
+        if self.scenes.len() > MOST_UNSHOWN {
+            self.scenes.pop_first();
+        }
+    }
+
+    pub fn latest(&self) -> Tick {
+        self.announced.last_key_value().map_or(Tick::OPENING, |(&tick, _)| tick)
+    }
+
+    /// The first tick that is worth being told of.
+    pub fn awaited(&self) -> Option<Tick> {
+        let mut ticks = self.next.through(self.latest().next());
+        ticks.find(|tick| !self.announced.contains_key(tick)).filter(|_| !self.announced.is_empty())
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.awaited().is_some_and(|awaited| awaited < self.latest())
+    }
+
+    pub fn digest(&self, tick: Tick) -> Option<Digest> {
+        self.announced.get(&tick).map(|&(digest, _)| digest)
+    }
+
+    pub fn peopled(&self, tick: Tick) -> Option<&[LotId]> {
+        self.peopled.get(&tick).map(Vec::as_slice)
+    }
+
+    /// Draws the next tick if it is ready, and says whether it was. Nothing waits on a timer for this: a
+    /// picture is of use only when a frame is being written.
+    pub fn draw_next(&mut self, now: Time, row_steps: u32) -> bool {
+        self.next = self.next.max(self.latest() - MOST_PICTURES as u64);
+        let Some((&tick, &(digest, heard))) = self.announced.range(self.next..).next() else { return false };
+        let scenes = self.scenes.get(&tick);
+        let has = |lot| scenes.is_some_and(|scenes| scenes.contains_key(lot));
+        let complete = self.peopled(tick).is_some_and(|lots| lots.iter().all(has));
+        if (tick > self.next && now < heard + GAP_PATIENCE) || (!complete && now < heard + SCENE_PATIENCE) {
+            return false;
+        }
+        let scenes = self.scenes.remove(&tick).unwrap_or_default();
+        self.next = tick.next();
+        forget_before(&mut self.scenes, self.next);
+
+        self.forget_drawn_before(tick - MOST_PICTURES as u64);
+        let mut drawn = Final { tick, digest, complete, ..self.spare.pop().unwrap_or_default() };
+        let most = scenes.values().map(|records| records.len()).sum();
+        drawn.roll.gather(most, scenes.values().flat_map(|records| records.iter().copied()));
+        drawn.picture.draw(drawn.roll.records(), row_steps);
+        self.drawn.push_back(drawn);
+        true
+    }
+
+    /// The pictures from `tick` on, or just the newest.
+    pub fn from(&self, tick: Option<Tick>) -> impl Iterator<Item = &Final> {
+        let first = tick.or(self.drawn.back().map(|newest| newest.tick)).unwrap_or_default();
+        self.drawn.iter().skip_while(move |drawn| drawn.tick < first)
+    }
+
+    pub fn forget_drawn_before(&mut self, tick: Tick) {
+        while let Some(old) = self.drawn.pop_front_if(|drawn| drawn.tick < tick) {
+            self.spare.push(old);
+        }
+    }
+}
+
+fn forget_before<V>(by_tick: &mut BTreeMap<Tick, V>, tick: Tick) {
+    while by_tick.first_key_value().is_some_and(|(&first, _)| first < tick) {
+        by_tick.pop_first();
+    }
+}

@@ -1,0 +1,97 @@
+//! An input's way from a player to the log, and its answer's way back.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Stamped, TICK, Time};
+use quayside_world::{BodyId, Input, InputNumber, Tick};
+
+use super::Gate;
+use super::player::PACKET_OVERHEAD;
+use crate::address::{ReplicaId, ShardId};
+use crate::message::Submitted;
+
+/// A packet costs far more than its bytes, so an answer waits for the player's next frame if that is due
+/// within this long of the input's arrival. The guard is 50 ms.
+const ANSWER_WITHIN: Duration = Duration::from_millis(35);
+/// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
+const REPEAT_WITHIN: Duration = Duration::from_millis(120);
+
+impl Gate {
+    pub(super) fn take_inputs(&mut self, arrived: Time, body: BodyId, inputs: &[Stamped]) {
+        let (Some(player), Some(posted)) = (self.players.get(body), &self.posted) else { return };
+        let relay = &mut self.relays[self.layout.shard_of(body).index()];
+        // What is repeated by a player who is over their traffic is answered once they are not.
+        let may_repeat = player.traffic.left(arrived) > 0;
+        for &Stamped { number, tick, intent } in inputs {
+            if let Some(answer) = player.recall(number) {
+                if may_repeat && player.owe(number, answer, arrived + REPEAT_WITHIN) {
+                    self.repeats_due.push_back((player.owed_by, body));
+                }
+            } else if relay.awaits(body, number) {
+                continue;
+            } else if !relay.is_full() && player.new_inputs.take(arrived) {
+                let objection = objection(posted.terms.schedule, tick, arrived);
+                relay.submit(arrived, Submitted { tick, input: Input { body, number, intent }, objection });
+            } else {
+                player.slow_down(arrived, &mut self.outgoing);
+            }
+        }
+    }
+
+    pub(super) fn hear_answers(
+        &mut self,
+        now: Time,
+        (shard, leader): (ShardId, ReplicaId),
+        answers: Vec<(BodyId, InputNumber, Answer)>,
+    ) {
+        let Some(relay) = self.relays.get_mut(shard.index()) else { return };
+        relay.follow(leader);
+        for (body, number, answer) in answers {
+            let Some(arrived) = relay.settle(now, body, number) else { continue };
+            let Some(player) = self.players.get(body) else { continue };
+            player.remember(number, answer);
+            let latest = arrived + ANSWER_WITHIN;
+            let frame_in_time = (now - TICK..=latest).contains(&player.sight.next_frame);
+            if player.owe(number, answer, if frame_in_time { latest } else { now }) {
+                self.answers_due.push(Reverse((player.owed_by, body)));
+            }
+        }
+    }
+
+    /// Sends the answers that no frame has taken in time.
+    pub(super) fn send_due_answers(&mut self, now: Time) {
+        while let Some(&Reverse((due, body))) = self.answers_due.peek()
+            && due <= now
+        {
+            self.answers_due.pop();
+            self.answer_alone(now, body);
+        }
+        while let Some((_, body)) = self.repeats_due.pop_front_if(|(due, _)| *due <= now) {
+            self.answer_alone(now, body);
+        }
+    }
+
+    /// Most deadlines are void by the time they come, so they are met to the millisecond and no closer.
+    pub(super) fn next_answer_due(&self) -> Time {
+        let first = self.answers_due.peek().map(|&Reverse((due, _))| due);
+        let due = first.into_iter().chain(self.repeats_due.front().map(|&(due, _)| due)).min();
+        due.map_or(Time::NEVER, |due| due + Duration::from_millis(1))
+    }
+
+    fn answer_alone(&mut self, now: Time, body: BodyId) {
+        if let Some(player) = self.players.get(body).filter(|player| player.owed_by <= now) {
+            let bytes = player.send_answers(&mut self.outgoing);
+            player.traffic.spend(now, bytes + PACKET_OVERHEAD);
+        }
+    }
+}
+
+/// What is wrong with a stamp, judged by when it first arrived (P3).
+fn objection(schedule: Schedule, tick: Tick, arrived: Time) -> Option<Refusal> {
+    if arrived > schedule.window_closes(tick) {
+        Some(Refusal::Late)
+    } else {
+        (tick > schedule.tick_at(arrived) + MAX_LEAD_TICKS).then_some(Refusal::Early)
+    }
+}

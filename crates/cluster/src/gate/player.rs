@@ -1,0 +1,161 @@
+//! The players who are in, through this gate. Nothing here matters if the gate dies.
+
+use quayside_wire::{Answer, Down, MAX_ANSWERS, PlayerId, Seat, Terms, Time, Welcome};
+use quayside_world::{BodyId, InputNumber, Tick};
+use rustc_hash::FxHashMap;
+
+use super::allowance::Allowance;
+use super::line::{Outgoing, Outlet};
+use super::sight::Sight;
+use crate::message::Admitted;
+
+/// What IP, UDP, QUIC and HTTP/3 add to a packet, with room for an acknowledgement.
+pub const PACKET_OVERHEAD: usize = 72;
+/// A far player repeats an input for as long as its answer is on the way. This many answers cover a round
+/// trip of a second, so those repeats do not reach the log.
+const REMEMBERED: usize = 32;
+
+/// Bytes to one player. No second can hold more than the promised 300 kbit.
+pub type Traffic = Allowance<35_500, 2_400>;
+
+#[derive(Debug)]
+pub struct Player {
+    pub id: PlayerId,
+    pub body: BodyId,
+    pub since: Tick,
+    pub outlet: Outlet,
+    pub seat: Seat,
+    pub attempt: u32,
+    /// The highest number that is known to have an answer.
+    pub last_input: InputNumber,
+    /// For how many seconds it has said nothing.
+    pub silent: u8,
+    pub traffic: Traffic,
+    /// The bursts are for a line that has stalled, and lets go of all that it held.
+    pub messages: Allowance<200, 400>,
+    pub new_inputs: Allowance<60, 300>,
+    pub queries: Allowance<5, 10>,
+    pub warnings: Allowance<4, 1>,
+    /// Answers that wait to share a packet with the next frame, and when they stop waiting.
+    owed: Vec<(InputNumber, Answer)>,
+    pub owed_by: Time,
+    pub sight: Sight,
+    answered: [Option<(InputNumber, Answer)>; REMEMBERED],
+}
+
+impl Player {
+    pub fn new(admitted: Admitted, outlet: Outlet, seat: Seat, attempt: u32) -> Player {
+        Player {
+            id: admitted.player,
+            body: admitted.body,
+            since: admitted.since,
+            outlet,
+            seat,
+            attempt,
+            last_input: admitted.last_input,
+            silent: 0,
+            traffic: Allowance::default(),
+            messages: Allowance::default(),
+            new_inputs: Allowance::default(),
+            queries: Allowance::default(),
+            warnings: Allowance::default(),
+            owed: Vec::new(),
+            owed_by: Time::NEVER,
+            sight: Sight::default(),
+            answered: [None; REMEMBERED],
+        }
+    }
+
+    pub fn welcome(&self, terms: Terms) -> Down<'static> {
+        let Player { attempt, id: player, body, since, last_input, .. } = *self;
+        Down::Welcome(Welcome { attempt, player, body, since, last_input, terms })
+    }
+
+    pub fn send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) {
+        let bytes = outgoing.send(self.outlet, self.seat, message);
+        self.traffic.spend(now, bytes + PACKET_OVERHEAD);
+    }
+
+    pub fn slow_down(&mut self, now: Time, outgoing: &mut Outgoing) {
+        if self.warnings.take(now) {
+            self.send(now, Down::SlowDown { retry_ms: 100 }, outgoing);
+        }
+    }
+
+    pub fn recall(&self, number: InputNumber) -> Option<Answer> {
+        let (held, answer) = self.answered[number.0 as usize % REMEMBERED]?;
+        (held == number).then_some(answer)
+    }
+
+    /// An old number does not push out a newer one, which is likelier to be repeated.
+    pub fn remember(&mut self, number: InputNumber, answer: Answer) {
+        let place = &mut self.answered[number.0 as usize % REMEMBERED];
+        if place.is_none_or(|(held, _)| held < number) {
+            *place = Some((number, answer));
+        }
+        self.last_input = self.last_input.max(number);
+    }
+
+    /// Returns whether the player's answers are now due sooner than they were.
+    pub fn owe(&mut self, number: InputNumber, answer: Answer, by: Time) -> bool {
+        if !self.owed.iter().take(MAX_ANSWERS).any(|&(owed, _)| owed == number) {
+            self.owed.push((number, answer));
+        }
+        let sooner = by < self.owed_by;
+        self.owed_by = self.owed_by.min(by);
+        sooner
+    }
+
+    /// Sends what is owed, and returns how many bytes that took.
+    pub fn send_answers(&mut self, outgoing: &mut Outgoing) -> usize {
+        let send = |answers| outgoing.write(self.outlet, |out| Down::encode_answers(self.seat, answers, out));
+        let bytes = self.owed.chunks(MAX_ANSWERS).map(send).sum();
+        self.owed.clear();
+        self.owed_by = Time::NEVER;
+        bytes
+    }
+}
+
+/// Keeps each player in one slot while they are in, so that their frames come evenly.
+#[derive(Debug, Default)]
+pub struct Players {
+    slots: Vec<Option<Player>>,
+    free: Vec<usize>,
+    by_body: FxHashMap<BodyId, usize>,
+}
+
+impl Players {
+    pub fn count(&self) -> usize {
+        self.by_body.len()
+    }
+
+    pub fn slots(&mut self) -> &mut [Option<Player>] {
+        &mut self.slots
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Player> + Clone {
+        self.slots.iter().flatten()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Player> {
+        self.slots.iter_mut().flatten()
+    }
+
+    pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {
+        self.slots[*self.by_body.get(&body)?].as_mut()
+    }
+
+    pub fn insert(&mut self, player: Player) -> &mut Player {
+        let slot = self.free.pop().unwrap_or(self.slots.len());
+        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
+        let earlier = self.by_body.insert(player.body, slot);
+        assert!(earlier.is_none(), "one body has two seats");
+        self.slots[slot].insert(player)
+    }
+
+    pub fn remove(&mut self, body: BodyId) {
+        let slot = self.by_body.remove(&body).expect("a seat's player is in");
+        self.slots[slot] = None;
+        self.free.push(slot);
+    }
+}

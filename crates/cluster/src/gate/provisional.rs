@@ -1,0 +1,89 @@
+//! The latest provisional scene of each lot, and the picture that they make together.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{FAR_EVERY, Record, Time};
+use quayside_world::Tick;
+
+use super::picture::{Picture, Roll, share_of};
+use crate::address::NodeId;
+use crate::audience::Notes;
+use crate::control::{Cast, LotId};
+use crate::message::Scene;
+
+/// A round does not wait for a lot that has been silent for this long.
+const AWAITED_FOR: Duration = Duration::from_millis(120);
+/// After this long its bodies are taken out of the picture, rather than shown standing still.
+const SHOWN_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+struct Held {
+    scene: Scene,
+    from: NodeId,
+    heard: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Provisional {
+    lots: BTreeMap<LotId, Held>,
+    /// A scene has come since the picture was drawn.
+    pub has_news: bool,
+    /// Counts the pictures, from 1.
+    pub serial: u64,
+    /// The newest lot's. Each record's age counts back from it.
+    pub tick: Tick,
+    pub roll: Roll,
+    pub everyone: Picture,
+    /// The share of the crowd whose turn it is to be shown to those who are far from it.
+    pub in_turn: Picture,
+    turn: usize,
+    scratch: Vec<Record>,
+}
+
+impl Provisional {
+    /// Only the owner in the latest cast is heard (P6). The sender may know a later cast than we do.
+    pub fn hear(&mut self, now: Time, from: NodeId, scene: Scene, cast: &Cast) {
+        let owns = scene.cast > cast.id || cast.role(scene.lot).is_some_and(|role| role.owner == from);
+        let overtaken = |held: &Held| {
+            if held.from == from {
+                held.scene.tick > scene.tick && now < held.heard + AWAITED_FOR
+            } else {
+                held.scene.cast > scene.cast.max(cast.id)
+            }
+        };
+        if owns && !self.lots.get(&scene.lot).is_some_and(overtaken) {
+            self.lots.insert(scene.lot, Held { scene, from, heard: now });
+            self.has_news = true;
+        }
+    }
+
+    /// Whether every lot that is keeping up has shown `tick`.
+    pub fn has_reached(&self, now: Time, tick: Tick) -> bool {
+        let awaited = self.lots.values().filter(|held| now < held.heard + AWAITED_FOR);
+        awaited.map(|held| held.scene.tick).min().is_some_and(|slowest| slowest >= tick)
+    }
+
+    pub fn pass_the_turn(&mut self) {
+        self.turn = (self.turn + 1) % FAR_EVERY;
+    }
+
+    pub fn draw(&mut self, now: Time, row_steps: u32) {
+        self.lots.retain(|_, held| now < held.heard + SHOWN_FOR);
+        let scenes = self.lots.values().map(|held| &held.scene);
+        let tick = scenes.clone().map(|scene| scene.tick).max().unwrap_or_default();
+        let most = scenes.clone().map(|scene| scene.records.len()).sum();
+        let records = scenes
+            .flat_map(|scene| scene.records.iter().map(move |record| record.aged(tick.since(scene.tick))));
+        // An age that has saturated no longer says which tick the record is of.
+        self.roll.gather(most, records.filter(|record| record.age() < u8::MAX));
+        self.everyone.draw(self.roll.records(), row_steps);
+
+        self.scratch.clear();
+        self.scratch.extend(
+            self.roll.records().iter().filter(|record| share_of(record.body(), FAR_EVERY) == self.turn),
+        );
+        self.in_turn.draw(&self.scratch, row_steps * 2);
+        (self.tick, self.serial, self.has_news) = (tick, self.serial + 1, false);
+    }
+}

@@ -1,0 +1,144 @@
+//! Carries inputs to one shard's leader, and goes on until each has its answer.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::{BodyId, InputNumber};
+use rustc_hash::FxHashMap;
+
+use super::Out;
+use crate::address::{Group, ReplicaId, ShardId};
+use crate::message::{Submit, Submitted};
+use crate::{Address, Layout};
+
+/// A batch waits this long after the last one. It comes out of the grace between a window and its seal.
+const BATCH_EVERY: Duration = Duration::from_millis(2);
+/// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
+const SUSPECT_AFTER: Duration = Duration::from_millis(20);
+const CHECK_EVERY: Duration = Duration::from_millis(10);
+const RESEND_AFTER: Duration = Duration::from_millis(50);
+/// So that a log that struggles is not buried in repeats.
+const MOST_RESENT: usize = 4096;
+/// Beyond this many unanswered, players are told to slow down. They keep their inputs and repeat them.
+const MOST_UNANSWERED: usize = 32_768;
+
+#[derive(Debug)]
+struct Unanswered {
+    submitted: Submitted,
+    arrived: Time,
+    sent: Time,
+}
+
+#[derive(Debug)]
+pub struct Relay {
+    layout: Layout,
+    group: Group,
+    leader: ReplicaId,
+    /// The leader has changed, so the old one has dropped whatever it was sent.
+    redirected: bool,
+    unanswered: FxHashMap<(BodyId, InputNumber), Unanswered>,
+    batch: Vec<Submitted>,
+    /// Since when there has been something to answer, and no answer.
+    waiting_since: Time,
+    next_batch: Time,
+    next_check: Time,
+}
+
+impl Relay {
+    pub fn new(layout: Layout, shard: ShardId) -> Relay {
+        Relay {
+            layout,
+            group: Group::Shard(shard),
+            leader: ReplicaId(0),
+            redirected: false,
+            unanswered: FxHashMap::default(),
+            batch: Vec::new(),
+            waiting_since: Time::default(),
+            next_batch: Time::default(),
+            next_check: Time::default(),
+        }
+    }
+
+    pub fn awaits(&self, body: BodyId, number: InputNumber) -> bool {
+        self.unanswered.contains_key(&(body, number))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unanswered.len() >= MOST_UNANSWERED
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    pub fn submit(&mut self, arrived: Time, submitted: Submitted) {
+        if self.is_idle() {
+            (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
+        }
+        let key = (submitted.input.body, submitted.input.number);
+        self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived });
+        self.batch.push(submitted);
+    }
+
+    /// Returns when the input first arrived, unless it had been answered already.
+    pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<Time> {
+        self.waiting_since = now;
+        self.unanswered.remove(&(body, number)).map(|input| input.arrived)
+    }
+
+    pub fn follow(&mut self, leader: ReplicaId) {
+        self.redirected |= leader != self.leader;
+        self.leader = leader;
+    }
+
+    pub fn wake(&mut self, now: Time, out: &mut Out) {
+        if now >= self.next_batch && (self.redirected || !self.batch.is_empty()) {
+            self.next_batch = now + BATCH_EVERY;
+            if std::mem::take(&mut self.redirected) {
+                self.batch.clear();
+                self.resend(now, Duration::ZERO, out);
+            } else {
+                let next = Vec::with_capacity(self.batch.len() * 5 / 4);
+                let inputs = std::mem::replace(&mut self.batch, next);
+                out.send(Address::Log(self.group, self.leader), Submit { inputs });
+            }
+        }
+        if now >= self.next_check && !self.is_idle() {
+            self.next_check = now + CHECK_EVERY;
+            self.resend(now, RESEND_AFTER, out);
+            if now >= self.waiting_since + SUSPECT_AFTER {
+                self.probe(out);
+            }
+        }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let batch = if self.redirected || !self.batch.is_empty() { self.next_batch } else { Time::NEVER };
+        batch.min(if self.is_idle() { Time::NEVER } else { self.next_check })
+    }
+
+    /// If there are too many, the latest ticks go first: only they can still be accepted.
+    fn resend(&mut self, now: Time, after: Duration, out: &mut Out) {
+        let mut due: Vec<_> =
+            self.unanswered.values_mut().filter(|input| input.sent + after <= now).collect();
+        if due.len() > MOST_RESENT {
+            due.select_nth_unstable_by_key(MOST_RESENT, |input| std::cmp::Reverse(input.submitted.tick));
+            due.truncate(MOST_RESENT);
+        }
+        due.iter_mut().for_each(|input| input.sent = now);
+        let mut inputs: Vec<_> = due.iter().map(|input| input.submitted).collect();
+        inputs.sort_unstable_by_key(|submitted| submitted.input);
+        if !inputs.is_empty() {
+            out.send(Address::Log(self.group, self.leader), Submit { inputs });
+        }
+    }
+
+    /// One input is enough: a new leader answers it, and a follower says who leads.
+    fn probe(&self, out: &mut Out) {
+        let inputs: Vec<_> = self.unanswered.values().take(1).map(|input| input.submitted).collect();
+        let leader = Address::Log(self.group, self.leader);
+        for replica in self.layout.replicas_of(self.group).filter(|&replica| replica != leader) {
+            out.send(replica, Submit { inputs: inputs.clone() });
+        }
+    }
+}

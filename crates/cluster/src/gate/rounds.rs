@@ -1,0 +1,166 @@
+//! When frames are sent. In each tick a *round* goes through the players once, a slice at a time, so that
+//! neither the network nor an input ever waits behind more than about a millisecond of frames.
+
+use std::time::Duration;
+
+use quayside_wire::{STEPS_PER_METRE, Schedule, TICK, Time};
+use quayside_world::Tick;
+
+use super::Gate;
+use super::draft::Draft;
+use super::picture::Found;
+use super::sight::Show;
+
+/// A round starts once every lot has shown its tick, and at the latest this long after the tick starts.
+const PATIENCE: Duration = Duration::from_millis(42);
+const SLICE_EVERY: Duration = Duration::from_millis(1);
+/// A round is spread over at most this many slices. Each of them adds to the age of what the last player sees.
+const SLICES: usize = 22;
+/// A small gate does not wake for less than this, and no gate does more without looking up.
+const LEAST_SLICE: usize = 32;
+const MOST_SLICE: usize = 128;
+/// A scene that comes late is drawn into the round that is under way, but not more often than this.
+const REDRAW_AFTER: Duration = Duration::from_millis(8);
+const ADD_UP_GRID_EVERY: u64 = 15;
+
+/// So many more slow rounds than timely ones are overload, and not a hiccup.
+const STRAINED_AT: u32 = 12;
+const CALM_AFTER_ROUNDS: u32 = 90;
+/// With a frame in every third tick, final state is still within its guard.
+const MOST_STRIDE: u32 = 3;
+
+/// Measures whether the gate keeps up (P9), by whether its rounds end within a tick.
+#[derive(Debug, Default)]
+pub struct Strain {
+    slow: u32,
+    calm: u32,
+    /// Each player is passed over in this many rounds for each one in which they get a frame. Their final
+    /// ticks come several to a frame, so only provisional state is thinned.
+    thinning: u32,
+}
+
+impl Strain {
+    pub fn is_overloaded(&self) -> bool {
+        self.thinning > 0
+    }
+
+    fn note_round(&mut self, took: Duration) {
+        if took > TICK + Duration::from_millis(4) {
+            // A very slow round counts for more, but one pause of the process is never enough.
+            let ticks = (took.as_micros() / TICK.as_micros()).min(4) as u32;
+            (self.slow, self.calm) = (self.slow + ticks, 0);
+        } else {
+            (self.slow, self.calm) = (self.slow.saturating_sub(1), self.calm + 1);
+        }
+        if self.slow >= STRAINED_AT {
+            *self = Strain { thinning: (self.thinning + 1).min(MOST_STRIDE - 1), ..Strain::default() };
+        } else if self.calm >= CALM_AFTER_ROUNDS {
+            *self = Strain { thinning: self.thinning.saturating_sub(1), ..Strain::default() };
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Rounds {
+    /// The tick of the round that is under way, or of the last one.
+    tick: Tick,
+    count: u64,
+    under_way: Option<Round>,
+    pub strain: Strain,
+    drawn: Time,
+    row_steps: u32,
+    draft: Draft,
+    found: Vec<Found>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Round {
+    started: Time,
+    slots: usize,
+    next_slot: usize,
+}
+
+impl Round {
+    fn slice(self) -> usize {
+        self.slots.div_ceil(SLICES).max(LEAST_SLICE)
+    }
+
+    fn next_slice_due(self) -> Time {
+        self.started + SLICE_EVERY * (self.next_slot / self.slice()) as u32
+    }
+
+    fn due_by(self, now: Time) -> usize {
+        let slices = (now.since(self.started).as_micros() / SLICE_EVERY.as_micros()) as usize + 1;
+        self.slots.min(slices.saturating_mul(self.slice()))
+    }
+}
+
+impl Rounds {
+    pub fn next_wake(&self, schedule: Schedule) -> Time {
+        self.under_way.map_or(schedule.start_of(self.tick.next()) + PATIENCE, Round::next_slice_due)
+    }
+}
+
+impl Gate {
+    pub(super) fn wake_rounds(&mut self, now: Time, schedule: Schedule) {
+        let present = schedule.tick_at(now);
+        // The schedule has restarted if the present is before the last round.
+        self.rounds.tick = self.rounds.tick.min(present);
+        let next = self.rounds.tick.next().max(schedule.tick_at(now - PATIENCE));
+        let ready = || now >= schedule.start_of(next) + PATIENCE || self.provisional.has_reached(now, next);
+        if self.rounds.under_way.is_none() && next <= present && ready() {
+            self.start_round(now, next);
+        }
+        if let Some(round) = self.rounds.under_way.filter(|round| now >= round.next_slice_due()) {
+            self.send_slice(now, schedule, round);
+        }
+    }
+
+    fn start_round(&mut self, now: Time, tick: Tick) {
+        let rounds = &mut self.rounds;
+        (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
+        rounds.under_way = Some(Round { started: now, slots: self.players.slots().len(), next_slot: 0 });
+        if self.provisional.has_news && rounds.count.is_multiple_of((rounds.strain.thinning + 1).into()) {
+            self.provisional.pass_the_turn();
+        }
+        if rounds.count % ADD_UP_GRID_EVERY == 1 {
+            self.coarse.add_up(self.finals.latest());
+            // Rows suit the usual player: they are half as deep as the geometric mean of what players reach.
+            let logs = self.players.iter().map(|player| (player.sight.near.reach as u32 + 1).ilog2());
+            let mean = (logs.sum::<u32>() as usize).checked_div(self.players.count());
+            rounds.row_steps = mean.map_or(STEPS_PER_METRE, |mean| 1 << mean);
+        }
+    }
+
+    fn send_slice(&mut self, now: Time, schedule: Schedule, round: Round) {
+        let rounds = &mut self.rounds;
+        if self.provisional.has_news && now >= rounds.drawn + REDRAW_AFTER {
+            self.provisional.draw(now, rounds.row_steps);
+            rounds.drawn = now;
+        }
+        while self.finals.draw_next(now, rounds.row_steps) {}
+
+        let stride = rounds.strain.thinning + 1;
+        let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
+        let show = Show { now, schedule, stride, provisional, finals, coarse };
+        let end = round.due_by(now).min(round.next_slot + MOST_SLICE * stride as usize);
+        let in_turn = |&slot: &usize| (slot as u64 + rounds.count).is_multiple_of(stride.into());
+        for slot in (round.next_slot..end).filter(in_turn) {
+            let Some(player) = &mut self.players.slots()[slot] else { continue };
+            let was_lost = player.sight.is_lost();
+            rounds.draft.begin(player.traffic.left(now));
+            show.choose(player, &mut rounds.draft, &mut rounds.found);
+            rounds.draft.send(now, player, show.coarse, &mut self.outgoing);
+            if player.sight.is_lost() != was_lost {
+                self.lookout.hurry();
+            }
+        }
+
+        rounds.under_way = (end < round.slots).then_some(Round { next_slot: end, ..round });
+        if rounds.under_way.is_none() {
+            rounds.strain.note_round(now.since(round.started));
+            let needed = self.players.iter().filter_map(|player| player.sight.next_final).min();
+            self.finals.forget_drawn_before(needed.unwrap_or(self.finals.latest()));
+        }
+    }
+}

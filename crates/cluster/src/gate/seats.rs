@@ -1,0 +1,252 @@
+//! Connections, the seats on them, and what is done with each message that comes in.
+
+use quayside_wire::{
+    Close, Down, Envelope, IDLE_AFTER, Pong, Reason, Seat, Time, TurnedAway, Up, VENUE_PART_BYTES, VenuePart,
+    envelopes,
+};
+use quayside_world::BodyId;
+use rustc_hash::FxHashMap;
+
+use super::Gate;
+use super::allowance::Allowance;
+use super::line::{Carrier, ConnectionId, Outlet};
+
+/// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
+const ENDING_KEPT: u8 = 10;
+const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
+
+#[derive(Debug)]
+pub struct Line {
+    pub outlet: Outlet,
+    pub seats: FxHashMap<Seat, Sitting>,
+    /// Seats that are ended for a fault. Each may have cost the check of a signature.
+    faults: Allowance<50, 500>,
+    /// For how many seconds it has had no seat at all.
+    vacant: u8,
+}
+
+#[derive(Debug)]
+pub struct Sitting {
+    pub attempt: u32,
+    pub state: State,
+    /// The body that this seat had before. Stray messages about it are not forgeries.
+    pub former: Option<BodyId>,
+    /// Seconds since it came to this state, or last said hello.
+    pub age: u8,
+}
+
+#[derive(Debug)]
+pub enum State {
+    /// Its ticket or its join is being seen to.
+    Waiting,
+    In(BodyId),
+    Ended(Ending),
+}
+
+#[derive(Clone, Debug)]
+pub enum Ending {
+    Bye,
+    Left(BodyId),
+    TurnedAway(TurnedAway),
+    Closed(Reason, Box<str>),
+}
+
+impl Ending {
+    pub fn message(&self, attempt: u32) -> Option<Down<'_>> {
+        match *self {
+            Ending::Bye => None,
+            Ending::Left(body) => Some(Down::Left { body }),
+            Ending::TurnedAway(refusal) => Some(Down::TurnedAway(refusal)),
+            Ending::Closed(reason, ref why) => Some(Down::Close(Close { attempt, reason, why })),
+        }
+    }
+}
+
+impl Gate {
+    pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
+        let outlet = Outlet { connection, carrier };
+        let line = Line { outlet, seats: FxHashMap::default(), faults: Allowance::default(), vacant: 0 };
+        self.closed(connection);
+        self.lines.insert(connection, line);
+    }
+
+    /// `arrived` is when the packet came off the socket, which decides whether an input was in time.
+    pub fn received(&mut self, arrived: Time, connection: ConnectionId, packet: &[u8]) {
+        self.now = self.now.max(arrived);
+        for envelope in envelopes(packet) {
+            match envelope {
+                Ok(envelope) => self.read(arrived, connection, envelope),
+                Err(fault) => self.hang_up(connection, Reason::Malformed, &fault.to_string()),
+            }
+        }
+    }
+
+    /// The connection has ended. Its players' bodies stay.
+    pub fn closed(&mut self, connection: ConnectionId) {
+        for sitting in self.lines.remove(&connection).into_iter().flat_map(|line| line.seats.into_values()) {
+            if let State::In(body) = sitting.state {
+                self.players.remove(body);
+            }
+        }
+    }
+
+    fn read(&mut self, now: Time, connection: ConnectionId, envelope: Envelope) {
+        let Some(line) = self.lines.get(&connection) else { return };
+        let (outlet, seat, sitting) = (line.outlet, envelope.seat, line.seats.get(&envelope.seat));
+        let former = sitting.and_then(|sitting| sitting.former);
+        let mut own = None;
+        if let Some(&Sitting { state: State::In(body), .. }) = sitting {
+            let player = self.players.get(body).expect("a seat's player is in");
+            player.silent = 0;
+            if !player.messages.take(now) {
+                return player.slow_down(now, &mut self.outgoing);
+            }
+            own = Some(body);
+        }
+        match (Up::decode(envelope), own) {
+            (Err(fault), _) => self.expel(connection, seat, Reason::Malformed, &fault.to_string()),
+            (Ok(Up::Hello { version, attempt, ticket }), _) => {
+                self.hello(outlet, seat, version, attempt, ticket)
+            }
+            (Ok(Up::Ping { echo }), _) => self.pong(now, outlet, seat, echo),
+            (Ok(Up::Bye { attempt }), _) => self.bye(connection, seat, attempt),
+            (Ok(_), None) => self.repeat_ending(connection, seat),
+            (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(own)) if body != own => {
+                if Some(body) != former {
+                    self.expel(connection, seat, Reason::Forbidden, "a player may move only their own body");
+                }
+            }
+            (Ok(Up::Inputs { inputs, .. }), Some(own)) => self.take_inputs(now, own, &inputs),
+            (Ok(Up::Leave { .. }), Some(own)) => self.leave(own),
+            (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
+            (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
+        }
+    }
+
+    fn pong(&mut self, received: Time, outlet: Outlet, seat: Seat, echo: u64) {
+        let Some(posted) = &self.posted else { return };
+        let pong = Pong { echo, received, sent: self.now, terms: posted.terms };
+        self.outgoing.send(outlet, seat, Down::Pong(pong));
+    }
+
+    fn send_venue(&mut self, now: Time, body: BodyId, offset: u32) {
+        let (Some(player), Some(posted)) = (self.players.get(body), &self.posted) else { return };
+        if player.traffic.left(now) == 0 {
+            return player.slow_down(now, &mut self.outgoing);
+        }
+        let rest = posted.venue.get(offset as usize..).unwrap_or_default();
+        let bytes = &rest[..rest.len().min(VENUE_PART_BYTES)];
+        let part = VenuePart { tag: posted.terms.venue, total: posted.venue.len() as u32, offset, bytes };
+        player.send(now, Down::VenuePart(part), &mut self.outgoing);
+    }
+
+    fn bye(&mut self, connection: ConnectionId, seat: Seat, attempt: u32) {
+        if self.sitting(connection, seat).is_some_and(|sitting| sitting.attempt == attempt) {
+            self.end_seat(connection, seat, Ending::Bye);
+        }
+    }
+
+    pub(super) fn sitting(&mut self, connection: ConnectionId, seat: Seat) -> Option<&mut Sitting> {
+        self.lines.get_mut(&connection)?.seats.get_mut(&seat)
+    }
+
+    pub(super) fn end_seat(&mut self, connection: ConnectionId, seat: Seat, ending: Ending) {
+        let Some(sitting) = self.sitting(connection, seat) else { return };
+        sitting.age = 0;
+        if let State::In(body) = std::mem::replace(&mut sitting.state, State::Ended(ending)) {
+            sitting.former = Some(body);
+            let player = self.players.get(body).expect("a seat's player is in");
+            player.send_answers(&mut self.outgoing);
+            self.players.remove(body);
+        }
+        self.repeat_ending(connection, seat);
+    }
+
+    pub(super) fn repeat_ending(&mut self, connection: ConnectionId, seat: Seat) {
+        if let Some(line) = self.lines.get(&connection)
+            && let Some(Sitting { attempt, state: State::Ended(ending), .. }) = line.seats.get(&seat)
+            && let Some(message) = ending.message(*attempt)
+        {
+            self.outgoing.send(line.outlet, seat, message);
+        }
+    }
+
+    /// Ends one seat, and its connection unless others sit on it.
+    pub(super) fn close_seat(&mut self, connection: ConnectionId, seat: Seat, reason: Reason, why: &str) {
+        let Some(line) = self.lines.get_mut(&connection) else { return };
+        let unseated = Sitting { attempt: 0, state: State::Waiting, former: None, age: 0 };
+        line.seats.entry(seat).or_insert(unseated);
+        let shared = line.seats.len() > 1;
+        self.end_seat(connection, seat, Ending::Closed(reason, why.into()));
+        if !shared {
+            self.hang_up(connection, reason, why);
+        }
+    }
+
+    /// Closes a seat for something that its client did wrong.
+    pub(super) fn expel(&mut self, connection: ConnectionId, seat: Seat, reason: Reason, why: &str) {
+        let Some(line) = self.lines.get_mut(&connection) else { return };
+        if matches!(line.seats.get(&seat), Some(Sitting { state: State::Ended(Ending::Closed(..)), .. })) {
+            return;
+        }
+        // Until a ticket has been shown, nothing tells a shared connection from a stranger's.
+        let trusted =
+            || line.seats.iter().any(|(&at, other)| at != seat && matches!(other.state, State::In(_)));
+        if reason != Reason::BadTicket && !trusted() {
+            self.close_seat(connection, seat, reason, why);
+            self.hang_up(connection, reason, why);
+        } else if line.faults.take(self.now) {
+            self.close_seat(connection, seat, reason, why);
+        } else {
+            self.hang_up(connection, Reason::Flood, "too many of this connection's seats were at fault");
+        }
+    }
+
+    pub(super) fn hang_up(&mut self, connection: ConnectionId, reason: Reason, why: &str) {
+        if self.lines.contains_key(&connection) {
+            self.closed(connection);
+            self.outgoing.close(connection, reason, why);
+        }
+    }
+
+    /// Called once a second. It counts calls and not time, so that a pause of this process, or a jump of
+    /// its clock, closes nobody.
+    pub(super) fn sweep_seats(&mut self) {
+        let mut vacant = Vec::new();
+        for (&connection, line) in &mut self.lines {
+            line.seats.retain(|_, sitting| {
+                sitting.age = sitting.age.saturating_add(1);
+                match sitting.state {
+                    State::Waiting => sitting.age <= IDLE_SECONDS,
+                    State::In(_) => true,
+                    State::Ended(_) => sitting.age <= ENDING_KEPT,
+                }
+            });
+            line.vacant = if line.seats.is_empty() { line.vacant + 1 } else { 0 };
+            vacant.extend((line.vacant > IDLE_SECONDS).then_some(connection));
+        }
+        for connection in vacant {
+            self.hang_up(connection, Reason::Idle, "nobody has said hello on this connection for 30 seconds");
+        }
+
+        self.players.iter_mut().for_each(|player| player.silent += 1);
+        let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
+        self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);
+        let gone = "the body is no longer in the venue; say hello again for a new one";
+        self.close_players(Reason::ShownOut, gone, |player| player.sight.is_gone());
+    }
+
+    pub(super) fn close_players(
+        &mut self,
+        reason: Reason,
+        why: &str,
+        which: impl Fn(&super::Player) -> bool,
+    ) {
+        let chosen = self.players.iter().filter(|player| which(player));
+        for (connection, seat) in
+            chosen.map(|player| (player.outlet.connection, player.seat)).collect::<Vec<_>>()
+        {
+            self.close_seat(connection, seat, reason, why);
+        }
+    }
+}

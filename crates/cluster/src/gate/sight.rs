@@ -1,0 +1,161 @@
+//! Choosing whom one player sees in one frame.
+
+use std::time::Duration;
+
+use quayside_wire::{FAR_EVERY, FARTHER, NEAREST, Record, STEPS_PER_METRE, Schedule, TICK, Tier, Time};
+use quayside_world::Tick;
+
+use super::coarse::Coarse;
+use super::draft::Draft;
+use super::finals::{Final, Finals};
+use super::picture::{Found, Picture};
+use super::player::Player;
+use super::provisional::Provisional;
+use crate::audience::Notes;
+
+/// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
+const FAR_SPARE: usize = 6;
+/// Announcements jitter against a player's frames. If every frame took all the final ticks that it could,
+/// some would hold none and the next two, which does not fit a packet. So a frame takes one, and more only
+/// of those that would be older than this by the next frame. The guard is 450 ms.
+const FINAL_SENT_BY: Duration = Duration::from_millis(400);
+const MOST_FINALS: usize = 4;
+/// A body that is missing from this many whole final ticks in a row has left the venue.
+const GONE_AFTER_TICKS: u8 = 90;
+
+/// Where a player is in one lane, and how far it is to the last of those whom they are shown.
+#[derive(Clone, Copy, Debug)]
+pub struct Range {
+    pub at: Option<[u32; 2]>,
+    pub reach: f32,
+}
+
+impl Default for Range {
+    fn default() -> Range {
+        Range { at: None, reach: 2.0 * STEPS_PER_METRE as f32 }
+    }
+}
+
+/// What the gate remembers of what a player has been shown.
+#[derive(Debug, Default)]
+pub struct Sight {
+    pub near: Range,
+    pub far: Range,
+    pub finals: Range,
+    /// Frames until the far tier's reach is measured again.
+    far_in: u8,
+    /// The serial of the last provisional picture that the player was shown.
+    shown: u64,
+    pub next_final: Option<Tick>,
+    missing: u8,
+    pub next_cell: u16,
+    /// When the next frame is expected.
+    pub next_frame: Time,
+}
+
+impl Sight {
+    pub fn is_lost(&self) -> bool {
+        self.near.at.is_none() || self.finals.at.is_none()
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.missing >= GONE_AFTER_TICKS
+    }
+}
+
+/// All that there is to show, to everyone.
+pub struct Show<'a> {
+    pub now: Time,
+    pub schedule: Schedule,
+    /// Each player gets a frame once in this many ticks.
+    pub stride: u32,
+    pub provisional: &'a Provisional,
+    pub finals: &'a Finals,
+    pub coarse: &'a Coarse,
+}
+
+impl Show<'_> {
+    pub fn choose(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
+        let near = self.choose_near(player, draft, found);
+        self.choose_finals(player, draft, found);
+        if let Some(at) = near {
+            self.choose_far(&mut player.sight, at, draft, found);
+        }
+        player.sight.next_frame = self.now + TICK * self.stride;
+    }
+
+    fn choose_near(
+        &self,
+        player: &mut Player,
+        draft: &mut Draft,
+        found: &mut Vec<Found>,
+    ) -> Option<[u32; 2]> {
+        let (provisional, sight) = (self.provisional, &mut player.sight);
+        if std::mem::replace(&mut sight.shown, provisional.serial) == provisional.serial {
+            return None;
+        }
+        sight.near.at = None;
+        let own = provisional.roll.find(player.body)?;
+        let tier = Tier::Own { last_input: own.last_input(player.last_input) };
+        draft.add(provisional.tick, tier, around(own, &provisional.everyone, &mut sight.near, found));
+        sight.near.at
+    }
+
+    fn choose_far(&self, sight: &mut Sight, at: [u32; 2], draft: &mut Draft, found: &mut Vec<Found>) {
+        let Provisional { everyone, in_turn, tick, .. } = self.provisional;
+        if sight.far_in == 0 {
+            everyone.nearest(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
+            sight.far_in = FAR_EVERY as u8;
+        }
+        sight.far_in -= 1;
+        sight.far.at = Some(at);
+        // Whoever is as far as the last of the nearest may or may not be among them.
+        let (surely_near, maybe_near) =
+            (sight.near.reach.powi(2) * 0.9999, sight.near.reach.powi(2) * 1.0001);
+        let far = in_turn.within(at, sight.far.reach, found);
+        let mut count = 0;
+        for index in 0..far.len() {
+            let (one, squared) = (far[index], far[index].distance_squared());
+            let shown = squared < surely_near
+                || (squared <= maybe_near && draft.has_provisional(in_turn.record(one).body()));
+            far[count] = one;
+            count += usize::from(!shown);
+        }
+        draft.add_spare(*tick, &mut far[..count], in_turn);
+    }
+
+    fn choose_finals(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
+        let next_frame = self.now + TICK * self.stride;
+        let is_due = |&(index, drawn): &(usize, &Final)| {
+            index < self.stride as usize || self.schedule.start_of(drawn.tick) + FINAL_SENT_BY < next_frame
+        };
+        let sight = &mut player.sight;
+        for (_, drawn) in self.finals.from(sight.next_final).take(MOST_FINALS).enumerate().take_while(is_due)
+        {
+            sight.next_final = Some(drawn.tick.next());
+            if let Some(own) = drawn.roll.find(player.body) {
+                sight.missing = 0;
+                let tier = Tier::Final { digest: drawn.digest };
+                draft.add(drawn.tick, tier, around(own, &drawn.picture, &mut sight.finals, found));
+            } else {
+                sight.finals.at = None;
+                sight.missing =
+                    sight.missing.saturating_add((drawn.complete && drawn.tick >= player.since).into());
+            }
+        }
+    }
+}
+
+/// A body, and then its nearest.
+fn around<'a>(
+    own: Record,
+    picture: &'a Picture,
+    range: &mut Range,
+    found: &'a mut Vec<Found>,
+) -> impl Iterator<Item = Record> + use<'a> {
+    range.at = Some(own.at());
+    let nearest = picture.nearest(own.at(), 1 + NEAREST, &mut range.reach, found);
+    let others =
+        nearest.iter().map(|&one| picture.record(one)).filter(move |other| other.body() != own.body());
+    std::iter::once(own).chain(others)
+}

@@ -1,0 +1,139 @@
+//! Crowds that are hard to place, each in its own way.
+
+use quayside_world::scenes::{Movement, Role, Scene};
+use quayside_world::{Bounds, Lattice, Place, TICKS_PER_SECOND, Venue, units};
+
+/// Everyone joins within this many seconds.
+pub const JOINING_S: u64 = 4;
+
+pub struct Show {
+    pub name: &'static str,
+    pub nodes: usize,
+    venue: Venue,
+    crowds: Vec<Crowd>,
+}
+
+struct Crowd {
+    count: usize,
+    spawn: [f64; 4],
+    /// The role of the crowd's n-th player, who is at this place, in this second of the show.
+    role: fn(usize, Place, u64) -> Role,
+}
+
+impl Show {
+    pub fn scene(&self, seed: u64) -> Scene {
+        Scene::new(self.venue.clone(), seed)
+    }
+
+    /// What happens before each tick: joins, and new roles once a second.
+    pub fn cues(&self, seed: u64) -> impl FnMut(&mut Scene) {
+        let lattice = |crowd: &Crowd| Lattice::new(&self.venue, Bounds::from_metres(crowd.spawn));
+        let mut doors: Vec<_> = self.crowds.iter().map(|crowd| (crowd, lattice(crowd), 0, 0)).collect();
+        let mut players = Vec::new();
+        move |scene| {
+            let (tick, joining) = (scene.tick.0 as usize, (JOINING_S * TICKS_PER_SECOND) as usize);
+            for (crowd, lattice, cursor, joined) in &mut doors {
+                while *joined < crowd.count * joining.min(tick + 1) / joining {
+                    scene.add(lattice.deal(cursor).expect("the area has room"), Role::default());
+                    players.push((crowd.role, scramble(seed << 32 | *joined as u64) as usize));
+                    *joined += 1;
+                }
+            }
+            if tick >= joining && scene.tick.0.is_multiple_of(TICKS_PER_SECOND) {
+                for ((role, body), (choose, n)) in scene.roles.iter_mut().zip(&scene.bodies).zip(&players) {
+                    *role = choose(*n, body.place(), scene.tick.0 / TICKS_PER_SECOND);
+                }
+            }
+        }
+    }
+}
+
+pub fn all() -> Vec<Show> {
+    let pier = Venue { size: Place::from_metres(2000.0, 12.0), zones: Default::default(), blocks: Vec::new() };
+    let show = |name, nodes, crowds: &[(usize, [f64; 4], fn(usize, Place, u64) -> Role)]| {
+        let crowds = crowds.iter().map(|&(count, spawn, role)| Crowd { count, spawn, role }).collect();
+        Show { name, nodes, venue: Venue::plaza(), crowds }
+    };
+    let house = [(20_000, PIT, pit as fn(_, _, _) -> _), (20_000, PLAZA, plaza)];
+    vec![
+        show("churn", 12, &[(3000, [60.0, 80.0, 140.0, 130.0], churn)]),
+        show("club", 8, &[(1200, [90.0, 10.0, 110.0, 25.0], pit), (800, BACK, back)]),
+        show("crush", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], pit)]),
+        show("mosh", 8, &[(2500, FLOOR, |_, _, _| mosh(FLOOR))]),
+        show("knots", 12, &[(4000, [60.0, 80.0, 120.0, 120.0], |_, at, s| huddle(at, s, 9.0, 10))]),
+        show("crossing", 16, &[(3000, WEST, |n, _, _| go(n, EAST)), (3000, EAST, |n, _, _| go(n, WEST))]),
+        show("heap", 12, &[(5000, [60.0, 80.0, 140.0, 130.0], |_, _, s| heap(s))]),
+        Show { venue: pier, ..show("pier", 16, &[(6000, PIER, pier_walk)]) },
+        show("house-on-8", 8, &house),
+        show("house", 400, &house),
+    ]
+}
+
+const PIT: [f64; 4] = [70.0, 10.0, 130.0, 70.0];
+const PLAZA: [f64; 4] = [0.0, 75.0, 200.0, 160.0];
+const BACK: [f64; 4] = [80.0, 30.0, 120.0, 60.0];
+const FLOOR: [f64; 4] = [85.0, 80.0, 115.0, 110.0];
+const WEST: [f64; 4] = [50.0, 80.0, 95.0, 140.0];
+const EAST: [f64; 4] = [105.0, 80.0, 150.0, 140.0];
+const PIER: [f64; 4] = [0.0, 0.0, 2000.0, 12.0];
+
+fn churn(n: usize, at: Place, second: u64) -> Role {
+    if n % 10 < 3 { mosh([80.0, 90.0, 120.0, 120.0]) } else { huddle(at, second, 4.8, 4) }
+}
+
+/// Presses; then most jump, and some shove or surf; then a mosh pit opens.
+fn pit(n: usize, at: Place, second: u64) -> Role {
+    let (to, ring) = (Place::from_metres(100.0, 10.0), [80.0, 35.0, 96.0, 51.0]);
+    let jumps_a_minute = if (12..22).contains(&second) && n % 10 < 6 { 128 } else { 0 };
+    let shoves_a_minute = if second >= 14 && n / 10 % 10 == 0 { 30 } else { 0 };
+    let movement = match second {
+        20.. if Bounds::from_metres(ring).contains(at) => mosh(ring).movement,
+        16.. if (n / 100).is_multiple_of(200) => Movement::Surf { to },
+        _ => Movement::Press { to },
+    };
+    Role { movement, jumps_a_minute, shoves_a_minute }
+}
+
+fn back(n: usize, _: Place, second: u64) -> Role {
+    if second >= 10 && n.is_multiple_of(4) { mosh([95.0, 35.0, 105.0, 45.0]) } else { wander(BACK) }
+}
+
+fn plaza(n: usize, at: Place, second: u64) -> Role {
+    if n % 10 < 4 { huddle(at, second, 3.6, 12) } else { wander(PLAZA) }
+}
+
+fn pier_walk(n: usize, at: Place, second: u64) -> Role {
+    if n.is_multiple_of(2) { huddle(at, second, 12.0, 10) } else { wander(PIER) }
+}
+
+/// All press on one spot, which then moves.
+fn heap(second: u64) -> Role {
+    Movement::Press { to: Place::from_metres(if second < 25 { 100.0 } else { 140.0 }, 105.0) }.into()
+}
+
+/// Packs toward the middle of a square of this side, and scatters. Each period has another grid of squares.
+fn huddle(at: Place, second: u64, side_m: f64, period_s: u64) -> Role {
+    if second % period_s >= period_s * 3 / 4 {
+        return Movement::Wander { area: Bounds::at(at).grown(units(side_m * 2.0)) }.into();
+    }
+    let (side, shift) = (units(side_m), (scramble(second / period_s) >> 44) as i32);
+    let middle = |along: i32| (along + shift) / side * side - shift + side / 2;
+    Movement::Walk { to: Place { x: middle(at.x), y: middle(at.y) } }.into()
+}
+
+fn go(n: usize, [x0, y0, x1, y1]: [f64; 4]) -> Role {
+    let [east, north] = [n % 1000, n / 1000 % 1000].map(|thousandths| thousandths as f64 / 1000.0);
+    Movement::Walk { to: Place::from_metres(x0 + (x1 - x0) * east, y0 + (y1 - y0) * north) }.into()
+}
+
+fn mosh(area: [f64; 4]) -> Role {
+    Movement::Mosh { area: Bounds::from_metres(area) }.into()
+}
+
+fn wander(area: [f64; 4]) -> Role {
+    Movement::Wander { area: Bounds::from_metres(area) }.into()
+}
+
+fn scramble(n: u64) -> u64 {
+    (0..3).fold(n, |n, _| (n ^ n >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}

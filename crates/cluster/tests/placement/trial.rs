@@ -1,0 +1,143 @@
+//! Placement with the rest of the cluster taken away. One solver steps the whole crowd; each lot's surveyor
+//! sees its own part of that, and plans take effect as late as they would through the log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quayside_cluster::control::{LotId, Orders};
+use quayside_cluster::placement::{Brief, Planner, SURVEY_EVERY, Surveyor, budget, lots_wanted};
+use quayside_world::scenes::Scene;
+use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
+
+/// Ticks from a survey to the first tick of its plan.
+const PLAN_DELAY: u64 = 9;
+/// A lane is sent everyone who is this close to its lot's rectangle.
+const HALO_MARGIN: i32 = units(4.0);
+
+pub struct Trial {
+    pub scene: Scene,
+    pub nodes: usize,
+    pub planner: Planner,
+    /// By body, as in the scene. Newcomers go by the landings.
+    pub lots: Vec<LotId>,
+    pub figures: Figures,
+    lot_count: usize,
+    landings: Vec<(LotId, Bounds)>,
+    surveyors: Vec<Surveyor>,
+    /// Sealed, and not yet in effect.
+    orders: VecDeque<Arc<Orders>>,
+    /// Of the whole crowd, as the check would find them.
+    islands: Islands,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Figures {
+    pub ticks: u64,
+    pub wholeness: Wholeness,
+    pub merges: u64,
+    pub handoffs: usize,
+    /// For each tick: the largest lot over the mean, and the bodies in halos over all bodies.
+    pub imbalances: Vec<f64>,
+    pub halos: Vec<f64>,
+    pub plan_times: Vec<Duration>,
+}
+
+impl Figures {
+    pub fn per_second(&self, count: u64) -> f64 {
+        (count * TICKS_PER_SECOND) as f64 / self.ticks as f64
+    }
+}
+
+impl Trial {
+    pub fn new(scene: Scene, nodes: usize) -> Trial {
+        Trial {
+            scene,
+            nodes,
+            planner: Planner::default(),
+            lots: Vec::new(),
+            figures: Figures::default(),
+            lot_count: 1,
+            landings: Vec::new(),
+            surveyors: Vec::new(),
+            orders: VecDeque::new(),
+            islands: Islands::default(),
+        }
+    }
+
+    /// The figures of the next `seconds`. `cue` is called before each tick.
+    pub fn run(&mut self, seconds: u64, mut cue: impl FnMut(&mut Scene)) -> Figures {
+        for _ in 0..seconds * TICKS_PER_SECOND {
+            cue(&mut self.scene);
+            self.step();
+        }
+        std::mem::take(&mut self.figures)
+    }
+
+    fn step(&mut self) {
+        self.land_newcomers();
+        self.scene.step();
+        self.hand_off();
+        let touches: Vec<Touch> = self.scene.touches().collect();
+        let mut members = vec![Vec::new(); self.surveyors.len().max(self.lot_count)];
+        (0..).zip(&self.lots).for_each(|(index, lot)| members[lot.index()].push(index));
+        self.surveyors.resize_with(members.len(), Surveyor::default);
+        let halos: usize = (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &touches)).sum();
+        if self.scene.tick.0.is_multiple_of(SURVEY_EVERY) {
+            self.plan();
+        }
+
+        let (figures, bodies) = (&mut self.figures, self.lots.len());
+        let largest = members.iter().map(Vec::len).max().unwrap_or(0);
+        figures.ticks += 1;
+        figures.merges += u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, touches).merges);
+        figures.wholeness += self.islands.wholeness(budget(bodies, self.nodes), |id| self.lots[id.0 as usize - 1]);
+        figures.imbalances.push((largest * self.lot_count) as f64 / bodies as f64);
+        figures.halos.push(halos as f64 / bodies as f64);
+    }
+
+    fn land_newcomers(&mut self) {
+        let landing = |body: &Body| self.landings.iter().find(|(_, cell)| cell.contains(body.place()));
+        let newcomers = self.scene.bodies[self.lots.len()..].iter();
+        self.lots.extend(newcomers.map(|body| landing(body).map_or(LotId(0), |&(lot, _)| lot)));
+    }
+
+    fn hand_off(&mut self) {
+        let Some(orders) = self.orders.pop_front_if(|orders| orders.tick == self.scene.tick) else { return };
+        for handoff in &orders.handoffs {
+            for body in &handoff.bodies {
+                let lot = std::mem::replace(&mut self.lots[body.0 as usize - 1], handoff.taker);
+                assert_eq!(lot, handoff.giver, "body {body} was asked of a lot that does not have it");
+            }
+            self.figures.handoffs += handoff.bodies.len();
+        }
+    }
+
+    /// Shows a surveyor what its lane would see, and gives the size of the halo.
+    fn observe(&mut self, lot: LotId, own: &[usize], touches: &[Touch]) -> usize {
+        let crowd = &self.scene.bodies;
+        let near = Bounds::around(own.iter().map(|&index| crowd[index].place())).map(|b| b.grown(HALO_MARGIN));
+        let in_halo = |&index: &usize| self.lots[index] != lot && near.is_some_and(|b| b.contains(crowd[index].place()));
+        let (mut bodies, mut local) = (Vec::new(), vec![0; crowd.len()]);
+        for index in own.iter().copied().chain((0..crowd.len()).filter(in_halo)) {
+            local[index] = bodies.len() as u32;
+            bodies.push(crowd[index]);
+        }
+        let ours = touches.iter().filter(|t| self.lots[t.a as usize] == lot || self.lots[t.b as usize] == lot);
+        let ours = ours.map(|t| Touch { a: local[t.a as usize], b: local[t.b as usize], ..*t });
+        self.surveyors[lot.index()].observe(self.scene.tick, &bodies, own.len(), ours);
+        bodies.len() - own.len()
+    }
+
+    fn plan(&mut self) {
+        self.lot_count = lots_wanted(self.lots.len(), self.nodes, self.lot_count);
+        let surveys = (0..).zip(&self.surveyors).map(|(lot, surveyor)| surveyor.survey(LotId(lot))).collect();
+        let brief = Brief { surveys, orders: self.orders.iter().cloned().collect(), lots: self.lot_count };
+        let started = Instant::now();
+        let plan = self.planner.plan(brief);
+        self.figures.plan_times.push(started.elapsed());
+        self.landings = plan.landings;
+        let tick = self.scene.tick + PLAN_DELAY;
+        self.orders.push_back(Arc::new(Orders { tick, handoffs: plan.handoffs, ..Orders::default() }));
+    }
+}

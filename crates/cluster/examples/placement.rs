@@ -19,7 +19,9 @@ fn main() {
     let names: Vec<String> = arguments.collect();
     let mut shows = shows::all();
     shows.retain(|show| names.is_empty() || names.iter().any(|name| name == show.name));
-    println!("| Crowd | Bodies | Whole, % | Counted | Merges/s | Handoffs/s | Largest lot p50, p99 | Halo | Plan, ms |");
+    println!(
+        "| Crowd | Bodies | Whole, % | Counted | Merges/s | Handoffs/s | Largest lot p50, p99 | Halo | Plan, ms |"
+    );
     println!("|---|---|---|---|---|---|---|---|---|");
     std::thread::scope(|scope| {
         let rows: Vec<_> = shows.iter().map(|show| scope.spawn(move || row(show, seed))).collect();

@@ -44,7 +44,6 @@ pub struct Islands {
     islands: Vec<Island>,
     /// By id.
     members: Vec<Member>,
-    groups: Groups,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -123,17 +122,17 @@ impl Islands {
     }
 
     fn find(&mut self, bodies: &[Body], touches: impl IntoIterator<Item = Touch>) {
-        self.groups.reset(bodies.iter().map(|_| 1));
-        touches.into_iter().for_each(|touch| self.groups.join(touch.a, touch.b));
-        let touching = (0..).zip(bodies).filter(|&(index, _)| self.groups.weight(index) > 1);
+        let mut groups = Groups::new(bodies.len());
+        touches.into_iter().for_each(|touch| groups.join(touch.a, touch.b));
+        let touching = (0..).zip(bodies).filter(|&(index, _)| groups.size(index) > 1);
         self.members.extend(touching.map(|(index, body)| Member { id: body.id, index, island: 0 }));
         self.members.sort_by_key(|member| member.id);
 
         let mut island_of_root = vec![None; bodies.len()];
         for member in &mut self.members {
-            let root = self.groups.root(member.index);
+            let root = groups.root(member.index);
             member.island = *island_of_root[root as usize].get_or_insert_with(|| {
-                self.islands.push(Island { size: self.groups.weight(root), since: self.tick });
+                self.islands.push(Island { size: groups.size(root), since: self.tick });
                 self.islands.len() as u32 - 1
             });
         }

@@ -28,6 +28,8 @@ pub struct Sighting {
     pub steps: [u16; 2],
     /// The index of the sighting that stands for its island, which is its own if it touches nobody.
     pub island: u32,
+    /// East and north, in units a tick.
+    pub velocity: [i16; 2],
 }
 
 /// A touch between a body of this lot and a body of another.
@@ -37,8 +39,6 @@ pub struct Contact {
     /// The index of our body's sighting.
     pub ours: u32,
     pub theirs: BodyId,
-    /// For how many ticks this lot has seen the island that they are in.
-    pub lasted: u32,
 }
 
 impl Survey {

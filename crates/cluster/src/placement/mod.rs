@@ -5,6 +5,8 @@
 //! one size, and few handoffs.
 
 mod census;
+mod entourage;
+mod parcels;
 mod planner;
 mod sizing;
 mod surveyor;

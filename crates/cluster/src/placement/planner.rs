@@ -5,7 +5,8 @@ use std::sync::Arc;
 use quayside_world::{Bounds, Cutter};
 
 use super::budget;
-use super::census::{Census, Parcels};
+use super::census::Census;
+use super::parcels::Parcels;
 use crate::control::{Handoff, LotId, Orders, Plan};
 use crate::message::Survey;
 
@@ -34,7 +35,8 @@ impl Planner {
     pub fn plan(&mut self, brief: Brief) -> Plan {
         let mut census = Census::of(&brief.surveys);
         brief.orders.iter().flat_map(|orders| &orders.handoffs).for_each(|handoff| census.hand_off(handoff));
-        let mut parcels = census.parcels(budget(census.people.len(), brief.lots));
+        let budget = budget(census.people.len(), brief.lots);
+        let mut parcels = Parcels::of(&mut census, budget);
         self.cutter.cut(&mut parcels.list, brief.lots);
         let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
         Plan { cast: None, handoffs: handoffs(&census, &parcels), landings: landings.collect() }

@@ -6,6 +6,8 @@ const USUAL_LOT: usize = 850;
 /// While there are few lots, one is added for this many bodies, so that a small show uses its nodes too.
 const SMALL_LOT: usize = 400;
 const FEW_LOTS: usize = 8;
+/// Any node can step an island of this size, however little the others have to do.
+const LEAST_BUDGET: usize = 1_500;
 
 /// How many lots to spread `bodies` over: at least one, and at most one for each healthy node. Lots are
 /// added as the crowd grows, but not dropped until it has shrunk by a quarter.
@@ -13,10 +15,10 @@ pub fn lots_wanted(bodies: usize, healthy_nodes: usize, lots_now: usize) -> usiz
     lots_now.clamp(lots_for(bodies, healthy_nodes), lots_for(bodies + bodies / 3, healthy_nodes))
 }
 
-/// The largest island that fits a node: one lot's share of the crowd. It makes no difference whether
-/// `nodes` counts all healthy nodes or only the lots that [`lots_wanted`] made of them.
+/// The largest island that fits a node: one lot's share of the crowd, unless that is small. It makes no
+/// difference whether `nodes` counts all healthy nodes or only the lots that [`lots_wanted`] made of them.
 pub fn budget(bodies: usize, nodes: usize) -> usize {
-    bodies.div_ceil(lots_for(bodies, nodes))
+    bodies.div_ceil(lots_for(bodies, nodes)).max(LEAST_BUDGET)
 }
 
 fn lots_for(bodies: usize, nodes: usize) -> usize {

@@ -1,10 +1,15 @@
 //! Follows the islands of one lot.
 
-use quayside_world::{Axis, Body, BodyId, Bounds, Churn, Islands, Place, Tick, Touch};
+use quayside_world::{
+    Axis, Body, Bounds, Churn, Islands, Place, TICKS_PER_SECOND, Tick, Touch, UNITS_PER_METRE,
+};
 
 use super::SURVEY_EVERY;
 use crate::control::LotId;
 use crate::message::{Contact, Sighting, Survey};
+
+/// At a metre a second.
+const UNITS_A_TICK: f32 = UNITS_PER_METRE as f32 / TICKS_PER_SECOND as f32;
 
 /// One for each lot's final lane.
 #[derive(Debug, Default)]
@@ -46,39 +51,26 @@ impl Surveyor {
     }
 
     fn take_survey(&self, tick: Tick, bodies: &[Body], own: usize) -> Survey {
-        let places: Vec<Place> = bodies[..own].iter().map(Body::place).collect();
-        let bounds = Bounds::around(places.iter().copied()).unwrap_or(Bounds::at(Place::default()));
-        let step =
-            u16::try_from(bounds.extent(bounds.longer_axis()) >> 16).unwrap_or(u16::MAX).saturating_add(1);
-        let sighting = |((body, place), island): ((&Body, Place), u32)| {
-            let steps = |axis| (place.along(axis).abs_diff(bounds.min.along(axis)) / u32::from(step)) as u16;
-            Sighting { body: body.id, steps: [Axis::X, Axis::Y].map(steps), island }
+        let bounds =
+            Bounds::around(bodies[..own].iter().map(Body::place)).unwrap_or(Bounds::at(Place::default()));
+        let step = (bounds.extent(bounds.longer_axis()) >> u16::BITS).min(u32::from(u16::MAX) - 1) + 1;
+        let alone = |(index, body): (u32, &Body)| {
+            let steps = |axis| (body.place().along(axis).abs_diff(bounds.min.along(axis)) / step) as u16;
+            let [east, north, _] = body.velocity().map(|speed| (speed * UNITS_A_TICK) as i16);
+            let (steps, velocity) = ([Axis::X, Axis::Y].map(steps), [east, north]);
+            Sighting { body: body.id, steps, island: index, velocity }
         };
-        Survey {
-            tick,
-            lot: LotId::default(),
-            origin: bounds.min,
-            step,
-            sightings: bodies.iter().zip(places).zip(self.delegates(own)).map(sighting).collect(),
-            contacts: self.contacts(tick, bodies, own).collect(),
-        }
-    }
-
-    /// For each of the lot's bodies, the first of them that is in its island.
-    fn delegates(&self, own: usize) -> Vec<u32> {
-        let mut delegates: Vec<u32> = (0..own as u32).collect();
+        let mut sightings: Vec<_> = (0..).zip(&bodies[..own]).map(alone).collect();
         let mut firsts = vec![None; self.islands.list().len()];
         for (index, island) in self.islands.members().filter(|&(index, _)| index < own) {
-            delegates[index] = *firsts[island].get_or_insert(index as u32);
+            sightings[index].island = *firsts[island].get_or_insert(index as u32);
         }
-        delegates
-    }
-
-    fn contacts(&self, tick: Tick, bodies: &[Body], own: usize) -> impl Iterator<Item = Contact> {
-        let lasted = move |body: BodyId| self.islands.of(body).map_or(0, |island| tick.since(island.since));
-        self.touches.iter().filter_map(move |touch| {
-            let theirs = bodies[own..].get((touch.a.max(touch.b) as usize).checked_sub(own)?)?.id;
-            Some(Contact { ours: touch.a.min(touch.b), theirs, lasted: lasted(theirs) as u32 })
-        })
+        let across = self.touches.iter().filter(|touch| touch.a.max(touch.b) as usize >= own);
+        let contact = |touch: &Touch| Contact {
+            ours: touch.a.min(touch.b),
+            theirs: bodies[touch.a.max(touch.b) as usize].id,
+        };
+        let (sightings, contacts) = (sightings.into(), across.map(contact).collect());
+        Survey { tick, lot: LotId::default(), origin: bounds.min, step: step as u16, sightings, contacts }
     }
 }

@@ -49,7 +49,8 @@ impl Show {
 }
 
 pub fn all() -> Vec<Show> {
-    let pier = Venue { size: Place::from_metres(2000.0, 12.0), zones: Default::default(), blocks: Vec::new() };
+    let pier =
+        Venue { size: Place::from_metres(2000.0, 12.0), zones: Default::default(), blocks: Vec::new() };
     let show = |name, nodes, crowds: &[(usize, [f64; 4], fn(usize, Place, u64) -> Role)]| {
         let crowds = crowds.iter().map(|&(count, spawn, role)| Crowd { count, spawn, role }).collect();
         Show { name, nodes, venue: Venue::plaza(), crowds }

@@ -82,7 +82,8 @@ impl Trial {
         let mut members = vec![Vec::new(); self.surveyors.len().max(self.lot_count)];
         (0..).zip(&self.lots).for_each(|(index, lot)| members[lot.index()].push(index));
         self.surveyors.resize_with(members.len(), Surveyor::default);
-        let halos: usize = (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &touches)).sum();
+        let halos: usize =
+            (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &touches)).sum();
         if self.scene.tick.0.is_multiple_of(SURVEY_EVERY) {
             self.plan();
         }
@@ -90,8 +91,10 @@ impl Trial {
         let (figures, bodies) = (&mut self.figures, self.lots.len());
         let largest = members.iter().map(Vec::len).max().unwrap_or(0);
         figures.ticks += 1;
-        figures.merges += u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, touches).merges);
-        figures.wholeness += self.islands.wholeness(budget(bodies, self.nodes), |id| self.lots[id.0 as usize - 1]);
+        figures.merges +=
+            u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, touches).merges);
+        figures.wholeness +=
+            self.islands.wholeness(budget(bodies, self.nodes), |id| self.lots[id.0 as usize - 1]);
         figures.imbalances.push((largest * self.lot_count) as f64 / bodies as f64);
         figures.halos.push(halos as f64 / bodies as f64);
     }
@@ -116,14 +119,18 @@ impl Trial {
     /// Shows a surveyor what its lane would see, and gives the size of the halo.
     fn observe(&mut self, lot: LotId, own: &[usize], touches: &[Touch]) -> usize {
         let crowd = &self.scene.bodies;
-        let near = Bounds::around(own.iter().map(|&index| crowd[index].place())).map(|b| b.grown(HALO_MARGIN));
-        let in_halo = |&index: &usize| self.lots[index] != lot && near.is_some_and(|b| b.contains(crowd[index].place()));
+        let near =
+            Bounds::around(own.iter().map(|&index| crowd[index].place())).map(|b| b.grown(HALO_MARGIN));
+        let in_halo = |&index: &usize| {
+            self.lots[index] != lot && near.is_some_and(|b| b.contains(crowd[index].place()))
+        };
         let (mut bodies, mut local) = (Vec::new(), vec![0; crowd.len()]);
         for index in own.iter().copied().chain((0..crowd.len()).filter(in_halo)) {
             local[index] = bodies.len() as u32;
             bodies.push(crowd[index]);
         }
-        let ours = touches.iter().filter(|t| self.lots[t.a as usize] == lot || self.lots[t.b as usize] == lot);
+        let ours =
+            touches.iter().filter(|t| self.lots[t.a as usize] == lot || self.lots[t.b as usize] == lot);
         let ours = ours.map(|t| Touch { a: local[t.a as usize], b: local[t.b as usize], ..*t });
         self.surveyors[lot.index()].observe(self.scene.tick, &bodies, own.len(), ours);
         bodies.len() - own.len()

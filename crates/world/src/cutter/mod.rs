@@ -37,9 +37,11 @@ impl Cutter {
     /// Asking whether a cut should be turned costs more than all the rest, so it is done once in this many.
     const REVIEW_EVERY: u64 = 5;
 
-    /// Puts each parcel in a piece below `pieces`, and leaves them in another order.
+    /// Puts each parcel in a piece below `pieces`, and leaves them in another order. One that
+    /// outweighs a piece's share is given a piece, and from then on weighs that share.
     pub fn cut(&mut self, parcels: &mut [Parcel], pieces: usize) {
         let pieces = pieces.clamp(1, Parcel::NO_PIECE.into());
+        level(parcels, pieces);
         let mut loads = vec![0; pieces];
         for parcel in &*parcels {
             if let Some(load) = loads.get_mut(usize::from(parcel.piece)) {
@@ -63,4 +65,20 @@ impl Cutter {
         cells.sort_unstable_by_key(|&(piece, _)| piece);
         cells
     }
+}
+
+/// Lowers the heaviest parcels to the share that the other pieces are left with. Otherwise such a parcel
+/// would claim several pieces, and all but one of them would be empty.
+fn level(parcels: &mut [Parcel], pieces: usize) {
+    let mut share = u64::MAX;
+    for _ in 0..pieces {
+        let heavy = parcels.iter().filter(|parcel| u64::from(parcel.weight) > share).count();
+        let rest = cut::weight(parcels.iter().filter(|parcel| u64::from(parcel.weight) <= share));
+        let lower = rest.div_ceil(pieces.saturating_sub(heavy).max(1) as u64).max(1);
+        if lower >= share {
+            break;
+        }
+        share = lower;
+    }
+    parcels.iter_mut().for_each(|parcel| parcel.weight = share.min(parcel.weight.into()) as u32);
 }

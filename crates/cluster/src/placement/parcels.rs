@@ -1,0 +1,84 @@
+//! What the cutter must keep together: each island that fits a node, with its entourage.
+
+use quayside_world::{Groups, Parcel, Place};
+
+use super::census::{Census, Person};
+use super::entourage;
+use crate::control::LotId;
+
+pub struct Parcels {
+    /// Each is labelled with its index, as it is at first.
+    pub list: Vec<Parcel>,
+    /// The label of each person's parcel.
+    pub labels: Vec<u32>,
+}
+
+impl Parcels {
+    pub fn of(census: &mut Census, budget: usize) -> Parcels {
+        let mut groups = islands_that_fit(census, budget as u32);
+        entourage::gather(&census.people, &mut groups, budget as u32 * 3 / 2);
+
+        let mut label_of_root = vec![None; census.people.len()];
+        let mut tallies = Vec::with_capacity(census.people.len());
+        let labels = (0..).zip(&census.people).map(|(index, person)| {
+            let label = *label_of_root[groups.root(index) as usize].get_or_insert_with(|| {
+                tallies.push(Tally::default());
+                tallies.len() as u32 - 1
+            });
+            tallies[label as usize].count(person);
+            label
+        });
+        let labels = labels.collect();
+        Parcels { list: (0..).zip(tallies).map(|(label, tally)| tally.parcel(label)).collect(), labels }
+    }
+}
+
+/// Each body of a larger island is left on its own. An island that is whole may grow a quarter past the
+/// budget, or one of about that size would be cut and gathered again and again.
+fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
+    let mut groups = Groups::new(census.people.len());
+    let mut borderline = Vec::new();
+    for index in 0..census.people.len() as u32 {
+        let (root, size) = (census.islands.root(index), census.islands.size(index));
+        if size <= budget {
+            groups.join(root, index);
+        } else if size <= budget + budget / 4 {
+            borderline.push((root, index));
+        }
+    }
+    borderline.sort_unstable();
+    for island in borderline.chunk_by(|a, b| a.0 == b.0) {
+        let mut tally = Tally::default();
+        island.iter().for_each(|&(_, index)| tally.count(&census.people[index as usize]));
+        if tally.lead > tally.bodies * 3 / 4 {
+            island.iter().for_each(|&(root, index)| groups.join(root, index));
+        }
+    }
+    groups
+}
+
+/// Some bodies, while they are being counted.
+#[derive(Default)]
+struct Tally {
+    sum: [i64; 2],
+    bodies: u32,
+    /// The lot that has most of them, if one has more than half (Boyer and Moore's vote), and its lead.
+    lot: LotId,
+    lead: u32,
+}
+
+impl Tally {
+    fn count(&mut self, person: &Person) {
+        self.sum = [self.sum[0] + i64::from(person.place.x), self.sum[1] + i64::from(person.place.y)];
+        self.bodies += 1;
+        if self.lead == 0 {
+            self.lot = person.lot;
+        }
+        self.lead = if self.lot == person.lot { self.lead + 1 } else { self.lead - 1 };
+    }
+
+    fn parcel(self, label: u32) -> Parcel {
+        let [x, y] = self.sum.map(|sum| (sum / i64::from(self.bodies)) as i32);
+        Parcel { centre: Place { x, y }, weight: self.bodies, piece: self.lot.0, label }
+    }
+}

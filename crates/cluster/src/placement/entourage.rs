@@ -4,7 +4,9 @@
 //! counts as divided while even one newcomer has another owner. So those who are near an island, or are
 //! running at it, are placed with it before they touch.
 
-use quayside_world::{Bounds, Groups, units};
+use std::cmp::Reverse;
+
+use quayside_world::{Bounds, Groups, Place, units};
 
 use super::census::Person;
 
@@ -12,30 +14,69 @@ use super::census::Person;
 const TICKS_AHEAD: i32 = 15;
 /// How far off a runner can be who arrives within that time.
 const RUN_UP: i32 = units(2.0);
-const CLOSE: i32 = units(0.6);
 /// Bodies are looked up in rows this deep.
 const ROW: i32 = units(2.0);
 
-/// Joins each body of a group with those who will pass close to it, the closest first. No group grows
+/// An island that is to be kept whole.
+struct Host {
+    root: u32,
+    size: u32,
+    bounds: Bounds,
+    velocity_sum: [i64; 2],
+}
+
+/// Joins each group of two or more with those who may soon touch it, the largest first. No group grows
 /// past `most`.
 pub fn gather(people: &[Person], groups: &mut Groups, most: u32) {
     let rows = Rows::of(people);
-    let mut encounters = Vec::new();
-    for (a, person) in (0..).zip(people).filter(|&(index, _)| groups.size(index) > 1) {
-        let near = rows.within(Bounds::at(person.place).grown(RUN_UP + CLOSE));
-        let misses = near.map(|b| (miss(person, &people[b as usize]), a, b));
-        encounters.extend(misses.filter(|&(miss, ..)| miss < CLOSE));
+    for host in hosts(people, groups) {
+        let (near, most) = (host.bounds.grown(host.margin()), most.min(host.largest_party()));
+        let velocity = host.velocity_sum.map(|sum| (sum / i64::from(host.size)) as i32);
+        for index in rows.within(near.grown(RUN_UP)) {
+            let person = &people[index as usize];
+            let after = |ticks| seen_from(velocity, person, ticks);
+            if [0, TICKS_AHEAD / 2, TICKS_AHEAD].into_iter().any(|ticks| near.contains(after(ticks))) {
+                groups.join_up_to(most, host.root, index);
+            }
+        }
     }
-    encounters.sort_unstable();
-    encounters.into_iter().for_each(|(_, a, b)| groups.join_up_to(most, a, b));
 }
 
-/// The least distance between two people who keep their velocities.
-fn miss(a: &Person, b: &Person) -> i32 {
-    let [x, y] = [b.place.x - a.place.x, b.place.y - a.place.y].map(|units| units as f32);
-    let [u, v] = [0, 1].map(|axis| f32::from(b.velocity[axis]) - f32::from(a.velocity[axis]));
-    let ticks = (-(x * u + y * v) / (u * u + v * v + 1.0)).clamp(0.0, TICKS_AHEAD as f32);
-    (x + u * ticks).hypot(y + v * ticks) as i32
+fn hosts(people: &[Person], groups: &mut Groups) -> Vec<Host> {
+    let (mut hosts, mut host_of_root) = (Vec::new(), vec![None; people.len()]);
+    for (index, person) in (0..).zip(people) {
+        let (root, size, bounds) = (groups.root(index), groups.size(index), Bounds::at(person.place));
+        if size > 1 {
+            let at = *host_of_root[root as usize].get_or_insert_with(|| {
+                hosts.push(Host { root, size, bounds, velocity_sum: [0; 2] });
+                hosts.len() as u32 - 1
+            });
+            let host = &mut hosts[at as usize];
+            host.bounds = host.bounds.union(bounds);
+            host.velocity_sum = [0, 1].map(|axis| host.velocity_sum[axis] + i64::from(person.velocity[axis]));
+        }
+    }
+    hosts.sort_by_key(|host| Reverse(host.size));
+    hosts
+}
+
+impl Host {
+    /// A body's width, and more for a larger island, which has more to lose by one who changes their mind.
+    fn margin(&self) -> i32 {
+        units((0.4 + 0.07 * f64::from(self.size).sqrt()).min(2.5))
+    }
+
+    /// Without a bound, the entourages of small islands in a thick crowd would chain into one great
+    /// parcel, of another shape in every survey.
+    fn largest_party(&self) -> u32 {
+        8 * self.size + 200
+    }
+}
+
+/// Where someone will be after `ticks`, as seen from an island that has this velocity.
+fn seen_from(velocity: [i32; 2], person: &Person, ticks: i32) -> Place {
+    let [east, north] = [0, 1].map(|axis| (i32::from(person.velocity[axis]) - velocity[axis]) * ticks);
+    Place { x: person.place.x.saturating_add(east), y: person.place.y.saturating_add(north) }
 }
 
 /// Everyone's row, x and index, sorted.

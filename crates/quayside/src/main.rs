@@ -3,6 +3,7 @@
 mod init;
 mod keys;
 mod progress;
+mod rehearse;
 mod replay;
 mod run;
 mod sizing;
@@ -24,6 +25,7 @@ use tracing_subscriber::EnvFilter;
 #[command(name = "quayside", version)]
 enum Command {
     Up(up::Options),
+    Rehearse(rehearse::Options),
     Ticket(ticket::Options),
     Init(init::Options),
     Keys(keys::Options),
@@ -37,6 +39,7 @@ fn main() -> ExitCode {
     start_logging();
     let outcome = match command {
         Command::Up(options) => options.run(),
+        Command::Rehearse(options) => options.run(),
         Command::Ticket(options) => options.run(),
         Command::Init(options) => options.run(),
         Command::Keys(options) => options.run(),

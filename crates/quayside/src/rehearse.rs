@@ -1,0 +1,58 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quayside_rehearsal::manifest::RunFolder;
+use quayside_rehearsal::run::{Onlooker, Rehearsal};
+use quayside_rehearsal::scenario::Scenario;
+use quayside_server::config::Size;
+use quayside_server::misuse;
+
+use crate::progress::Progress;
+use crate::sizing::Sizing;
+
+/// Plays a scenario, with its faults, against a cluster on this computer, and checks every promise.
+///
+/// It writes DIR/report.json and DIR/report.html, and leaves no process behind.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside rehearse scenarios/club.toml --nodes 8 --out runs/club")]
+pub struct Options {
+    /// The scenario
+    file: PathBuf,
+    #[command(flatten)]
+    sizing: Sizing,
+    /// The folder for the record and the report. An earlier rehearsal in it is replaced
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Let K players share a connection, each still with its own delay, inputs and view
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    players_per_connection: u32,
+    /// In place of the scenario's seed
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut scenario = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let rehearsal = Rehearsal {
+            program: std::env::current_exe()?,
+            folder: RunFolder(self.out),
+            size: self.sizing.or(Size::for_this_computer(self.sizing.nodes, scenario.players())),
+            players_per_connection: self.players_per_connection,
+            scenario,
+        };
+        rehearsal.play(&self.file, &mut Progress::new())?;
+        anyhow::bail!("this build has no check")
+    }
+}
+
+impl Onlooker for Progress {
+    fn standing(&mut self, line: String) {
+        self.show(|| line);
+    }
+
+    fn news(&mut self, line: String) {
+        self.say(&line);
+    }
+}

@@ -1,0 +1,105 @@
+//! How the cluster stands, as far as its parts' records tell while they are being written.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use quayside_cluster::address::{Group, NodeId};
+use quayside_cluster::{Address, Event};
+use quayside_server::Config;
+use quayside_server::recorder::{Reader, Recorded};
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+/// What a node last said of its bodies holds for this long.
+const OWNING_LASTS: Duration = Duration::from_secs(1);
+
+pub struct Watch {
+    readers: BTreeMap<Address, Reader>,
+    /// When each part that believes that it leads began to.
+    claims: BTreeMap<Address, Time>,
+    /// How many bodies each node owned, and when.
+    owned: BTreeMap<NodeId, (u32, Time)>,
+    /// The last final tick that each gate has heard of.
+    pub heard: BTreeMap<Address, Tick>,
+    /// The latest plan that moves bodies: when it was proposed, and whom it involves.
+    pub proposal: Option<(Time, Vec<NodeId>)>,
+    pub alarms: Vec<String>,
+}
+
+impl Watch {
+    pub fn new(config: &Config, folder: &Path) -> Watch {
+        Watch {
+            readers: config.parts.keys().map(|&part| (part, Reader::new(folder, part))).collect(),
+            claims: BTreeMap::new(),
+            owned: BTreeMap::new(),
+            heard: config.gates().map(|(gate, _)| (gate, Tick::OPENING)).collect(),
+            proposal: None,
+            alarms: Vec::new(),
+        }
+    }
+
+    /// Reads what the chosen parts have added.
+    pub fn follow(&mut self, chosen: impl Fn(Address) -> bool) -> io::Result<()> {
+        let mut news = Vec::new();
+        for (&part, reader) in self.readers.iter_mut().filter(|(part, _)| chosen(**part)) {
+            news.push((part, reader.read()?));
+        }
+        for (part, records) in news {
+            records.into_iter().for_each(|recorded| self.note(part, recorded));
+        }
+        Ok(())
+    }
+
+    /// Whatever the part claimed has ended with its process.
+    pub fn forget(&mut self, part: Address) {
+        self.claims.remove(&part);
+    }
+
+    /// Of each group, the replica that took the lead last. One that is cut off may still believe it leads.
+    pub fn log_leaders(&self) -> Vec<Address> {
+        let mut leaders = BTreeMap::<Group, (Time, Address)>::new();
+        for (&part, &since) in &self.claims {
+            if let Address::Log(group, _) = part {
+                let latest = leaders.entry(group).or_insert((since, part));
+                *latest = (since, part).max(*latest);
+            }
+        }
+        leaders.into_values().map(|(_, part)| part).collect()
+    }
+
+    pub fn leading_director(&self) -> Option<Address> {
+        let directors = self.claims.iter().filter(|(part, _)| matches!(part, Address::Director(_)));
+        directors.max_by_key(|(_, since)| **since).map(|(&part, _)| part)
+    }
+
+    pub fn bodies_of(&self, node: NodeId, now: Time) -> u32 {
+        self.owned.get(&node).filter(|(_, at)| now.since(*at) < OWNING_LASTS).map_or(0, |&(bodies, _)| bodies)
+    }
+
+    /// How many nodes own bodies.
+    pub fn owners(&self, now: Time) -> usize {
+        self.owned.keys().filter(|&&node| self.bodies_of(node, now) > 0).count()
+    }
+
+    pub fn last_final(&self) -> Tick {
+        self.heard.values().copied().max().unwrap_or(Tick::OPENING)
+    }
+
+    fn note(&mut self, part: Address, Recorded { at, event, .. }: Recorded) {
+        match (event, part) {
+            (Event::Leads(true), _) => drop(self.claims.insert(part, at)),
+            (Event::Leads(false), _) => self.forget(part),
+            (Event::Stepped { bodies, owner: true, .. }, Address::Sim(node)) => {
+                self.owned.insert(node, (bodies, at));
+            }
+            (Event::HeardFinal { tick, .. }, _) => drop(self.heard.insert(part, tick)),
+            (Event::Proposed { involves, .. }, _) if !involves.is_empty() => {
+                self.proposal = Some((at, involves))
+            }
+            (Event::Alarm { tick, what }, _) => self.alarms.push(format!("{part}, in tick {tick}: {what}")),
+            _ => {}
+        }
+    }
+}

@@ -10,6 +10,7 @@ pub mod event;
 pub mod finality;
 pub mod follower;
 pub mod gate;
+pub mod log;
 pub mod message;
 pub mod packed;
 pub mod part;

@@ -6,6 +6,7 @@ pub mod config;
 pub mod drive;
 pub mod keys;
 pub mod launcher;
+pub mod log;
 pub mod mesh;
 mod misuse;
 pub mod process;

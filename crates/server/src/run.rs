@@ -21,7 +21,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
     tracing::info!(part = %me, time = shell.now().0, "started");
     match me {
-        Address::Log(..) => bail!("this build has no log"),
+        Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
         Address::Sim(_) => bail!("this build has no sim"),
 

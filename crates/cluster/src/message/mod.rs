@@ -3,6 +3,7 @@
 mod archive;
 mod clock;
 mod log;
+mod replica;
 mod scene;
 mod survey;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::archive::*;
 pub use self::clock::*;
 pub use self::log::*;
+pub use self::replica::*;
 pub use self::scene::*;
 pub use self::survey::*;
 use crate::control::Proposal;
@@ -43,6 +45,12 @@ messages! {
     Inputs,
     PullOrders,
     Bulletin,
+
+    // Within the log.
+    Caucus,
+    Progress,
+    Inquiry,
+    Findings,
 
     // With the directors.
     Subscribe,

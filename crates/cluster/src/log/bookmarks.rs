@@ -1,0 +1,65 @@
+//! Where old ticks are in the log, and where the log may be cut.
+
+use std::collections::VecDeque;
+
+use quayside_world::Tick;
+
+use super::Base;
+use crate::control::Notice;
+
+/// Ticks to a bookmark. While the archive is away the bookmarks alone grow, by 170 KB an hour.
+const STRIDE: u64 = 5;
+const MOST_BASES: usize = 4;
+
+#[derive(Debug, Default)]
+pub struct Bookmarks {
+    /// The log may lack some of this tick, and of earlier ones.
+    cut_through: Tick,
+    /// The first stride in `entries`.
+    first: u64,
+    /// For each stride of ticks: the first entry that tells of it, or of a later one.
+    entries: VecDeque<u64>,
+    /// Oldest first, each with the last tick that the entries which it stands for tell of.
+    bases: VecDeque<(Tick, Base)>,
+}
+
+impl Bookmarks {
+    pub fn after(cut_through: Tick) -> Bookmarks {
+        Bookmarks { cut_through, first: cut_through.0 / STRIDE, ..Bookmarks::default() }
+    }
+
+    pub fn note(&mut self, tick: Tick, entry: u64) {
+        while self.first + self.entries.len() as u64 <= tick.0 / STRIDE {
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// No entry before this one tells of `tick` or a later one. None if the log no longer has all of it.
+    pub fn first_entry(&self, tick: Tick) -> Option<u64> {
+        let stride = (tick > self.cut_through).then(|| tick.0 / STRIDE - self.first)?;
+        self.entries.get(stride as usize).copied()
+    }
+
+    /// While the archive is away the oldest few are kept and the newest, so it is soon freed when it is back.
+    pub fn offer_base(&mut self, reach: Tick, base: Base) {
+        self.bases.truncate(MOST_BASES - 1);
+        self.bases.push_back((reach, base));
+    }
+
+    /// The latest base that leaves every tick which a lane or the archive may still ask for.
+    pub fn take_base(&mut self, notice: &Notice) -> Option<Base> {
+        let needed = notice.kept.tick.min(notice.archived);
+        let spent = self.bases.partition_point(|&(reach, _)| reach < needed);
+        let (reach, base) = self.bases.drain(..spent).next_back()?;
+        self.cut_through = reach;
+        let strides = (reach.0 / STRIDE - self.first).min(self.entries.len() as u64);
+        self.entries.drain(..strides as usize);
+        self.first += strides;
+        // The first stride may have begun in an entry that is now cut.
+        self.entries
+            .iter_mut()
+            .take_while(|entry| **entry <= base.index)
+            .for_each(|entry| *entry = base.index + 1);
+        Some(base)
+    }
+}

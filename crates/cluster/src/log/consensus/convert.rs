@@ -1,0 +1,96 @@
+//! Between our plain types and the `raft` crate's.
+
+use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
+
+use crate::address::ReplicaId;
+use crate::log::{Base, Entry};
+use crate::message::RaftWord;
+
+/// All that replicas send each other. Proposals are never forwarded, and reads do not go through Raft.
+const KINDS: [MessageType; 10] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+    MessageType::MsgTimeoutNow,
+];
+
+/// Raft keeps 0 for nobody.
+pub fn raft_id(replica: ReplicaId) -> u64 {
+    u64::from(replica.0) + 1
+}
+
+pub fn replica(raft_id: u64) -> Option<ReplicaId> {
+    raft_id.checked_sub(1).map(|id| ReplicaId(id as u8))
+}
+
+pub fn entry_to_raft(Entry { index, term, data }: Entry) -> eraftpb::Entry {
+    eraftpb::Entry { index, term, data, ..eraftpb::Entry::default() }
+}
+
+pub fn entry_from_raft(entry: eraftpb::Entry) -> Entry {
+    Entry { index: entry.index, term: entry.term, data: entry.data }
+}
+
+pub fn base_to_raft(base: Base, members: &ConfState) -> Snapshot {
+    let mut snapshot = Snapshot { data: base.summary, ..Snapshot::default() };
+    let metadata = snapshot.mut_metadata();
+    (metadata.index, metadata.term) = (base.index, base.term);
+    metadata.set_conf_state(members.clone());
+    snapshot
+}
+
+pub fn base_from_raft(snapshot: &Snapshot) -> Option<Base> {
+    let metadata = snapshot.get_metadata();
+    (!snapshot.is_empty()).then(|| Base {
+        index: metadata.index,
+        term: metadata.term,
+        summary: snapshot.data.clone(),
+    })
+}
+
+pub fn word_from_raft(message: eraftpb::Message) -> RaftWord {
+    let kind = KINDS.iter().position(|&kind| kind == message.msg_type).expect("no other kind is ever sent");
+    RaftWord {
+        kind: kind as u8,
+        term: message.term,
+        log_term: message.log_term,
+        index: message.index,
+        commit: message.commit,
+        commit_term: message.commit_term,
+        reject: message.reject,
+        reject_hint: message.reject_hint,
+        base: base_from_raft(message.get_snapshot()),
+        context: message.context,
+        entries: message.entries.into_iter().map(entry_from_raft).collect(),
+    }
+}
+
+pub fn word_to_raft(
+    word: RaftWord,
+    from: ReplicaId,
+    to: ReplicaId,
+    members: &ConfState,
+) -> Option<eraftpb::Message> {
+    Some(eraftpb::Message {
+        msg_type: *KINDS.get(usize::from(word.kind))?,
+        from: raft_id(from),
+        to: raft_id(to),
+        term: word.term,
+        log_term: word.log_term,
+        index: word.index,
+        commit: word.commit,
+        commit_term: word.commit_term,
+        reject: word.reject,
+        reject_hint: word.reject_hint,
+        context: word.context,
+        entries: word.entries.into_iter().map(entry_to_raft).collect(),
+        snapshot: word.base.map(|base| base_to_raft(base, members)).into(),
+        ..eraftpb::Message::default()
+    })
+}

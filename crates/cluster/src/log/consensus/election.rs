@@ -1,0 +1,230 @@
+//! Who leads. Raft's own timers are never run: they count ticks where we need time, and draw from a
+//! generator that no seed reaches. Replicas stand in a fixed order instead, which also avoids split votes.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+use raft::{SnapshotStatus, StateRole};
+
+use super::Consensus;
+use super::convert::{raft_id, replica};
+use super::pulse::BEAT;
+use crate::Outbox;
+use crate::address::ReplicaId;
+use crate::log::Job;
+
+/// A follower that has heard its leader this lately helps nobody to replace it.
+pub const LEASE: Duration = Duration::from_millis(30);
+/// The first in line stands after this much silence, and each of the others one step later.
+const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
+const STEP: Duration = Duration::from_millis(15);
+/// A replica that would lead badly stands only when the others have had their turn.
+const RELUCTANCE: Duration = Duration::from_millis(200);
+/// A ballot needs two syncs in a row, and is given this long. Each that fails doubles it, three times.
+const BALLOT: Duration = Duration::from_millis(60);
+/// A leader that has not heard a majority for this long stands down.
+const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
+/// Nothing can be proposed during a handover, so it is soon given up.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(40);
+const BETWEEN_HANDOVERS: Duration = Duration::from_millis(200);
+/// A leader that lags by this much hands over to a follower that lags by a third as much.
+const SLOW: Duration = Duration::from_millis(8);
+/// One write that takes this long counts as a failing disk.
+pub const STUCK: Duration = Duration::from_millis(300);
+/// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
+const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
+const BASE_PATIENCE: Duration = Duration::from_millis(500);
+const BEATS_BETWEEN_STANDINGS: u64 = 5;
+
+/// What this replica has noticed of another.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peer {
+    /// When it last answered us as a follower.
+    pub followed: Time,
+    /// When we last sent it a base.
+    pub based: Time,
+}
+
+#[derive(Debug)]
+pub struct Election {
+    /// The replica that leads when all are well.
+    pub favourite: ReplicaId,
+    pub last_leader: Option<ReplicaId>,
+    pub heard_leader: Time,
+    /// Silence is counted from here.
+    pub quiet_since: Option<Time>,
+    /// Ballots that this replica has stood or voted in since it last had a leader.
+    pub ballots: u32,
+    pub peers: Vec<Peer>,
+    pub draining: bool,
+    handover_began: Time,
+    favourite_ailed: Time,
+    beats: u64,
+}
+
+impl Election {
+    pub fn new(favourite: ReplicaId, replicas: u8) -> Election {
+        Election {
+            favourite,
+            last_leader: None,
+            heard_leader: Time::default(),
+            quiet_since: None,
+            ballots: 0,
+            peers: vec![Peer::default(); replicas.into()],
+            draining: false,
+            handover_began: Time::default(),
+            favourite_ailed: Time::default(),
+            beats: 0,
+        }
+    }
+
+    /// Time in which this process did not run, or that its clock jumped, says nothing about the others.
+    fn excuse(&mut self, stall: Duration) {
+        self.quiet_since = self.quiet_since.map(|since| since + stall);
+        self.peers.iter_mut().for_each(|peer| peer.followed = peer.followed + stall);
+    }
+}
+
+impl Consensus {
+    pub fn keep_time(&mut self, now: Time, out: &mut Outbox<Job>) {
+        if let Some(late) = self.pulse.beat(now) {
+            if late > BEAT {
+                self.election.excuse(late);
+            }
+            self.election.beats += 1;
+            if self.election.beats.is_multiple_of(BEATS_BETWEEN_STANDINGS) || self.trust.is_suspect() {
+                self.others().for_each(|other| self.tell_standing(now, other, out));
+            }
+            self.lead(now);
+        }
+        if self.term_led().is_some() || !self.trust.is_trusted() {
+            self.election.quiet_since = Some(now);
+            self.election.favourite_ailed = self.election.favourite_ailed.max(self.election.heard_leader);
+        }
+        let since = self.election.quiet_since.get_or_insert(now);
+        *since = now.min(*since);
+        if self.stands_at().is_some_and(|due| now >= due) {
+            self.stand(now);
+        }
+    }
+
+    pub(super) fn stands_at(&self) -> Option<Time> {
+        let election = &self.election;
+        let replicas = self.layout.replicas;
+        let first = election.last_leader.map_or(election.favourite, |last| self.layout.replica_after(last));
+        let place = u32::from((self.me.0 + replicas - first.0) % replicas);
+        let wait = match election.ballots {
+            0 => FIRST_STANDS_AFTER + STEP * place,
+            ballots => (BALLOT + STEP * place) * (1 << (ballots - 1).min(3)),
+        };
+        let reluctance =
+            if election.draining || self.is_slower_than_another() { RELUCTANCE } else { Duration::ZERO };
+        election.quiet_since.filter(|_| self.may_stand()).map(|since| since + wait + reluctance)
+    }
+
+    pub(super) fn may_stand(&self) -> bool {
+        let raft = &self.node.raft;
+        let settled = raft.raft_log.applied >= raft.store().base_index() && self.node.snap().is_none();
+        self.trust.is_trusted() && raft.state != StateRole::Leader && settled && !self.scribe.is_failing()
+    }
+
+    pub(super) fn stand(&mut self, now: Time) {
+        self.election.quiet_since = Some(now);
+        self.node.campaign().expect("standing is a local step");
+    }
+
+    /// How well this replica would lead, if it would.
+    pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
+        let able = self.trust.is_trusted() && !self.disk_is_failing(now) && !self.election.draining;
+        able.then(|| self.pulse.lag_at_worst())
+    }
+
+    pub(super) fn disk_is_failing(&self, now: Time) -> bool {
+        self.scribe.is_failing() || self.scribe.busy_for(now) > STUCK
+    }
+
+    fn lag_of(&self, other: ReplicaId) -> Option<Duration> {
+        self.trust.standing(other)?.lag
+    }
+
+    fn is_far_slower_than(&self, other: ReplicaId) -> bool {
+        let lag = self.pulse.lag_at_best();
+        lag > SLOW && self.lag_of(other).is_some_and(|theirs| theirs * 3 < lag)
+    }
+
+    fn is_slower_than_another(&self) -> bool {
+        let mut rivals = self.others().filter(|&other| Some(other) != self.election.last_leader);
+        rivals.any(|other| self.is_far_slower_than(other))
+    }
+
+    /// A leader's work in one beat.
+    fn lead(&mut self, now: Time) {
+        let Some(term) = self.term_led() else { return };
+        let following = self.others().filter(|other| self.has_followed(now, *other, QUORUM_PATIENCE)).count();
+        if following < usize::from(self.layout.replicas / 2) {
+            return self.node.raft.become_follower(term, raft::INVALID_ID);
+        }
+        self.node.ping();
+        for other in self.others() {
+            if now.since(self.election.peers[other.index()].based) > BASE_PATIENCE {
+                // Raft ignores this unless it is still waiting to hear that a base has arrived.
+                self.node.report_snapshot(raft_id(other), SnapshotStatus::Failure);
+            }
+        }
+        let since_handover = now.since(self.election.handover_began);
+        if since_handover > HANDOVER_PATIENCE {
+            self.node.raft.abort_leader_transfer();
+        }
+        if let Some(heir) = self.heir(now).filter(|_| since_handover > BETWEEN_HANDOVERS) {
+            self.election.handover_began = now;
+            self.election.favourite_ailed = now;
+            self.node.transfer_leader(raft_id(heir));
+        } else if self.scribe.is_failing() && since_handover > BETWEEN_HANDOVERS {
+            // With no heir to take it, the lead would only pile up entries that cannot be written.
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
+        now.since(self.election.peers[other.index()].followed) < within
+    }
+
+    /// The follower that should lead instead of this replica, if one should.
+    fn heir(&mut self, now: Time) -> Option<ReplicaId> {
+        let favourite = self.election.favourite;
+        let own_lag = self.pulse.lag_at_worst();
+        let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(own_lag * 2));
+        if !keeps_up || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
+            self.election.favourite_ailed = now;
+        }
+        let best = self.others().filter(|&other| self.could_take_over(now, other));
+        let best = best.min_by_key(|&other| self.lag_of(other))?;
+        if self.offered_lag(now).is_none() || self.is_far_slower_than(best) {
+            return Some(best);
+        }
+        let proven = now.since(self.election.favourite_ailed) > FAVOURITE_PROVES_ITSELF;
+        (proven && self.could_take_over(now, favourite)).then_some(favourite)
+    }
+
+    fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
+        /// Entries that may simply be on their way.
+        const IN_FLIGHT: u64 = 8;
+        let raft = &self.node.raft;
+        let matched = raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched);
+        let level = matched + IN_FLIGHT >= raft.raft_log.committed;
+        level && self.lag_of(other).is_some() && self.has_followed(now, other, LEASE)
+    }
+
+    /// Who to send a gate to.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        replica(self.node.raft.leader_id)
+    }
+
+    pub fn drain(&mut self) {
+        self.election.draining = true;
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.term_led().is_none()
+    }
+}

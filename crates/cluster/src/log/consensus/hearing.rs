@@ -1,0 +1,117 @@
+//! Decides which of another replica's words Raft gets to hear.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+
+use super::Consensus;
+use super::convert::{self, raft_id};
+use super::election::LEASE;
+use crate::address::ReplicaId;
+use crate::log::Job;
+use crate::message::{Caucus, LogEnd, Standing, Word};
+use crate::{Address, Outbox};
+
+impl Consensus {
+    pub fn hear(&mut self, now: Time, from: Address, caucus: Caucus, out: &mut Outbox<Job>) {
+        let Address::Log(group, from) = from else { return };
+        if group != self.group {
+            return;
+        }
+        let news = self.trust.compare(from, &caucus.lives);
+        for &other in &news.reborn {
+            self.disregard_past_of(other);
+            self.tell_standing(now, other, out);
+        }
+        match caucus.word {
+            _ if !news.current => {}
+            Word::Standing(standing) => self.hear_standing(from, standing),
+            Word::Raft(word) => {
+                let message = convert::word_to_raft(word, from, self.me, self.node.store().members());
+                if let Some(message) = message.filter(|message| self.admits(now, message)) {
+                    self.step(now, from, message);
+                }
+            }
+        }
+    }
+
+    pub(super) fn tell_standing(&self, now: Time, to: ReplicaId, out: &mut Outbox<Job>) {
+        let raft = &self.node.raft;
+        let standing = Standing {
+            term: raft.term,
+            last: self.log_end(raft.raft_log.last_index()),
+            trusted: self.trust.is_trusted(),
+            lag: self.offered_lag(now),
+        };
+        out.messages.push(self.envelope(to, Word::Standing(standing)));
+    }
+
+    /// Its new life may not hold what its last one acknowledged, nor know whom that voted for.
+    fn disregard_past_of(&mut self, other: ReplicaId) {
+        let raft = &mut self.node.raft;
+        match raft.state {
+            StateRole::Leader => {
+                let fresh = raft::Progress::new(raft.raft_log.last_index() + 1, raft.max_inflight);
+                *raft.mut_prs().get_mut(raft_id(other)).expect("the members never change") = fresh;
+            }
+            StateRole::Candidate => raft.become_follower(raft.term, raft::INVALID_ID),
+            StateRole::PreCandidate | StateRole::Follower => {}
+        }
+    }
+
+    fn hear_standing(&mut self, from: ReplicaId, standing: Standing) {
+        let Some(term) = self.trust.hear(from, standing) else { return };
+        let raft = &mut self.node.raft;
+        raft.become_follower(term.max(raft.term), raft::INVALID_ID);
+        // An earlier life may have voted in this term. A vote for ourselves is one that nobody else gets.
+        raft.vote = raft.id;
+    }
+
+    fn admits(&self, now: Time, message: &eraftpb::Message) -> bool {
+        let their_log = LogEnd { term: message.log_term, index: message.index };
+        match message.msg_type {
+            _ if self.trust.is_suspect() => false,
+            MessageType::MsgRequestPreVote => self.trust.may_vote_for(their_log) && !self.has_leader(now),
+            MessageType::MsgRequestVote => self.trust.may_vote_for(their_log),
+            MessageType::MsgTimeoutNow => self.may_stand(),
+            // They would pile up in memory.
+            MessageType::MsgAppend | MessageType::MsgSnapshot => !self.disk_is_failing(now),
+            _ => true,
+        }
+    }
+
+    fn has_leader(&self, now: Time) -> bool {
+        self.term_led().is_some() || now.since(self.election.heard_leader) < LEASE
+    }
+
+    fn step(&mut self, now: Time, from: ReplicaId, message: eraftpb::Message) {
+        let (kind, term) = (message.msg_type, message.term);
+        let their_log = LogEnd { term: message.log_term, index: message.index };
+        let ballot = (self.node.raft.term, self.node.raft.vote);
+        let led = self.term_led();
+        self.node.step(message).expect("only messages between members get here");
+
+        let raft = &self.node.raft;
+        let election = &mut self.election;
+        if raft.leader_id == raft_id(from) && term == raft.term {
+            (election.heard_leader, election.quiet_since) = (now, Some(now));
+            (election.last_leader, election.ballots) = (Some(from), 0);
+        } else if raft.state == StateRole::Leader && led.is_none() {
+            (election.last_leader, election.ballots) = (Some(self.me), 0);
+            election.peers.iter_mut().for_each(|peer| peer.followed = now);
+        } else if raft.state == StateRole::Leader && term == raft.term {
+            election.peers[from.index()].followed = now;
+        } else if raft.vote != raft::INVALID_ID && ballot != (raft.term, raft.vote) {
+            (election.quiet_since, election.ballots) = (Some(now), election.ballots + 1);
+        }
+        // The first in line has the shorter log, so there is no use in waiting for it.
+        let outdone =
+            kind == MessageType::MsgRequestPreVote && their_log < self.log_end(raft.raft_log.last_index());
+        let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
+        if outdone && self.election.ballots == 0 && quiet >= LEASE && self.may_stand() {
+            self.stand(now);
+        }
+    }
+}

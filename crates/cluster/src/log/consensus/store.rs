@@ -1,0 +1,186 @@
+//! The log as Raft sees it: the newest entries in memory, and the rest fetched from disk when asked for.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::io;
+
+use raft::eraftpb::{self, ConfState, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use super::convert;
+use crate::log::{Base, Disk, Entry, Pledge, Settings, Shelf, disk};
+
+/// About two seconds of a shard's entries, so that a follower that merely stumbles needs no read.
+const CACHED_ENTRIES: usize = 256;
+
+pub struct Store {
+    members: ConfState,
+    /// As it was found at the start.
+    pledge: Pledge,
+    base: Base,
+    last: u64,
+    /// The first index of each term after the base, with that term.
+    terms: Vec<(u64, u64)>,
+    /// The end of the log. It holds at least all that is not yet both synced and applied.
+    cached: VecDeque<Entry>,
+    /// The last run of older entries that was read.
+    fetched: VecDeque<Entry>,
+    /// An older entry that Raft has asked for in vain.
+    wanted: Cell<Option<u64>>,
+}
+
+impl Store {
+    /// Reads the whole log, and hands each entry that is known to be committed to `apply`.
+    pub fn load(
+        settings: &Settings,
+        shelf: Shelf,
+        disk: &mut impl Disk,
+        mut apply: impl FnMut(&Entry),
+    ) -> io::Result<Store> {
+        let mut store = Store {
+            members: ConfState::from((1..=u64::from(settings.layout.replicas), [])),
+            pledge: shelf.pledge,
+            base: Base::default(),
+            last: 0,
+            terms: Vec::new(),
+            cached: VecDeque::new(),
+            fetched: VecDeque::new(),
+            wanted: Cell::new(None),
+        };
+        store.reset(shelf.base.unwrap_or_default());
+        for entry in disk::entries(disk, store.last + 1) {
+            let entry = entry?;
+            if entry.index <= store.pledge.commit {
+                apply(&entry);
+            }
+            store.append(entry);
+            store.release(store.pledge.commit);
+        }
+        store.pledge.commit = store.pledge.commit.clamp(store.base.index, store.last);
+        Ok(store)
+    }
+
+    /// How far `load` applied.
+    pub fn first_commit(&self) -> u64 {
+        self.pledge.commit
+    }
+
+    pub fn members(&self) -> &ConfState {
+        &self.members
+    }
+
+    pub fn base_index(&self) -> u64 {
+        self.base.index
+    }
+
+    /// Replaces every entry from this one's index on.
+    pub fn append(&mut self, entry: Entry) {
+        assert!(self.base.index < entry.index && entry.index <= self.last + 1, "a hole in the log");
+        if entry.index <= self.last {
+            self.cached.retain(|kept| kept.index < entry.index);
+            self.terms.retain(|&(first, _)| first < entry.index);
+            self.fetched.clear();
+        }
+        if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
+            self.terms.push((entry.index, entry.term));
+        }
+        self.last = entry.index;
+        self.cached.push_back(entry);
+    }
+
+    /// Drops every entry.
+    pub fn reset(&mut self, base: Base) {
+        self.last = base.index;
+        self.base = base;
+        self.terms.clear();
+        self.cached.clear();
+        self.fetched.clear();
+    }
+
+    pub fn compact(&mut self, base: Base) {
+        let spent = self.terms.partition_point(|&(first, _)| first <= base.index);
+        self.terms.drain(..spent.saturating_sub(1));
+        self.base = base;
+    }
+
+    /// Entries up to `index` are synced and applied, and need not stay in memory.
+    pub fn release(&mut self, index: u64) {
+        while self.cached.len() > CACHED_ENTRIES && self.cached[0].index <= index {
+            self.cached.pop_front();
+        }
+    }
+
+    /// The entries after `after` up to `through`, which must not have been released.
+    pub fn unreleased(&self, after: u64, through: u64) -> impl Iterator<Item = &Entry> {
+        let skipped = self.cached.len() - (self.last - after) as usize;
+        self.cached.range(skipped..).take((through - after) as usize)
+    }
+
+    pub fn wants(&self) -> bool {
+        self.wanted.get().is_some()
+    }
+
+    pub fn take_wanted(&mut self) -> Option<u64> {
+        self.wanted.take()
+    }
+
+    pub fn offer(&mut self, entries: Vec<Entry>) {
+        // They may have been overwritten while they were being read.
+        let current = |entry: &Entry| self.term(entry.index).is_ok_and(|term| term == entry.term);
+        self.fetched = entries.into_iter().take_while(current).collect();
+    }
+}
+
+impl Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Pledge { term, vote, commit } = self.pledge;
+        Ok(RaftState::new(HardState { term, vote, commit, ..HardState::default() }, self.members.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let from_low = |run: &VecDeque<Entry>| {
+            let skipped = low.checked_sub(run.front()?.index)? as usize;
+            (skipped < run.len()).then_some(skipped)
+        };
+        let held =
+            [&self.cached, &self.fetched].into_iter().find_map(|run| Some(run.range(from_low(run)?..)));
+        let Some(held) = held else {
+            self.wanted.set(Some(low));
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        };
+        let (most, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let fitting = held.take((high - low) as usize).take_while(|entry| {
+            let fits = size <= most;
+            size += entry.data.len() as u64;
+            fits
+        });
+        Ok(fitting.cloned().map(convert::entry_to_raft).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index {
+            _ if index < self.base.index => Err(StorageError::Compacted.into()),
+            _ if index == self.base.index => Ok(self.base.term),
+            _ if index > self.last => Err(StorageError::Unavailable.into()),
+            _ => Ok(self.terms[self.terms.partition_point(|&(first, _)| first <= index) - 1].1),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(convert::base_to_raft(self.base.clone(), &self.members))
+    }
+}

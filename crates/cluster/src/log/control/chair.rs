@@ -1,0 +1,130 @@
+//! What only the control group's leader does: it draws up each entry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quayside_world::{BodyId, RULES_VERSION, Roster};
+
+use super::door::{Door, Replies};
+use super::pace::Due;
+use super::presence::Presence;
+use super::state::{Minutes, State};
+use crate::control::{Handoff, LotId, Orders, Proposal};
+use crate::log::{Job, Settings};
+use crate::message::Usher;
+use crate::{Address, Outbox};
+
+const MOST_PROPOSALS: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Chair {
+    pub door: Door,
+    presence: Presence,
+    proposals: Vec<(Address, Proposal)>,
+    /// What to say when the entry that is on its way has been committed, if one is.
+    in_flight: Option<Replies>,
+}
+
+impl Chair {
+    pub fn usher(&mut self, gate: Address, usher: Usher, state: &State) {
+        let returning = usher.joins.iter().filter_map(|(player, _)| state.bodies.get(player).copied());
+        self.presence.name(usher.present.into_iter().chain(returning));
+        usher.joins.into_iter().for_each(|(player, area)| self.door.knock(gate, player, area));
+        usher.leaves.into_iter().for_each(|(player, body)| self.door.leave(gate, player, body));
+    }
+
+    pub fn receive(&mut self, from: Address, proposal: Proposal) {
+        let proposal = (from, proposal);
+        if self.proposals.len() < MOST_PROPOSALS && self.proposals.last() != Some(&proposal) {
+            self.proposals.push(proposal);
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    /// The next entry, if there is anything to log. It must then be proposed.
+    pub fn draw_up(&mut self, due: Option<Due>, state: &State, settings: &Settings) -> Option<Minutes> {
+        self.proposals.retain(|(from, proposal)| state.would_heed(*from, proposal));
+        let mut minutes = Minutes { proposals: std::mem::take(&mut self.proposals), ..Minutes::default() };
+        let mut replies = Replies::new();
+        if let Some(due) = due {
+            let first = match state.notice {
+                None => opening(settings),
+                Some(_) => self.next_orders(state, settings.capacity, &mut minutes, &mut replies),
+            };
+            let unchanged = Orders { plan: first.plan, rosters: first.rosters.clone(), ..Orders::default() };
+            let later =
+                first.tick.next().through(due.through).map(|tick| Orders { tick, ..unchanged.clone() });
+            let first = Orders { schedule: due.schedule, ..first };
+            minutes.orders = std::iter::once(first).chain(later).map(Arc::new).collect();
+        } else if minutes.proposals.is_empty() {
+            return None;
+        }
+        self.in_flight = Some(replies);
+        Some(minutes)
+    }
+
+    pub fn committed(&mut self, out: &mut Outbox<Job>) {
+        let replies = self.in_flight.take().expect("a leader's entries are all its own");
+        replies.into_iter().for_each(|(gate, ushered)| out.send(gate, ushered));
+    }
+
+    fn next_orders(
+        &mut self,
+        state: &State,
+        capacity: u32,
+        minutes: &mut Minutes,
+        replies: &mut Replies,
+    ) -> Orders {
+        let (tick, notice, agenda) = (state.sealed.next(), state.open_notice(), &state.agenda);
+        minutes.leaving = self.presence.sweep(state);
+        self.door.log_leaves(state, minutes, replies);
+        minutes.leaving.sort_unstable();
+        let gone = self.door.take_gone(tick, state);
+        gone.iter().for_each(|&body| self.presence.forget(body));
+        let mut orders = Orders {
+            tick,
+            plan: state.plan,
+            handoffs: handoffs(state, &gone),
+            joins: self.door.admit(state, capacity, minutes, replies),
+            leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
+            cast: agenda.recast.then(|| notice.cast.clone()),
+            venue: agenda.rebuilt.then(|| (*notice.venue).clone()),
+            announced: agenda.announced.clone(),
+            ..Orders::default()
+        };
+        orders.rosters = rosters_after(&orders, state.rosters.clone(), notice.cast.roles.len());
+        orders
+    }
+}
+
+fn opening(settings: &Settings) -> Orders {
+    let tick = quayside_world::Tick::OPENING.next();
+    Orders { tick, rules: Some(RULES_VERSION), venue: Some(settings.venue.clone()), ..Orders::default() }
+}
+
+fn handoffs(state: &State, gone: &[BodyId]) -> Vec<Handoff> {
+    let mut moves = BTreeMap::<(LotId, LotId), Vec<BodyId>>::new();
+    for (&body, &taker) in state.agenda.takers.iter().filter(|(body, _)| gone.binary_search(body).is_err()) {
+        moves.entry((state.members[&body].lot, taker)).or_default().push(body);
+    }
+    moves.into_iter().map(|((giver, taker), bodies)| Handoff { giver, taker, bodies }).collect()
+}
+
+fn rosters_after(orders: &Orders, mut rosters: Vec<Roster>, lots: usize) -> Vec<Roster> {
+    rosters.resize(lots, Roster::default());
+    for Handoff { giver, taker, bodies } in &orders.handoffs {
+        rosters[giver.index()] = bodies.iter().fold(rosters[giver.index()], |roster, &body| roster - body);
+        rosters[taker.index()] = bodies.iter().fold(rosters[taker.index()], |roster, &body| roster + body);
+    }
+    for join in &orders.joins {
+        rosters[join.lot.index()] = rosters[join.lot.index()] + join.body;
+    }
+    for &(body, lot) in &orders.leaves {
+        rosters[lot.index()] = rosters[lot.index()] - body;
+    }
+    rosters.truncate(rosters.iter().rposition(|roster| !roster.is_empty()).map_or(0, |last| last + 1));
+    rosters
+}

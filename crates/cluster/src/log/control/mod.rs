@@ -1,0 +1,190 @@
+//! The control group: opens the world, lets bodies in and out, records plans, and seals each tick's orders.
+
+mod chair;
+mod door;
+mod pace;
+mod presence;
+mod state;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use quayside_wire::Time;
+use quayside_world::{RULES_VERSION, TICKS_PER_SECOND, Tick};
+
+use super::bookmarks::Bookmarks;
+use super::consensus::Consensus;
+use super::disk::Recall;
+use super::waiting::Waiting;
+use super::{Base, Entry, Job, Machine, Settings, encode};
+use crate::address::Group;
+use crate::control::Orders;
+use crate::message::{Bulletin, PullOrders};
+use crate::{Address, Event, Message, Outbox};
+use chair::Chair;
+use pace::Pace;
+use state::{Minutes, State};
+
+/// Older orders are read from disk, if anyone wants them.
+const TICKS_IN_MEMORY: usize = 30 * TICKS_PER_SECOND as usize;
+const MOST_ORDERS_IN_A_BULLETIN: usize = 60;
+const SUMMARY_EVERY: u64 = 20 * TICKS_PER_SECOND;
+
+pub struct Control {
+    settings: Settings,
+    state: State,
+    chair: Option<Chair>,
+    pace: Pace,
+    /// Of the last ticks to be sealed.
+    orders: VecDeque<Arc<Orders>>,
+    bookmarks: Bookmarks,
+    pulls: Waiting<PullOrders>,
+    /// A pull has come, or an entry has been applied, since the pulls were last looked at.
+    pulls_stirred: bool,
+}
+
+impl Control {
+    pub fn new(settings: Settings) -> Control {
+        Control {
+            pace: Pace::new(settings.layout.shards),
+            settings,
+            state: State::default(),
+            chair: None,
+            orders: VecDeque::new(),
+            bookmarks: Bookmarks::default(),
+            pulls: Waiting::default(),
+            pulls_stirred: false,
+        }
+    }
+
+    /// Proposes what is due, and returns when more will be.
+    fn propose(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
+        let fit = self.objection().is_none();
+        let Some(chair) = self.chair.as_mut().filter(|_| fit) else { return Time::NEVER };
+        let (sealed, schedule) =
+            (self.state.sealed, self.state.notice.as_ref().map(|notice| notice.schedule));
+        let inquiry_at = chair.door.inquire(now, self.settings.layout, &self.state, out);
+        if chair.is_waiting() || !log.may_propose() {
+            return inquiry_at;
+        }
+        match chair.draw_up(self.pace.due(now, sealed, schedule), &self.state, &self.settings) {
+            Some(minutes) => {
+                log.propose(encode(&minutes));
+                inquiry_at
+            }
+            None => inquiry_at.min(self.pace.next_seal(sealed, schedule)),
+        }
+    }
+
+    fn serve_pulls(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) {
+        let sealed = self.state.sealed;
+        let in_memory_from = sealed.next() - self.orders.len() as u64;
+        let mut put_off = false;
+        self.pulls.serve(now, |asker, pull| {
+            let notice = self.state.notice.clone().filter(|notice| notice.version > pull.notice);
+            let from = pull.from.filter(|&from| from <= sealed);
+            if notice.is_none() && from.is_none() {
+                return false;
+            }
+            let mut bulletin = Bulletin { notice, orders: Vec::new(), sealed, leader: log.leader() };
+            if let Some(from) = from.filter(|&from| from >= in_memory_from) {
+                let orders = self.orders.range(from.since(in_memory_from) as usize..);
+                bulletin.orders = orders.take(MOST_ORDERS_IN_A_BULLETIN).cloned().collect();
+            } else if let Some((from, first)) =
+                from.and_then(|from| Some((from, self.bookmarks.first_entry(from)?)))
+            {
+                let begun = log.recall(asker, first, Recall::Orders(from, bulletin), out);
+                put_off |= !begun;
+                return begun;
+            }
+            out.send(asker, bulletin);
+            true
+        });
+        self.pulls_stirred = put_off;
+    }
+}
+
+/// Fills a bulletin from entries that begin no later than the one which seals `from`.
+pub fn recall(entries: impl Iterator<Item = Entry>, from: Tick, bulletin: Bulletin) -> Bulletin {
+    let orders = entries.flat_map(|entry| Minutes::of(&entry).orders).skip_while(|orders| orders.tick < from);
+    Bulletin { orders: orders.take(MOST_ORDERS_IN_A_BULLETIN).collect(), ..bulletin }
+}
+
+impl Machine for Control {
+    fn restore(&mut self, base: &Base) {
+        self.state = State::restore(&base.summary);
+        self.orders.clear();
+        self.bookmarks = Bookmarks::after(self.state.sealed);
+    }
+
+    fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>) {
+        let (before, minutes) = (self.state.sealed, Minutes::of(entry));
+        self.state.apply(&minutes);
+        let sealed = self.state.sealed;
+        if sealed > before {
+            self.bookmarks.note(sealed, entry.index);
+        }
+        self.orders.extend(minutes.orders);
+        self.orders.drain(..self.orders.len().saturating_sub(TICKS_IN_MEMORY));
+        self.pulls_stirred = true;
+        if before.0 / SUMMARY_EVERY != sealed.0 / SUMMARY_EVERY {
+            let summary = encode(&self.state).into();
+            self.bookmarks.offer_base(sealed, Base { index: entry.index, term: entry.term, summary });
+        }
+        if let Some(chair) = &mut self.chair {
+            before.next().through(sealed).for_each(|tick| out.note(Event::Sealed { tick }));
+            chair.committed(out);
+        }
+        if let Some(what) = self.objection().filter(|_| before == Tick::OPENING) {
+            out.note(Event::Alarm { tick: sealed, what });
+        }
+    }
+
+    fn take_office(&mut self, leads: bool, _: &mut Outbox<Job>) {
+        self.chair = leads.then(Chair::default);
+    }
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
+        match (message, &mut self.chair) {
+            (Message::PullOrders(pull), _) => {
+                self.pulls.forget(from);
+                self.pulls.add(now, from, pull);
+                self.pulls_stirred = true;
+            }
+            (Message::Progress(progress), _) => {
+                if let Address::Log(Group::Shard(shard), _) = from {
+                    self.pace.hear(shard, progress);
+                }
+            }
+            (Message::Usher(usher), Some(chair)) => chair.usher(from, usher, &self.state),
+            (Message::Proposal(proposal), Some(chair)) => chair.receive(from, proposal),
+            (Message::Findings(findings), Some(chair)) => chair.door.hear(findings, &self.state, out),
+            // A leader that is not yet in office says nothing, or it would send the asker to itself.
+            (Message::Usher(_) | Message::Proposal(_), None) if log.term_led().is_none() => {
+                out.send(from, log.not_leader());
+            }
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
+        if self.pulls_stirred && log.is_trusted() {
+            self.serve_pulls(now, log, out);
+        }
+        self.propose(now, log, out)
+    }
+
+    fn take_base(&mut self) -> Option<Base> {
+        self.bookmarks.take_base(self.state.notice.as_ref()?)
+    }
+
+    fn objection(&self) -> Option<String> {
+        let rules = self.state.notice.as_ref()?.rules;
+        (rules != RULES_VERSION).then(|| {
+            format!(
+                "this world is stepped by version {rules} of the rules, and this program has version \
+                 {RULES_VERSION}; run the program that opened it, or open a new world in an empty folder"
+            )
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! Finds the bodies whose players have been gone for long.
+
+use quayside_world::{BodyId, TICKS_PER_SECOND};
+use rustc_hash::FxHashMap;
+
+use super::state::State;
+
+/// Longer than answers are kept, so a player who comes back in time for those finds their body too.
+const SHOWN_OUT_AFTER: u64 = 90 * TICKS_PER_SECOND;
+/// When no gate has spoken for this long, it is the venue that is away and not its players.
+const GATES_SILENT_AFTER: u64 = 15 * TICKS_PER_SECOND;
+/// Bodies looked at in each tick. A full house takes five seconds.
+const SWEEP: usize = 256;
+
+/// Only a leader has one, and it begins with everyone present. Absence is counted in seals that this
+/// leader made while gates were speaking, so no outage counts as absence.
+#[derive(Debug, Default)]
+pub struct Presence {
+    clock: u64,
+    gate_spoke: u64,
+    named: FxHashMap<BodyId, u64>,
+    sweep_from: BodyId,
+}
+
+impl Presence {
+    pub fn name(&mut self, bodies: impl IntoIterator<Item = BodyId>) {
+        self.gate_spoke = self.clock;
+        for body in bodies {
+            self.named.entry(body).and_modify(|named| *named = self.clock);
+        }
+    }
+
+    pub fn forget(&mut self, body: BodyId) {
+        self.named.remove(&body);
+    }
+
+    /// Counts one seal, and returns some of the bodies that are to be shown out.
+    pub fn sweep(&mut self, state: &State) -> Vec<BodyId> {
+        if self.clock - self.gate_spoke >= GATES_SILENT_AFTER {
+            return Vec::new();
+        }
+        self.clock += 1;
+        let mut bodies = state.members.range(self.sweep_from..).map(|(&body, _)| body);
+        let is_absent =
+            |body: &BodyId| self.clock - *self.named.entry(*body).or_insert(self.clock) > SHOWN_OUT_AFTER;
+        let absent = bodies
+            .by_ref()
+            .take(SWEEP)
+            .filter(|body| !state.leaving.contains(body))
+            .filter(is_absent)
+            .collect();
+        self.sweep_from = bodies.next().unwrap_or_default();
+        absent
+    }
+}

@@ -1,0 +1,244 @@
+//! What the control group's committed entries add up to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quayside_wire::PlayerId;
+use quayside_world::{BodyId, Bounds, Digest, Place, Roster, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+use crate::address::DirectorId;
+use crate::control::{Cast, LotId, Notice, Orders, Plan, PlanId, Proposal};
+use crate::finality::Checkpoint;
+use crate::log::{Entry, decode};
+
+/// Tickets may name any rectangle. Past this many, the least used starts its lattice again.
+const MOST_CURSORS: usize = 1024;
+
+/// One entry of the control group's log. Its leader proposes one at a time, and decides each from all
+/// that came before.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Minutes {
+    /// Of consecutive ticks. Only the first holds any change.
+    pub orders: Vec<Arc<Orders>>,
+    /// The players of the first orders' joins, in the same order.
+    pub players: Vec<PlayerId>,
+    /// How far those joins have dealt each area's lattice.
+    pub cursors: Vec<(Bounds, u64)>,
+    /// These take effect after the orders.
+    pub leaving: Vec<BodyId>,
+    pub proposals: Vec<(Address, Proposal)>,
+}
+
+impl Minutes {
+    pub fn of(entry: &Entry) -> Minutes {
+        if entry.data.is_empty() { Minutes::default() } else { decode(&entry.data) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub player: PlayerId,
+    pub since: Tick,
+    pub lot: LotId,
+}
+
+/// What has been accepted since the last seal, and goes into the next orders.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Agenda {
+    pub takers: BTreeMap<BodyId, LotId>,
+    pub recast: bool,
+    pub rebuilt: bool,
+    pub announced: Vec<(Tick, Digest)>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// None until tick 1 is sealed.
+    pub notice: Option<Arc<Notice>>,
+    pub sealed: Tick,
+    pub plan: PlanId,
+    pub rosters: Vec<Roster>,
+    pub members: BTreeMap<BodyId, Member>,
+    /// The bodies of the players who are not leaving.
+    #[serde(skip)]
+    pub bodies: BTreeMap<PlayerId, BodyId>,
+    /// Still members, until their shards have closed them and their last input has been applied.
+    pub leaving: BTreeSet<BodyId>,
+    pub last_body: BodyId,
+    pub agenda: Agenda,
+    landings: Vec<(LotId, Bounds)>,
+    cursors: Vec<(Bounds, u64)>,
+}
+
+impl State {
+    pub fn restore(summary: &[u8]) -> State {
+        let mut state: State = decode(summary);
+        let staying = state.members.iter().filter(|(body, _)| !state.leaving.contains(body));
+        state.bodies = staying.map(|(&body, member)| (member.player, body)).collect();
+        state
+    }
+
+    pub fn cursor(&self, area: Bounds) -> u64 {
+        self.cursors.iter().find(|&&(known, _)| known == area).map_or(0, |&(_, cursor)| cursor)
+    }
+
+    /// The lot of a body that joins here.
+    pub fn landing(&self, place: Place) -> LotId {
+        let distance = |area: Bounds| {
+            let gap = |at: i32, min: i32, max: i32| i128::from(at.abs_diff(at.min(max).max(min))).pow(2);
+            gap(place.x, area.min.x, area.max.x) + gap(place.y, area.min.y, area.max.y)
+        };
+        self.landings.iter().min_by_key(|&&(_, area)| distance(area)).map_or(LotId(0), |&(lot, _)| lot)
+    }
+
+    pub fn apply(&mut self, minutes: &Minutes) {
+        for orders in &minutes.orders {
+            self.seal(orders, &minutes.players);
+        }
+        for &(area, cursor) in &minutes.cursors {
+            self.cursors.retain(|&(known, _)| known != area);
+            self.cursors.insert(0, (area, cursor));
+            self.cursors.truncate(MOST_CURSORS);
+        }
+        for &body in &minutes.leaving {
+            if let Some(member) = self.members.get(&body)
+                && self.leaving.insert(body)
+            {
+                self.bodies.remove(&member.player);
+            }
+        }
+        for (from, proposal) in &minutes.proposals {
+            self.consider(*from, proposal);
+        }
+    }
+
+    fn seal(&mut self, orders: &Orders, players: &[PlayerId]) {
+        assert_eq!(orders.tick, self.sealed.next(), "ticks are sealed in order");
+        self.sealed = orders.tick;
+        self.agenda = Agenda::default();
+        self.rosters.clone_from(&orders.rosters);
+        match (&self.notice, orders.schedule) {
+            (None, _) => self.notice = Some(opening(orders).into()),
+            (Some(_), Some(schedule)) => self.revise(|notice| notice.schedule = schedule),
+            (Some(_), None) => {}
+        }
+        for handoff in &orders.handoffs {
+            for body in &handoff.bodies {
+                self.members.get_mut(body).expect("only members are handed off").lot = handoff.taker;
+            }
+        }
+        for (join, &player) in orders.joins.iter().zip(players) {
+            assert!(join.body > self.last_body, "a body's id is never used again");
+            self.last_body = join.body;
+            self.members.insert(join.body, Member { player, since: orders.tick, lot: join.lot });
+            assert_eq!(self.bodies.insert(player, join.body), None, "a player has one body at a time");
+        }
+        for (body, _) in &orders.leaves {
+            assert!(self.leaving.remove(body), "a body goes only after its leaving is logged");
+            self.members.remove(body);
+        }
+    }
+
+    /// Whether a proposal would change anything now. One that would not is not worth an entry.
+    pub fn would_heed(&self, from: Address, proposal: &Proposal) -> bool {
+        let Some(notice) = &self.notice else { return false };
+        let from_leading_director = from == Address::Director(notice.director);
+        match proposal {
+            Proposal::Lead { instead_of } => {
+                matches!(from, Address::Director(_))
+                    && !from_leading_director
+                    && *instead_of == notice.director
+            }
+            Proposal::Plan(_) => from_leading_director,
+            Proposal::Overloaded(overloaded) => from_leading_director && *overloaded != notice.overloaded,
+            Proposal::Kept { checkpoint, .. } => {
+                (notice.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
+            }
+            Proposal::Archived(tick) => (notice.archived.next()..=self.sealed).contains(tick),
+            Proposal::Closed(closed) => *closed != notice.closed,
+            Proposal::Venue(venue) => *venue != *notice.venue,
+        }
+    }
+
+    fn consider(&mut self, from: Address, proposal: &Proposal) {
+        match proposal {
+            _ if !self.would_heed(from, proposal) => {}
+            Proposal::Lead { .. } => {
+                if let Address::Director(director) = from {
+                    self.revise(|notice| notice.director = director);
+                }
+            }
+            Proposal::Plan(plan) => self.adopt(plan),
+            Proposal::Overloaded(overloaded) => self.revise(|notice| notice.overloaded = *overloaded),
+            Proposal::Kept { checkpoint, digests } => {
+                let recorded = self.open_notice().kept.tick;
+                let unrecorded =
+                    recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
+                self.agenda.announced.extend(unrecorded);
+                self.agenda.announced.sort_unstable_by_key(|&(tick, _)| tick);
+                self.revise(|notice| notice.kept = checkpoint.clone());
+            }
+            Proposal::Archived(tick) => self.revise(|notice| notice.archived = *tick),
+            Proposal::Closed(closed) => self.revise(|notice| notice.closed = *closed),
+            Proposal::Venue(venue) => {
+                self.agenda.rebuilt = true;
+                self.revise(|notice| notice.venue = venue.clone().into());
+            }
+        }
+    }
+
+    fn adopt(&mut self, plan: &Plan) {
+        self.plan.0 += 1;
+        let latest = &self.open_notice().cast;
+        let follows = |cast: &&Cast| cast.id.0 == latest.id.0 + 1 && cast.roles.len() >= latest.roles.len();
+        if let Some(cast) = plan.cast.as_ref().filter(follows) {
+            self.agenda.recast = true;
+            self.revise(|notice| notice.cast = cast.clone());
+        }
+        let lots = self.open_notice().cast.roles.len();
+        let moves = plan
+            .handoffs
+            .iter()
+            .filter(|handoff| handoff.taker.index() < lots && handoff.taker != handoff.giver);
+        for handoff in moves {
+            for body in &handoff.bodies {
+                if self.members.get(body).is_some_and(|member| member.lot == handoff.giver) {
+                    self.agenda.takers.entry(*body).or_insert(handoff.taker);
+                }
+            }
+        }
+        if !plan.landings.is_empty() {
+            self.landings = plan.landings.iter().filter(|(lot, _)| lot.index() < lots).copied().collect();
+        }
+    }
+
+    pub fn open_notice(&self) -> &Arc<Notice> {
+        self.notice.as_ref().expect("the world has opened")
+    }
+
+    fn revise(&mut self, change: impl FnOnce(&mut Notice)) {
+        let notice = Arc::make_mut(self.notice.as_mut().expect("the world has opened"));
+        change(notice);
+        notice.version += 1;
+    }
+}
+
+fn opening(orders: &Orders) -> Notice {
+    let (Some(rules), Some(schedule), Some(venue)) = (orders.rules, orders.schedule, &orders.venue) else {
+        panic!("the first orders open the world");
+    };
+    Notice {
+        version: 1,
+        rules,
+        schedule,
+        venue: venue.clone().into(),
+        cast: Cast::default(),
+        director: DirectorId(0),
+        kept: Checkpoint::opening(venue.clone()).into(),
+        archived: Tick::OPENING,
+        overloaded: false,
+        closed: false,
+    }
+}

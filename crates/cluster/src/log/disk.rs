@@ -1,0 +1,133 @@
+//! What a replica asks of its disk.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, control, shard};
+use crate::message::{Bulletin, PullInputs};
+use crate::{Address, Message, Worker};
+
+/// How much is read at a time. A sync that queues behind a read waits about a millisecond.
+pub(super) const READ_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: u64,
+    pub term: u64,
+    /// Empty in the entry with which a leader opens its term.
+    pub data: Bytes,
+}
+
+/// Stands for all entries up to `index`. Raft calls it a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    pub index: u64,
+    pub term: u64,
+    pub summary: Bytes,
+}
+
+/// What a replica has promised. Raft calls it the hard state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+/// Done in the order of its fields, wholly or not at all, and synced.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Write {
+    /// Drop every entry.
+    pub clear: bool,
+    /// Replaces the last one. Entries up to its index are dropped.
+    pub base: Option<Base>,
+    /// Consecutive. They replace all entries from the first one's index on.
+    pub entries: Vec<Entry>,
+    pub pledge: Pledge,
+}
+
+/// What a disk holds, apart from the entries themselves.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Shelf {
+    pub base: Option<Base>,
+    pub pledge: Pledge,
+}
+
+pub trait Disk {
+    fn shelf(&mut self) -> io::Result<Shelf>;
+
+    fn write(&mut self, write: &Write) -> io::Result<()>;
+
+    /// Consecutive entries starting at `from`, until they exceed `bytes`. None if `from` is not held.
+    fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>>;
+}
+
+#[derive(Debug)]
+pub enum Job {
+    Write(Write),
+    /// Entries for a follower that is far behind.
+    Fetch {
+        from: u64,
+    },
+    /// Answer a pull for ticks that are no longer in memory, from the committed entries `from..=to`.
+    Recall {
+        asker: Address,
+        from: u64,
+        to: u64,
+        what: Recall,
+    },
+}
+
+#[derive(Debug)]
+pub enum Recall {
+    Inputs(PullInputs),
+    /// To be filled with orders, from this tick on.
+    Orders(quayside_world::Tick, Bulletin),
+}
+
+#[derive(Debug)]
+pub enum Done {
+    Written,
+    /// The disk is full or failing. The write is given back, to be tried again.
+    NotWritten(Write),
+    Fetched(Vec<Entry>),
+    Recalled(Option<(Address, Message)>),
+}
+
+/// A read that fails is an answer that is lost: whoever needs it asks again, perhaps another replica.
+impl<D: Disk> Worker<Replica> for D {
+    fn work(&mut self, job: Job) -> Done {
+        match job {
+            Job::Write(write) => match self.write(&write) {
+                Ok(()) => Done::Written,
+                Err(_) => Done::NotWritten(write),
+            },
+            Job::Fetch { from } => Done::Fetched(self.read(from, READ_BYTES).unwrap_or_default()),
+            Job::Recall { asker, from, to, what } => {
+                let entries = entries(self, from).map_while(Result::ok).take_while(|entry| entry.index <= to);
+                let answer = match what {
+                    Recall::Inputs(pull) => shard::recall(entries, &pull).map(Message::from),
+                    Recall::Orders(tick, bulletin) => Some(control::recall(entries, tick, bulletin).into()),
+                };
+                Done::Recalled(answer.map(|answer| (asker, answer)))
+            }
+        }
+    }
+}
+
+/// Every entry from `from` on, read as it is needed.
+pub(super) fn entries(disk: &mut impl Disk, mut from: u64) -> impl Iterator<Item = io::Result<Entry>> {
+    let mut read = Vec::new().into_iter();
+    std::iter::from_fn(move || {
+        if read.len() == 0 {
+            match disk.read(from, READ_BYTES) {
+                Ok(entries) => read = entries.into_iter(),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        from += 1;
+        read.next().map(Ok)
+    })
+}

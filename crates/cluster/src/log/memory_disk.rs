@@ -1,0 +1,68 @@
+//! A disk for simulations.
+
+use std::collections::VecDeque;
+use std::io;
+
+use super::{Disk, Entry, Shelf, Write};
+
+/// Holds exactly what has been synced. To crash a replica, drop it with its unfinished jobs; to wipe its
+/// disk, make a new one; to rewind it, put back an earlier clone.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk {
+    /// While this is set every write fails.
+    pub full: bool,
+    shelf: Shelf,
+    entries: VecDeque<Entry>,
+}
+
+impl MemoryDisk {
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
+        self.entries.iter()
+    }
+
+    fn count_before(&self, index: u64) -> usize {
+        self.entries.partition_point(|entry| entry.index < index)
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn shelf(&mut self) -> io::Result<Shelf> {
+        Ok(self.shelf.clone())
+    }
+
+    fn write(&mut self, write: &Write) -> io::Result<()> {
+        if self.full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        if write.clear {
+            self.entries.clear();
+        }
+        if let Some(base) = &write.base {
+            self.entries.drain(..self.count_before(base.index + 1));
+            self.shelf.base = Some(base.clone());
+        }
+        if let Some(first) = write.entries.first() {
+            self.entries.truncate(self.count_before(first.index));
+            let base = self.shelf.base.as_ref().map_or(0, |base| base.index);
+            assert_eq!(
+                first.index,
+                self.entries.back().map_or(base, |last| last.index) + 1,
+                "a hole in the log"
+            );
+            self.entries.extend(write.entries.iter().cloned());
+        }
+        self.shelf.pledge = write.pledge;
+        Ok(())
+    }
+
+    fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>> {
+        let mut total = 0;
+        let held = self.entries.range(self.count_before(from)..).zip(from..);
+        let wanted = held.take_while(|&(entry, index)| {
+            let fits = total <= bytes;
+            total += entry.data.len();
+            fits && entry.index == index
+        });
+        Ok(wanted.map(|(entry, _)| entry.clone()).collect())
+    }
+}

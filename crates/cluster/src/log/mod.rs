@@ -1,0 +1,188 @@
+//! The log: Raft groups that answer inputs, seal ticks, and record who is in the venue. See `docs/log.md`.
+//!
+//! A group's leader decides, and an entry records what was decided. So an entry can be read without the
+//! ones before it, and the log on disk is itself the store of old answers, inputs and orders.
+
+mod bookmarks;
+mod consensus;
+mod control;
+mod disk;
+mod memory_disk;
+mod shard;
+mod waiting;
+
+use std::io;
+
+use quayside_wire::Time;
+use quayside_world::Venue;
+
+use crate::address::{Group, ReplicaId};
+use crate::{Address, Event, Layout, Message, Outbox, Part};
+use consensus::{Consensus, Learnt, Store};
+use control::Control;
+pub use disk::{Base, Disk, Done, Entry, Job, Pledge, Shelf, Write};
+pub use memory_disk::MemoryDisk;
+use shard::Shard;
+
+/// What a replica is told when it starts.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub layout: Layout,
+    pub group: Group,
+    pub replica: ReplicaId,
+    /// The replica that leads when all are well. The same for the whole group.
+    pub favourite: ReplicaId,
+    /// The venue that a new world opens with. A world that has opened keeps its own.
+    pub venue: Venue,
+    /// Joins are refused past this many bodies.
+    pub capacity: u32,
+}
+
+/// What a group does with its log.
+trait Machine: Send {
+    /// Forgets everything, and starts again from a summary that a machine of this group once made.
+    fn restore(&mut self, base: &Base);
+
+    /// Takes in a committed entry.
+    fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>);
+
+    /// This replica now leads and has applied all of earlier leaders' entries, or it has stopped leading.
+    fn take_office(&mut self, leads: bool, out: &mut Outbox<Job>);
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>);
+
+    /// Proposes and answers whatever is due, and returns when it next has something to do.
+    fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time;
+
+    /// A summary that can take the place of all entries up to its own, once nobody needs those.
+    fn take_base(&mut self) -> Option<Base>;
+
+    /// Why this program must not go on with this log, if it must not.
+    fn objection(&self) -> Option<String> {
+        None
+    }
+}
+
+/// One member of one group.
+pub struct Replica {
+    log: Consensus,
+    machine: Box<dyn Machine>,
+    /// The term in which the machine has been told that it leads.
+    office: Option<u64>,
+    machine_due: Time,
+}
+
+impl Replica {
+    /// Starts from what the disk holds, which may be nothing, or less than it once did. The disk then
+    /// serves as this part's [`Worker`](crate::Worker). `nonce` must be different at every start.
+    pub fn recover(settings: Settings, nonce: u64, disk: &mut impl Disk) -> io::Result<Replica> {
+        let mut machine: Box<dyn Machine> = match settings.group {
+            Group::Control => Box::new(Control::new(settings.clone())),
+            Group::Shard(shard) => Box::new(Shard::new(settings.layout, shard, settings.replica)),
+        };
+        let shelf = disk.shelf()?;
+        if let Some(base) = &shelf.base {
+            machine.restore(base);
+        }
+        let store =
+            Store::load(&settings, shelf, disk, |entry| machine.apply(entry, &mut Outbox::default()))?;
+        if let Some(objection) = machine.objection() {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, objection));
+        }
+        let log = Consensus::new(&settings, nonce, store);
+        Ok(Replica { log, machine, office: None, machine_due: Time::default() })
+    }
+
+    /// Whether this replica leads its group, as far as it knows.
+    pub fn leads(&self) -> bool {
+        self.office.is_some()
+    }
+
+    /// Whether it has shown, since it started, that it lacks nothing that it ever acknowledged.
+    pub fn is_trusted(&self) -> bool {
+        self.log.is_trusted()
+    }
+
+    /// Sends and writes what Raft has ready, and applies what has been committed.
+    fn settle(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let learnt = self.log.flush(now, out);
+        // First, so that a deposed leader never takes its successor's entries for its own.
+        if self.office.is_some() && self.office != self.log.term_led() {
+            self.set_office(None, out);
+        }
+        for learnt in learnt {
+            match learnt {
+                Learnt::Base(base) => self.machine.restore(&base),
+                Learnt::Entry(entry) => {
+                    self.machine.apply(&entry, out);
+                    if self.office.is_none() && self.log.term_led() == Some(entry.term) {
+                        self.set_office(Some(entry.term), out);
+                    }
+                }
+            }
+        }
+    }
+
+    fn set_office(&mut self, office: Option<u64>, out: &mut Outbox<Job>) {
+        self.office = office;
+        self.machine.take_office(office.is_some(), out);
+        out.note(Event::Leads(office.is_some()));
+    }
+}
+
+impl Part for Replica {
+    type Job = Job;
+    type Done = Done;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
+        match message {
+            Message::Caucus(caucus) => self.log.hear(now, from, caucus, out),
+            message => self.machine.handle(now, from, message, &self.log, out),
+        }
+    }
+
+    fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
+        match done {
+            Done::Written => self.log.written(now, out),
+            Done::NotWritten(write) => self.log.not_written(now, write),
+            Done::Fetched(entries) => self.log.fetched(entries),
+            Done::Recalled(answer) => {
+                self.log.recalled();
+                out.messages.extend(answer);
+            }
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
+        self.log.keep_time(now, out);
+        self.settle(now, out);
+        self.machine_due = self.machine.wake(now, &mut self.log, out);
+        if self.log.may_compact()
+            && let Some(base) = self.machine.take_base()
+        {
+            self.log.compact(base);
+        }
+        self.settle(now, out);
+    }
+
+    fn next_wake(&self) -> Time {
+        self.log.next_wake().min(self.machine_due)
+    }
+
+    fn drain(&mut self) {
+        self.log.drain();
+    }
+
+    fn is_drained(&self) -> bool {
+        self.log.is_drained()
+    }
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// Entries and bases come from members of the group, over channels and disks that have checksums.
+fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> T {
+    postcard::from_bytes(bytes).expect("the log was written by a program of another version")
+}

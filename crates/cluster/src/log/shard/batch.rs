@@ -1,0 +1,95 @@
+//! One entry of a shard's log.
+
+use std::collections::BTreeMap;
+
+use quayside_wire::Refusal;
+use quayside_world::{BodyId, Input, InputNumber, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::log::{Entry, decode};
+use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::packed::Packed;
+
+/// An answer stops at the first tick that takes it past this many inputs.
+pub const MOST_INPUTS_IN_AN_ANSWER: usize = 1 << 16;
+/// And it covers no more ticks than this, however few their inputs.
+pub const MOST_TICKS_IN_AN_ANSWER: u64 = 30;
+
+/// What the leader has decided. No input in it has been answered before.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Batch {
+    pub accepted: Vec<(Tick, Packed<Input>)>,
+    pub refused: Vec<(BodyId, InputNumber, Refusal)>,
+    /// No later entry accepts an input of these.
+    pub closed: Vec<BodyId>,
+    /// No later entry accepts an input for this tick or an earlier one.
+    pub sealed: Tick,
+}
+
+impl Batch {
+    pub fn of(entry: &Entry) -> Batch {
+        if entry.data.is_empty() { Batch::default() } else { decode(&entry.data) }
+    }
+}
+
+/// Gathers the inputs of some bodies for some sealed ticks.
+pub struct Gathering {
+    from: Tick,
+    through: Tick,
+    /// Sorted.
+    only: Option<Vec<BodyId>>,
+    inputs: BTreeMap<Tick, Vec<Input>>,
+}
+
+impl Gathering {
+    pub fn new(pull: &PullInputs) -> Gathering {
+        let (through, mut only) = match &pull.bodies {
+            Whose::Sealed { through, only } => (*through, only.as_ref().map(|only| only.to_vec())),
+            Whose::These { known, fresh, .. } => (Tick(u64::MAX), Some([&**known, &**fresh].concat())),
+        };
+        only.iter_mut().for_each(|only| only.sort_unstable());
+        let through = through.clamp(pull.from, pull.from + (MOST_TICKS_IN_AN_ANSWER - 1));
+        Gathering { from: pull.from, through, only, inputs: BTreeMap::new() }
+    }
+
+    pub fn through(&self) -> Tick {
+        self.through
+    }
+
+    pub fn offer(&mut self, tick: Tick, input: Input) {
+        if (self.from..=self.through).contains(&tick)
+            && self.only.as_ref().is_none_or(|only| only.binary_search(&input.body).is_ok())
+        {
+            self.inputs.entry(tick).or_default().push(input);
+        }
+    }
+
+    /// It claims no place in the log, since it leaves out the ticks after `sealed`.
+    pub fn answer(self, tag: u64, sealed: Tick) -> Inputs {
+        let sealed = sealed.min(self.through);
+        let inputs = self.inputs.into_iter().filter(|&(tick, _)| tick <= sealed);
+        Inputs {
+            tag,
+            index: LogIndex(0),
+            sealed,
+            inputs: inputs.map(|(tick, all)| (tick, all.into())).collect(),
+        }
+    }
+}
+
+/// Answers a pull from entries that begin no later than the first to hold an input for its ticks.
+pub fn recall(entries: impl Iterator<Item = Entry>, pull: &PullInputs) -> Option<Inputs> {
+    let mut gathering = Gathering::new(pull);
+    let (mut sealed, mut read) = (Tick::OPENING, 0);
+    for batch in entries.map(|entry| Batch::of(&entry)) {
+        for (tick, inputs) in &batch.accepted {
+            inputs.iter().for_each(|&input| gathering.offer(*tick, input));
+            read += if (pull.from..=sealed.next()).contains(tick) { inputs.len() } else { 0 };
+        }
+        sealed = sealed.max(batch.sealed);
+        if sealed >= gathering.through || (sealed >= pull.from && read > MOST_INPUTS_IN_AN_ANSWER) {
+            break;
+        }
+    }
+    (sealed >= pull.from).then(|| gathering.answer(pull.tag, sealed))
+}

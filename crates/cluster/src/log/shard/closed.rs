@@ -1,0 +1,35 @@
+//! The bodies that have left a shard, for ever.
+
+use std::collections::BTreeMap;
+
+use quayside_world::BodyId;
+use serde::{Deserialize, Serialize};
+
+/// Kept as runs of this shard's ids. Every gap between two runs holds a body that is still here, so it
+/// never takes more room than the crowd does, however many have come and gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Closed {
+    /// Between one of this shard's ids and its next.
+    stride: u32,
+    /// The first id of each run, with its last.
+    runs: BTreeMap<u32, u32>,
+}
+
+impl Closed {
+    pub fn new(shards: u8) -> Closed {
+        Closed { stride: shards.into(), runs: BTreeMap::new() }
+    }
+
+    pub fn contains(&self, body: BodyId) -> bool {
+        self.runs.range(..=body.0).next_back().is_some_and(|(_, &last)| body.0 <= last)
+    }
+
+    pub fn insert(&mut self, body: BodyId) {
+        if self.contains(body) {
+            return;
+        }
+        let after = body.0.checked_add(self.stride).and_then(|next| self.runs.remove(&next));
+        let before = self.runs.range(..body.0).next_back().filter(|&(_, &last)| body.0 - last == self.stride);
+        self.runs.insert(before.map_or(body.0, |(&first, _)| first), after.unwrap_or(body.0));
+    }
+}

@@ -1,0 +1,163 @@
+//! What only a shard's leader has: the answers that it has decided, and that are not yet committed.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use quayside_wire::{Answer, Refusal};
+use quayside_world::{BodyId, Input, InputNumber, Tick};
+use rustc_hash::FxHashMap;
+
+use super::MOST_TICKS_AHEAD;
+use super::batch::Batch;
+use super::state::State;
+use crate::log::Job;
+use crate::message::{Answers, Findings, Inquiry, Submitted};
+use crate::{Address, Outbox};
+
+/// Half a second at the peak. Past this the log is not keeping up, and gates must send again.
+const MOST_UNCOMMITTED: usize = 1 << 17;
+
+/// What is said once an entry is committed.
+#[derive(Debug, Default)]
+struct Replies {
+    answers: BTreeMap<Address, Vec<(BodyId, InputNumber, Answer)>>,
+    inquiries: Vec<(Address, Inquiry)>,
+}
+
+#[derive(Debug)]
+pub struct Desk {
+    /// The last seal that was proposed.
+    pub sealed: Tick,
+    /// Never iterated. Players choose these keys, so they are hashed with a secret.
+    decided: HashMap<(BodyId, InputNumber), Answer>,
+    /// How many of those may each need a new page of their body's ledger.
+    new_pages: FxHashMap<BodyId, usize>,
+    /// Answers that wait for a commit. A resend counts again.
+    owed: usize,
+    closing: BTreeSet<BodyId>,
+    accepted: BTreeMap<Tick, Vec<Input>>,
+    draft: Batch,
+    replies: Replies,
+    /// By the index of their entry.
+    proposed: VecDeque<(u64, Replies)>,
+}
+
+impl Desk {
+    pub fn new(sealed: Tick) -> Desk {
+        Desk {
+            sealed,
+            decided: HashMap::new(),
+            new_pages: FxHashMap::default(),
+            owed: 0,
+            closing: BTreeSet::new(),
+            accepted: BTreeMap::new(),
+            draft: Batch::default(),
+            replies: Replies::default(),
+            proposed: VecDeque::new(),
+        }
+    }
+
+    /// Decides an input that has no committed answer, unless there is no room to remember it.
+    pub fn decide(&mut self, gate: Address, Submitted { tick, input, objection }: Submitted, state: &State) {
+        let key = (input.body, input.number);
+        let answer = match self.decided.get(&key).copied() {
+            _ if self.owed >= MOST_UNCOMMITTED => return,
+            Some(answer) => answer,
+            None if !self.make_room(input, state) => return,
+            None => {
+                let answer = match self.refusal(tick, input.body, objection, state) {
+                    Some(refusal) => {
+                        self.draft.refused.push((input.body, input.number, refusal));
+                        Answer::Refused(refusal)
+                    }
+                    None => {
+                        self.accepted.entry(tick).or_default().push(input);
+                        Answer::Accepted(tick)
+                    }
+                };
+                self.decided.insert(key, answer);
+                answer
+            }
+        };
+        self.owed += 1;
+        self.replies.answers.entry(gate).or_default().push((input.body, input.number, answer));
+    }
+
+    fn make_room(&mut self, input: Input, state: &State) -> bool {
+        let ledger = state.account(input.body).map(|account| &account.ledger);
+        if ledger.is_some_and(|ledger| ledger.has_page_for(input.number)) {
+            return true;
+        }
+        let new_pages = self.new_pages.entry(input.body).or_default();
+        *new_pages += 1;
+        *new_pages <= ledger.map_or(super::ledger::MOST_PAGES, |ledger| ledger.pages_left())
+    }
+
+    fn refusal(
+        &self,
+        tick: Tick,
+        body: BodyId,
+        objection: Option<Refusal>,
+        state: &State,
+    ) -> Option<Refusal> {
+        if self.closing.contains(&body) || state.account(body).is_some_and(|account| account.closed) {
+            Some(Refusal::Absent)
+        } else if objection.is_some() {
+            objection
+        } else if tick <= self.sealed {
+            Some(Refusal::Late)
+        } else {
+            (tick > self.sealed + MOST_TICKS_AHEAD).then_some(Refusal::Early)
+        }
+    }
+
+    pub fn inquire(&mut self, asker: Address, inquiry: Inquiry) {
+        self.draft.closed.extend(inquiry.close.iter().filter(|&&body| self.closing.insert(body)));
+        self.replies.inquiries.push((asker, inquiry));
+    }
+
+    pub fn has_draft(&self) -> bool {
+        !self.replies.answers.is_empty() || !self.replies.inquiries.is_empty()
+    }
+
+    pub fn entries_in_flight(&self) -> usize {
+        self.proposed.len()
+    }
+
+    /// Hands all that has been decided to `propose`, which returns its entry's index.
+    pub fn propose(&mut self, sealed: Tick, propose: impl FnOnce(&Batch) -> u64) {
+        self.sealed = self.sealed.max(sealed);
+        let accepted = std::mem::take(&mut self.accepted).into_iter();
+        let accepted = accepted.map(|(tick, inputs)| (tick, inputs.into())).collect();
+        let batch = Batch { accepted, sealed: self.sealed, ..std::mem::take(&mut self.draft) };
+        self.proposed.push_back((propose(&batch), std::mem::take(&mut self.replies)));
+    }
+
+    /// Says what waited for the entry that `state` has just applied.
+    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+        let (index, replies) = self.proposed.pop_front().expect("a leader's entries are all its own");
+        assert_eq!(index, state.applied.0, "a leader's entries are all its own");
+        self.new_pages.clear();
+        for (gate, answers) in replies.answers {
+            for &(body, number, _) in &answers {
+                self.decided.remove(&(body, number));
+            }
+            self.owed -= answers.len();
+            out.send(gate, Answers { answers });
+        }
+        for (asker, inquiry) in replies.inquiries {
+            inquiry.close.iter().for_each(|body| _ = self.closing.remove(body));
+            let reach = |body| state.account(body).map(|account| account.reach).unwrap_or_default();
+            let highest =
+                |body| state.account(body).map(|account| account.ledger.highest).unwrap_or_default();
+            let closed = inquiry.close.iter().map(|&body| (body, reach(body))).collect();
+            let last_inputs = inquiry.last_inputs.iter().map(|&body| (body, highest(body))).collect();
+            out.send(asker, Findings { closed, last_inputs });
+        }
+    }
+
+    /// The gates that are waiting for answers.
+    pub fn gates(&self) -> BTreeSet<Address> {
+        let replies = self.proposed.iter().map(|(_, replies)| replies).chain([&self.replies]);
+        replies.flat_map(|replies| replies.answers.keys().copied()).collect()
+    }
+}

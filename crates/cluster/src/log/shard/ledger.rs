@@ -1,0 +1,118 @@
+//! The answers that one body's inputs have had (P2).
+
+use std::collections::VecDeque;
+
+use quayside_wire::{Answer, Refusal};
+use quayside_world::{InputNumber, Tick};
+
+use super::{MOST_TICKS_AHEAD, REMEMBERED_TICKS, SUMMARY_EVERY};
+
+/// Honest players count up, so answers are kept by the page: about two and a half bytes for each.
+const PAGE_NUMBERS: u32 = 32;
+/// Four times what 30 inputs a second fill. A player who scatters their numbers gets here sooner, and
+/// then waits for an answer until a page is forgotten.
+pub const MOST_PAGES: usize = 256;
+
+const UNANSWERED: u16 = 0;
+const REFUSALS: [Refusal; 3] = [Refusal::Late, Refusal::Early, Refusal::Absent];
+const FIRST_TICK_CODE: u16 = 1 + REFUSALS.len() as u16;
+/// An accepted input's tick is kept modulo this. Answers so old that it would be ambiguous are long under
+/// the floor, and are wiped from their page first.
+const TICK_CODES: u64 = (1 << 16) - FIRST_TICK_CODE as u64;
+const _: () = assert!(4 * (REMEMBERED_TICKS + SUMMARY_EVERY + MOST_TICKS_AHEAD) < TICK_CODES);
+
+#[derive(Debug)]
+struct Page {
+    /// Its numbers, divided by [`PAGE_NUMBERS`].
+    key: u32,
+    /// The last seal when it got its latest answer.
+    written: Tick,
+    codes: [u16; PAGE_NUMBERS as usize],
+}
+
+impl Page {
+    /// The latest tick that has this code and could have been accepted by now.
+    fn tick(&self, code: u16) -> Tick {
+        let latest = self.written + MOST_TICKS_AHEAD;
+        latest - (latest.0 + TICK_CODES - u64::from(code - FIRST_TICK_CODE)) % TICK_CODES
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Ledger {
+    /// By key.
+    pages: VecDeque<Page>,
+    pub highest: InputNumber,
+    /// A number up to this one that has no answer here may have had one. None is below 1.
+    pub floor: InputNumber,
+}
+
+impl Ledger {
+    pub fn answer(&self, number: InputNumber) -> Option<Answer> {
+        let page = self.find(number).ok().map(|at| &self.pages[at]);
+        match page.map(|page| (page, page.codes[(number.0 % PAGE_NUMBERS) as usize])) {
+            None | Some((_, UNANSWERED)) => (number <= self.floor).then_some(Answer::TooOldToTell),
+            Some((page, code @ FIRST_TICK_CODE..)) => Some(Answer::Accepted(page.tick(code))),
+            Some((_, code)) => Some(Answer::Refused(REFUSALS[usize::from(code) - 1])),
+        }
+    }
+
+    pub fn pages_left(&self) -> usize {
+        MOST_PAGES.saturating_sub(self.pages.len())
+    }
+
+    pub fn has_page_for(&self, number: InputNumber) -> bool {
+        self.find(number).is_ok()
+    }
+
+    pub fn accept(&mut self, number: InputNumber, tick: Tick, sealed: Tick) {
+        self.write(number, FIRST_TICK_CODE + (tick.0 % TICK_CODES) as u16, sealed);
+    }
+
+    pub fn refuse(&mut self, number: InputNumber, refusal: Refusal, sealed: Tick) {
+        let code = match refusal {
+            Refusal::Late => 1,
+            Refusal::Early => 2,
+            Refusal::Absent => 3,
+        };
+        self.write(number, code, sealed);
+    }
+
+    /// Forgets the pages that have had no answer since `sealed` was sealed. `floor` is the highest number
+    /// that had been answered by then.
+    pub fn forget(&mut self, sealed: Tick, floor: InputNumber) {
+        self.floor = self.floor.max(floor);
+        self.pages.retain(|page| page.written >= sealed);
+        if self.pages.capacity() > 4 * self.pages.len() {
+            self.pages.shrink_to(2 * self.pages.len());
+        }
+    }
+
+    fn write(&mut self, number: InputNumber, code: u16, sealed: Tick) {
+        let at = self.find(number).unwrap_or_else(|at| {
+            let codes = [UNANSWERED; PAGE_NUMBERS as usize];
+            self.pages.insert(at, Page { key: number.0 / PAGE_NUMBERS, written: sealed, codes });
+            at
+        });
+        let page = &mut self.pages[at];
+        // A slow writer can keep a page alive for half an hour, in which the codes come round.
+        if page.written.0 / (TICK_CODES / 4) != sealed.0 / (TICK_CODES / 4) {
+            let stale = |code| code >= FIRST_TICK_CODE && sealed.since(page.tick(code)) > TICK_CODES / 4;
+            page.codes = page.codes.map(|code| if stale(code) { UNANSWERED } else { code });
+        }
+        page.written = sealed;
+        let slot = &mut page.codes[(number.0 % PAGE_NUMBERS) as usize];
+        assert_eq!(*slot, UNANSWERED, "one input was answered twice");
+        *slot = code;
+        self.highest = self.highest.max(number);
+    }
+
+    fn find(&self, number: InputNumber) -> Result<usize, usize> {
+        let key = number.0 / PAGE_NUMBERS;
+        match self.pages.back() {
+            Some(last) if last.key == key => Ok(self.pages.len() - 1),
+            Some(last) if last.key < key => Err(self.pages.len()),
+            _ => self.pages.binary_search_by_key(&key, |page| page.key),
+        }
+    }
+}

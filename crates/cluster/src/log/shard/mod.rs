@@ -1,0 +1,240 @@
+//! A shard: answers the inputs of some of the bodies, seals their ticks, and hands them to whoever asks.
+
+mod batch;
+mod closed;
+mod desk;
+mod ledger;
+mod recent;
+mod state;
+
+use std::time::Duration;
+
+use quayside_wire::{Schedule, TICK, Time};
+use quayside_world::{RULES_VERSION, TICKS_PER_SECOND, Tick};
+
+use super::consensus::Consensus;
+use super::disk::Recall;
+use super::waiting::Waiting;
+use super::{Base, Entry, Job, Machine, encode};
+use crate::address::{Group, ReplicaId, ShardId};
+use crate::follower::Follower;
+use crate::message::{Answers, NotLeader, Progress, PullInputs, Submit, Whose};
+use crate::{Address, Event, Layout, Message, Outbox};
+pub use batch::recall;
+use desk::Desk;
+use state::State;
+
+/// For an input that reached its gate just inside the window to get here.
+pub const GRACE: Duration = Duration::from_millis(8);
+/// Inputs are proposed this often in a tick, the last time with the seal. So a seal finds the disks idle
+/// and carries little, and each disk syncs 120 times a second however many play.
+const BATCHES_PER_TICK: u32 = 4;
+/// With more entries than this uncommitted the disks are behind, and fewer and larger ones suit them.
+const MOST_IN_FLIGHT: usize = 8;
+/// An input may be for a tick this far beyond the last seal: the window, the longest lead, and a stall.
+const MOST_TICKS_AHEAD: u64 = 4 * TICKS_PER_SECOND;
+/// P2's 60 s, and the most by which seals that are catching up can outrun the clock.
+const REMEMBERED_TICKS: u64 = 65 * TICKS_PER_SECOND;
+const SUMMARY_EVERY: u64 = 5 * TICKS_PER_SECOND;
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+/// Batches that a new leader keeps until it has applied its predecessors' entries.
+const MOST_EARLY_SUBMITS: usize = 256;
+
+pub struct Shard {
+    layout: Layout,
+    id: ShardId,
+    state: State,
+    desk: Option<Desk>,
+    early: Vec<(Address, Submit)>,
+    pulls: Waiting<PullInputs>,
+    /// A pull has come, or a tick has been sealed, since the pulls were last looked at.
+    pulls_stirred: bool,
+    control: Follower,
+    control_sealed: Tick,
+    last_batch: Time,
+    next_progress: Time,
+}
+
+impl Shard {
+    pub fn new(layout: Layout, id: ShardId, replica: ReplicaId) -> Shard {
+        Shard {
+            layout,
+            id,
+            state: State::new(layout.shards),
+            desk: None,
+            early: Vec::new(),
+            pulls: Waiting::default(),
+            pulls_stirred: false,
+            control: Follower::new(layout, id.index() + replica.index()),
+            control_sealed: Tick::OPENING,
+            last_batch: Time::default(),
+            next_progress: Time::default(),
+        }
+    }
+
+    fn submit(&mut self, gate: Address, submit: Submit, log: &Consensus, out: &mut Outbox<Job>) {
+        let Some(desk) = &mut self.desk else {
+            match log.term_led() {
+                None => out.send(gate, log.not_leader()),
+                Some(_) if self.early.len() < MOST_EARLY_SUBMITS => self.early.push((gate, submit)),
+                Some(_) => {}
+            }
+            return;
+        };
+        let mut answers = Vec::new();
+        for submitted in
+            submit.inputs.into_iter().filter(|one| self.layout.shard_of(one.input.body) == self.id)
+        {
+            let (body, number) = (submitted.input.body, submitted.input.number);
+            match self.state.answer_to(body, number) {
+                Some(answer) => answers.push((body, number, answer)),
+                None => desk.decide(gate, submitted, &self.state),
+            }
+        }
+        if !answers.is_empty() {
+            out.send(gate, Answers { answers });
+        }
+    }
+
+    /// None while the world has not opened, or if it has other rules than this program.
+    fn schedule(&self) -> Option<Schedule> {
+        self.control.notice().filter(|notice| notice.rules == RULES_VERSION).map(|notice| notice.schedule)
+    }
+
+    /// Proposes what is due, and returns when more will be.
+    fn propose(&mut self, now: Time, log: &mut Consensus) -> Time {
+        let schedule = self.schedule();
+        let Some(desk) = self.desk.as_mut().filter(|_| log.may_propose()) else { return Time::NEVER };
+        // Never before the control group, so that no one clock can seal the future.
+        let seal_at = |tick: Tick| match schedule {
+            Some(schedule) if tick <= self.control_sealed => schedule.window_closes(tick) + GRACE,
+            _ => Time::NEVER,
+        };
+        let mut due = desk.sealed;
+        while seal_at(due.next()) <= now {
+            due = due.next();
+        }
+        let batch_at = |last: Time| next_batch(last, seal_at(due.next()));
+        let may_batch = |desk: &Desk| desk.has_draft() && desk.entries_in_flight() < MOST_IN_FLIGHT;
+        if due > desk.sealed || (may_batch(desk) && batch_at(self.last_batch) <= now) {
+            desk.propose(due, |batch| log.propose(encode(batch)));
+            self.last_batch = now;
+        }
+        seal_at(due.next()).min(if may_batch(desk) { batch_at(self.last_batch) } else { Time::NEVER })
+    }
+
+    fn serve_pulls(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) {
+        let state = &self.state;
+        let mut put_off = false;
+        // The lanes that a tick waits for come first.
+        for bulk in [false, true] {
+            self.pulls.serve(now, |asker, pull| {
+                let (is_bulk, since) = match pull.bodies {
+                    Whose::These { since, .. } => (false, since),
+                    Whose::Sealed { .. } => (true, state.applied),
+                };
+                if is_bulk != bulk || pull.from > state.sealed || since > state.applied {
+                    put_off |= pull.from <= state.sealed && is_bulk == bulk;
+                    return false;
+                } else if state.has_in_memory(pull.from) {
+                    out.send(asker, state.answer(pull));
+                    return true;
+                }
+                let first = state.bookmarks.first_entry(pull.from);
+                let done =
+                    first.is_none_or(|first| log.recall(asker, first, Recall::Inputs(pull.clone()), out));
+                put_off |= !done;
+                done
+            });
+        }
+        self.pulls_stirred = put_off;
+    }
+
+    fn tell_progress(&mut self, now: Time, out: &mut Outbox<Job>) {
+        self.next_progress = now + PROGRESS_EVERY;
+        for replica in self.layout.replicas_of(Group::Control) {
+            out.send(replica, Progress { sealed: self.state.sealed, now });
+        }
+    }
+}
+
+/// The first moment, a fair while after the `last` batch, that is a whole number of batches before `seal`.
+fn next_batch(last: Time, seal: Time) -> Time {
+    let gap = TICK / BATCHES_PER_TICK;
+    let earliest = last + gap / 2;
+    if seal == Time::NEVER {
+        return last + gap;
+    }
+    earliest + Duration::from_micros((seal.since(earliest).as_micros() % gap.as_micros()) as u64)
+}
+
+impl Machine for Shard {
+    fn restore(&mut self, base: &Base) {
+        self.state = State::restore(base);
+    }
+
+    fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>) {
+        let before = self.state.sealed;
+        self.state.apply(entry);
+        self.pulls_stirred |= self.state.sealed > before;
+        if let Some(desk) = &mut self.desk {
+            before.next().through(self.state.sealed).for_each(|tick| out.note(Event::Sealed { tick }));
+            desk.committed(&self.state, out);
+        }
+    }
+
+    fn take_office(&mut self, leads: bool, out: &mut Outbox<Job>) {
+        for gate in self.desk.iter().flat_map(Desk::gates) {
+            out.send(gate, NotLeader { leader: None });
+        }
+        self.desk = leads.then(|| Desk::new(self.state.sealed));
+        self.next_progress = Time::default();
+    }
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
+        match message {
+            Message::Submit(submit) => self.submit(from, submit, log, out),
+            Message::PullInputs(pull) => {
+                self.pulls.add(now, from, pull);
+                self.pulls_stirred = true;
+            }
+            Message::Inquiry(inquiry) => {
+                if let Some(desk) = &mut self.desk {
+                    desk.inquire(from, inquiry);
+                }
+            }
+            Message::Bulletin(bulletin) => {
+                self.control_sealed = self.control_sealed.max(bulletin.sealed);
+                self.control.hear(bulletin);
+                self.control.keep_from(Some(self.control_sealed.next()));
+            }
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
+        for (gate, submit) in std::mem::take(&mut self.early) {
+            self.submit(gate, submit, log, out);
+        }
+        let mut due = self.propose(now, log);
+        if self.pulls_stirred && log.is_trusted() {
+            self.serve_pulls(now, log, out);
+        }
+        if self.desk.is_some() {
+            if now >= self.next_progress {
+                self.tell_progress(now, out);
+            }
+            due = due.min(self.next_progress);
+        }
+        if let Some(notice) = self.control.notice() {
+            let needed = notice.kept.tick.min(notice.archived).min(self.state.sealed);
+            self.state.release_before(needed - TICKS_PER_SECOND);
+        }
+        self.control.wake(now, out);
+        due.min(self.control.next_wake())
+    }
+
+    fn take_base(&mut self) -> Option<Base> {
+        self.state.bookmarks.take_base(self.control.notice()?)
+    }
+}

@@ -1,0 +1,219 @@
+//! What a shard's committed entries add up to.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use quayside_wire::Answer;
+use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
+use super::closed::Closed;
+use super::ledger::Ledger;
+use super::recent::{Position, Recent};
+use super::{REMEMBERED_TICKS, SUMMARY_EVERY};
+use crate::log::bookmarks::Bookmarks;
+use crate::log::{Base, Entry, decode, encode};
+use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+
+/// Inputs stay in memory this long at most, whoever may still need them.
+const MOST_TICKS_IN_MEMORY: u64 = 8 * TICKS_PER_SECOND;
+
+#[derive(Debug, Default)]
+pub struct Account {
+    pub ledger: Ledger,
+    /// No accepted input is for a later tick.
+    pub reach: Tick,
+    pub closed: bool,
+    /// The last seal when it was last answered, or closed.
+    touched: Tick,
+    latest: Position,
+}
+
+/// All that must outlive the entries up to one seal, once their answers may be forgotten and their
+/// inputs are archived. It is small, because the answers themselves are in the entries that follow.
+#[derive(Debug, Serialize, Deserialize)]
+struct Summary {
+    sealed: Tick,
+    /// The last tick that had been sealed or had an input.
+    reach: Tick,
+    highest: Vec<(BodyId, InputNumber)>,
+    closed: Closed,
+}
+
+#[derive(Debug)]
+pub struct State {
+    pub applied: LogIndex,
+    pub sealed: Tick,
+    reach: Tick,
+    accounts: FxHashMap<BodyId, Account>,
+    closed: Closed,
+    recent: Recent,
+    /// Every input for this tick or a later one is in `recent`.
+    in_memory_from: Tick,
+    pub bookmarks: Bookmarks,
+    /// Of the seals whose answers are still remembered, oldest first.
+    summaries: VecDeque<(Tick, Base)>,
+}
+
+impl State {
+    pub fn new(shards: u8) -> State {
+        State {
+            applied: LogIndex(0),
+            sealed: Tick::OPENING,
+            reach: Tick::OPENING,
+            accounts: FxHashMap::default(),
+            closed: Closed::new(shards),
+            recent: Recent::default(),
+            in_memory_from: Tick::OPENING,
+            bookmarks: Bookmarks::default(),
+            summaries: VecDeque::new(),
+        }
+    }
+
+    pub fn restore(base: &Base) -> State {
+        let Summary { sealed, reach, highest, closed } = decode(&base.summary);
+        let accounts = highest.into_iter().map(|(body, highest)| {
+            let mut account = Account { reach, closed: closed.contains(body), ..Account::default() };
+            (account.ledger.highest, account.ledger.floor) = (highest, highest);
+            (body, account)
+        });
+        State {
+            applied: LogIndex(base.index),
+            sealed,
+            reach,
+            accounts: accounts.collect(),
+            closed,
+            recent: Recent::default(),
+            in_memory_from: reach.next(),
+            bookmarks: Bookmarks::after(reach),
+            summaries: [(sealed, base.clone())].into(),
+        }
+    }
+
+    pub fn account(&self, body: BodyId) -> Option<&Account> {
+        self.accounts.get(&body)
+    }
+
+    /// The committed answer to an input, if it has one.
+    pub fn answer_to(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
+        match self.accounts.get(&body) {
+            Some(account) => account.ledger.answer(number),
+            // It has sent nothing yet, or it left so long ago that all its answers are forgotten.
+            None => (number.0 == 0 || self.closed.contains(body)).then_some(Answer::TooOldToTell),
+        }
+    }
+
+    pub fn apply(&mut self, entry: &Entry) {
+        let batch = Batch::of(entry);
+        self.applied = LogIndex(entry.index);
+        for (tick, inputs) in &batch.accepted {
+            self.accept(*tick, inputs);
+        }
+        for &(body, number, refusal) in &batch.refused {
+            let account = self.accounts.entry(body).or_default();
+            account.ledger.refuse(number, refusal, self.sealed);
+            account.touched = self.sealed;
+        }
+        for &body in &batch.closed {
+            if !self.closed.contains(body) {
+                let account = self.accounts.entry(body).or_default();
+                (account.closed, account.touched) = (true, self.sealed);
+                self.closed.insert(body);
+            }
+        }
+        if batch.sealed > self.sealed {
+            self.seal(batch.sealed, entry);
+        }
+    }
+
+    fn accept(&mut self, tick: Tick, inputs: &[Input]) {
+        assert!(tick > self.sealed, "an input was accepted for a sealed tick");
+        self.reach = self.reach.max(tick);
+        self.bookmarks.note(tick, self.applied.0);
+        self.recent.expect(self.applied, tick, inputs.len());
+        for &input in inputs {
+            let account = self.accounts.entry(input.body).or_default();
+            assert!(!account.closed, "an input was accepted for a body that has left");
+            account.ledger.accept(input.number, tick, self.sealed);
+            account.reach = account.reach.max(tick);
+            account.touched = self.sealed;
+            account.latest = self.recent.push(tick, input, account.latest);
+        }
+    }
+
+    fn seal(&mut self, tick: Tick, entry: &Entry) {
+        let before = std::mem::replace(&mut self.sealed, tick);
+        self.reach = self.reach.max(tick);
+        self.bookmarks.note(tick, entry.index);
+        self.release_before(tick - MOST_TICKS_IN_MEMORY);
+        if before.0 / SUMMARY_EVERY != tick.0 / SUMMARY_EVERY {
+            self.forget_old_answers();
+            let summary = encode(&self.summary()).into();
+            self.summaries.push_back((tick, Base { index: entry.index, term: entry.term, summary }));
+        }
+    }
+
+    fn summary(&self) -> Summary {
+        let highest = self.accounts.iter().map(|(&body, account)| (body, account.ledger.highest)).collect();
+        Summary { sealed: self.sealed, reach: self.reach, highest, closed: self.closed.clone() }
+    }
+
+    /// Every replica does this at the same entry, and so has the same floors: a number that one leader
+    /// calls too old is not taken by the next.
+    fn forget_old_answers(&mut self) {
+        while let Some((sealed, base)) = self.summaries.front()
+            && self.sealed.since(*sealed) >= REMEMBERED_TICKS
+        {
+            let summary: Summary = decode(&base.summary);
+            for (body, highest) in summary.highest {
+                let Some(account) = self.accounts.get_mut(&body) else { continue };
+                account.ledger.forget(summary.sealed, highest);
+                if account.closed && account.touched < summary.sealed {
+                    self.accounts.remove(&body);
+                }
+            }
+            self.bookmarks.offer_base(summary.reach, base.clone());
+            self.summaries.pop_front();
+        }
+    }
+
+    /// Inputs for ticks before this one will seldom be asked for, and can be read from disk if they are.
+    pub fn release_before(&mut self, tick: Tick) {
+        if tick > self.in_memory_from {
+            self.in_memory_from = tick;
+            self.recent.forget_before(tick);
+        }
+    }
+
+    pub fn has_in_memory(&self, tick: Tick) -> bool {
+        tick >= self.in_memory_from
+    }
+
+    /// The pull's first tick must be sealed, and in memory.
+    pub fn answer(&self, pull: &PullInputs) -> Inputs {
+        match &pull.bodies {
+            Whose::These { known, since, fresh } => {
+                let all = self.recent.start_of_ticks(pull.from);
+                let new = all.max(self.recent.start_after(*since));
+                let mut inputs = BTreeMap::<Tick, Vec<Input>>::new();
+                for (bodies, start) in [(known, new), (fresh, all)] {
+                    let accounts = bodies.iter().filter_map(|body| self.accounts.get(body));
+                    let logged = accounts.flat_map(|account| self.recent.chain(account.latest, start));
+                    for (tick, input) in logged.filter(|&(tick, _)| tick >= pull.from) {
+                        inputs.entry(tick).or_default().push(input);
+                    }
+                }
+                let inputs = inputs.into_iter().map(|(tick, inputs)| (tick, inputs.into())).collect();
+                Inputs { tag: pull.tag, index: self.applied, sealed: self.sealed, inputs }
+            }
+            Whose::Sealed { .. } => {
+                let mut gathering = Gathering::new(pull);
+                let through = gathering.through().min(self.sealed);
+                let through = self.recent.last_tick_within(pull.from, through, MOST_INPUTS_IN_AN_ANSWER);
+                self.recent.around(pull.from, through).for_each(|(tick, input)| gathering.offer(tick, input));
+                gathering.answer(pull.tag, through)
+            }
+        }
+    }
+}

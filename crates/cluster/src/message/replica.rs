@@ -1,0 +1,90 @@
+//! What the log's replicas say among themselves.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quayside_wire::Time;
+use quayside_world::{BodyId, InputNumber, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::log::{Base, Entry};
+
+/// One replica to another of its group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Caucus {
+    /// By replica: the latest life of each that the sender has heard of, its own included.
+    pub lives: Vec<Life>,
+    pub word: Word,
+}
+
+/// One run of a replica, from its start to its death. A later one is made to compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Life {
+    pub count: u32,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Word {
+    Standing(Standing),
+    Raft(RaftWord),
+}
+
+/// How a replica is. Each tells the others many times a second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    pub term: u64,
+    pub last: LogEnd,
+    /// It is known to hold all that it ever acknowledged, in any life.
+    pub trusted: bool,
+    /// If it is able and willing to lead: how long it has lately taken to wake and to sync.
+    pub lag: Option<Duration>,
+}
+
+/// Where a log ends. Raft prefers the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The fields of the `raft` crate's message that we use, so that no protobuf is parsed from a socket.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RaftWord {
+    pub kind: u8,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub commit_term: u64,
+    pub reject: bool,
+    pub reject_hint: u64,
+    pub context: Bytes,
+    pub entries: Vec<Entry>,
+    pub base: Option<Base>,
+}
+
+/// A shard's leader to every control replica, a few times a second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub sealed: Tick,
+    /// By the sender's clock.
+    pub now: Time,
+}
+
+/// The control group's leader to every replica of a shard, until the shard's leader has answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Accept no more inputs of these.
+    pub close: Vec<BodyId>,
+    /// The players of these have come back.
+    pub last_inputs: Vec<BodyId>,
+}
+
+/// The answer to an [`Inquiry`], once it is committed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// Each with a tick after which it has no accepted input, and never will have.
+    pub closed: Vec<(BodyId, Tick)>,
+    pub last_inputs: Vec<(BodyId, InputNumber)>,
+}

@@ -1,0 +1,158 @@
+//! The log's disk, on TiKV's `raft-engine`.
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+
+use quayside_cluster::log::{Disk, Entry, Shelf, Write};
+use raft::eraftpb;
+use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The engine can hold many groups. A process has one.
+const GROUP: u64 = 1;
+const BASE: &[u8] = b"base";
+const PLEDGE: &[u8] = b"pledge";
+/// Space is freed by the file.
+const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
+const ENTRIES_IN_A_READ: u64 = 512;
+
+struct Entries;
+
+impl MessageExt for Entries {
+    type Entry = eraftpb::Entry;
+
+    fn index(entry: &eraftpb::Entry) -> u64 {
+        entry.index
+    }
+}
+
+pub struct EngineDisk {
+    engine: Engine,
+    /// For each of the engine's files, oldest first: no entry in it is later than this one.
+    files: VecDeque<u64>,
+    failing: bool,
+}
+
+impl EngineDisk {
+    pub fn open(folder: &Path) -> io::Result<EngineDisk> {
+        let config = Config {
+            dir: folder.to_string_lossy().into_owned(),
+            target_file_size: FILE_SIZE,
+            purge_threshold: FILE_SIZE,
+            // A seal would wait for it, and the archive compresses far better.
+            batch_compression_threshold: ReadableSize(0),
+            recovery_threads: 2,
+            ..Config::default()
+        };
+        let engine = Engine::open(config).map_err(to_io)?;
+        let mut disk = EngineDisk { engine, files: VecDeque::new(), failing: false };
+        disk.note_files();
+        Ok(disk)
+    }
+
+    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        let value = self.engine.get(GROUP, key).map(|bytes| postcard::from_bytes(&bytes));
+        value.transpose().map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    fn append(&mut self, write: &Write) -> raft_engine::Result<()> {
+        let mut batch = LogBatch::default();
+        if write.clear {
+            batch.add_command(GROUP, Command::Clean);
+        }
+        if let Some(base) = &write.base {
+            batch.add_command(GROUP, Command::Compact { index: base.index + 1 });
+            batch.put(GROUP, BASE.to_vec(), encode(base))?;
+        }
+        let entries = write.entries.iter().cloned();
+        let entries = entries.map(|Entry { index, term, data }| eraftpb::Entry {
+            index,
+            term,
+            data,
+            ..Default::default()
+        });
+        batch.add_entries::<Entries>(GROUP, &entries.collect::<Vec<_>>())?;
+        batch.put(GROUP, PLEDGE.to_vec(), encode(&write.pledge))?;
+        self.engine.write(&mut batch, true).map(drop)
+    }
+
+    fn file_count(&self) -> usize {
+        let (first, last) = self.engine.file_span(raft_engine::internals::LogQueue::Append);
+        (last - first + 1) as usize
+    }
+
+    fn note_files(&mut self) {
+        let last = self.engine.last_index(GROUP).unwrap_or(0);
+        self.files.resize(self.file_count(), last);
+        if let Some(newest) = self.files.back_mut() {
+            *newest = last.max(*newest);
+        }
+    }
+
+    /// If live entries are in its oldest fifth, the engine copies them to free those files, which would
+    /// hold up syncs for as long as it took. So it is asked only when that fifth is dead.
+    fn purge(&mut self, base: u64) -> raft_engine::Result<()> {
+        let dead = self.files.iter().take_while(|&&last| last <= base).count();
+        if dead > self.files.len() / 5 {
+            self.engine.purge_expired_files()?;
+            self.files.drain(..self.files.len().saturating_sub(self.file_count()));
+        }
+        Ok(())
+    }
+}
+
+impl Disk for EngineDisk {
+    fn shelf(&mut self) -> io::Result<Shelf> {
+        Ok(Shelf { base: self.get(BASE)?, pledge: self.get(PLEDGE)?.unwrap_or_default() })
+    }
+
+    fn write(&mut self, write: &Write) -> io::Result<()> {
+        let written = self.append(write).map_err(to_io);
+        match (&written, std::mem::replace(&mut self.failing, written.is_err())) {
+            (Err(error), false) => tracing::error!("the disk takes no more ({error}); free some space"),
+            (Ok(()), true) => tracing::info!("the disk takes writes again"),
+            _ => {}
+        }
+        self.note_files();
+        if let (Ok(()), Some(base)) = (&written, &write.base)
+            && let Err(error) = self.purge(base.index)
+        {
+            tracing::warn!("cannot free old log files yet: {error}");
+        }
+        written
+    }
+
+    fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        if let Some((first, last)) = self.engine.first_index(GROUP).zip(self.engine.last_index(GROUP))
+            && (first..=last).contains(&from)
+        {
+            let end = (last + 1).min(from + ENTRIES_IN_A_READ);
+            self.engine
+                .fetch_entries_to::<Entries>(GROUP, from, end, Some(bytes), &mut entries)
+                .map_err(to_io)?;
+        }
+        Ok(entries
+            .into_iter()
+            .map(|entry| Entry { index: entry.index, term: entry.term, data: entry.data })
+            .collect())
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// `InvalidData` if the files are corrupt.
+fn to_io(error: raft_engine::Error) -> io::Error {
+    use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
+    match error {
+        Io(error) => error,
+        Corruption(_) | Codec(_) | Protobuf(_) => {
+            io::Error::new(io::ErrorKind::InvalidData, error.to_string())
+        }
+        other => io::Error::other(other.to_string()),
+    }
+}

@@ -1,0 +1,107 @@
+use quayside_cluster::Layout;
+use quayside_cluster::log::{Base, Disk, Entry, MemoryDisk, Pledge, Shelf, Write};
+use quayside_world::Venue;
+
+use super::*;
+use crate::config::{Ports, Size};
+
+fn entries(indices: std::ops::RangeInclusive<u64>, term: u64, bytes: usize) -> Vec<Entry> {
+    indices.map(|index| Entry { index, term, data: vec![index as u8; bytes].into() }).collect()
+}
+
+fn contents(disk: &mut impl Disk) -> (Shelf, Vec<Entry>) {
+    let shelf = disk.shelf().unwrap();
+    let entries = disk.read(shelf.base.as_ref().map_or(0, |base| base.index) + 1, usize::MAX).unwrap();
+    (shelf, entries)
+}
+
+fn size_of(folder: &Path) -> u64 {
+    fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn the_real_disk_holds_what_the_simulated_one_does_across_restarts() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut rng = fastrand::Rng::with_seed(1);
+    let (mut real, mut simulated) = (EngineDisk::open(folder.path()).unwrap(), MemoryDisk::default());
+    let (mut base, mut last) = (0, 0);
+    for term in 1..300 {
+        let mut write = Write { pledge: Pledge { term, vote: 1, commit: base }, ..Write::default() };
+        match rng.u8(..10) {
+            0 => (write.clear, base) = (true, base + rng.u64(1..20)),
+            1 => base = rng.u64(base..=last),
+            2 => last = rng.u64(base..=last),
+            _ => {}
+        }
+        if write.clear {
+            last = base;
+        }
+        if write.pledge.commit != base {
+            write.base = Some(Base { index: base, term, summary: vec![term as u8; 9].into() });
+        }
+        write.entries = entries(last + 1..=last + rng.u64(1..4), term, 20);
+        last += write.entries.len() as u64;
+        real.write(&write).unwrap();
+        simulated.write(&write).unwrap();
+        if rng.u8(..10) == 0 {
+            drop(real);
+            real = EngineDisk::open(folder.path()).unwrap();
+        }
+        assert_eq!(contents(&mut real), contents(&mut simulated), "after write {term}");
+    }
+}
+
+#[test]
+fn the_live_log_does_not_grow_with_the_show() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = EngineDisk::open(folder.path()).unwrap();
+    for index in 1..=200 {
+        let base = (index > 20 && index % 5 == 0).then(|| Base { index: index - 20, ..Base::default() });
+        disk.write(&Write { base, entries: entries(index..=index, 1, 1 << 20), ..Write::default() }).unwrap();
+        assert!(size_of(folder.path()) < 80 << 20, "{} bytes after {index} MB", size_of(folder.path()));
+    }
+    assert_eq!(disk.read(181, 0).unwrap(), entries(181..=181, 1, 1 << 20));
+}
+
+#[test]
+fn a_corrupt_log_is_set_aside_and_the_replica_starts_as_a_suspect() {
+    let data = tempfile::tempdir().unwrap();
+    let settings = Settings {
+        layout: Layout { shards: 1, replicas: 3, directors: 1, archives: 1 },
+        group: Group::Control,
+        replica: ReplicaId(0),
+        favourite: ReplicaId(0),
+        venue: Venue::plaza(),
+        capacity: 1,
+    };
+    let (_, mut disk) = recover(&settings, data.path()).unwrap();
+    for index in 1..=9 {
+        disk.write(&Write { entries: entries(index..=index, 1, 1000), ..Write::default() }).unwrap();
+    }
+    drop(disk);
+    let files = fs::read_dir(data.path().join("log")).unwrap().map(|file| file.unwrap().path());
+    let file = files.into_iter().find(|file| file.extension().is_some_and(|kind| kind == "raftlog")).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[500] ^= 1;
+    fs::write(file, bytes).unwrap();
+
+    let (replica, mut disk) = recover(&settings, data.path()).unwrap();
+    assert!(!replica.is_trusted());
+    assert_eq!(disk.read(1, 0).unwrap(), []);
+    assert!(data.path().join("log.corrupt").exists());
+}
+
+#[test]
+fn leaders_are_spread_over_the_machines() {
+    for machines in 3..=9 {
+        let size = Size { nodes: 1, gates: 2, shards: 5, machines };
+        let mut config = Config::new("cluster.toml".into(), size.layout());
+        config.place(size, Ports::on_hosts(&vec!["host".into(); machines.into()], 7000)).unwrap();
+
+        let mut leaders = BTreeMap::new();
+        for (group, replica) in favourites(&config) {
+            *leaders.entry(config.parts[&Address::Log(group, replica)].machine).or_insert(0) += 1;
+        }
+        assert!(leaders.values().all(|&count| count <= 2), "{leaders:?}");
+    }
+}

@@ -41,6 +41,7 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
             write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
         }
     }
+    crate::gate::certificate::renew(&folder)?;
     make_ticket_keys(&folder)
 }
 

@@ -4,6 +4,7 @@
 pub mod archive;
 pub mod config;
 pub mod drive;
+pub mod gate;
 pub mod keys;
 pub mod launcher;
 pub mod log;

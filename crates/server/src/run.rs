@@ -27,7 +27,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
 
         Address::Director(_) => bail!("this build has no director"),
 
-        Address::Gate(_) => bail!("this build has no gate"),
+        Address::Gate(id) => crate::gate::run(shell, id),
 
         Address::Archive(id) => crate::archive::run(shell, id),
     }

@@ -30,8 +30,9 @@ impl Allowance {
         Allowance { players: None, second_ends: now, packets: 0, bytes: 0 }
     }
 
-    pub fn admit(&mut self, players: u32) {
-        self.players = Some(players);
+    /// Returns whether that is news.
+    pub fn admit(&mut self, players: u32) -> bool {
+        self.players.replace(players) != Some(players)
     }
 
     pub fn is_stranger(&self) -> bool {

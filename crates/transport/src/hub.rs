@@ -91,8 +91,8 @@ impl Hub {
         Ok(ConnectionId::new(transport, key))
     }
 
-    /// Says how many players with tickets use a connection, which sets its allowances. A gate's
-    /// connection of which this is never said is closed after a few seconds.
+    /// Says how many players with tickets use a connection, which sets its allowances. Both ends
+    /// of a shared connection must. A gate closes one of which this is never said, after a few seconds.
     pub fn admit(&mut self, id: ConnectionId, players: u32) {
         match id.transport() {
             Transport::WebTransport => self.webtransports.admit(id.key(), players),

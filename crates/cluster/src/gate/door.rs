@@ -174,6 +174,7 @@ impl Gate {
         }
         match self.door.tickets.check(&ticket, now) {
             Ok(ticket) => {
+                self.lines.get_mut(&caller.outlet.connection).expect("the caller waits on it").tickets += 1;
                 if let Some(earlier) = self.take_caller(ticket.player) {
                     self.replace(earlier.outlet, earlier.seat);
                 }

@@ -19,6 +19,8 @@ const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
 pub struct Line {
     pub outlet: Outlet,
     pub seats: FxHashMap<Seat, Sitting>,
+    /// How many valid tickets have been shown on it.
+    pub tickets: usize,
     /// Seats that are ended for a fault. Each may have cost the check of a signature.
     faults: Allowance<50, 500>,
     /// For how many seconds it has had no seat at all.
@@ -65,7 +67,7 @@ impl Ending {
 impl Gate {
     pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
         let outlet = Outlet { connection, carrier };
-        let line = Line { outlet, seats: FxHashMap::default(), faults: Allowance::default(), vacant: 0 };
+        let line = Line { outlet, seats: FxHashMap::default(), tickets: 0, faults: Allowance::default(), vacant: 0 };
         self.closed(connection);
         self.lines.insert(connection, line);
     }
@@ -88,6 +90,12 @@ impl Gate {
                 self.players.remove(body);
             }
         }
+    }
+
+    /// How many players with tickets use a connection. The shell sizes its allowances by this, and closes
+    /// one that has had none after a few seconds.
+    pub fn seats(&self, connection: ConnectionId) -> usize {
+        self.lines.get(&connection).map_or(0, |line| line.tickets.min(line.seats.len()))
     }
 
     fn read(&mut self, now: Time, connection: ConnectionId, envelope: Envelope) {

@@ -90,8 +90,9 @@ impl Connection {
     }
 
     pub fn admit(&mut self, players: u32) {
-        self.allowance.admit(players);
-        self.bound_kernel_backlog();
+        if self.allowance.admit(players) {
+            self.bound_kernel_backlog();
+        }
     }
 
     /// Left alone, the kernel would queue megabytes for a slow peer: minutes of stale frames.

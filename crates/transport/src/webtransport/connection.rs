@@ -59,8 +59,9 @@ impl Connection {
     }
 
     pub fn admit(&mut self, players: u32) {
-        self.allowance.admit(players);
-        tuning::widen(&self.quic, self.allowance.players());
+        if self.allowance.admit(players) {
+            tuning::widen(&self.quic, self.allowance.players());
+        }
     }
 
     /// Whether all that it owes the peer is an acknowledgement, which can wait.

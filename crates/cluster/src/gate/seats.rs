@@ -67,7 +67,8 @@ impl Ending {
 impl Gate {
     pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
         let outlet = Outlet { connection, carrier };
-        let line = Line { outlet, seats: FxHashMap::default(), tickets: 0, faults: Allowance::default(), vacant: 0 };
+        let line =
+            Line { outlet, seats: FxHashMap::default(), tickets: 0, faults: Allowance::default(), vacant: 0 };
         self.closed(connection);
         self.lines.insert(connection, line);
     }

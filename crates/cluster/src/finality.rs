@@ -1,9 +1,10 @@
 //! What is said about a tick once it has been stepped.
 
-use quayside_world::{Bounds, Digest, Roster, StateSum, Tick, Venue};
+use quayside_world::{Body, BodyId, Bounds, Digest, MAX_MOVE, Roster, StateSum, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
-use crate::control::LotId;
+use crate::control::{LotId, Orders};
+use crate::follower::Follower;
 
 /// How many ticks ahead a [`Chart`] looks. More lets lanes run further ahead of the last final tick, and
 /// widens every halo by twice the most that a body can move in the extra ticks.
@@ -55,4 +56,61 @@ impl Checkpoint {
         let charts = vec![Chart::default(); HORIZON as usize + 1];
         Checkpoint { tick: Tick::OPENING, digest: Digest::default(), venue, lots: Vec::new(), charts }
     }
+}
+
+/// The orders of the [`HORIZON`] ticks after some tick: enough to tell whose each body will be by then.
+pub struct Outlook<'a> {
+    orders: [&'a Orders; HORIZON as usize],
+}
+
+impl<'a> Outlook<'a> {
+    pub fn after(tick: Tick, control: &'a Follower) -> Option<Outlook<'a>> {
+        // Orders are consecutive, so whoever has the first and the last has them all.
+        control.orders(tick.next())?;
+        control.orders(tick + HORIZON)?;
+        let orders = std::array::from_fn(|i| &**control.orders(tick + 1 + i as u64).expect("consecutive"));
+        Some(Outlook { orders })
+    }
+
+    /// Where the bodies of `lot` are, by the lot that they will be in at the horizon.
+    pub fn ahead(&self, lot: LotId, bodies: &[Body]) -> Vec<(LotId, Bounds)> {
+        let gives = |orders: &&Orders| orders.handoffs.iter().any(|handoff| handoff.giver == lot);
+        if !self.orders.iter().any(gives) {
+            return Bounds::around(bodies.iter().map(Body::place))
+                .map(|all| (lot, all))
+                .into_iter()
+                .collect();
+        }
+        merge(bodies.iter().map(|body| (destiny(body.id, lot, &self.orders), Bounds::at(body.place()))))
+    }
+
+    /// The chart of the horizon's tick, from every lot's [`Outlook::ahead`] and the joins in between.
+    pub fn chart(&self, ahead: impl Iterator<Item = (LotId, Bounds)>) -> Chart {
+        let joiners = self.orders.iter().enumerate().flat_map(|(i, orders)| {
+            let later = &self.orders[i + 1..];
+            orders.joins.iter().map(|join| (destiny(join.body, join.lot, later), Bounds::at(join.place)))
+        });
+        let mut footprints = merge(ahead.chain(joiners));
+        footprints.iter_mut().for_each(|(_, bounds)| *bounds = bounds.grown(HORIZON as i32 * MAX_MOVE));
+        Chart { footprints }
+    }
+}
+
+/// A leaver stays in its last lot's footprint, which is then only a little too large.
+fn destiny(body: BodyId, lot: LotId, orders: &[&Orders]) -> LotId {
+    orders.iter().fold(lot, |lot, orders| {
+        let mut handoffs = orders.handoffs.iter().filter(|handoff| handoff.giver == lot);
+        handoffs.find(|handoff| handoff.bodies.binary_search(&body).is_ok()).map_or(lot, |h| h.taker)
+    })
+}
+
+fn merge(parts: impl Iterator<Item = (LotId, Bounds)>) -> Vec<(LotId, Bounds)> {
+    let mut merged: Vec<(LotId, Bounds)> = Vec::new();
+    for (lot, bounds) in parts {
+        match merged.binary_search_by_key(&lot, |&(lot, _)| lot) {
+            Ok(at) => merged[at].1 = merged[at].1.union(bounds),
+            Err(at) => merged.insert(at, (lot, bounds)),
+        }
+    }
+    merged
 }

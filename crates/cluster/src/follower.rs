@@ -47,6 +47,14 @@ impl Follower {
         self.orders.get(tick.0.checked_sub(self.first?.0)? as usize)
     }
 
+    pub fn last_orders(&self) -> Option<Tick> {
+        self.awaited().map(|awaited| awaited - 1)
+    }
+
+    pub fn latest_orders(&self) -> Option<&Arc<Orders>> {
+        self.orders.back()
+    }
+
     /// Holds the orders of `first` and every later tick, or none. Call it again to forget the oldest.
     pub fn keep_from(&mut self, first: Option<Tick>) {
         let awaited = self.awaited();

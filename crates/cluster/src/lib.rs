@@ -6,6 +6,7 @@ pub mod archive;
 pub mod audience;
 pub mod clock;
 pub mod control;
+pub mod director;
 pub mod event;
 pub mod finality;
 pub mod follower;
@@ -15,6 +16,8 @@ pub mod message;
 pub mod packed;
 pub mod part;
 pub mod placement;
+pub mod sim;
+mod stall;
 
 pub use address::{Address, Layout};
 pub use event::Event;

@@ -2,15 +2,18 @@
 
 use std::fs;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_cluster::director::Director;
+use quayside_cluster::placement::Planner;
+use quayside_cluster::sim::{Rollback, Sim};
 
 use crate::process::{Precedence, allow_many_sockets};
-use crate::{Launch, Shell, misuse};
+use crate::{Launch, Shell, drive, misuse};
 
 pub fn run(launch: Launch) -> anyhow::Result<()> {
     let Launch { me, ref data, .. } = launch;
-    launch.config.post(me)?;
+    let (layout, machine) = (launch.config.layout, launch.config.post(me)?.machine);
     fs::create_dir_all(data).with_context(|| {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
@@ -23,9 +26,13 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
     match me {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
-        Address::Sim(_) => bail!("this build has no sim"),
+        Address::Sim(id) => {
+            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Precedence::Audience)
+        }
 
-        Address::Director(_) => bail!("this build has no director"),
+        Address::Director(id) => {
+            drive(shell, Director::new(layout, id), Planner::default(), Precedence::Audience)
+        }
 
         Address::Gate(id) => crate::gate::run(shell, id),
 

@@ -1,7 +1,7 @@
 //! Disjoint sets (Tarjan, 1975), with path halving and union by size.
 
 /// Things numbered from 0, joined into groups.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Groups {
     parents: Vec<u32>,
     /// Of the whole group, at its root.

@@ -5,6 +5,7 @@ mod clock;
 mod log;
 mod replica;
 mod scene;
+mod sim;
 mod survey;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ pub use self::clock::*;
 pub use self::log::*;
 pub use self::replica::*;
 pub use self::scene::*;
+pub use self::sim::*;
 pub use self::survey::*;
 use crate::control::Proposal;
 use crate::finality::Announcement;
@@ -56,8 +58,15 @@ messages! {
     Subscribe,
     Announcement,
     Survey,
+    Report,
+    Chase,
+    Recap,
+    Pulse,
+    Beat,
 
     // Between sim nodes.
+    Halo,
+    WantHalo,
 
     // Between sim nodes and gates.
     Interest,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quayside_world::{Bounds, Cutter};
 
-use super::budget;
+use super::Sizing;
 use super::census::Census;
 use super::parcels::Parcels;
 use crate::control::{Handoff, LotId, Orders, Plan};
@@ -22,6 +22,7 @@ pub struct Brief {
     pub orders: Vec<Arc<Orders>>,
     /// How many lots to spread the crowd over. Any lot beyond them is emptied.
     pub lots: usize,
+    pub sizing: Sizing,
 }
 
 /// It remembers its cuts only so as to move few bodies: a new one can take over at any time.
@@ -35,7 +36,7 @@ impl Planner {
     pub fn plan(&mut self, brief: Brief) -> Plan {
         let mut census = Census::of(&brief.surveys);
         brief.orders.iter().flat_map(|orders| &orders.handoffs).for_each(|handoff| census.hand_off(handoff));
-        let budget = budget(census.people.len(), brief.lots);
+        let budget = brief.sizing.budget(census.people.len(), brief.lots);
         let mut parcels = Parcels::of(&mut census, budget);
         self.cutter.cut(&mut parcels.list, brief.lots);
         let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));

@@ -21,6 +21,28 @@ pub fn budget(bodies: usize, nodes: usize) -> usize {
     bodies.div_ceil(lots_for(bodies, nodes)).max(LEAST_BUDGET)
 }
 
+/// The rules above, scaled to another size of lot.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizing {
+    pub usual_lot: usize,
+}
+
+impl Default for Sizing {
+    fn default() -> Sizing {
+        Sizing { usual_lot: USUAL_LOT }
+    }
+}
+
+impl Sizing {
+    pub fn lots_wanted(self, bodies: usize, healthy_nodes: usize, lots_now: usize) -> usize {
+        lots_wanted(bodies * USUAL_LOT / self.usual_lot, healthy_nodes, lots_now)
+    }
+
+    pub fn budget(self, bodies: usize, nodes: usize) -> usize {
+        budget(bodies * USUAL_LOT / self.usual_lot, nodes) * self.usual_lot / USUAL_LOT
+    }
+}
+
 fn lots_for(bodies: usize, nodes: usize) -> usize {
     bodies.div_ceil(USUAL_LOT).max(bodies.div_ceil(SMALL_LOT).min(FEW_LOTS)).min(nodes).max(1)
 }

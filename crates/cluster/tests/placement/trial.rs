@@ -139,7 +139,12 @@ impl Trial {
     fn plan(&mut self) {
         self.lot_count = lots_wanted(self.lots.len(), self.nodes, self.lot_count);
         let surveys = (0..).zip(&self.surveyors).map(|(lot, surveyor)| surveyor.survey(LotId(lot))).collect();
-        let brief = Brief { surveys, orders: self.orders.iter().cloned().collect(), lots: self.lot_count };
+        let brief = Brief {
+            surveys,
+            orders: self.orders.iter().cloned().collect(),
+            lots: self.lot_count,
+            ..Brief::default()
+        };
         let started = Instant::now();
         let plan = self.planner.plan(brief);
         self.figures.plan_times.push(started.elapsed());

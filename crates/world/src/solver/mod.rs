@@ -100,7 +100,7 @@ impl Solver {
 
     /// The pairs that might have touched during the last advance. Those that did not at its start have
     /// a negative depth.
-    pub(crate) fn near(&self) -> impl Iterator<Item = Touch> {
+    pub fn near(&self) -> impl Iterator<Item = Touch> {
         let index = |slot: u32| self.grid.indices()[slot as usize];
         let all = self.plain.iter().chain(self.armed.iter());
         all.map(move |(a, b, depth)| Touch { a: index(a), b: index(b), depth })

@@ -1,0 +1,227 @@
+//! Chooses which nodes step each lot. It is a pure function of the last cast and the nodes' health.
+//!
+//! It never lets go of a lane that works before another has caught up. So replacing a slow node, draining
+//! one, and spreading work onto a new one are all the same two moves: add an understudy, and later drop one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::address::{MachineId, NodeId};
+use crate::control::{Cast, CastId, LotId, Role};
+
+/// An owner runs the provisional lane too, which costs several times the final one.
+const OWNING: u32 = 6;
+const UNDERSTUDYING: u32 = 1;
+/// Ownership moves only to a node that has at least this much less to do.
+const WORTH_MOVING: u32 = OWNING / 2;
+
+pub struct Candidate<'a> {
+    pub machine: MachineId,
+    /// Neither benched nor leaving.
+    pub fit: bool,
+    /// The lots for which it has a lane that has caught up.
+    pub ready: &'a BTreeSet<LotId>,
+}
+
+/// The next cast, if it should change. `nodes` are those alive. Lots from `in_use` on are empty.
+pub fn recast(cast: &Cast, in_use: usize, nodes: &BTreeMap<NodeId, Candidate>) -> Option<Cast> {
+    let mut desk = Desk { nodes, in_use, loads: BTreeMap::new(), machine_loads: BTreeMap::new() };
+    cast.lots().for_each(|(lot, role)| desk.book(lot, role, 1));
+    // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
+    let mut may_even_out = cast.lots().all(|(lot, role)| desk.is_settled(lot, role));
+
+    let mut roles = Vec::new();
+    for lot in (0..cast.roles.len().max(in_use) as u16).map(LotId) {
+        let old = cast.role(lot);
+        old.inspect(|role| desk.book(lot, role, -1));
+        let Some(mut role) = desk.mend(lot, old).or(old.cloned()) else { break };
+        if may_even_out && old == Some(&role) && lot.index() < in_use {
+            role.understudies.extend(desk.relief(&role));
+        }
+        may_even_out &= old == Some(&role);
+        desk.book(lot, &role, 1);
+        roles.push(role);
+    }
+    (roles != cast.roles).then_some(Cast { id: CastId(cast.id.0 + 1), roles })
+}
+
+struct Desk<'a> {
+    nodes: &'a BTreeMap<NodeId, Candidate<'a>>,
+    in_use: usize,
+    /// Without the lot that is being decided.
+    loads: BTreeMap<NodeId, u32>,
+    machine_loads: BTreeMap<MachineId, u32>,
+}
+
+impl Desk<'_> {
+    /// The lot's role with the dead replaced and the best node as owner, unless nobody at all is alive.
+    fn mend(&self, lot: LotId, old: Option<&Role>) -> Option<Role> {
+        let mut crew: Vec<NodeId> =
+            old.into_iter().flat_map(Role::nodes).filter(|node| self.nodes.contains_key(node)).collect();
+        while let Some(recruit) = self.recruit(&crew) {
+            crew.push(recruit);
+        }
+
+        let reigning = old.map(|role| role.owner);
+        let burden = |node| self.load(node) + if Some(node) == reigning { 1 } else { WORTH_MOVING };
+        let owner = crew.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
+
+        // The best understudy, and beside it one who is on the way to being better.
+        crew.retain(|&node| node != owner);
+        let beside_owner = |node| self.machine(node) == self.machine(owner);
+        crew.sort_by_key(|&node| (beside_owner(node), self.rank(lot, node), self.load(node)));
+        let mut understudies: Vec<NodeId> = crew.first().copied().into_iter().collect();
+        let others = crew.iter().skip(1).filter(|&&node| self.nodes[&node].fit && !self.is_ready(lot, node));
+        understudies.extend(others.take(if self.nodes[&owner].fit { 1 } else { 2 }));
+        Some(Role { owner, understudies })
+    }
+
+    /// Someone to add, until the crew has fit nodes on two machines; or failing that, any on two.
+    fn recruit(&self, crew: &[NodeId]) -> Option<NodeId> {
+        [true, false].into_iter().find_map(|must_be_fit| {
+            let counts = |node: &&NodeId| self.nodes[*node].fit || !must_be_fit;
+            let machines: BTreeSet<_> = crew.iter().filter(counts).map(|&node| self.machine(node)).collect();
+            let others =
+                self.nodes.keys().filter(counts).filter(|&&node| !machines.contains(&self.machine(node)));
+            (machines.len() < 2).then(|| self.idlest(others.copied()))?
+        })
+    }
+
+    /// A node that would do the owner's or the understudy's work at less cost to the rest of the cast.
+    fn relief(&self, role: &Role) -> Option<NodeId> {
+        let understudy = *role.understudies.first()?;
+        if self.load(role.owner) + self.load(understudy) == 0 {
+            return None;
+        }
+        let others = self.nodes.iter().filter(|&(&node, other)| other.fit && !role.has(node));
+        let helps = |&node: &NodeId| {
+            self.load(node) + WORTH_MOVING <= self.load(role.owner)
+                || self.load(node) < self.load(understudy) && self.machine(node) != self.machine(role.owner)
+        };
+        self.idlest(others.map(|(&node, _)| node).filter(helps))
+    }
+
+    fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
+        nodes.min_by_key(|&node| (self.load(node), machine_load(node)))
+    }
+
+    /// Lower is better. A slow lane that has caught up is of more use than a quick one that has not.
+    fn rank(&self, lot: LotId, node: NodeId) -> (bool, bool) {
+        (!self.is_ready(lot, node), !self.nodes[&node].fit)
+    }
+
+    fn is_ready(&self, lot: LotId, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.ready.contains(&lot))
+    }
+
+    fn is_settled(&self, lot: LotId, role: &Role) -> bool {
+        role.understudies.len() <= 1 && role.nodes().all(|node| self.is_ready(lot, node))
+    }
+
+    fn machine(&self, node: NodeId) -> MachineId {
+        self.nodes[&node].machine
+    }
+
+    fn load(&self, node: NodeId) -> u32 {
+        self.loads.get(&node).copied().unwrap_or(0)
+    }
+
+    fn book(&mut self, lot: LotId, role: &Role, times: i32) {
+        for node in role.nodes().filter(|_| lot.index() < self.in_use) {
+            let Some(candidate) = self.nodes.get(&node) else { continue };
+            let cost = times * if node == role.owner { OWNING } else { UNDERSTUDYING } as i32;
+            for load in [
+                self.loads.entry(node).or_default(),
+                self.machine_loads.entry(candidate.machine).or_default(),
+            ] {
+                *load = load.strict_add_signed(cost);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two nodes to a machine. A lane catches up in the round after it is cast.
+    struct Company {
+        cast: Cast,
+        lots: usize,
+        alive: BTreeSet<u16>,
+        unfit: BTreeSet<u16>,
+    }
+
+    impl Company {
+        fn of(nodes: u16, lots: usize) -> Company {
+            let (cast, unfit) = Default::default();
+            let mut company = Company { cast, lots, alive: (0..nodes).collect(), unfit };
+            company.settle();
+            company
+        }
+
+        /// Recasts until nothing changes, checking that no lot ever loses its last working lane.
+        fn settle(&mut self) {
+            for _ in 0..200 {
+                let lots_of = |node| self.cast.lots().filter(move |(_, role)| role.has(NodeId(node)));
+                let ready: Vec<BTreeSet<_>> =
+                    self.alive.iter().map(|&node| lots_of(node).map(|(lot, _)| lot).collect()).collect();
+                let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
+                    let fit = !self.unfit.contains(&node);
+                    (NodeId(node), Candidate { machine: MachineId(node / 2), fit, ready })
+                });
+                let Some(cast) = recast(&self.cast, self.lots, &nodes.collect()) else { return };
+                for (old, new) in self.cast.roles.iter().zip(&cast.roles) {
+                    let survivors = old.nodes().any(|node| self.alive.contains(&node.0));
+                    assert!(!survivors || old.has(new.owner), "{old:?} became {new:?}");
+                }
+                self.cast = cast;
+            }
+            panic!("the cast never settles: {:?}", self.cast);
+        }
+
+        fn owned(&self, node: u16) -> usize {
+            self.cast.roles.iter().filter(|role| role.owner.0 == node).count()
+        }
+
+        fn assert_sound(&self) {
+            assert_eq!(self.cast.roles.len(), self.lots);
+            for role in &self.cast.roles {
+                assert!(
+                    role.nodes().all(|node| self.alive.contains(&node.0) && !self.unfit.contains(&node.0))
+                );
+                assert!(matches!(role.understudies[..], [one] if one.0 / 2 != role.owner.0 / 2), "{role:?}");
+            }
+            let fair = self.lots.div_ceil(self.alive.difference(&self.unfit).count());
+            assert!(self.alive.iter().all(|&node| self.owned(node) <= fair), "{:?}", self.cast);
+        }
+    }
+
+    #[test]
+    fn every_lot_ends_on_two_fit_machines_with_the_load_even_whoever_fails_or_returns() {
+        for (nodes, lots) in [(6, 1), (6, 6), (8, 5), (8, 8), (16, 10), (400, 48)] {
+            let mut company = Company::of(nodes, lots);
+            company.assert_sound();
+            for victim in 0..nodes.min(12) {
+                company.alive.remove(&victim);
+                company.unfit.insert((victim + 3) % nodes);
+                company.settle();
+                company.assert_sound();
+
+                company.alive.insert(victim);
+                company.unfit.clear();
+                company.settle();
+                company.assert_sound();
+            }
+        }
+    }
+
+    #[test]
+    fn slow_nodes_are_better_than_none() {
+        let mut company = Company::of(4, 2);
+        company.unfit = company.alive.clone();
+        company.alive.remove(&company.cast.roles[0].owner.0);
+        company.settle();
+        assert!(company.cast.roles.iter().all(|role| role.nodes().count() == 2));
+    }
+}

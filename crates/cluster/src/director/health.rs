@@ -1,0 +1,114 @@
+//! What a director believes about the sim nodes. It is only ever a reason to move work, so being wrong
+//! costs a little time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use super::casting::Candidate;
+use crate::address::{MachineId, NodeId};
+use crate::control::{Cast, LotId};
+use crate::message::Pulse;
+use crate::sim::{PULSE_EVERY, SPARE_PULSE_EVERY};
+use crate::stall::Trouble;
+
+/// Pulses that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
+const MISSED_PULSES: u32 = 4;
+/// A lane this many ticks behind the last final one is not keeping up.
+const BEHIND_TICKS: u64 = 4;
+/// A node whose orders are this many ticks old is not hearing the log.
+const DEAF_TICKS: u64 = 10;
+/// How long a new lane has to catch up before that is held against its node.
+const TO_CATCH_UP: Duration = Duration::from_millis(1500);
+/// A node that falls ill again soon is benched for twice as long as last time.
+const FIRST_BENCH: Duration = Duration::from_secs(2);
+const LONGEST_BENCH: Duration = Duration::from_secs(60);
+/// A node that is away for less than this still counts when deciding how many lots to have.
+const REMEMBERED: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Health {
+    nodes: BTreeMap<NodeId, Node>,
+}
+
+#[derive(Default)]
+struct Node {
+    machine: MachineId,
+    heard: Time,
+    /// It had no lanes at its last pulse, so the next is not due for a while.
+    spare: bool,
+    draining: bool,
+    trouble: Trouble,
+    benched_until: Time,
+    bench: Duration,
+    /// Since when it has been cast for each lot.
+    cast_since: BTreeMap<LotId, Time>,
+    /// The lots whose lanes have caught up.
+    ready: BTreeSet<LotId>,
+}
+
+impl Health {
+    /// `last_final` and `last_orders` are the director's own.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        id: NodeId,
+        pulse: &Pulse,
+        cast: &Cast,
+        last_final: Tick,
+        last_orders: Tick,
+    ) {
+        let node = self.nodes.entry(id).or_default();
+        (node.machine, node.heard, node.draining) = (pulse.machine, now, pulse.draining);
+        node.spare = pulse.orders.is_none();
+
+        let lots = cast.lots().filter(|(_, role)| role.has(id)).map(|(lot, _)| lot);
+        node.cast_since = lots.map(|lot| (lot, node.cast_since.get(&lot).copied().unwrap_or(now))).collect();
+        let done = |lot| pulse.lanes.iter().find(|lane| lane.0 == lot).map(|lane| lane.1);
+        let keeps_up = |lot| done(lot).is_some_and(|done| done + BEHIND_TICKS > last_final);
+        node.ready.retain(|&lot| done(lot).is_some());
+        node.ready.extend(node.cast_since.keys().filter(|&&lot| keeps_up(lot)));
+
+        let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < last_orders);
+        let lags = node.cast_since.iter().any(|(lot, &since)| {
+            (node.ready.contains(lot) || now.since(since) > TO_CATCH_UP) && (deaf || !keeps_up(*lot))
+        });
+        node.trouble.add(now, pulse.stalled.max(if lags { PULSE_EVERY } else { Duration::ZERO }));
+        if node.trouble.is_grave(now) {
+            node.bench(now);
+        }
+    }
+
+    /// The nodes that are alive.
+    pub fn candidates(&self, now: Time) -> BTreeMap<NodeId, Candidate<'_>> {
+        let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
+        let fit = |node: &Node| !node.draining && now >= node.benched_until;
+        alive
+            .map(|(&id, node)| (id, Candidate { machine: node.machine, fit: fit(node), ready: &node.ready }))
+            .collect()
+    }
+
+    /// How many nodes there are to spread the crowd over. It ignores brief absences, because the middle of
+    /// a recovery is a bad time to hand off a tenth of the crowd.
+    pub fn staff(&mut self, now: Time) -> usize {
+        self.nodes.retain(|_, node| now.since(node.heard) < REMEMBERED);
+        self.nodes.values().filter(|node| !node.draining).count()
+    }
+}
+
+impl Node {
+    fn patience(&self) -> Duration {
+        PULSE_EVERY * MISSED_PULSES + if self.spare { SPARE_PULSE_EVERY } else { Duration::ZERO }
+    }
+
+    fn bench(&mut self, now: Time) {
+        if now >= self.benched_until {
+            let relapse = now.since(self.benched_until) < LONGEST_BENCH;
+            self.bench =
+                if relapse { (self.bench * 2).clamp(FIRST_BENCH, LONGEST_BENCH) } else { FIRST_BENCH };
+        }
+        self.benched_until = now + self.bench;
+    }
+}

@@ -1,0 +1,292 @@
+//! A director. Every director adds up reports and announces final ticks, so that none is in a tick's path
+//! alone. The one that the log names also places islands, casts nodes, and has checkpoints kept.
+//!
+//! It keeps nothing on disk: it starts from the kept checkpoint and asks the lanes for their reports since.
+
+mod casting;
+mod health;
+mod keeper;
+mod overload;
+mod placing;
+mod succession;
+mod tally;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use self::health::Health;
+use self::keeper::Keeper;
+use self::overload::Overload;
+use self::placing::Placing;
+use self::succession::Succession;
+use self::tally::{Alarm, Tally};
+use crate::address::{DirectorId, GateId, Group, NodeId};
+use crate::control::{CastId, Notice, Plan, Proposal};
+use crate::follower::Follower;
+use crate::message::{Beat, Chase, Report};
+use crate::placement::{Brief, Planner, Sizing};
+use crate::stall::{StallMeter, Trouble};
+use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
+
+/// How often it looks at its timers, none of which is in a healthy tick's path.
+const ROUND: Duration = Duration::from_millis(10);
+const BEAT_EVERY: Duration = Duration::from_millis(50);
+/// A report that has not come this long after its window closed may have been lost.
+const CHASE_AFTER: Duration = Duration::from_millis(45);
+const CHASE_AGAIN: Duration = Duration::from_millis(30);
+/// A director that hears no new orders for this long may be the one that is cut off or paused. It then
+/// judges nobody until it has had time to hear from everybody.
+const BLACKOUT: Duration = Duration::from_millis(180);
+const TO_LOOK_AROUND: Duration = Duration::from_millis(300);
+const SUBSCRIPTION_LASTS: Duration = Duration::from_secs(2);
+/// The most announcements that are sent again for one request.
+const RECAP_TICKS: usize = 64;
+
+pub struct Director {
+    me: DirectorId,
+    layout: Layout,
+    control: Follower,
+    /// From the first notice on.
+    tally: Option<Tally>,
+    alarmed: bool,
+    /// When each was last heard.
+    gates: BTreeMap<GateId, Time>,
+    /// The latest cast, and everyone in it.
+    cast: (CastId, BTreeSet<NodeId>),
+    health: Health,
+    overload: Overload,
+    keeper: Keeper,
+    placing: Placing,
+    succession: Succession,
+    leads: bool,
+    draining: bool,
+    stalls: StallMeter,
+    trouble: Trouble,
+    /// The last orders, when they came, and since when orders have been coming steadily.
+    contact: (Option<Tick>, Time, Time),
+    next_chase: Time,
+    next_beat: Time,
+    next_round: Time,
+}
+
+impl Director {
+    pub fn new(layout: Layout, me: DirectorId) -> Director {
+        Director {
+            me,
+            layout,
+            control: Follower::new(layout, me.index()),
+            tally: None,
+            alarmed: false,
+            gates: BTreeMap::new(),
+            cast: Default::default(),
+            health: Health::default(),
+            overload: Overload::default(),
+            keeper: Keeper::default(),
+            placing: Placing::default(),
+            succession: Succession::default(),
+            leads: false,
+            draining: false,
+            stalls: StallMeter::default(),
+            trouble: Trouble::default(),
+            contact: Default::default(),
+            next_chase: Time::default(),
+            next_beat: Time::default(),
+            next_round: Time::default(),
+        }
+    }
+
+    pub fn with_sizing(mut self, sizing: Sizing) -> Director {
+        self.placing.sizing = sizing;
+        self
+    }
+
+    fn last_final(&self) -> Tick {
+        self.tally.as_ref().map_or(Tick::OPENING, Tally::last)
+    }
+
+    fn obey(&mut self, notice: &Notice, out: &mut Outbox<Brief>) {
+        let kept = notice.kept.tick;
+        self.tally.take_if(|tally| tally.last() < kept);
+        self.tally.get_or_insert_with(|| Tally::start(&notice.kept)).forget_before(kept);
+        self.control.keep_from(Some(kept.next()));
+        if std::mem::replace(&mut self.leads, notice.director == self.me) != self.leads {
+            out.note(Event::Leads(self.leads));
+            self.placing.stand_by();
+        }
+        if self.cast.0 != notice.cast.id {
+            self.cast = (notice.cast.id, notice.cast.lots().flat_map(|(_, role)| role.nodes()).collect());
+            if self.leads {
+                out.note(Event::Recast(notice.cast.clone()));
+            }
+        }
+    }
+
+    /// P6: a node that is no longer cast for a lot is not heard, whatever it believes.
+    fn hear_report(&mut self, node: NodeId, report: Report, out: &mut Outbox<Brief>) {
+        let role = self.control.notice().and_then(|notice| notice.cast.role(report.lot));
+        if let Some(tally) = self.tally.as_mut().filter(|_| role.is_some_and(|role| role.has(node)))
+            && let Err(alarm) = tally.hear(report)
+        {
+            self.raise(alarm, out);
+        }
+    }
+
+    fn raise(&mut self, Alarm { tick, what }: Alarm, out: &mut Outbox<Brief>) {
+        if !std::mem::replace(&mut self.alarmed, true) {
+            out.note(Event::Alarm { tick, what });
+        }
+    }
+
+    fn announce(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
+        while let Some(tally) = self.tally.as_mut().filter(|_| !self.alarmed) {
+            // With nobody in the venue there is no report to wait for, and the tick would end early.
+            let next = tally.last().next();
+            let is_empty = self.control.orders(next).is_some_and(|orders| orders.peopled().next().is_none());
+            if is_empty && now < notice.schedule.window_closes(next) {
+                return;
+            }
+            let (announcement, checkpoint) = match tally.close(&self.control) {
+                Ok(Some(closed)) => closed,
+                Ok(None) => return,
+                Err(alarm) => return self.raise(alarm, out),
+            };
+            let gates = self.gates.keys().copied().map(Address::Gate);
+            for to in gates.chain(self.cast.1.iter().copied().map(Address::Sim)) {
+                out.send(to, announcement.clone());
+            }
+            out.note(Event::Announced { tick: next, digest: announcement.digest });
+            self.overload.announced(now.since(notice.schedule.start_of(next)));
+            checkpoint.into_iter().for_each(|checkpoint| self.keeper.add(checkpoint));
+        }
+    }
+
+    fn recap(&self, to: Address, from: Tick, out: &mut Outbox<Brief>) {
+        let announced = self.tally.iter().flat_map(|tally| tally.announced_from(from));
+        announced.take(RECAP_TICKS).for_each(|announcement| out.send(to, announcement.clone()));
+    }
+
+    fn chase(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
+        let from = self.last_final().next();
+        let Some((tally, orders)) = self.tally.as_ref().zip(self.control.orders(from)) else { return };
+        if now < self.next_chase.max(notice.schedule.window_closes(from) + CHASE_AFTER) {
+            return;
+        }
+        self.next_chase = now + CHASE_AGAIN;
+        for lot in tally.missing(orders) {
+            let nodes = notice.cast.role(lot).into_iter().flat_map(|role| role.nodes());
+            nodes.for_each(|node| out.send(Address::Sim(node), Chase { lot, from }));
+        }
+    }
+
+    /// Since when this director has been hearing the log without a break, if it is now.
+    fn in_contact_since(&mut self, now: Time) -> Option<Time> {
+        let (orders, heard, since) = &mut self.contact;
+        if now.since(*heard) > BLACKOUT {
+            *since = now;
+        }
+        if std::mem::replace(orders, self.control.last_orders()) != *orders {
+            *heard = now;
+        }
+        (now.since(*heard) <= BLACKOUT).then_some(*since)
+    }
+
+    fn lead_or_stand_by(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
+        let fit = !self.draining && !self.trouble.is_grave(now);
+        let since = self.in_contact_since(now);
+        if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
+            self.keeper.wake(now, tally, &self.control, self.layout, out);
+            if since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
+                self.placing.wake(now, &mut self.health, &self.control, out);
+            }
+        }
+        if now < self.next_beat {
+            return;
+        }
+        self.next_beat = now + BEAT_EVERY;
+        let beat = Beat { last_final: self.last_final(), fit };
+        let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
+        others.for_each(|other| out.send(other, beat));
+        self.gates.retain(|_, heard| now.since(*heard) < SUBSCRIPTION_LASTS);
+
+        let overloaded = self.overload.judge(now);
+        let should_lead = |since| self.succession.should_replace(now, notice.director, self.me, fit, since);
+        if self.leads && overloaded != notice.overloaded {
+            self.control.propose(Proposal::Overloaded(overloaded), out);
+        } else if !self.leads && !self.draining && since.is_some_and(should_lead) {
+            self.control.propose(Proposal::Lead { instead_of: notice.director }, out);
+        }
+    }
+}
+
+impl Part for Director {
+    type Job = Brief;
+    type Done = Plan;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Brief>) {
+        let last_final = self.last_final();
+        match (from, message) {
+            (Address::Log(Group::Control, _), Message::Bulletin(bulletin)) => self.control.hear(bulletin),
+            (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
+            (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),
+            (Address::Sim(node), Message::Pulse(pulse)) => {
+                let Some((notice, orders)) = self.control.notice().zip(self.control.last_orders()) else {
+                    return;
+                };
+                self.health.hear(now, node, &pulse, &notice.cast, last_final, orders);
+                self.overload.hear(&pulse);
+            }
+            (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
+            (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
+            (Address::Gate(gate), Message::Subscribe(subscribe)) => {
+                self.gates.insert(gate, now);
+                let recent = last_final.next() - RECAP_TICKS as u64;
+                self.recap(from, subscribe.next.unwrap_or(last_final).max(recent), out);
+            }
+            (Address::Director(other), Message::Beat(beat)) => {
+                self.succession.hear(now, other, beat, last_final)
+            }
+            (Address::Archive(archive), Message::Stored(stored)) => {
+                self.keeper.stored(archive, stored.tick, self.layout);
+            }
+            _ => {}
+        }
+    }
+
+    fn finish(&mut self, _: Time, plan: Plan, out: &mut Outbox<Brief>) {
+        self.placing.planned(plan, self.leads, &self.control, out);
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox<Brief>) {
+        self.trouble.add(now, self.stalls.woken(now));
+        if let Some(notice) = self.control.notice().cloned() {
+            self.obey(&notice, out);
+            self.announce(now, &notice, out);
+            self.chase(now, &notice, out);
+            self.lead_or_stand_by(now, &notice, out);
+        }
+        self.control.wake(now, out);
+        self.next_round = now + ROUND;
+        self.stalls.expect(now, self.next_wake());
+    }
+
+    fn next_wake(&self) -> Time {
+        self.next_round.min(self.control.next_wake())
+    }
+
+    fn drain(&mut self) {
+        self.draining = true;
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.leads
+    }
+}
+
+impl Worker<Director> for Planner {
+    fn work(&mut self, brief: Brief) -> Plan {
+        self.plan(brief)
+    }
+}

@@ -1,0 +1,64 @@
+//! Measures overload (P9). Provisional lanes slow down by themselves, as they run on what time is left. When
+//! they have done so for a while, or finality is near its deadline, the doors close.
+
+use std::time::Duration;
+
+use quayside_wire::{FINAL_WITHIN, Time};
+
+use crate::message::Pulse;
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// A tick that is final this late had little slack left.
+const TIGHT: Duration = FINAL_WITHIN.saturating_sub(Duration::from_millis(30));
+/// A period is strained if one in this many frames is missed, or one in this many ticks is tight.
+const ONE_IN: u32 = 4;
+/// Periods in a row. A crash strains one or two, and is no reason to turn anyone away.
+const TO_CLOSE: u32 = 3;
+const TO_OPEN: u32 = 3;
+
+#[derive(Default)]
+pub struct Overload {
+    period_ends: Time,
+    frames: Share,
+    ticks: Share,
+    overloaded: bool,
+    /// Periods in a row that have said otherwise.
+    against: u32,
+}
+
+#[derive(Default)]
+struct Share {
+    bad: u32,
+    all: u32,
+}
+
+impl Share {
+    fn is_high(&self) -> bool {
+        self.bad * ONE_IN > self.all
+    }
+}
+
+impl Overload {
+    pub fn hear(&mut self, pulse: &Pulse) {
+        self.frames.bad += pulse.frames_missed;
+        self.frames.all += pulse.frames_missed + pulse.frames_run;
+    }
+
+    pub fn announced(&mut self, lag: Duration) {
+        self.ticks.bad += u32::from(lag > TIGHT);
+        self.ticks.all += 1;
+    }
+
+    pub fn judge(&mut self, now: Time) -> bool {
+        if now >= self.period_ends {
+            let (frames, ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
+            let strained = frames.is_high() || ticks.is_high() || ticks.all == 0;
+            self.against = if strained == self.overloaded { 0 } else { self.against + 1 };
+            if self.against >= if self.overloaded { TO_OPEN } else { TO_CLOSE } {
+                (self.overloaded, self.against) = (strained, 0);
+            }
+            self.period_ends = now + PERIOD;
+        }
+        self.overloaded
+    }
+}

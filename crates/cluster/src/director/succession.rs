@@ -1,0 +1,48 @@
+//! Decides when a standby director asks to lead. The control group has the last word, and takes plans from
+//! one director only, so two who both think that they should lead do no harm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use crate::address::DirectorId;
+use crate::message::Beat;
+
+/// How long the leader may be silent or unfit. Each later standby waits a little longer than the one before.
+const PATIENCE: Duration = Duration::from_millis(200);
+const STAGGER: Duration = Duration::from_millis(60);
+/// A director that is this many ticks behind is not hearing from the lanes.
+const BEHIND_TICKS: u64 = 15;
+
+#[derive(Default)]
+pub struct Succession {
+    /// When each other director last seemed able to lead, and when it last seemed to be working at all.
+    fit: BTreeMap<DirectorId, Time>,
+    working: BTreeMap<DirectorId, Time>,
+}
+
+impl Succession {
+    pub fn hear(&mut self, now: Time, from: DirectorId, beat: Beat, last_final: Tick) {
+        if beat.last_final + BEHIND_TICKS >= last_final {
+            self.working.insert(from, now);
+            self.fit.extend(beat.fit.then_some((from, now)));
+        }
+    }
+
+    /// `since` is from when this director has been in a position to judge. One that is not `fit` itself
+    /// replaces only a leader that does not work at all.
+    pub fn should_replace(
+        &self,
+        now: Time,
+        leader: DirectorId,
+        me: DirectorId,
+        fit: bool,
+        since: Time,
+    ) -> bool {
+        let seen =
+            if fit { &self.fit } else { &self.working }.get(&leader).map_or(since, |&seen| seen.max(since));
+        now.since(seen) > PATIENCE + STAGGER * me.0.into()
+    }
+}

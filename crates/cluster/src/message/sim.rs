@@ -1,0 +1,80 @@
+//! What sim nodes say to each other and to the directors.
+
+use std::time::Duration;
+
+use quayside_world::{Body, Bounds, Roster, StateSum, Tick};
+use serde::{Deserialize, Serialize};
+
+use crate::address::MachineId;
+use crate::control::{LotId, PlanId};
+use crate::packed::Packed;
+
+/// All of one lot's bodies that, at the end of `tick`, are where another lot's next step could read them.
+/// It is sent even when there are none, as that is what completes a halo.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Halo {
+    pub tick: Tick,
+    pub holder: LotId,
+    pub needer: LotId,
+    /// By id.
+    pub bodies: Packed<Body>,
+}
+
+/// Asks for a [`Halo`] that has not come unasked. It is answered once the holder has stepped that tick.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WantHalo {
+    pub tick: Tick,
+    pub holder: LotId,
+    pub needer: LotId,
+    pub region: Bounds,
+}
+
+/// A lane to every director: what one lot came to in one tick. Every lane of the lot says the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub tick: Tick,
+    pub lot: LotId,
+    pub plan: PlanId,
+    pub roster: Roster,
+    pub sum: StateSum,
+    /// Where its bodies are now, by the lot that they will be in at the horizon.
+    pub ahead: Vec<(LotId, Bounds)>,
+}
+
+/// A director to a lot's nodes: send me your reports again, from this tick on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chase {
+    pub lot: LotId,
+    pub from: Tick,
+}
+
+/// A sim node to a director: send me your announcements again, from this tick on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recap {
+    pub from: Tick,
+}
+
+/// A sim node to every director, several times a second. The counts are since the last pulse.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub machine: MachineId,
+    pub draining: bool,
+    /// How long it was kept from running when it had work to do. Lateness spreads from node to node
+    /// through halos, but this does not, so it names the culprit.
+    pub stalled: Duration,
+    /// The last tick that each of its running lanes has stepped.
+    pub lanes: Vec<(LotId, Tick)>,
+    /// The last orders that it has, if it has any lane.
+    pub orders: Option<Tick>,
+    /// Provisional frames that it has run, and that it had no time for.
+    pub frames_run: u32,
+    pub frames_missed: u32,
+}
+
+/// A director to the others, several times a second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    pub last_final: Tick,
+    /// It is neither stalling nor leaving.
+    pub fit: bool,
+}

@@ -1,0 +1,165 @@
+//! One lane's inputs. It pulls each shard once a tick; the answer is the seal that the final lane waits
+//! for, and brings all that the provisional lane has not seen.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::{BodyId, Digest, Input, Roster, StateSum, Tick};
+
+use super::Stage;
+use crate::address::{Group, ReplicaId, ShardId};
+use crate::control::LotId;
+use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::packed::Packed;
+use crate::{Address, Layout};
+
+/// A seal normally arrives well within this of its window's end.
+const SEAL_PATIENCE: Duration = Duration::from_millis(28);
+/// How long each further replica gets. It grows with every try, since by then the log is probably waiting.
+const ASK_ANOTHER: Duration = Duration::from_millis(10);
+const SLOWEST_ASKING: Duration = Duration::from_millis(100);
+/// A lane further behind than this takes its inputs in portions.
+const PORTION_TICKS: u64 = 90;
+const LOT_SHIFT: u32 = 48;
+
+/// Inputs by tick, in batches as they came. An input may be in several.
+pub type Batches = BTreeMap<Tick, Vec<Packed<Input>>>;
+
+#[derive(Debug)]
+pub struct Feed {
+    lot: LotId,
+    taps: Vec<Tap>,
+    /// The tick that the final lane needs next.
+    aim: Option<Tick>,
+    batches: Batches,
+}
+
+/// What has been had from one shard.
+#[derive(Debug, Default)]
+struct Tap {
+    replica: ReplicaId,
+    /// Of these bodies we have every input up to `sealed`, and every later one logged up to `index`.
+    covered: Vec<BodyId>,
+    sealed: Tick,
+    index: Option<LogIndex>,
+    pull: Option<Pull>,
+}
+
+#[derive(Debug)]
+struct Pull {
+    message: PullInputs,
+    covers: Vec<BodyId>,
+    again: Time,
+    tries: u32,
+}
+
+impl Feed {
+    /// `spread` differs between a lot's lanes, so that they do not wait on the same replica.
+    pub fn new(lot: LotId, layout: Layout, spread: usize) -> Feed {
+        let replica = ReplicaId((spread % usize::from(layout.replicas)) as u8);
+        let taps = layout.shards().map(|_| Tap { replica, ..Tap::default() }).collect();
+        Feed { lot, taps, aim: None, batches: Batches::new() }
+    }
+
+    pub fn lot_of(inputs: &Inputs) -> LotId {
+        LotId((inputs.tag >> LOT_SHIFT) as u16)
+    }
+
+    pub fn is_aimed_at(&self, tick: Tick) -> bool {
+        self.aim == Some(tick)
+    }
+
+    /// Sets out to get the sealed inputs of `own` for `tick`. Those of `rim` only serve prediction.
+    pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], stage: &Stage) {
+        self.aim = Some(tick);
+        self.batches = self.batches.split_off(&(tick - 1));
+        if own.is_empty() {
+            return;
+        }
+        let far_behind = stage.notice.schedule.tick_at(stage.now) > tick + PORTION_TICKS;
+        for (shard, tap) in stage.layout.shards().zip(&mut self.taps) {
+            let here = |body: &&BodyId| stage.layout.shard_of(**body) == shard;
+            let mut bodies: Vec<BodyId> = own.iter().filter(here).copied().collect();
+            if tap.sealed < tick || bodies.iter().any(|body| tap.covered.binary_search(body).is_err()) {
+                bodies.extend(rim.iter().filter(here));
+                bodies.sort();
+                bodies.dedup();
+                tap.pull = Some(tap.pull_for(self.lot, tick, bodies, far_behind));
+            }
+        }
+    }
+
+    pub fn wake(&mut self, stage: &mut Stage) {
+        for (shard, tap) in stage.layout.shards().zip(&mut self.taps) {
+            let Some(pull) = tap.pull.as_mut().filter(|pull| stage.now >= pull.again) else { continue };
+            if pull.tries > 0 {
+                tap.replica = stage.layout.replica_after(tap.replica);
+            }
+            stage.out.send(Address::Log(Group::Shard(shard), tap.replica), pull.message.clone());
+            pull.tries += 1;
+            let expected = stage.notice.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
+            let patience = (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING);
+            // The cap is for a clock that is behind, and for a schedule that has restarted.
+            pull.again = expected.clamp(stage.now + patience, stage.now + SLOWEST_ASKING);
+        }
+    }
+
+    pub fn hear(&mut self, shard: ShardId, replica: ReplicaId, answer: Inputs) {
+        let Some(tap) = self.taps.get_mut(shard.index()) else { return };
+        let Some(pull) = tap.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
+        assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
+        let whole = matches!(pull.message.bodies, Whose::These { .. });
+        (tap.replica, tap.covered, tap.sealed) = (replica, pull.covers, answer.sealed);
+        tap.index = whole.then_some(answer.index);
+        for (tick, inputs) in answer.inputs {
+            self.batches.entry(tick).or_default().push(inputs);
+        }
+    }
+
+    /// The inputs of the tick that was aimed at, in order, once every shard has sealed it.
+    pub fn sealed(&self) -> Option<Vec<Input>> {
+        let tick = self.aim.filter(|_| self.taps.iter().all(|tap| tap.pull.is_none()))?;
+        let mut inputs = Vec::new();
+        absorb(&mut inputs, self.batches.get(&tick).map_or(&[], Vec::as_slice));
+        Some(inputs)
+    }
+
+    pub fn batches(&self) -> &Batches {
+        &self.batches
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.taps.iter().filter_map(|tap| Some(tap.pull.as_ref()?.again)).min().unwrap_or(Time::NEVER)
+    }
+}
+
+/// Adds batches to a sorted run of inputs, each input once.
+pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) {
+    batches.iter().for_each(|batch| inputs.extend_from_slice(batch));
+    inputs.sort_by_key(|input| (input.body, input.number));
+    inputs.dedup();
+}
+
+impl Tap {
+    fn pull_for(&self, lot: LotId, from: Tick, covers: Vec<BodyId>, far_behind: bool) -> Pull {
+        let since = self.index.filter(|_| !far_behind);
+        let is_known = |body: &BodyId| since.is_some() && self.covered.binary_search(body).is_ok();
+        let (known, fresh): (Vec<_>, Vec<_>) = covers.iter().copied().partition(is_known);
+        let since = since.unwrap_or_default();
+
+        // The tag is a hash of the question. A counter would take the answer to a question of this
+        // process's previous life, still on its way, for the answer to a different one.
+        let hash_of = |bodies: &[BodyId]| Roster::of(bodies.iter().copied()).ids;
+        let words = [hash_of(&known), hash_of(&fresh), since.0, far_behind.into()];
+        let hash = words.into_iter().fold(Digest::default(), |hash, word| hash.then(from, StateSum(word)));
+        let tag = u64::from(lot.0) << LOT_SHIFT | hash.0 >> (u64::BITS - LOT_SHIFT);
+
+        let bodies = if far_behind {
+            Whose::Sealed { through: from + PORTION_TICKS / 3, only: Some(fresh.into()) }
+        } else {
+            Whose::These { known: known.into(), since, fresh: fresh.into() }
+        };
+        Pull { message: PullInputs { tag, from, bodies }, covers, again: Time::default(), tries: 0 }
+    }
+}

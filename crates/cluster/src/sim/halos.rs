@@ -1,0 +1,132 @@
+//! One lane's swapping of halos with its neighbours.
+//!
+//! Owners send to owners and understudies to understudies, so there are two separate copies of the whole
+//! computation. A lane whose copy is late asks the other, and has most of a tick in which to do so. That
+//! costs half the traffic of sending everything to everyone, and still keeps one slow node from spreading.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::{Body, Bounds, Tick};
+
+use super::Stage;
+use super::history::History;
+use crate::Address;
+use crate::address::NodeId;
+use crate::control::LotId;
+use crate::message::{Halo, WantHalo};
+use crate::packed::Packed;
+
+/// Neighbours finish a tick within a few milliseconds of each other.
+const PATIENCE: Duration = Duration::from_millis(12);
+const ASK_AGAIN: Duration = Duration::from_millis(25);
+/// A lane that is catching up asks this many ticks ahead, so that it does not wait a round trip for each.
+const PREFETCH_TICKS: u64 = 12;
+/// Halos and requests further ahead than this are dropped, which bounds both.
+const HOLD_TICKS: u64 = 64;
+
+#[derive(Debug)]
+pub struct Halos {
+    lot: LotId,
+    /// By tick and holder.
+    received: BTreeMap<(Tick, LotId), Packed<Body>>,
+    /// Regions that were asked for too early, by tick, needer and asker.
+    owed: BTreeMap<(Tick, LotId, NodeId), Bounds>,
+    /// When to ask for whatever the next step still lacks.
+    ask_at: Option<Time>,
+    next_prefetch: Tick,
+    next_push: Tick,
+}
+
+impl Halos {
+    pub fn new(lot: LotId) -> Halos {
+        let (received, owed) = Default::default();
+        Halos { lot, received, owed, ask_at: None, next_prefetch: Tick::OPENING, next_push: Tick::OPENING }
+    }
+
+    pub fn hear(&mut self, halo: Halo, done: Tick) {
+        if (done..done + HOLD_TICKS).contains(&halo.tick) {
+            self.received.insert((halo.tick, halo.holder), halo.bodies);
+        }
+    }
+
+    pub fn owe(&mut self, asker: NodeId, want: WantHalo, done: Tick) {
+        if want.tick < done + HOLD_TICKS {
+            self.owed.insert((want.tick, want.needer, asker), want.region);
+        }
+    }
+
+    /// Everything that the step after `done` can read of other lots, or nothing until all of it is here.
+    pub fn gather(&mut self, done: Tick, stage: &mut Stage) -> Option<Vec<Packed<Body>>> {
+        self.prefetch(done, stage);
+        let holders = stage.charts.swap(done)?.holders(self.lot);
+        let halos: Option<_> =
+            holders.map(|(holder, _)| self.received.get(&(done, holder)).cloned()).collect();
+        if halos.is_some() {
+            self.received = self.received.split_off(&(done.next(), LotId(0)));
+            self.ask_at = None;
+        } else if stage.now >= *self.ask_at.get_or_insert(stage.now + PATIENCE) {
+            self.ask(done, stage);
+            self.ask_at = Some(stage.now + ASK_AGAIN);
+        }
+        halos
+    }
+
+    /// Halos for a step that is final already were sent long ago, and will not come unasked.
+    fn prefetch(&mut self, done: Tick, stage: &mut Stage) {
+        self.next_prefetch = self.next_prefetch.max(done);
+        let end = stage.charts.last_final().min(done + PREFETCH_TICKS);
+        while self.next_prefetch < end && stage.charts.swap(self.next_prefetch).is_some() {
+            self.ask(self.next_prefetch, stage);
+            self.next_prefetch = self.next_prefetch.next();
+        }
+    }
+
+    fn ask(&self, tick: Tick, stage: &mut Stage) {
+        let holders = stage.charts.swap(tick).into_iter().flat_map(|swap| swap.holders(self.lot));
+        for (holder, region) in holders.filter(|&(holder, _)| !self.received.contains_key(&(tick, holder))) {
+            for node in stage.notice.cast.role(holder).into_iter().flat_map(|role| role.nodes()) {
+                stage.out.send(Address::Sim(node), WantHalo { tick, holder, needer: self.lot, region });
+            }
+        }
+    }
+
+    /// Sends what neighbours have asked for, and what they are about to need.
+    pub fn serve(&mut self, done: Tick, history: &History, stage: &mut Stage) {
+        while let Some(entry) = self.owed.first_entry().filter(|entry| entry.key().0 <= done) {
+            let ((tick, needer, asker), region) = entry.remove_entry();
+            if let Some(bodies) = history.bodies(tick) {
+                stage.out.send(Address::Sim(asker), self.halo(tick, needer, bodies, region));
+            }
+        }
+        if self.next_push <= done && stage.charts.last_final() <= done {
+            self.push(done, history, stage);
+        }
+    }
+
+    fn push(&mut self, tick: Tick, history: &History, stage: &mut Stage) {
+        let (Some(swap), Some(bodies)) = (stage.charts.swap(tick), history.bodies(tick)) else { return };
+        let cast = &stage.notice.cast;
+        let Some(mine) = cast.role(self.lot) else { return };
+        for (needer, region) in swap.needers(self.lot) {
+            let mut halo = None;
+            for (rank, node) in cast.role(needer).into_iter().flat_map(|role| role.nodes().enumerate()) {
+                if mine.nodes().nth(rank).unwrap_or(mine.owner) == stage.me {
+                    let halo = halo.get_or_insert_with(|| self.halo(tick, needer, bodies, region));
+                    stage.out.send(Address::Sim(node), halo.clone());
+                }
+            }
+        }
+        self.next_push = tick.next();
+    }
+
+    fn halo(&self, tick: Tick, needer: LotId, bodies: &[Body], region: Bounds) -> Halo {
+        let bodies = bodies.iter().filter(|body| region.contains(body.place())).copied().collect();
+        Halo { tick, holder: self.lot, needer, bodies }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.ask_at.unwrap_or(Time::NEVER)
+    }
+}

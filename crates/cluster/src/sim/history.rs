@@ -1,0 +1,50 @@
+//! What a lane remembers of the ticks that it has stepped, to serve whoever is behind.
+
+use std::collections::VecDeque;
+
+use quayside_world::{Body, TICKS_PER_SECOND, Tick};
+
+use crate::message::Report;
+use crate::packed::Packed;
+
+/// Players can ask for the exact state of any body this far back.
+pub const KEPT_TICKS: u64 = 5 * TICKS_PER_SECOND;
+/// History reaches back to the kept checkpoint, so that a neighbour can be replayed alone. If checkpoints
+/// stop being kept, memory must not follow them for ever.
+const MOST_TICKS: u64 = 20 * TICKS_PER_SECOND;
+
+#[derive(Debug)]
+pub struct Stepped {
+    pub tick: Tick,
+    /// By id.
+    pub bodies: Packed<Body>,
+    /// None for an empty lot, and for the checkpoint that the lane started from.
+    pub report: Option<Report>,
+}
+
+/// Consecutive ticks.
+#[derive(Debug, Default)]
+pub struct History(VecDeque<Stepped>);
+
+impl History {
+    pub fn push(&mut self, stepped: Stepped, kept: Tick) {
+        let oldest = (stepped.tick - KEPT_TICKS).min(kept).max(stepped.tick - MOST_TICKS);
+        assert!(self.0.back().is_none_or(|last| last.tick.next() == stepped.tick), "a lane skipped a tick");
+        self.0.push_back(stepped);
+        while self.0.front().is_some_and(|first| first.tick < oldest) {
+            self.0.pop_front();
+        }
+    }
+
+    pub fn first(&self) -> Option<Tick> {
+        self.0.front().map(|first| first.tick)
+    }
+
+    pub fn bodies(&self, tick: Tick) -> Option<&Packed<Body>> {
+        self.0.get(tick.0.checked_sub(self.first()?.0)? as usize).map(|stepped| &stepped.bodies)
+    }
+
+    pub fn from(&self, tick: Tick) -> impl Iterator<Item = &Stepped> {
+        self.0.iter().skip(self.first().map_or(0, |first| tick.since(first) as usize))
+    }
+}

@@ -1,0 +1,209 @@
+//! The final lane of one lot: it steps each tick once, from sealed inputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::{Body, BodyId, Ground, Input, Roster, StateSum, Tick, act_all};
+
+use super::Stage;
+use super::crowd::{self, Crowd};
+use super::feed::Feed;
+use super::halos::Halos;
+use super::history::{History, Stepped};
+use super::provisional::Provisional;
+use crate::control::{LotId, Orders};
+use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Outlook};
+use crate::message::{Deposit, Report, Withdraw};
+use crate::placement::{SURVEY_EVERY, Surveyor};
+use crate::{Address, Event};
+
+const WITHDRAW_PATIENCE: Duration = Duration::from_millis(40);
+
+pub struct Lane {
+    pub lot: LotId,
+    /// The last tick stepped.
+    pub done: Tick,
+    pub history: History,
+    pub halos: Halos,
+    pub feed: Feed,
+    /// Only while this node owns the lot.
+    pub duties: Option<Duties>,
+    ground: Arc<Ground>,
+    phase: Phase,
+}
+
+/// What an owner does that an understudy does not.
+pub struct Duties {
+    pub provisional: Provisional,
+    /// The last tick whose final state the gates have been sent.
+    pub shown: Tick,
+    surveyor: Surveyor,
+}
+
+enum Phase {
+    /// Waiting for the checkpoint's bodies, which must come to this roster and sum.
+    Restoring { expected: (Roster, StateSum), ask_at: Time, tries: usize },
+    /// Waiting for the next tick's halos.
+    Gathering,
+    /// The next tick's first half is done. Waiting for its seal.
+    Moved(Vec<Body>),
+}
+
+impl Lane {
+    /// Every lane starts from a checkpoint, whether its node is new, restarted or just left behind.
+    pub fn start(lot: LotId, from: &Checkpoint, stage: &mut Stage) -> Lane {
+        let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
+        let expected = sums.map(|&(_, roster, sum)| (roster, sum)).unwrap_or_default();
+        let rank =
+            stage.notice.cast.role(lot).and_then(|role| role.nodes().position(|node| node == stage.me));
+        let mut lane = Lane {
+            lot,
+            done: from.tick,
+            history: History::default(),
+            halos: Halos::new(lot),
+            feed: Feed::new(lot, stage.layout, lot.index() + rank.unwrap_or(0)),
+            duties: None,
+            ground: Arc::new(Ground::new(&from.venue)),
+            phase: Phase::Restoring { expected, ask_at: stage.now, tries: 0 },
+        };
+        // A lot that was empty then has nothing to wait for.
+        lane.restore(Deposit { tick: from.tick, lot, bodies: Default::default() });
+        stage.out.note(Event::Restored { tick: from.tick, lot });
+        lane
+    }
+
+    pub fn restore(&mut self, deposit: Deposit) {
+        let Phase::Restoring { expected, .. } = self.phase else { return };
+        if deposit.tick == self.done && fingerprint(&deposit.bodies) == expected {
+            self.history.push(Stepped { tick: self.done, bodies: deposit.bodies, report: None }, self.done);
+            self.phase = Phase::Gathering;
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !matches!(self.phase, Phase::Restoring { .. })
+    }
+
+    /// Takes up or lays down an owner's duties. `unshown` is how many ticks the last owner may have missed.
+    pub fn set_owner(&mut self, owns: bool, now: Time, unshown: u64) {
+        if owns != self.duties.is_some() {
+            let (provisional, surveyor) = (Provisional::new(now), Surveyor::default());
+            self.duties = owns.then_some(Duties { provisional, shown: self.done - unshown, surveyor });
+        }
+    }
+
+    /// Goes on to the end of the next tick if it can, and says whether it got there.
+    pub fn advance(&mut self, stage: &mut Stage) -> bool {
+        if let Phase::Restoring { ask_at, tries, .. } = &mut self.phase {
+            if stage.now >= *ask_at {
+                // One archive first, since all of them would each send the whole lot.
+                let archives = stage.layout.archives().cycle().skip(self.lot.index());
+                for archive in archives.take(if *tries == 0 { 1 } else { stage.layout.archives.into() }) {
+                    stage.out.send(archive, Withdraw { tick: self.done, lot: self.lot });
+                }
+                (*ask_at, *tries) = (stage.now + WITHDRAW_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
+            }
+            return false;
+        }
+        let stepped = stage.control.orders(self.done.next()).is_some_and(|orders| self.step(orders, stage));
+        self.halos.serve(self.done, &self.history, stage);
+        stepped
+    }
+
+    fn step(&mut self, orders: &Orders, stage: &mut Stage) -> bool {
+        let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
+        if !self.feed.is_aimed_at(orders.tick) {
+            let rim: Vec<BodyId> = self.duties.iter().flat_map(|duties| duties.provisional.rim()).collect();
+            self.feed.aim(orders.tick, &crowd::members(self.lot, orders, &held), &rim, stage);
+        }
+        self.feed.wake(stage);
+
+        if matches!(self.phase, Phase::Gathering)
+            && let Some(halos) = self.halos.gather(self.done, stage)
+        {
+            self.phase =
+                Phase::Moved(self.move_crowd(Crowd::muster(self.lot, orders, &held, &halos), orders, stage));
+        }
+
+        let Phase::Moved(bodies) = &mut self.phase else { return false };
+        let Some(outlook) = Outlook::after(orders.tick, stage.control) else { return false };
+        let Some(inputs) = self.feed.sealed() else { return false };
+        let bodies = std::mem::take(bodies);
+        self.finish(bodies, &inputs, orders, &outlook, stage);
+        true
+    }
+
+    /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.
+    fn move_crowd(&mut self, mut crowd: Crowd, orders: &Orders, stage: &mut Stage) -> Vec<Body> {
+        if let Some(duties) = &mut self.duties {
+            duties.provisional.rebase(self.done, &crowd, &self.ground);
+        }
+        stage.solver.advance(&self.ground, &mut crowd.bodies, crowd.own);
+        if let Some(duties) = &mut self.duties {
+            duties.surveyor.observe(orders.tick, &crowd.bodies, crowd.own, stage.solver.touches());
+            if orders.tick.0.is_multiple_of(SURVEY_EVERY) && !orders.roster(self.lot).is_empty() {
+                stage.out.send(Address::Director(stage.notice.director), duties.surveyor.survey(self.lot));
+            }
+        }
+        let mut bodies = crowd.into_own();
+        crowd::come_and_go(&mut bodies, orders, |join| join.lot == self.lot);
+        if let Some(venue) = &orders.venue {
+            self.ground = Arc::new(Ground::new(venue));
+        }
+        bodies
+    }
+
+    /// The second half. This is all that stands between a seal and its report.
+    fn finish(
+        &mut self,
+        mut bodies: Vec<Body>,
+        inputs: &[Input],
+        orders: &Orders,
+        outlook: &Outlook,
+        stage: &mut Stage,
+    ) {
+        let (tick, lot, plan, owner) = (orders.tick, self.lot, orders.plan, self.duties.is_some());
+        act_all(&mut bodies, inputs);
+        let (roster, sum) = fingerprint(&bodies);
+        let report = (!roster.is_empty() || !orders.roster(lot).is_empty()).then(|| Report {
+            tick,
+            lot,
+            plan,
+            roster,
+            sum,
+            ahead: outlook.ahead(lot, &bodies),
+        });
+        if let Some(report) = &report {
+            stage.layout.directors().for_each(|director| stage.out.send(director, report.clone()));
+            stage.out.note(Event::Stepped { tick, lot, plan, bodies: roster.count, owner });
+        }
+        self.history.push(Stepped { tick, bodies: bodies.into(), report }, stage.notice.kept.tick);
+        (self.done, self.phase) = (tick, Phase::Gathering);
+
+        if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && !roster.is_empty() {
+            let deposit = self.deposit(tick).expect("just stepped");
+            stage.layout.archives().for_each(|archive| stage.out.send(archive, deposit.clone()));
+        }
+    }
+
+    pub fn deposit(&self, tick: Tick) -> Option<Deposit> {
+        self.history.bodies(tick).map(|bodies| Deposit { tick, lot: self.lot, bodies: bodies.clone() })
+    }
+
+    /// The chart that the lane is waiting for, if it is.
+    pub fn needs_chart(&self) -> Option<Tick> {
+        matches!(self.phase, Phase::Gathering).then_some(self.done.next())
+    }
+
+    pub fn next_wake(&self) -> Time {
+        match self.phase {
+            Phase::Restoring { ask_at, .. } => ask_at,
+            _ => self.halos.next_wake().min(self.feed.next_wake()),
+        }
+    }
+}
+
+fn fingerprint(bodies: &[Body]) -> (Roster, StateSum) {
+    (Roster::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
+}

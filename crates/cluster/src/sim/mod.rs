@@ -1,0 +1,284 @@
+//! A sim node: it runs a final lane for each lot that it is cast for, and a provisional lane for each that it
+//! owns. It keeps nothing on disk. All that it knows, it can get again from the log and a checkpoint.
+
+mod charts;
+mod crowd;
+mod feed;
+mod halos;
+mod history;
+mod lane;
+mod provisional;
+mod redo;
+mod rollback;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::{RULES_VERSION, Solver, Tick};
+
+use self::charts::Charts;
+use self::feed::Feed;
+pub use self::history::KEPT_TICKS;
+use self::lane::Lane;
+pub use self::rollback::{Forecast, Pass, Rollback};
+use crate::address::{Group, MachineId, NodeId};
+use crate::audience::Audience;
+use crate::control::{LotId, Notice};
+use crate::follower::Follower;
+use crate::message::{self, Chase, Pulse};
+use crate::stall::StallMeter;
+use crate::{Address, Layout, Message, Outbox, Part};
+
+/// How often a node with lanes tells the directors how it is.
+pub const PULSE_EVERY: Duration = Duration::from_millis(50);
+/// The same for a spare, of which there may be hundreds.
+pub const SPARE_PULSE_EVERY: Duration = Duration::from_millis(200);
+/// A lane that is catching up lets messages in and out after this many ticks.
+const TICKS_A_TURN: usize = 2;
+/// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
+const SHOW_BACK_TICKS: u64 = 15;
+const REPORTS_A_CHASE: usize = 64;
+/// After this long without a final tick, a lane gives up its place to serve one that is far behind.
+const STUCK: Duration = Duration::from_secs(3);
+
+pub struct Sim {
+    me: NodeId,
+    machine: MachineId,
+    layout: Layout,
+    control: Follower,
+    charts: Charts,
+    lanes: BTreeMap<LotId, Lane>,
+    audience: Audience,
+    solver: Solver,
+    /// The version of the notice that the lanes were last matched to.
+    obeyed: u64,
+    /// The last final tick, and since when.
+    progress: (Tick, Time),
+    /// The lot whose pass the worker has, or had last.
+    last_pass: LotId,
+    passing: bool,
+    pulse: Pulse,
+    next_pulse: Time,
+    stalls: StallMeter,
+    next_wake: Time,
+}
+
+/// What a lane works with.
+struct Stage<'a> {
+    now: Time,
+    me: NodeId,
+    layout: Layout,
+    notice: &'a Notice,
+    control: &'a Follower,
+    charts: &'a Charts,
+    solver: &'a mut Solver,
+    out: &'a mut Outbox<Pass>,
+}
+
+impl Sim {
+    pub fn new(layout: Layout, me: NodeId, machine: MachineId) -> Sim {
+        Sim {
+            me,
+            machine,
+            layout,
+            control: Follower::new(layout, me.index()),
+            charts: Charts::default(),
+            lanes: BTreeMap::new(),
+            audience: Audience::default(),
+            solver: Solver::default(),
+            obeyed: 0,
+            progress: Default::default(),
+            last_pass: LotId(0),
+            passing: false,
+            pulse: Pulse::default(),
+            next_pulse: Time::default(),
+            stalls: StallMeter::default(),
+            next_wake: Time::default(),
+        }
+    }
+
+    /// Runs every lane as far as it can go in one turn, and says whether any could go further.
+    fn run_lanes(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Pass>) -> bool {
+        let is_news = std::mem::replace(&mut self.obeyed, notice.version) != notice.version;
+        if is_news {
+            assert_eq!(notice.rules, RULES_VERSION, "this world is stepped by another version of the rules");
+            let kept = notice.kept.tick;
+            // The log need not keep what a lane behind the checkpoint lacks, and starting afresh is quicker.
+            self.lanes.retain(|&lot, lane| {
+                lane.done >= kept && notice.cast.role(lot).is_some_and(|r| r.has(self.me))
+            });
+            self.charts.start_at(&notice.kept);
+            self.control.keep_from(self.is_cast().then_some(kept.next()));
+        }
+
+        let (me, layout, control, charts) = (self.me, self.layout, &self.control, &self.charts);
+        let stage = &mut Stage { now, me, layout, notice, control, charts, solver: &mut self.solver, out };
+        for (lot, role) in notice.cast.lots().filter(|(_, role)| is_news && role.has(me)) {
+            let lane = self.lanes.entry(lot).or_insert_with(|| Lane::start(lot, &notice.kept, stage));
+            lane.set_owner(role.owner == me, now, SHOW_BACK_TICKS);
+        }
+
+        let mut unfinished = false;
+        for lane in self.lanes.values_mut() {
+            unfinished |= (0..TICKS_A_TURN).all(|_| lane.advance(stage));
+            let Some(duties) = &mut lane.duties else { continue };
+            let unshown = duties.shown.next().max(charts.last_final() - SHOW_BACK_TICKS);
+            for stepped in lane.history.from(unshown) {
+                let (tick, bodies) = (stepped.tick, &stepped.bodies);
+                self.audience.show(
+                    now,
+                    lane.lot,
+                    notice.cast.id,
+                    tick,
+                    message::Lane::Final,
+                    bodies,
+                    stage.out,
+                );
+            }
+            duties.shown = lane.done;
+        }
+
+        // One pass at a time, lot after lot. A worker that is short of time misses frames, and no queue grows.
+        let turn = self.lanes.keys().copied().filter(|_| !self.passing);
+        let (had_turn, waiting): (Vec<_>, Vec<_>) = turn.partition(|&lot| lot <= self.last_pass);
+        for lot in waiting.into_iter().chain(had_turn) {
+            let lane = self.lanes.get_mut(&lot).expect("just listed");
+            let Some(duties) = &mut lane.duties else { continue };
+            let Some((pass, missed)) = duties.provisional.pass(lot, &lane.feed, stage) else { continue };
+            stage.out.begin(pass);
+            (self.last_pass, self.passing) = (lot, true);
+            self.pulse.frames_run += 1;
+            self.pulse.frames_missed += missed.min(SHOW_BACK_TICKS) as u32;
+            break;
+        }
+        unfinished
+    }
+
+    fn is_cast(&self) -> bool {
+        self.control.notice().is_some_and(|notice| notice.cast.lots().any(|(_, role)| role.has(self.me)))
+    }
+
+    /// Someone who starts from the kept checkpoint needs a tick that this lane has forgotten, which can only
+    /// be because no checkpoint was kept for a long time. If the show is waiting for them, go back with them.
+    fn go_back_for(&mut self, now: Time, lot: LotId, tick: Tick) {
+        let kept = self.control.notice().map_or(Tick::OPENING, |notice| notice.kept.tick);
+        let first = self.lanes.get(&lot).and_then(|lane| lane.history.first());
+        if first.is_some_and(|first| (kept..first).contains(&tick)) && now.since(self.progress.1) > STUCK {
+            self.lanes.remove(&lot);
+            self.obeyed = 0;
+        }
+    }
+
+    fn answer_chase(&mut self, now: Time, director: Address, chase: Chase, out: &mut Outbox<Pass>) {
+        self.go_back_for(now, chase.lot, chase.from - 1);
+        let history = self.lanes.get(&chase.lot).into_iter().flat_map(|lane| lane.history.from(chase.from));
+        for report in history.take(REPORTS_A_CHASE).filter_map(|stepped| stepped.report.clone()) {
+            out.send(director, report);
+        }
+    }
+
+    fn send_pulse(&mut self, now: Time, out: &mut Outbox<Pass>) {
+        let running = self.lanes.values().filter(|lane| lane.is_running());
+        let fresh = Pulse { draining: self.pulse.draining, ..Pulse::default() };
+        let pulse = Pulse {
+            machine: self.machine,
+            lanes: running.map(|lane| (lane.lot, lane.done)).collect(),
+            orders: self.control.last_orders(),
+            ..std::mem::replace(&mut self.pulse, fresh)
+        };
+        self.layout.directors().for_each(|director| out.send(director, pulse.clone()));
+        self.next_pulse = now + if self.lanes.is_empty() { SPARE_PULSE_EVERY } else { PULSE_EVERY };
+    }
+
+    fn timers(&self, now: Time) -> Time {
+        let schedule = self.control.notice().map(|notice| notice.schedule).filter(|_| !self.passing);
+        let owned = self.lanes.values().filter_map(|lane| lane.duties.as_ref());
+        let passes = owned.filter_map(|duties| Some(duties.provisional.due(now, schedule?)));
+        let own = [self.next_pulse, self.control.next_wake(), self.charts.next_wake()];
+        self.lanes.values().map(Lane::next_wake).chain(passes).chain(own).min().expect("never empty")
+    }
+}
+
+impl Part for Sim {
+    type Job = Pass;
+    type Done = Forecast;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Pass>) {
+        match (from, message) {
+            (Address::Log(Group::Control, _), Message::Bulletin(bulletin)) => self.control.hear(bulletin),
+            (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) => {
+                if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(&inputs)) {
+                    lane.feed.hear(shard, replica, inputs);
+                }
+            }
+            (Address::Sim(_), Message::Halo(halo)) => {
+                if let Some(lane) = self.lanes.get_mut(&halo.needer) {
+                    lane.halos.hear(halo, lane.done);
+                }
+            }
+            (Address::Sim(asker), Message::WantHalo(want)) => {
+                self.go_back_for(now, want.holder, want.tick);
+                if let Some(lane) = self.lanes.get_mut(&want.holder) {
+                    lane.halos.owe(asker, want, lane.done);
+                }
+            }
+            (Address::Director(_), Message::Announcement(announcement)) => self.charts.hear(announcement),
+            (Address::Director(_), Message::Chase(chase)) => self.answer_chase(now, from, chase, out),
+            (Address::Archive(_), Message::Deposit(deposit)) => {
+                if let Some(lane) = self.lanes.get_mut(&deposit.lot) {
+                    lane.restore(deposit);
+                }
+            }
+            (Address::Archive(_), Message::Withdraw(want)) => {
+                if let Some(deposit) = self.lanes.get(&want.lot).and_then(|lane| lane.deposit(want.tick)) {
+                    out.send(from, deposit);
+                }
+            }
+            (Address::Gate(gate), Message::Interest(interest)) => self.audience.hear(now, gate, interest),
+            (Address::Gate(gate), Message::ExactQuery(query)) => {
+                let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
+                Audience::answer(gate, query, history, out);
+            }
+            _ => {}
+        }
+    }
+
+    fn finish(&mut self, now: Time, forecast: Forecast, out: &mut Outbox<Pass>) {
+        self.passing = false;
+        let Forecast { lot, frame, bodies, event } = forecast;
+        let owns = self.lanes.get(&lot).is_some_and(|lane| lane.duties.is_some());
+        if let Some(notice) = self.control.notice().filter(|_| owns) {
+            self.audience.show(now, lot, notice.cast.id, frame, message::Lane::Provisional, &bodies, out);
+            out.note(event);
+        }
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Outbox<Pass>) {
+        self.pulse.stalled += self.stalls.woken(now);
+        if self.charts.last_final() > self.progress.0 {
+            self.progress = (self.charts.last_final(), now);
+        }
+        let unfinished =
+            self.control.notice().cloned().is_some_and(|notice| self.run_lanes(now, &notice, out));
+        self.charts.seek(now, self.lanes.values().filter_map(Lane::needs_chart).min(), self.layout, out);
+        self.control.wake(now, out);
+        if now >= self.next_pulse {
+            self.send_pulse(now, out);
+        }
+        self.next_wake = if unfinished { now } else { self.timers(now) };
+        self.stalls.expect(now, self.next_wake);
+    }
+
+    fn next_wake(&self) -> Time {
+        self.next_wake
+    }
+
+    fn drain(&mut self) {
+        self.pulse.draining = true;
+    }
+
+    fn is_drained(&self) -> bool {
+        !self.is_cast()
+    }
+}

@@ -1,0 +1,76 @@
+//! Decides when an owner's provisional lane runs, and from what. The pass itself is [`super::Rollback`]'s.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{INPUT_WINDOW, Schedule, TICK, Time};
+use quayside_world::{BodyId, Ground, Tick, units};
+
+use super::Stage;
+use super::crowd::Crowd;
+use super::feed::Feed;
+use super::rollback::Pass;
+use crate::control::LotId;
+
+/// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
+/// edge is wrong, and the error must not travel this far before the pass ends.
+const RIM: i32 = units(1.5);
+/// When the window of one tick closes, this many later ones have started.
+const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
+/// A frame waits this long into its tick for a fresh final state, and the inputs that come with it.
+const WAIT_FOR_SEAL: Duration = Duration::from_millis(30);
+/// While finality is held up, prediction goes on this far past the last final tick, and then stands still.
+const DEEPEST: u64 = 2 * WINDOW_TICKS;
+
+pub struct Provisional {
+    /// Tells the worker when what it remembers of this lot is from another stint as owner.
+    stint: Time,
+    basis: Option<Basis>,
+    /// The last tick that a pass ran up to.
+    frame: Option<Tick>,
+}
+
+/// The last final state of a lot and its rim.
+#[derive(Clone)]
+pub struct Basis {
+    pub tick: Tick,
+    pub crowd: Arc<Crowd>,
+    pub ground: Arc<Ground>,
+}
+
+impl Provisional {
+    pub fn new(now: Time) -> Provisional {
+        Provisional { stint: now, basis: None, frame: None }
+    }
+
+    pub fn rebase(&mut self, tick: Tick, crowd: &Crowd, ground: &Arc<Ground>) {
+        self.basis = Some(Basis { tick, crowd: Arc::new(crowd.with_rim(RIM)), ground: ground.clone() });
+    }
+
+    pub fn rim(&self) -> impl Iterator<Item = BodyId> {
+        self.basis.iter().flat_map(|basis| basis.crowd.others()).map(|body| body.id)
+    }
+
+    /// When the next pass should start, if nothing new comes first.
+    pub fn due(&self, now: Time, schedule: Schedule) -> Time {
+        let Some(basis) = &self.basis else { return Time::NEVER };
+        let frame =
+            schedule.tick_at(now).max(self.frame.map_or(basis.tick, |frame| frame.max(basis.tick)).next());
+        match frame.since(basis.tick) {
+            0..=WINDOW_TICKS => schedule.start_of(frame),
+            depth if depth <= DEEPEST => schedule.start_of(frame) + WAIT_FOR_SEAL,
+            _ => Time::NEVER,
+        }
+    }
+
+    /// The one pass of this frame, if it is due, and how many frames have gone by without one.
+    pub fn pass(&mut self, lot: LotId, feed: &Feed, stage: &Stage) -> Option<(Pass, u64)> {
+        let schedule = stage.notice.schedule;
+        let basis = self.basis.as_ref().filter(|_| self.due(stage.now, schedule) <= stage.now)?.clone();
+        let frame = schedule.tick_at(stage.now);
+        let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last.next()));
+        let orders = basis.tick.next().through(frame).filter_map(|tick| stage.control.orders(tick));
+        let (orders, inputs) = (orders.cloned().collect(), feed.batches().clone());
+        Some((Pass { lot, stint: self.stint, basis, frame, orders, inputs }, missed))
+    }
+}

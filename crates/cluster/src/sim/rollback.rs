@@ -1,0 +1,120 @@
+//! The provisional lane. It runs on a thread of its own, so that it never holds up the final lane.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quayside_wire::Time;
+use quayside_world::{Body, BodyId, Bounds, Ground, Input, Tick, act_all};
+
+use super::Sim;
+use super::crowd::come_and_go;
+use super::feed::{Batches, absorb};
+use super::provisional::Basis;
+use super::redo::{Move, Redo};
+use crate::control::{LotId, Orders};
+use crate::{Event, Worker};
+
+/// One frame's work: from the last final state up to the present, however many inputs came late.
+pub struct Pass {
+    pub(super) lot: LotId,
+    pub(super) stint: Time,
+    pub(super) basis: Basis,
+    pub(super) frame: Tick,
+    /// As many as are sealed.
+    pub(super) orders: Vec<Arc<Orders>>,
+    pub(super) inputs: Batches,
+}
+
+/// The provisional state of one lot.
+pub struct Forecast {
+    pub(super) lot: LotId,
+    pub(super) frame: Tick,
+    /// By id.
+    pub(super) bodies: Vec<Body>,
+    pub(super) event: Event,
+}
+
+#[derive(Default)]
+pub struct Rollback {
+    redo: Redo,
+    lots: BTreeMap<LotId, Memory>,
+}
+
+/// What the last pass over a lot did, so that the next can skip whatever would come out the same.
+struct Memory {
+    stint: Time,
+    ground: Arc<Ground>,
+    moves: BTreeMap<Tick, Move>,
+    /// Each tick's inputs in order, and how many of its batches they came from.
+    inputs: BTreeMap<Tick, (Vec<Input>, usize)>,
+}
+
+impl Worker<Sim> for Rollback {
+    fn work(&mut self, pass: Pass) -> Forecast {
+        let Pass { lot, stint, basis, frame, .. } = &pass;
+        // This also forgets the lots that this node no longer owns.
+        self.lots.retain(|other, memory| {
+            let stale = memory.moves.last_key_value().is_none_or(|(&last, _)| last <= basis.tick);
+            !stale && (other != lot || memory.stint == *stint && Arc::ptr_eq(&memory.ground, &basis.ground))
+        });
+        let memory = self.lots.entry(*lot).or_insert_with(|| Memory {
+            stint: *stint,
+            ground: basis.ground.clone(),
+            moves: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+        });
+        memory.moves = memory.moves.split_off(&basis.tick.next());
+
+        let mut own: Vec<BodyId> = basis.crowd.bodies[..basis.crowd.own].iter().map(|body| body.id).collect();
+        let late_inputs = memory.take_inputs(&pass, &own);
+        let mut bodies = basis.crowd.bodies.clone();
+        bodies.sort_by_key(|body| body.id);
+        let region = Bounds::around(bodies.iter().map(Body::place));
+
+        let (mut depth, mut stepped, mut skipped) = (0, 0, 0);
+        for tick in basis.tick.next().through(*frame) {
+            let earlier = memory.moves.remove(&tick);
+            let redone = earlier.is_some();
+            let (moved, count) = self.redo.advance(&basis.ground, &mut bodies, earlier);
+            memory.moves.insert(tick, moved);
+            depth += u32::from(redone && (depth > 0 || count > 0));
+            (stepped, skipped) = (stepped + count as u32, skipped + (bodies.len() - count) as u32);
+
+            if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
+                let near = |place| region.is_some_and(|region| region.contains(place));
+                come_and_go(&mut bodies, orders, |join| join.lot == *lot || near(join.place));
+                own.extend(orders.joins.iter().filter(|join| join.lot == *lot).map(|join| join.body));
+            }
+            act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));
+        }
+
+        own.sort();
+        bodies.retain(|body| own.binary_search(&body.id).is_ok());
+        let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped, skipped };
+        Forecast { lot: *lot, frame: *frame, bodies, event }
+    }
+}
+
+impl Memory {
+    /// Takes in the batches that are new, and counts the new inputs of `own` by how many ticks late they are.
+    fn take_inputs(&mut self, pass: &Pass, own: &[BodyId]) -> Vec<u32> {
+        let first = pass.basis.tick.next();
+        self.inputs = self.inputs.split_off(&pass.basis.tick);
+        let mut late = vec![0; pass.frame.since(first) as usize + 2];
+        for (&tick, batches) in pass.inputs.range(pass.basis.tick..) {
+            let (inputs, taken) = self.inputs.entry(tick).or_default();
+            let new = &batches[*taken..];
+            if new.is_empty() {
+                continue;
+            }
+            let is_news = |input: &&Input| {
+                own.binary_search(&input.body).is_ok() && inputs.binary_search(input).is_err()
+            };
+            late[pass.frame.since(tick) as usize] +=
+                new.iter().flat_map(|new| new.iter()).filter(is_news).count() as u32;
+            absorb(inputs, new);
+            *taken = batches.len();
+        }
+        late
+    }
+}

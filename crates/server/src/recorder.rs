@@ -133,3 +133,33 @@ pub fn read_all(folder: &Path) -> io::Result<BTreeMap<Address, Vec<Recorded>>> {
     }
     Ok(records)
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::address::NodeId;
+    use quayside_world::Tick;
+
+    use super::*;
+
+    #[test]
+    fn a_frame_torn_by_a_kill_spoils_only_itself() {
+        let (folder, part) = (tempfile::tempdir().unwrap(), Address::Sim(NodeId(3)));
+        let sealed = |tick| Event::Sealed { tick: Tick(tick) };
+        let run = |ticks: [u64; 2]| {
+            Recorder::open(folder.path(), part).unwrap().record(Time(0), ticks.map(sealed).into_iter())
+        };
+        let events =
+            |records: Vec<Recorded>| Vec::from_iter(records.into_iter().map(|recorded| recorded.event));
+        let mut reader = Reader::new(folder.path(), part);
+        assert_eq!(reader.read().unwrap(), []);
+
+        run([1, 2]);
+        let file = OpenOptions::new().write(true).open(path_of(folder.path(), part)).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 3).unwrap();
+        assert_eq!(events(reader.read().unwrap()), [sealed(1)]);
+
+        run([3, 4]);
+        assert_eq!(events(reader.read().unwrap()), [3, 4].map(sealed));
+        assert_eq!(events(read_all(folder.path()).unwrap().remove(&part).unwrap()), [1, 3, 4].map(sealed));
+    }
+}

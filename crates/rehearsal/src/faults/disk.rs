@@ -120,3 +120,33 @@ fn copy_backwards(from: &Path, to: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_of_a_log_that_is_being_filled_has_no_hole() {
+        const LENGTH: u64 = 256 * BLOCK;
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, copy) = (folder.path().join("disk"), folder.path().join("copy"));
+        fs::create_dir(&disk).unwrap();
+        let log = File::create(disk.join("log")).unwrap();
+        log.set_len(LENGTH).unwrap();
+        let copied = AtomicBool::new(false);
+
+        thread::scope(|scope| {
+            let blocks = (0..LENGTH).step_by(BLOCK as usize).take_while(|_| !copied.load(SeqCst));
+            scope.spawn(|| {
+                blocks.for_each(|at| log.write_all_at(&[1], at).and_then(|()| log.sync_data()).unwrap())
+            });
+            copy_disk(&disk, &copy).unwrap();
+            copied.store(true, SeqCst);
+        });
+
+        let marks = Vec::from_iter(fs::read(copy.join("log")).unwrap().into_iter().step_by(BLOCK as usize));
+        assert!(marks.len() == 256 && marks.is_sorted_by(|earlier, later| earlier >= later), "{marks:?}");
+    }
+}

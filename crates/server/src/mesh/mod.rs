@@ -8,6 +8,8 @@ mod directory;
 pub mod frame;
 mod link;
 mod listen;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};

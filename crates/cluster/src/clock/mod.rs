@@ -8,6 +8,9 @@
 //! An answer says only that the time was read between question and answer, and a clock that lies in that
 //! span is left alone. A slow answer, or a pause, therefore makes a wide span and never a wrong one.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use quayside_wire::Time;
@@ -24,6 +27,8 @@ const HASTY_ROUNDS: u32 = 5;
 const SAY_LASTS: Duration = Duration::from_millis(3500);
 /// An answer that took longer is no basis for setting the clock.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
+/// Half of the quickest round trip is taken to be spent each way, but no more than this.
+const SURE_TRANSIT: Duration = Duration::from_millis(2);
 /// How long a majority of keepers waits for the others, one of which may have the time already.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(200);
 /// A clock that is ahead loses one part in this many until it is right.
@@ -46,6 +51,8 @@ type Offset = i64;
 struct Reading {
     asked: Duration,
     answered: Duration,
+    /// Neither question nor answer was quicker than this, which narrows the span at both ends.
+    transit: Duration,
     wall: Time,
     venue: Option<Time>,
 }
@@ -54,7 +61,8 @@ impl Reading {
     /// The offset nearest to `ours` that agrees with `told`. With none of ours, the earliest that does.
     fn nearest(&self, told: Time, ours: Option<Offset>) -> Offset {
         let offset_at = |uptime| (told.0 as i64).saturating_sub(micros(uptime));
-        ours.unwrap_or(Offset::MIN).clamp(offset_at(self.answered), offset_at(self.asked))
+        ours.unwrap_or(Offset::MIN)
+            .clamp(offset_at(self.answered - self.transit), offset_at(self.asked + self.transit))
     }
 }
 
@@ -68,6 +76,8 @@ pub struct Clock {
     offset: Option<Offset>,
     /// How far ahead the clock was at `corrected`. It loses that gradually, as it may not run backwards.
     excess: i64,
+    /// Which way the wall clocks lie: 1, 0 or -1.
+    steering: i64,
     corrected: Duration,
     majority_since: Option<Duration>,
     hasty_rounds: u32,
@@ -84,6 +94,7 @@ impl Clock {
             readings: vec![None; layout.replicas.into()],
             offset: None,
             excess: 0,
+            steering: 0,
             corrected: Duration::ZERO,
             majority_since: None,
             hasty_rounds: HASTY_ROUNDS,
@@ -134,10 +145,11 @@ impl Clock {
     fn hear(&mut self, local: Local, from: Address, TellTime { question, wall, venue }: TellTime) {
         let Address::Log(Group::Control, keeper) = from else { return };
         let Some(latest) = self.readings.get_mut(keeper.index()) else { return };
-        let took = local.uptime.checked_sub(question.asked);
-        let timely = question.life == self.life && took.is_some_and(|took| took <= SLOWEST_ANSWER);
+        let Some(took) = local.uptime.checked_sub(question.asked) else { return };
+        let timely = question.life == self.life && took <= SLOWEST_ANSWER;
         if timely && latest.is_none_or(|latest| latest.asked < question.asked) {
-            *latest = Some(Reading { asked: question.asked, answered: local.uptime, wall, venue });
+            let transit = latest.map_or(SURE_TRANSIT, |latest| latest.transit).min(took / 2);
+            *latest = Some(Reading { asked: question.asked, answered: local.uptime, transit, wall, venue });
             self.correct(local);
         }
     }
@@ -148,20 +160,20 @@ impl Clock {
             self.corrected = local.uptime;
             return;
         };
-        let most = micros(local.uptime - self.corrected) / STEER_ONE_IN;
-        let steer = self.walls(local, Some(ours)).map_or(0, |walls| (walls - ours).clamp(-most, most));
         let agreed = self.agreed(local, Some(ours)).unwrap_or(ours);
-        // What was left to lose of earlier steering is kept, or frequent corrections would undo it.
-        let owed = if agreed == ours { (self.excess - self.lost(local.uptime)).min(most) } else { 0 };
-        let target = agreed + steer - owed;
-        self.offset = Some(ours.max(target));
-        self.excess = (ours - target).max(0);
+        self.offset = Some(ours.max(agreed));
+        self.excess = (ours - agreed).max(0);
+        self.steering = self.walls(local, Some(agreed)).map_or(0, |walls| (walls - agreed).signum());
         self.corrected = local.uptime;
     }
 
     /// The median of the keepers' venue clocks. Of two the later, as catching up takes no time.
     fn agreed(&self, local: Local, ours: Option<Offset>) -> Option<Offset> {
-        let told = self.recent(local).filter_map(|reading| Some(reading.nearest(reading.venue?, ours)));
+        let told = self.recent(local).filter_map(|reading| {
+            // The other keepers have been steered as we have, since they answered.
+            let steered = self.steered(local.uptime - reading.answered);
+            Some(reading.nearest(Time(reading.venue?.0.saturating_add_signed(steered)), ours))
+        });
         let offsets = sorted(told.chain(ours.filter(|_| self.is_keeper())));
         offsets.get(offsets.len() / 2).copied()
     }
@@ -187,11 +199,12 @@ impl Clock {
     }
 
     fn offset_at(&self, uptime: Duration) -> Option<Offset> {
-        Some(self.offset? - self.lost(uptime))
+        let since = uptime.saturating_sub(self.corrected);
+        Some(self.offset? + (self.steered(since) - self.excess).max(-micros(since) / FALL_BACK_ONE_IN))
     }
 
-    fn lost(&self, uptime: Duration) -> i64 {
-        self.excess.min(micros(uptime.saturating_sub(self.corrected)) / FALL_BACK_ONE_IN)
+    fn steered(&self, span: Duration) -> i64 {
+        self.steering * micros(span) / STEER_ONE_IN
     }
 
     fn is_keeper(&self) -> bool {

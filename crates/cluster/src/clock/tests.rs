@@ -1,0 +1,207 @@
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use proptest::test_runner::{RngAlgorithm, TestRng};
+
+use super::*;
+use crate::address::{NodeId, ReplicaId};
+
+const LAYOUT: Layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 1 };
+const EPOCH_US: i64 = 1_800_000_000_000_000;
+const MS: i64 = 1000;
+const SECOND: i64 = 1000 * MS;
+const KEEPERS: [usize; 3] = [0, 1, 2];
+const FOLLOWER: usize = 3;
+
+struct Machine {
+    address: Address,
+    clock: Clock,
+    started: i64,
+    drift_ppm: i64,
+    skew: i64,
+    away: bool,
+    paused: bool,
+    last_read: Time,
+}
+
+/// Three keepers and two followers, in steps of a millisecond of true time.
+struct World {
+    now: i64,
+    machines: Vec<Machine>,
+    in_flight: BTreeMap<(i64, u64), (Address, Address, Message)>,
+    most_delay: i64,
+    random: TestRng,
+}
+
+impl Machine {
+    fn local(&self, now: i64) -> Local {
+        let uptime = (now - self.started) * (1_000_000 + self.drift_ppm) / 1_000_000;
+        Local {
+            uptime: Duration::from_micros(uptime as u64),
+            wall: Time((EPOCH_US + now + self.skew) as u64),
+        }
+    }
+}
+
+impl World {
+    fn new(seed: u8) -> World {
+        let keepers = (0..3).map(|replica| Address::Log(Group::Control, ReplicaId(replica)));
+        let addresses = keepers.chain([0, 1].map(|node| Address::Sim(NodeId(node))));
+        let machines = addresses.zip([80, -60, 10, -90, 70]).map(|(address, drift_ppm)| Machine {
+            address,
+            clock: Clock::new(LAYOUT, address, 0),
+            started: 0,
+            drift_ppm,
+            skew: 0,
+            away: false,
+            paused: false,
+            last_read: Time::default(),
+        });
+        let random = TestRng::from_seed(RngAlgorithm::ChaCha, &[seed; 32]);
+        World { now: 0, machines: machines.collect(), in_flight: BTreeMap::new(), most_delay: MS, random }
+    }
+
+    fn settled(seed: u8) -> World {
+        let mut world = World::new(seed);
+        world.run(2 * SECOND);
+        world
+    }
+
+    fn restart(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        machine.clock = Clock::new(LAYOUT, machine.address, self.now as u64);
+        (machine.started, machine.away, machine.last_read) = (self.now, false, Time::default());
+    }
+
+    /// Returns the furthest that any clock was from the true time.
+    fn run(&mut self, span: i64) -> i64 {
+        let mut worst = 0;
+        for _ in 0..span / MS {
+            self.now += MS;
+            for index in 0..self.machines.len() {
+                worst = worst.max(self.step(index).map_or(0, i64::abs));
+            }
+        }
+        worst
+    }
+
+    fn step(&mut self, index: usize) -> Option<i64> {
+        let machine = &mut self.machines[index];
+        if machine.paused {
+            return None;
+        }
+        let (local, mut out) = (machine.local(self.now), Outbox::<()>::default());
+        let arrived = self.in_flight.extract_if(..(self.now + 1, 0), |_, (_, to, _)| *to == machine.address);
+        for (_, (from, _, message)) in arrived.filter(|_| !machine.away) {
+            assert_eq!(machine.clock.handle(local, from, message, &mut out), None);
+        }
+        machine.clock.wake(local, &mut out);
+        for (to, message) in out.messages.into_iter().filter(|_| !machine.away) {
+            let arrives = self.now + 1 + (self.random.next_u64() % self.most_delay as u64) as i64;
+            self.in_flight.insert((arrives, self.random.next_u64()), (machine.address, to, message));
+        }
+        let read = machine.clock.now(local.uptime)?;
+        assert!(read >= machine.last_read, "the clock of {} ran backwards", machine.address);
+        machine.last_read = read;
+        self.error(index)
+    }
+
+    fn error(&self, index: usize) -> Option<i64> {
+        let machine = &self.machines[index];
+        Some(machine.clock.now(machine.local(self.now).uptime)?.0 as i64 - EPOCH_US - self.now)
+    }
+
+    /// Between the earliest and the latest of the clocks that can be reached, which must all be set.
+    fn spread(&self) -> i64 {
+        let present = (0..self.machines.len()).filter(|&index| !self.machines[index].away);
+        let errors = sorted(present.map(|index| self.error(index).expect("the clock is set")));
+        errors[errors.len() - 1] - errors[0]
+    }
+}
+
+#[test]
+fn one_wrong_wall_clock_does_not_set_the_venues() {
+    for (keeper, skew) in KEEPERS.into_iter().zip([3600 * SECOND, -3600 * SECOND, 500 * MS]) {
+        let mut world = World::new(1);
+        world.machines[keeper].skew = skew;
+        assert!(world.run(60 * SECOND) <= 3 * MS);
+        assert!(world.spread() <= 2 * MS);
+    }
+}
+
+#[test]
+fn a_wall_clock_that_steps_while_another_keeper_is_away_does_not_move_a_show() {
+    for skew in [500 * MS, -500 * MS] {
+        let mut world = World::settled(2);
+        world.machines[0].away = true;
+        world.machines[1].skew = skew;
+        world.restart(FOLLOWER);
+        assert!(world.run(10 * SECOND) <= 5 * MS);
+        world.restart(1);
+        assert!(world.run(10 * SECOND) <= 8 * MS);
+        assert!(world.spread() <= 2 * MS);
+    }
+}
+
+#[test]
+fn when_every_wall_clock_steps_the_venues_follows_too_gently_to_notice() {
+    for skew in [20 * MS, -20 * MS] {
+        let mut world = World::settled(3);
+        world.machines.iter_mut().for_each(|machine| machine.skew = skew);
+        assert!(world.run(5 * SECOND) <= 4 * MS);
+        world.run(300 * SECOND);
+        assert!((world.error(FOLLOWER).unwrap() - skew).abs() <= 3 * MS);
+    }
+}
+
+#[test]
+fn nobody_has_the_time_until_a_majority_of_keepers_meet() {
+    let mut world = World::new(4);
+    (world.machines[0].away, world.machines[1].away) = (true, true);
+    world.run(5 * SECOND);
+    assert_eq!((world.error(2), world.error(FOLLOWER)), (None, None));
+
+    world.restart(1);
+    world.run(400 * MS);
+    assert!(world.spread() <= 2 * MS);
+}
+
+#[test]
+fn a_restarted_process_has_the_time_after_one_round_trip() {
+    for index in [0, FOLLOWER] {
+        let mut world = World::settled(5);
+        world.restart(index);
+        world.run(3 * MS);
+        assert!(world.spread() <= 3 * MS);
+    }
+}
+
+#[test]
+fn pauses_and_slow_answers_leave_the_clock_alone() {
+    for seed in 0..10 {
+        let mut world = World::settled(seed);
+        world.most_delay = 200 * MS;
+        for index in 0..world.machines.len() {
+            world.machines[index].paused = true;
+            assert!(world.run(i64::from(seed + 1) * 300 * MS) <= 5 * MS, "seed {seed}");
+            world.machines[index].paused = false;
+        }
+    }
+}
+
+#[test]
+fn keepers_that_were_set_apart_come_together() {
+    let mut world = World::new(6);
+    world.machines[0].skew = -300 * MS;
+    world.machines[2].skew = 300 * MS;
+    world.machines[1].away = true;
+    world.run(SECOND);
+    // As if it had been set by a majority of its own.
+    world.machines[1].clock.offset = Some(EPOCH_US + 200 * MS);
+    world.machines[1].clock.corrected = world.machines[1].local(world.now).uptime;
+    world.machines[1].away = false;
+    assert!(world.spread() > 400 * MS);
+
+    world.run(10 * SECOND);
+    assert!(world.spread() <= 2 * MS);
+}

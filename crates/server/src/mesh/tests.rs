@@ -1,0 +1,180 @@
+use std::io::{Read, Write};
+
+use mio::{Events, Poll};
+use quayside_cluster::address::{MachineId, NodeId};
+use quayside_cluster::message::{PullInputs, Whose};
+use quayside_world::{BodyId, Tick};
+use tempfile::TempDir;
+
+use super::*;
+use crate::config::{Ports, Size};
+use crate::keys;
+
+/// Only a bound on a test that fails.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn sim(node: u16) -> Address {
+    Address::Sim(NodeId(node))
+}
+
+fn cluster() -> (TempDir, Config) {
+    let folder = tempfile::tempdir().unwrap();
+    let size = Size::for_this_computer(3, 0);
+    let mut config = Config::new(folder.path().join("cluster.toml"), size.layout());
+    config.place(size, Ports::local()).unwrap();
+    config.save().unwrap();
+    keys::make_missing(&config).unwrap();
+    (folder, config)
+}
+
+fn letter(tag: u64, bytes: usize) -> Message {
+    let only = Some((0..bytes as u32 / 4).map(BodyId).collect());
+    PullInputs { tag, from: Tick(0), bodies: Whose::Sealed { through: Tick(0), only } }.into()
+}
+
+struct Peer {
+    poll: Poll,
+    mesh: Mesh,
+    inbox: Vec<(Address, Message)>,
+}
+
+impl Peer {
+    fn new(config: &Config, me: Address) -> Peer {
+        Peer::saying(config, Hello::new(config.layout, me))
+    }
+
+    fn saying(config: &Config, hello: Hello) -> Peer {
+        let poll = Poll::new().unwrap();
+        Peer { mesh: Mesh::open_as(config, hello, poll.registry()).unwrap(), poll, inbox: Vec::new() }
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(64);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.mesh.notice(event));
+        self.mesh.receive(&mut self.inbox);
+        self.mesh.send([]);
+    }
+
+    /// Sends again and again, as a part would, until the other has it or `enough`.
+    fn pester(&mut self, other: &mut Peer, message: &Message, enough: impl Fn(&Peer, &Peer) -> bool) {
+        let began = Instant::now();
+        while !other.inbox.iter().any(|(_, got)| got == message) && !enough(self, other) {
+            assert!(began.elapsed() < PATIENCE, "it never arrived");
+            self.mesh.send([(other.mesh.hello.from, message.clone())]);
+            self.turn();
+            other.turn();
+        }
+    }
+
+    fn tell(&mut self, other: &mut Peer, message: &Message) {
+        self.pester(other, message, |_, _| false);
+    }
+
+    fn is_refused_by(&mut self, other: &mut Peer) -> bool {
+        let complained = |peer: &Peer| peer.mesh.complained.is_some();
+        self.pester(other, &letter(1, 0), |one, other| complained(one) || complained(other));
+        other.inbox.is_empty()
+    }
+}
+
+#[test]
+fn a_message_comes_whole_and_with_its_senders_name() {
+    let (_folder, config) = cluster();
+    let (mut one, mut other) = (Peer::new(&config, sim(0)), Peer::new(&config, sim(1)));
+    for (tag, bytes) in (0..).zip([0, 100, 20_000, BULK_FROM - 40, 3 << 20]) {
+        one.tell(&mut other, &letter(tag, bytes));
+        other.tell(&mut one, &letter(tag, bytes));
+    }
+    assert!(other.inbox.iter().all(|(from, _)| *from == sim(0)));
+    assert!(one.inbox.iter().all(|(from, _)| *from == sim(1)));
+}
+
+#[test]
+fn a_small_message_overtakes_a_large_one() {
+    let (_folder, config) = cluster();
+    let (mut one, mut other) = (Peer::new(&config, sim(0)), Peer::new(&config, sim(1)));
+    one.tell(&mut other, &letter(0, BULK_FROM));
+    one.tell(&mut other, &letter(1, 0));
+
+    let large = letter(2, 20 << 20);
+    one.mesh.send([(sim(1), large.clone())]);
+    one.tell(&mut other, &letter(3, 0));
+    assert!(other.inbox.iter().all(|(_, got)| *got != large));
+}
+
+#[test]
+fn a_deaf_peer_costs_bounded_memory_and_others_nothing() {
+    let (_folder, config) = cluster();
+    let [mut sender, mut deaf, mut other] = [0, 1, 2].map(|node| Peer::new(&config, sim(node)));
+    sender.tell(&mut deaf, &letter(0, 0));
+    for tag in 0..1000 {
+        sender.mesh.send([(sim(1), letter(tag, 100_000))]);
+    }
+    sender.tell(&mut other, &letter(0, 0));
+
+    sender.tell(&mut deaf, &letter(1000, 0));
+    assert!(deaf.inbox.len() < 500, "it was sent {} of 100 MB that had piled up", deaf.inbox.len());
+}
+
+#[test]
+fn a_peer_that_comes_back_or_is_added_to_the_file_is_found() {
+    let (_folder, mut config) = cluster();
+    let mut one = Peer::new(&config, sim(0));
+    one.tell(&mut Peer::new(&config, sim(1)), &letter(0, 0));
+    one.tell(&mut Peer::new(&config, sim(1)), &letter(1, 0));
+
+    let spare = config.parts.remove(&sim(2)).unwrap();
+    config.parts.insert(sim(9), crate::config::Post { machine: MachineId(7), ..spare });
+    config.save().unwrap();
+    keys::make_missing(&config).unwrap();
+    one.tell(&mut Peer::new(&config, sim(9)), &letter(2, 0));
+}
+
+#[test]
+fn the_keys_of_another_cluster_are_refused() {
+    let ((_folder, config), (_other_folder, other)) = (cluster(), cluster());
+    let foreign = Config { keys: other.keys_folder(), ..config.clone() };
+    let (mut stranger, mut member) = (Peer::new(&foreign, sim(0)), Peer::new(&config, sim(1)));
+    // It trusts the member, so only the member's own check can keep it out.
+    std::fs::copy(config.keys_folder().join("authority.pem"), other.keys_folder().join("authority.pem"))
+        .unwrap();
+    stranger.mesh.keys = Credentials::load(&other.keys_folder(), sim(0)).unwrap();
+    assert!(stranger.is_refused_by(&mut member));
+}
+
+#[test]
+fn a_member_cannot_speak_as_another() {
+    let (_folder, config) = cluster();
+    let (mut impostor, mut member) = (Peer::new(&config, sim(0)), Peer::new(&config, sim(1)));
+    impostor.mesh.keys = Credentials::load(&config.keys_folder(), sim(2)).unwrap();
+    assert!(impostor.is_refused_by(&mut member));
+}
+
+#[test]
+fn other_rules_do_not_mix_and_say_so() {
+    let (_folder, config) = cluster();
+    let ours = Hello::new(config.layout, sim(1));
+    let theirs = Hello { rules: ours.rules + 1, from: sim(0), ..ours };
+    assert!(Peer::saying(&config, theirs).is_refused_by(&mut Peer::saying(&config, ours)));
+
+    let flaw = ours.meet(&postcard::to_stdvec(&theirs).unwrap()).unwrap_err().to_string();
+    assert!(flaw.contains("of the rules") && flaw.contains("run the same build"), "{flaw}");
+}
+
+#[test]
+fn callers_that_babble_or_say_nothing_are_hung_up_on() {
+    let (_folder, config) = cluster();
+    let mut member = Peer::new(&config, sim(0));
+    for words in [&b"GET / HTTP/1.1\r\n\r\n"[..], b""] {
+        let mut caller = std::net::TcpStream::connect(&config.parts[&sim(0)].inner).unwrap();
+        caller.write_all(words).unwrap();
+        caller.set_nonblocking(true).unwrap();
+        let began = Instant::now();
+        while caller.read(&mut [0; 64]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            assert!(began.elapsed() < PATIENCE);
+            member.turn();
+        }
+    }
+    assert!(member.mesh.links.is_empty() && member.inbox.is_empty());
+}

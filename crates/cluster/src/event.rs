@@ -39,6 +39,8 @@ pub enum Event {
     Proposed { involves: Vec<NodeId> },
     /// The leading director has seen a new cast in the log.
     Recast(Cast),
+    /// A director has seen the log declare overload, or the end of it.
+    Overloaded(bool),
     /// Two results that must be equal are not. Finality stops here.
     Alarm { tick: Tick, what: String },
 

@@ -1,5 +1,6 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+mod check;
 mod init;
 mod keys;
 mod progress;
@@ -26,11 +27,12 @@ use tracing_subscriber::EnvFilter;
 enum Command {
     Up(up::Options),
     Rehearse(rehearse::Options),
+    Check(check::Options),
+    Replay(replay::Options),
     Ticket(ticket::Options),
     Init(init::Options),
     Keys(keys::Options),
     Run(run::Options),
-    Replay(replay::Options),
 }
 
 fn main() -> ExitCode {
@@ -40,11 +42,12 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Up(options) => options.run(),
         Command::Rehearse(options) => options.run(),
+        Command::Check(options) => options.run(),
+        Command::Replay(options) => options.run(),
         Command::Ticket(options) => options.run(),
         Command::Init(options) => options.run(),
         Command::Keys(options) => options.run(),
         Command::Run(options) => options.run(),
-        Command::Replay(options) => options.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -43,7 +43,7 @@ impl Options {
             scenario,
         };
         rehearsal.play(&self.file, &mut Progress::new())?;
-        anyhow::bail!("this build has no check")
+        crate::check::check(&rehearsal.folder.0)
     }
 }
 

@@ -70,7 +70,7 @@ pub fn open(place: &Path) -> Result<History, ReplayError> {
     if let Some(address) = place.to_str().filter(|place| place.starts_with("s3://")) {
         return Ok(History::in_s3(address)?);
     }
-    let folders = ["cluster/history", "history", "."].map(|inner| place.join(inner));
+    let folders = ["history", "."].map(|inner| place.join(inner));
     let folder = folders.iter().find(|folder| folder.join("segments").is_dir());
     Ok(History::in_folder(folder.ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))?)?)
 }

@@ -13,6 +13,7 @@ use quayside_world::Tick;
 use tokio::runtime::Runtime;
 
 use super::format::{self, Damaged, Segment};
+use crate::Config;
 
 const SEGMENTS: &str = "segments";
 const CHECKPOINTS: &str = "checkpoints";
@@ -36,6 +37,13 @@ pub struct History {
 }
 
 impl History {
+    pub fn of(config: &Config) -> Result<History, HistoryError> {
+        match config.store.starts_with("s3://") {
+            true => History::in_s3(&config.store),
+            false => History::in_folder(&config.beside(&config.store)),
+        }
+    }
+
     /// At `s3://bucket/prefix`, with the usual `AWS_*` variables in the environment.
     pub fn in_s3(address: &str) -> Result<History, HistoryError> {
         // The S3 client takes the process's default cryptography. It is no error if that is set already.

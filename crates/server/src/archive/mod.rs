@@ -24,11 +24,8 @@ pub use history::{History, HistoryError};
 
 pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, .. } = &shell.launch;
-    let history = match config.store.starts_with("s3://") {
-        true => History::in_s3(&config.store),
-        false => History::in_folder(&config.beside(&config.store)),
-    };
-    let history = history.with_context(|| misuse!("mend `store` in {}", config.path.display()))?;
+    let history =
+        History::of(config).with_context(|| misuse!("mend `store` in {}", config.path.display()))?;
     let (archive, keeper) = (Archive::new(config.layout, id), Keeper::open(data, history)?);
     // The whole process already gives way to finality, so its worker need not give way any further.
     drive(shell, archive, keeper, Precedence::Finality)

@@ -1,0 +1,215 @@
+//! P4 and P7: which late ticks a fault excuses, and how long each recovery took.
+
+use std::ops::Range;
+
+use quayside_cluster::address::Group;
+use quayside_cluster::{Address, Event};
+use quayside_wire::{FINAL_WITHIN, Time};
+
+use super::finality::Passage;
+use super::walk::Calendar;
+use super::{Evidence, RECOVERY, millis, overlap};
+use crate::manifest::Strike;
+use crate::report::{Fault, Restart, Ticks, Violations};
+use crate::scenario::Harm;
+
+/// The times in which less is promised.
+pub struct Troubles<'a> {
+    evidence: &'a Evidence,
+    passages: &'a [Passage],
+    /// When a majority was lost.
+    outages: Vec<Range<Time>>,
+    /// When the venue called itself overloaded.
+    pub overloads: Vec<Range<Time>>,
+}
+
+#[derive(PartialEq)]
+enum Excuse {
+    Recovery,
+    /// The catching up after a lost majority, beyond the 2 s that are aimed at.
+    PastAim,
+}
+
+impl<'a> Troubles<'a> {
+    pub fn new(evidence: &'a Evidence, passages: &'a [Passage]) -> Troubles<'a> {
+        let edges = struck(evidence).flat_map(|(_, span)| [span.start, span.end]);
+        let outages = spans(edges.map(|at| (at, lacks_majority(evidence, at))));
+        let overloads = spans(evidence.all_events().filter_map(|(_, at, event)| match *event {
+            Event::Overloaded(overloaded) => Some((at, overloaded)),
+            _ => None,
+        }));
+        Troubles { evidence, passages, outages, overloads }
+    }
+
+    /// The seconds in which the guards are not judged. A fault disturbs as it begins and as it is undone.
+    /// It does so in between only if players have to stay on a gate that it has lamed.
+    pub fn disturbed(&self) -> Vec<Range<Time>> {
+        let mut spans = Vec::new();
+        for (strike, span) in struck(self.evidence) {
+            let lames = matches!(strike.fault.harm, Harm::Slow | Harm::Skew { .. })
+                && strike.victims.iter().any(|part| matches!(part, Address::Gate(_)));
+            spans.extend([span.start..span.start + RECOVERY, span.end..span.end + RECOVERY]);
+            spans.extend(lames.then_some(span));
+        }
+        spans.extend(self.outages.iter().map(|outage| outage.start..self.caught_up(outage) + RECOVERY));
+        // What was in flight when a fault struck suffers from it too.
+        spans.into_iter().map(|span| span.start - FINAL_WITHIN..span.end).collect()
+    }
+
+    pub fn was_down(&self, span: &Range<Time>) -> bool {
+        self.outages.iter().any(|outage| overlap(span, &(outage.start..outage.end + RECOVERY)))
+    }
+
+    pub fn ticks(&self, violations: &mut Violations) -> Ticks {
+        let late = Vec::from_iter(self.passages.iter().filter(|passage| passage.is_late()));
+        let outside = Vec::from_iter(late.iter().filter(|passage| self.excuse(passage).is_none()));
+        for run in outside.chunk_by(|a, b| a.tick.next() == b.tick) {
+            let (first, worst) = (run[0], run.iter().map(|passage| passage.lag_ms()).fold(0.0, f64::max));
+            let (at_s, never) =
+                (self.evidence.seconds(first.due), run.iter().filter(|it| !it.is_final()).count());
+            let never = if never > 0 { format!(", and {never} never final") } else { String::new() };
+            violations.note(4, run.len() as u64, || {
+                format!(
+                    "{} late from tick {} ({at_s:.1} s), at worst {worst:.0} ms{never}",
+                    run.len(),
+                    first.tick
+                )
+            });
+        }
+        violations
+            .note(4, self.passages.is_empty().into(), || "no tick was scheduled in the whole run".into());
+        Ticks {
+            total: self.passages.len(),
+            late: late.len(),
+            late_outside_faults: outside.len(),
+            late_past_aim: late
+                .iter()
+                .filter(|passage| self.excuse(passage) == Some(Excuse::PastAim))
+                .count(),
+        }
+    }
+
+    pub fn faults(&self, violations: &mut Violations) -> Vec<Fault> {
+        let mut describe = |strike: &Strike| {
+            let at_s = strike.struck.map_or(strike.due.as_secs_f64(), |at| self.evidence.seconds(at));
+            let (harm, target) = (strike.fault.harm.name(), strike.fault.target.name());
+            let outage = strike.struck.and_then(|at| self.outages.iter().find(|outage| outage.contains(&at)));
+            let from = outage.map(|outage| outage.end).or(strike.struck).filter(|&from| from < Time::NEVER);
+            let late = self.late_after(strike);
+            let recovered = late.iter().map(|passage| passage.ends).max();
+            let recovery_ms = from.map(|from| recovered.map_or(0.0, |at| millis(from, at).max(0.0)));
+            // P10: once the majority is back, the venue must go on, however long it takes.
+            let promise = if outage.is_some() { 10 } else { 7 };
+            let is_breach = |passage: &&Passage| {
+                self.excuse(passage).is_none() && (outage.is_none() || !passage.is_final())
+            };
+            violations.note(promise, late.iter().any(is_breach).into(), || {
+                format!(
+                    "after the {harm} of {target} at {at_s:.1} s, ticks were late for {:.0} ms",
+                    recovery_ms.unwrap_or(f64::NAN)
+                )
+            });
+            let undone_s = strike.undone.map(|at| self.evidence.seconds(at));
+            let victims = strike.victims.iter().map(Address::to_string).collect();
+            Fault { at_s, harm, target, recovery_ms, undone_s, victims, majority_lost: outage.is_some() }
+        };
+        self.evidence.manifest.strikes.iter().map(&mut describe).collect()
+    }
+
+    /// The schedule may restart only after a majority was lost.
+    pub fn restarts(&self, calendar: &Calendar, violations: &mut Violations) -> Vec<Restart> {
+        let mut restarts = Vec::new();
+        for &(tick, _) in calendar.schedules.iter().skip(1) {
+            let skipped = calendar.due(tick)..calendar.start_of(tick);
+            if overlap(&skipped, &self.evidence.script()) {
+                let (at_s, skipped_ms) =
+                    (self.evidence.seconds(skipped.end), millis(skipped.start, skipped.end));
+                violations.note(4, (!self.was_down(&skipped)).into(), || {
+                    format!(
+                        "the schedule restarted at tick {tick} ({at_s:.1} s), though no majority was lost"
+                    )
+                });
+                restarts.push(Restart { tick, at_s, skipped_ms });
+            }
+        }
+        restarts
+    }
+
+    /// A tick is inside a recovery if it was not yet late when the fault struck, and is final in time.
+    fn excuse(&self, passage: &Passage) -> Option<Excuse> {
+        let inside = |from: Time, until: Time| passage.deadline() >= from && passage.ends <= until;
+        // A drain is asked for, and promises no late tick.
+        let onsets = struck(self.evidence).filter(|(strike, _)| strike.fault.harm != Harm::Drain);
+        let mut recoveries =
+            onsets.map(|(_, span)| span.start..span.start).chain(self.outages.iter().cloned());
+        if recoveries.any(|span| {
+            inside(span.start, span.end + RECOVERY) && (passage.is_final() || span.end == Time::NEVER)
+        }) {
+            return Some(Excuse::Recovery);
+        }
+        let catching_up = self.outages.iter().any(|outage| inside(outage.start, self.caught_up(outage)));
+        (catching_up && passage.is_final()).then_some(Excuse::PastAim)
+    }
+
+    /// The late ticks that are put down to a fault: those while it lasted and in the 2 s after, unless
+    /// another fault has struck since, and any that follow on from them without a break.
+    fn late_after(&self, strike: &Strike) -> Vec<&'a Passage> {
+        let Some(onset) = strike.struck else { return Vec::new() };
+        let next = struck(self.evidence).map(|(_, span)| span.start).filter(|&at| at > onset).min();
+        let until = (strike.undone.unwrap_or(onset) + RECOVERY).min(next.unwrap_or(Time::NEVER));
+        self.late_from(onset..until)
+    }
+
+    fn late_from(&self, deadlines: Range<Time>) -> Vec<&'a Passage> {
+        let from = &self.passages[self.passages.partition_point(|it| it.deadline() < deadlines.start)..];
+        let (within, after) = from.split_at(from.partition_point(|it| it.deadline() < deadlines.end));
+        let goes_on = within.last().is_some_and(Passage::is_late);
+        within
+            .iter()
+            .filter(|it| it.is_late())
+            .chain(after.iter().take_while(|it| goes_on && it.is_late()))
+            .collect()
+    }
+
+    fn caught_up(&self, outage: &Range<Time>) -> Time {
+        let late = self.late_from(outage.start..outage.end + RECOVERY);
+        late.iter().map(|passage| passage.ends).fold(outage.end, Time::max)
+    }
+}
+
+/// The faults that struck, and for how long they lasted.
+pub fn struck(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
+    let strikes = evidence.manifest.strikes.iter();
+    strikes.filter_map(|strike| Some((strike, strike.struck?..strike.undone.unwrap_or(Time::NEVER))))
+}
+
+/// Whether no system could have gone on: a Raft group or the venue's clock lacked a majority, or there was
+/// no sim node or no gate left at all.
+fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
+    let stops = |harm, part| match harm {
+        Harm::Slow => false,
+        Harm::Skew { .. } => matches!(part, Address::Log(Group::Control, _)),
+        Harm::Full => matches!(part, Address::Log(..)),
+        _ => true,
+    };
+    let is_up = |part: Address| {
+        let mut lasting = struck(evidence).filter(|(_, span)| span.contains(&at));
+        !lasting.any(|(strike, _)| strike.victims.contains(&part) && stops(strike.fault.harm, part))
+    };
+    let layout = evidence.layout;
+    let mut groups = layout.shards().map(Group::Shard).chain([Group::Control]);
+    let none_up = |kind: fn(&Address) -> bool| !evidence.parts.keys().any(|part| kind(part) && is_up(*part));
+    groups.any(|group| {
+        layout.replicas_of(group).filter(|&it| is_up(it)).count() <= usize::from(layout.replicas / 2)
+    }) || none_up(|part| matches!(part, Address::Sim(_)))
+        || none_up(|part| matches!(part, Address::Gate(_)))
+}
+
+/// The spans in which something held, from what was seen of it at some moments.
+fn spans(seen: impl Iterator<Item = (Time, bool)>) -> Vec<Range<Time>> {
+    let mut seen = Vec::from_iter(seen);
+    seen.sort();
+    seen.dedup_by_key(|&mut (_, holds)| holds);
+    let span = |at: usize| seen[at].0..seen.get(at + 1).map_or(Time::NEVER, |&(end, _)| end);
+    (0..seen.len()).filter(|&at| seen[at].1).map(span).collect()
+}

@@ -1,0 +1,111 @@
+//! Holds a rehearsal's record against the promises. `docs/checking.md` says how each is read.
+//!
+//! There are four witnesses: the bots' record, the parts' events, the archived log, and its replay. The log
+//! and the replay are walked once, a few ticks at a time, so memory does not grow with the inputs.
+
+mod crowd;
+mod faults;
+mod finality;
+mod guards;
+mod inputs;
+mod ownership;
+mod players;
+mod rollback;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod views;
+mod walk;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use quayside_cluster::address::MachineId;
+use quayside_cluster::{Address, Event, Layout};
+use quayside_server::archive::History;
+use quayside_server::misuse;
+use quayside_server::recorder::{self, Recorded};
+use quayside_wire::Time;
+
+use crate::manifest::{Manifest, RunFolder};
+use crate::record::Record;
+use crate::report::Report;
+use crate::scenario::Scenario;
+
+/// Checks the run in `folder`, and writes `report.json` and `report.html` there.
+pub fn check(folder: &Path) -> anyhow::Result<Report> {
+    let report = summary::report(&Evidence::load(&RunFolder::new(folder))?);
+    report.save(folder).with_context(|| misuse!("cannot write the report in {}", folder.display()))?;
+    Ok(report)
+}
+
+/// All that a run left behind.
+struct Evidence {
+    scenario: Scenario,
+    manifest: Manifest,
+    layout: Layout,
+    parts: BTreeMap<Address, MachineId>,
+    record: Record,
+    events: BTreeMap<Address, Vec<Recorded>>,
+    history: History,
+}
+
+impl Evidence {
+    fn load(folder: &RunFolder) -> anyhow::Result<Evidence> {
+        let (mut manifest, config, events) = (folder.manifest()?, folder.config()?, folder.events());
+        // A run whose bots broke down is void, but what the cluster did is still worth showing.
+        let record = Record::load_all(&folder.bots()).unwrap_or_else(|error| {
+            manifest.mishaps.push(error.to_string());
+            Record { start: manifest.start, ..Record::default() }
+        });
+        Ok(Evidence {
+            scenario: folder.scenario()?,
+            manifest,
+            layout: config.layout,
+            parts: config.parts.iter().map(|(&part, post)| (part, post.machine)).collect(),
+            record,
+            events: recorder::read_all(&events)
+                .with_context(|| misuse!("cannot read {}", events.display()))?,
+            history: History::of(&config).map_err(|error| misuse!("{error}"))?,
+        })
+    }
+
+    fn script(&self) -> Range<Time> {
+        self.manifest.start..self.manifest.start + self.scenario.duration
+    }
+
+    fn after_warmup(&self) -> Range<Time> {
+        self.manifest.start + self.scenario.warmup..self.script().end
+    }
+
+    /// Since the script began.
+    fn seconds(&self, time: Time) -> f64 {
+        millis(self.manifest.start, time) / 1000.0
+    }
+
+    fn all_events(&self) -> impl Iterator<Item = (Address, Time, &Event)> {
+        self.events.iter().flat_map(|(&part, events)| events.iter().map(move |it| (part, it.at, &it.event)))
+    }
+
+    fn count_parts(&self, counts: fn(&Address) -> bool) -> usize {
+        self.parts.keys().filter(|part| counts(part)).count()
+    }
+}
+
+/// P7: how long after a fault's onset ticks may be late.
+const RECOVERY: Duration = Duration::from_secs(2);
+
+fn millis(from: Time, to: Time) -> f64 {
+    (i128::from(to.0) - i128::from(from.0)) as f64 / 1000.0
+}
+
+fn overlap(a: &Range<Time>, b: &Range<Time>) -> bool {
+    a.start < b.end && b.start < a.end
+}
+
+fn share(part: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| part as f64 / whole as f64)
+}

@@ -1,0 +1,126 @@
+//! P6: every body is in exactly one lot in every tick, and that lot was stepped with just those bodies.
+//!
+//! The lots are worked out here from joins, handoffs and leaves alone, and only then compared with the
+//! rosters that the log states and with what the lanes say they stepped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quayside_cluster::Event;
+use quayside_cluster::control::{Cast, LotId, Orders, PlanId};
+use quayside_world::{BodyId, Roster, Tick};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Evidence;
+use crate::report::Violations;
+
+#[derive(Default)]
+pub struct Ownership {
+    lots: FxHashMap<BodyId, LotId>,
+    rosters: BTreeMap<LotId, Roster>,
+    cast: Cast,
+    /// For each tick from 1: its plan, and the size of each lot that has anyone.
+    plans: Vec<(PlanId, Vec<(LotId, u32)>)>,
+    /// When each body joined, and left.
+    pub stays: FxHashMap<BodyId, (Tick, Option<Tick>)>,
+    pub most_bodies: usize,
+    pub most_owners: usize,
+    violations: Violations,
+}
+
+impl Ownership {
+    pub fn lot_of(&self, body: BodyId) -> Option<LotId> {
+        self.lots.get(&body).copied()
+    }
+
+    /// The lots that have anyone in them when a tick is over.
+    pub fn peopled(&self, tick: Tick) -> impl Iterator<Item = LotId> {
+        self.plan(tick).into_iter().flat_map(|(_, lots)| lots).map(|&(lot, _)| lot)
+    }
+
+    /// Takes the next orders, and the number of bodies that the replay has after them.
+    pub fn follow(&mut self, orders: &Orders, replayed: usize) {
+        let tick = orders.tick;
+        self.shift_all(orders);
+        self.rosters.retain(|_, roster| !roster.is_empty());
+        let stated = BTreeMap::from_iter(orders.peopled().map(|lot| (lot, orders.roster(lot))));
+        if stated != self.rosters {
+            self.breach(format!(
+                "the rosters of tick {tick} are not what joins, handoffs and leaves add up to"
+            ));
+        }
+        if self.lots.len() != replayed {
+            self.breach(format!("in tick {tick}, {} bodies have a lot, of {replayed}", self.lots.len()));
+        }
+        if let Some(cast) = &orders.cast {
+            self.cast = cast.clone();
+        }
+        let owners =
+            BTreeSet::from_iter(self.rosters.keys().map(|&lot| self.cast.role(lot).map(|role| role.owner)));
+        if owners.contains(&None) {
+            self.breach(format!("in tick {tick}, a lot has bodies and no owner"));
+        }
+        self.most_owners = self.most_owners.max(owners.len());
+        self.most_bodies = self.most_bodies.max(replayed);
+        self.plans
+            .push((orders.plan, self.rosters.iter().map(|(&lot, roster)| (lot, roster.count)).collect()));
+    }
+
+    fn shift_all(&mut self, orders: &Orders) {
+        let joins = orders.joins.iter().map(|join| (join.body, None, Some(join.lot)));
+        let leaves = orders.leaves.iter().map(|&(body, lot)| (body, Some(lot), None));
+        let handoffs = orders.handoffs.iter();
+        let handoffs =
+            handoffs.flat_map(|it| it.bodies.iter().map(|&body| (body, Some(it.giver), Some(it.taker))));
+        let (tick, mut named) = (orders.tick, FxHashSet::default());
+        for (body, from, to) in handoffs.chain(joins).chain(leaves) {
+            let reused = from.is_none() && self.stays.contains_key(&body);
+            if !named.insert(body) || self.lot_of(body) != from || reused {
+                let now = self.lot_of(body);
+                self.breach(format!(
+                    "tick {tick} moves body {body} from {from:?} to {to:?}, but it is in {now:?}"
+                ));
+            }
+            self.shift(tick, body, to);
+        }
+    }
+
+    fn shift(&mut self, tick: Tick, body: BodyId, to: Option<LotId>) {
+        if let Some(roster) = self.lots.remove(&body).and_then(|lot| self.rosters.get_mut(&lot)) {
+            *roster = *roster - body;
+        }
+        self.stays.entry(body).or_insert((tick, None)).1 = to.is_none().then_some(tick);
+        if let Some(lot) = to {
+            self.lots.insert(body, lot);
+            let roster = self.rosters.entry(lot).or_default();
+            *roster = *roster + body;
+        }
+    }
+
+    fn breach(&mut self, what: String) {
+        self.violations.note(6, 1, || what);
+    }
+
+    fn plan(&self, tick: Tick) -> Option<&(PlanId, Vec<(LotId, u32)>)> {
+        self.plans.get(tick.0.checked_sub(1)? as usize)
+    }
+
+    /// `witnessed` are the final ticks whose lanes lived to write down that they stepped them.
+    pub fn verdict(&self, evidence: &Evidence, witnessed: impl Iterator<Item = Tick>) -> Violations {
+        let (mut violations, mut stepped) = (self.violations.clone(), FxHashSet::default());
+        for (node, _, event) in evidence.all_events() {
+            let &Event::Stepped { tick, lot, plan, bodies, .. } = event else { continue };
+            let Some((logged, lots)) = self.plan(tick) else { continue };
+            let due = lots.iter().find(|&&(other, _)| other == lot).map_or(0, |&(_, count)| count);
+            violations.note(6, ((plan, bodies) != (*logged, due)).into(), || {
+                format!("{node} stepped {bodies} bodies of {lot:?} in tick {tick} under {plan:?}; the log has {due} under {logged:?}")
+            });
+            stepped.insert((tick, lot));
+        }
+        for tick in witnessed {
+            for lot in self.peopled(tick).filter(|&lot| !stepped.contains(&(tick, lot))) {
+                violations.note(6, 1, || format!("tick {tick} became final, but nobody stepped {lot:?}"));
+            }
+        }
+        violations
+    }
+}

@@ -1,0 +1,188 @@
+//! Puts the findings together, and gives the verdict.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_wire::Time;
+
+use super::faults::{self, Troubles};
+use super::finality::{self, Passage};
+use super::walk::{self, Walk};
+use super::{Evidence, guards, millis, overlap, players, rollback, share};
+use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
+
+const WORST_TICKS: usize = 8;
+/// A process that is killed takes its last events with it.
+const UNWRITTEN: Duration = Duration::from_millis(200);
+const CLOCKS_AGREE_MS: f64 = 5.0;
+
+pub fn report(evidence: &Evidence) -> Report {
+    let walk = walk::walk(evidence);
+    let passages = finality::passages(evidence, &walk);
+    let measured =
+        &passages[passages.partition_point(|passage| passage.due < evidence.after_warmup().start)..];
+    let troubles = Troubles::new(evidence, &passages);
+    let mut violations = safety(evidence, &walk, &passages, &troubles);
+    let (bots, rollback) = (guards::after_warmup(evidence), rollback::figures(evidence, measured));
+    let stages_ms = finality::stage_spreads(measured);
+    let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
+    let mut report = Report {
+        verdict: Verdict::Pass,
+        players: players::players(evidence),
+        cluster: cluster(evidence, &walk),
+        inputs: players::inputs(evidence),
+        ticks: troubles.ticks(&mut violations),
+        finality_ms: measured.iter().map(Passage::lag_ms).collect(),
+        ack_extra_ms: (&bots.ack_extra_ms).into(),
+        provisional_age_ms: (&bots.provisional_age_ms).into(),
+        final_age_ms: (&bots.final_age_ms).into(),
+        kbit_per_player: (&bots.kbit).into(),
+        correction_cm: (&bots.correction_cm).into(),
+        overlap_cm: walk.contacts.overlap_cm(),
+        rollback,
+        islands: walk.islands.figures(),
+        faults: troubles.faults(&mut violations),
+        guards: guards::guards(evidence, &walk, &troubles, &rollback),
+        reasons: Vec::new(),
+        notes: notes(evidence, &walk),
+        run: run(evidence),
+        worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
+        stages_ms,
+        schedule_restarts: troubles.restarts(&walk.calendar, &mut violations),
+        overloaded_s: overloads
+            .map(|it| [it.start, it.end.min(evidence.script().end)].map(|at| evidence.seconds(at)))
+            .collect(),
+        replay: walk.replay.as_ref().ok().cloned().unwrap_or_default(),
+        archive_bytes_per_input: archive_bytes(evidence).and_then(|bytes| share(bytes, walk.inputs.logged)),
+        series: series(evidence, &walk, &passages),
+        violations,
+    };
+    (report.verdict, report.reasons) = decide(evidence, &report);
+    report
+}
+
+/// The promises that no fault excuses.
+fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Troubles) -> Violations {
+    let is_witnessed = |passage: &&Passage| {
+        let life = passage.due..passage.ends + UNWRITTEN;
+        let kills = faults::struck(evidence)
+            .map(|(_, span)| span.start)
+            .chain(evidence.manifest.deaths.iter().map(|it| it.at));
+        passage.is_final() && !{ kills }.any(|at| life.contains(&at))
+    };
+    let mut violations = finality::digest_verdict(evidence, walk, passages);
+    violations.join(walk.ownership.verdict(evidence, passages.iter().filter(is_witnessed).map(|it| it.tick)));
+    // Without the bots' record, every input in the log would look like an intruder's.
+    if !evidence.record.parts.is_empty() {
+        violations.join(walk.inputs.verdict(walk.last_tick()));
+    }
+    violations.join(walk.sightings.violations.clone());
+    violations.join(players::verdict(evidence, &walk.ownership, troubles));
+    violations
+}
+
+/// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.
+fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
+    let mut reasons =
+        Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(evidence.record.fell_behind()));
+    for strike in evidence.manifest.strikes.iter().filter(|strike| strike.struck.is_none()) {
+        let (harm, target) = (strike.fault.harm.name(), strike.fault.target.name());
+        reasons.push(format!("the {harm} of {target} that was due at {:.1?} never struck", strike.due));
+    }
+    let is_void = !reasons.is_empty();
+    for (promise, count, examples) in report.violations.broken() {
+        reasons.extend(examples.iter().map(|example| format!("P{promise} ({count}): {example}")));
+    }
+    if report.players.wanted > 0 && report.players.joined == 0 && evidence.scenario.capacity != Some(0) {
+        reasons.push("no player got in".into());
+    }
+    let missed = report.guards.iter().filter(|guard| guard.verdict == Some(Verdict::Fail));
+    reasons.extend(missed.map(|guard| format!("guard missed: {guard}")));
+    let is_wrong = report.violations.broken().any(|(promise, ..)| ![3, 4, 7].contains(&promise));
+    let verdict = match () {
+        () if is_void && !is_wrong => Verdict::Void,
+        () if reasons.is_empty() => Verdict::Pass,
+        () => Verdict::Fail,
+    };
+    (verdict, reasons)
+}
+
+fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
+    let offset = |events: &Vec<_>| {
+        let offset = |it: &quayside_server::recorder::Recorded| millis(it.venue_time, it.at);
+        Spread::from_iter(events.iter().map(offset)).p50
+    };
+    let offsets = evidence.events.iter().filter_map(|(part, events)| Some((part, offset(events)?)));
+    let worst =
+        offsets.max_by(|a, b| a.1.abs().total_cmp(&b.1.abs())).filter(|it| it.1.abs() > CLOCKS_AGREE_MS);
+    let clocks = worst.map(|(part, ms)| {
+        format!("the wall clock of {part} was {ms:+.1} ms from the venue's; lags are by wall clocks")
+    });
+    let unanswered = evidence.record.exact.iter().filter(|exact| !exact.answered).count();
+    let queries = (unanswered > 0).then(|| {
+        format!("{unanswered} of {} queries for exact state got no answer", evidence.record.exact.len())
+    });
+    [clocks, queries, walk.contacts.first_trespass.clone()].into_iter().flatten().collect()
+}
+
+/// The worst tick of each bad moment, so that one outage does not fill the list.
+fn worst_ticks(evidence: &Evidence, passages: &[Passage], usual: &BTreeMap<Stage, Spread>) -> Vec<SlowTick> {
+    let mut slowest = Vec::from_iter(passages);
+    slowest.sort_by(|a, b| b.lag_ms().total_cmp(&a.lag_ms()));
+    let mut worst = Vec::<&Passage>::new();
+    for passage in slowest {
+        if worst.len() < WORST_TICKS
+            && !worst.iter().any(|it| overlap(&(it.due..it.ends), &(passage.due..passage.ends)))
+        {
+            worst.push(passage);
+        }
+    }
+    worst.into_iter().map(|passage| finality::blame(evidence, passage, usual)).collect()
+}
+
+fn cluster(evidence: &Evidence, walk: &Walk) -> Cluster {
+    Cluster {
+        sim_nodes: evidence.count_parts(|part| matches!(part, Address::Sim(_))),
+        sim_nodes_owning_bodies: walk.ownership.most_owners,
+        machines: BTreeSet::from_iter(evidence.parts.values()).len(),
+        server_cores: evidence.manifest.server_cores,
+        bot_cores: evidence.manifest.bot_cores,
+    }
+}
+
+fn run(evidence: &Evidence) -> Run {
+    Run {
+        name: evidence.scenario.name.clone(),
+        seed: evidence.scenario.seed,
+        duration_s: evidence.scenario.duration.as_secs_f64(),
+        warmup_s: evidence.scenario.warmup.as_secs_f64(),
+        transport: evidence.record.transport.clone(),
+        players_per_connection: evidence.manifest.players_per_connection,
+    }
+}
+
+/// Orders and checkpoints included.
+fn archive_bytes(evidence: &Evidence) -> Option<u64> {
+    let files = [evidence.history.segments().ok()?, evidence.history.checkpoints().ok()?];
+    Some(files.iter().flatten().map(|&(_, bytes)| bytes).sum())
+}
+
+fn series(evidence: &Evidence, walk: &Walk, passages: &[Passage]) -> Series {
+    let stages = |passage: &Passage| {
+        let [sealed, stepped, announced, _] = passage.stages_ms();
+        (evidence.seconds(passage.due), [sealed, stepped, announced, Some(passage.lag_ms())])
+    };
+    let seconds = (0..evidence.scenario.duration.as_secs()).zip(&evidence.record.seconds);
+    let players = seconds.map(|(index, second)| {
+        let middle: Time = evidence.record.start + Duration::from_millis(1000 * index + 500);
+        let latencies = [&second.ack_extra_ms, &second.provisional_age_ms, &second.final_age_ms];
+        (evidence.seconds(middle), latencies.map(|samples| samples.quantile(0.99)))
+    });
+    Series {
+        finality: passages.iter().map(stages).collect(),
+        crowd: walk.islands.series(),
+        players: players.collect(),
+        picture: walk.islands.picture(),
+    }
+}

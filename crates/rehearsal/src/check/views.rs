@@ -1,0 +1,128 @@
+//! P5: what players were told is final, against the replay. And whether they were shown who is near.
+
+use quayside_wire::{Time, View};
+use quayside_world::{Body, BodyId, StateSum, Tick};
+use rustc_hash::FxHashMap;
+
+use super::walk::{Frame, State};
+use crate::record::{Exact, FinalViews, Glimpse, Record, ViewMark};
+use crate::report::Violations;
+
+/// A player is due this many neighbours in every tick, and this many more at 5 Hz.
+const NEAREST: usize = 30;
+const NEXT: usize = 200;
+
+pub struct ViewAudit<'a>(FxHashMap<Tick, Claims<'a>>);
+
+/// What the bots say about one tick.
+#[derive(Default)]
+struct Claims<'a> {
+    views: Vec<&'a FinalViews>,
+    exact: Vec<&'a Exact>,
+    /// With the index of this tick's frame.
+    glimpses: Vec<(&'a Glimpse, usize)>,
+}
+
+#[derive(Default)]
+pub struct Sightings {
+    pub violations: Violations,
+    pub neighbours: Vec<Neighbours>,
+}
+
+/// Of a player's true neighbours in one tick: how many it was shown, and how many there were.
+#[derive(Clone, Copy)]
+pub struct Neighbours {
+    pub at: Time,
+    pub nearest_provisional: [u64; 2],
+    pub nearest_final: [u64; 2],
+    /// Shown at any time in the glimpse. Counted for its middle tick only.
+    pub next: [u64; 2],
+}
+
+impl<'a> ViewAudit<'a> {
+    pub fn new(record: &'a Record) -> ViewAudit<'a> {
+        let mut ticks = FxHashMap::<Tick, Claims>::default();
+        record.final_views.iter().for_each(|views| ticks.entry(views.tick).or_default().views.push(views));
+        for exact in record.exact.iter().filter(|exact| exact.answered) {
+            ticks.entry(exact.tick).or_default().exact.push(exact);
+        }
+        for glimpse in &record.glimpses {
+            for (index, frame) in glimpse.frames.iter().enumerate() {
+                ticks.entry(frame.tick).or_default().glimpses.push((glimpse, index));
+            }
+        }
+        ViewAudit(ticks)
+    }
+
+    pub fn look(&self, frame: &Frame) -> Sightings {
+        let (tick, truth, mut violations) = (frame.tick(), &*frame.after, Violations::default());
+        let Some(claims) = self.0.get(&tick) else { return Sightings::default() };
+        let mut marks = FxHashMap::default();
+        for views in &claims.views {
+            let mark = |id| {
+                *marks
+                    .entry(id)
+                    .or_insert_with(|| truth.body(id).map(|body| ViewMark::of(id, &View::of(body))))
+            };
+            violations.note(5, (!views.agree_with(mark)).into(), || {
+                format!(
+                    "the final views of {} bodies in tick {tick} are not all those of the replay",
+                    views.bodies.len()
+                )
+            });
+        }
+        for exact in &claims.exact {
+            let state = truth.body(exact.body).map(|&body| StateSum::of(&[body]));
+            violations.note(5, (exact.state != state).into(), || {
+                format!(
+                    "a query for body {} in tick {tick} got {:?}; the replay has {state:?}",
+                    exact.body, exact.state
+                )
+            });
+        }
+        let neighbours =
+            claims.glimpses.iter().filter_map(|&(glimpse, index)| neighbours(frame, glimpse, index));
+        Sightings { violations, neighbours: neighbours.collect() }
+    }
+}
+
+fn neighbours(frame: &Frame, glimpse: &Glimpse, index: usize) -> Option<Neighbours> {
+    let by_distance = nearest_first(&frame.after, frame.after.body(glimpse.body)?);
+    let (nearest, next) = by_distance.split_at(NEAREST.min(by_distance.len()));
+    let next = if index == glimpse.frames.len() / 2 { next } else { &[] };
+    let count = |due: &[BodyId], shown: &dyn Fn(&BodyId) -> bool| {
+        [due.iter().filter(|body| shown(body)).count() as u64, due.len() as u64]
+    };
+    let now = &glimpse.frames[index];
+    let ever = |body: &BodyId| {
+        glimpse.frames.iter().any(|it| it.provisional.contains(body) || it.fin.contains(body))
+    };
+    Some(Neighbours {
+        at: frame.starts,
+        nearest_provisional: count(nearest, &|body| now.provisional.contains(body)),
+        nearest_final: count(nearest, &|body| now.fin.contains(body)),
+        next: count(next, &ever),
+    })
+}
+
+/// By brute force, so that it shares nothing with the gates' way of finding them.
+fn nearest_first(state: &State, player: &Body) -> Vec<BodyId> {
+    let squared = |a: i32, b: i32| u64::from(a.abs_diff(b)).pow(2);
+    let distance =
+        |body: &Body| squared(body.place().x, player.place().x) + squared(body.place().y, player.place().y);
+    let others = state.bodies.iter().filter(|body| body.id != player.id);
+    let mut others = Vec::from_iter(others.map(|body| (distance(body), body.id)));
+    if others.len() > NEAREST + NEXT {
+        others.select_nth_unstable(NEAREST + NEXT);
+        others.truncate(NEAREST + NEXT);
+    }
+    others.sort_unstable();
+    others.into_iter().map(|(_, body)| body).collect()
+}
+
+impl Sightings {
+    pub fn join(&mut self, other: Sightings) {
+        self.violations.join(other.violations);
+        self.neighbours.extend(other.neighbours);
+    }
+}

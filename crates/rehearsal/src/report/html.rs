@@ -1,0 +1,160 @@
+//! `report.html`: one file, with no script and nothing fetched.
+
+use super::terminal::figure;
+use super::{Report, Verdict, plots};
+
+const PROMISES: [&str; 11] = [
+    "saved when acknowledged",
+    "applied exactly once",
+    "always answered",
+    "final in 400 ms",
+    "one final state",
+    "one owner",
+    "back in 2 s",
+    "replay matches",
+    "overload is orderly",
+    "faults cost only time",
+    "no intruder",
+];
+
+pub fn page(report: &Report) -> String {
+    let (name, verdict, run) = (escape(&report.run.name), report.verdict, &report.run);
+    let reasons =
+        String::from_iter(report.reasons.iter().map(|reason| format!("<li>{}</li>", escape(reason))));
+    let crowd = report.series.picture.as_ref().map(|picture| {
+        let lots = picture.lots.len();
+        let about = format!(
+            "At {:.1} s, when the largest island was largest. Each of the {lots} lots has a colour.",
+            picture.at_s
+        );
+        section("The crowd", &about, plots::crowd(picture))
+    });
+    let body = [
+        tiles(report),
+        promises(report),
+        if reasons.is_empty() { String::new() } else { format!(r#"<ul class="reasons">{reasons}</ul>"#) },
+        section(
+            "Finality",
+            "Milliseconds from each tick's scheduled start to the end of each stage. The input window closes at 300.",
+            plots::finality(report) + &worst_ticks(report) + &faults(report),
+        ),
+        section(
+            "Guards",
+            "The figure covers all the time after warm-up. What is judged leaves out the seconds that a fault or declared overload excuses.",
+            guards(report),
+        ),
+        section(
+            "At the players",
+            "The p99 of each second, in milliseconds beyond the player's own delay.",
+            plots::players(report) + &spreads(report),
+        ),
+        section("Islands", "From the replay, and the handoffs in the log.", plots::islands(report)),
+        crowd.unwrap_or_default(),
+        section(
+            "The run",
+            "",
+            table(
+                "facts",
+                &[],
+                report.facts().into_iter().map(|(heading, fact)| vec![heading.into(), escape(&fact)]),
+            ),
+        ),
+    ];
+    format!(
+        r#"<!doctype html>
+<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
+<title>{name}: {verdict}</title><style>{}</style>
+<main><header><div><p>Quayside rehearsal · seed {} · {} s</p><h1>{name}</h1></div><b class="{verdict}">{verdict}</b></header>
+{}</main></html>
+"#,
+        include_str!("style.css"),
+        run.seed,
+        figure(run.duration_s),
+        body.join("\n"),
+    )
+}
+
+pub fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
+}
+
+fn section(title: &str, about: &str, body: String) -> String {
+    format!("<section><h2>{title}</h2><p>{about}</p>{body}</section>")
+}
+
+fn table(class: &str, headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let row = |cells: Vec<String>| format!("<tr><td>{}</td></tr>", cells.join("</td><td>"));
+    let headings = String::from_iter(headings.iter().map(|heading| format!("<th>{heading}</th>")));
+    match String::from_iter(rows.map(row)) {
+        rows if rows.is_empty() => rows,
+        rows => {
+            format!(r#"<div class="wide"><table class="{class}"><tr>{headings}</tr>{rows}</table></div>"#)
+        }
+    }
+}
+
+fn tiles(report: &Report) -> String {
+    let tiles = [
+        (figure(report.finality_ms.max) + " ms", "worst finality lag"),
+        (format!("{} of {}", report.ticks.late, report.ticks.total), "ticks late"),
+        (report.players.joined.to_string(), "players"),
+        (
+            figure(report.inputs.in_window_accepted_share.map(|share| 100.0 * share)) + "%",
+            "in-window inputs accepted",
+        ),
+        (figure(report.cluster.server_cores), "server cores"),
+    ];
+    let tiles = tiles.map(|(value, name)| format!("<div><b>{value}</b>{name}</div>"));
+    format!(r#"<div class="tiles">{}</div>"#, tiles.concat())
+}
+
+fn promises(report: &Report) -> String {
+    let chip = |(number, name)| match report.violations.count(number) {
+        0 => format!(r#"<span class="pass"><b>P{number}</b> {name}</span>"#),
+        count => format!(r#"<span class="fail"><b>P{number}</b> {name}: {count} breaches</span>"#),
+    };
+    format!(r#"<div class="promises">{}</div>"#, String::from_iter((1..).zip(PROMISES).map(chip)))
+}
+
+fn worst_ticks(report: &Report) -> String {
+    let rows = report.worst_ticks.iter().map(|it| {
+        let culprit = format!("{} by {}", it.stage.name(), it.process.as_deref().unwrap_or("nobody"));
+        let first = [format!("{} at {:.1} s", it.tick, it.at_s)].into_iter();
+        first.chain(it.stages_ms.map(figure)).chain([culprit]).collect()
+    });
+    table("", &["Worst ticks", "sealed", "stepped", "announced", "heard", "waited to be"], rows)
+}
+
+fn faults(report: &Report) -> String {
+    let rows = report.faults.iter().map(|it| {
+        vec![
+            format!("{} {} at {:.1} s", it.harm, it.target, it.at_s),
+            escape(&it.whom()),
+            figure(it.recovery_ms),
+        ]
+    });
+    table("", &["Faults", "victims", "recovery, ms"], rows)
+}
+
+fn guards(report: &Report) -> String {
+    let rows = report.guards.iter().map(|it| {
+        let verdict = |verdict: Verdict| format!(r#"<span class="{verdict}">{verdict}</span>"#);
+        let verdict = it.verdict.map_or("not measured".to_owned(), verdict);
+        vec![
+            escape(&it.name),
+            figure(it.figure),
+            figure(it.judged),
+            format!("{} {}", it.limit, it.unit),
+            verdict,
+        ]
+    });
+    table("", &["Guard", "figure", "judged", "limit", ""], rows)
+}
+
+fn spreads(report: &Report) -> String {
+    let rows = report
+        .spreads()
+        .into_iter()
+        .map(|(name, spread)| [name].into_iter().chain(spread.figures()).collect());
+    table("", &["After warm-up", "p50", "p99", "p99.9", "max"], rows)
+}

@@ -1,0 +1,339 @@
+//! What a check found. `report.json` is this, field for field; `docs/checking.md` explains it.
+
+mod chart;
+mod html;
+mod plots;
+mod terminal;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fmt, fs};
+
+use quayside_world::{Tick, Venue};
+use serde::{Serialize, Serializer};
+
+use crate::record::Samples;
+use crate::replay::Outcome;
+
+/// A figure that was not measured is `None`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub verdict: Verdict,
+    pub violations: Violations,
+    pub players: Players,
+    pub cluster: Cluster,
+    pub inputs: Inputs,
+    pub ticks: Ticks,
+    pub finality_ms: Spread,
+    pub ack_extra_ms: Spread,
+    pub provisional_age_ms: Spread,
+    pub final_age_ms: Spread,
+    pub kbit_per_player: Spread,
+    pub correction_cm: Spread,
+    pub overlap_cm: Spread,
+    pub rollback: Rollback,
+    pub islands: Islands,
+    pub faults: Vec<Fault>,
+    pub guards: Vec<Guard>,
+
+    /// Why the verdict is not "pass".
+    pub reasons: Vec<String>,
+    /// What else a reader should know.
+    pub notes: Vec<String>,
+    pub run: Run,
+    /// When each stage of a tick was over, counted from the tick's start.
+    pub stages_ms: BTreeMap<Stage, Spread>,
+    pub worst_ticks: Vec<SlowTick>,
+    pub schedule_restarts: Vec<Restart>,
+    /// From and until when the venue called itself overloaded.
+    pub overloaded_s: Vec<[f64; 2]>,
+    pub replay: Outcome,
+    pub archive_bytes_per_input: Option<f64>,
+    #[serde(skip)]
+    pub series: Series,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    Pass,
+    Fail,
+    Void,
+}
+
+/// Breaches of P1 to P11. All are counted, and the first few of each described.
+#[derive(Clone, Debug, Default)]
+pub struct Violations {
+    counts: [u64; 11],
+    examples: [Vec<String>; 11],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Spread {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Run {
+    pub name: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub warmup_s: f64,
+    pub transport: String,
+    pub players_per_connection: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Players {
+    pub wanted: u32,
+    pub joined: usize,
+    /// Turned away at least once. They may have joined later.
+    pub refused: usize,
+    pub connections: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Cluster {
+    pub sim_nodes: usize,
+    /// The most at one time.
+    pub sim_nodes_owning_bodies: usize,
+    pub machines: usize,
+    pub server_cores: Option<f64>,
+    pub bot_cores: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Inputs {
+    pub sent: u64,
+    pub acknowledged: u64,
+    pub refused: u64,
+    pub unanswered: u64,
+    pub in_window_accepted_share: Option<f64>,
+    pub too_old_to_tell: u64,
+    pub by_delay: Vec<DelayBand>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct DelayBand {
+    pub from_ms: u32,
+    pub below_ms: Option<u32>,
+    pub sent: u64,
+    pub in_window: u64,
+    pub in_window_accepted_share: Option<f64>,
+    pub stamped_ahead: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Ticks {
+    pub total: usize,
+    pub late: usize,
+    pub late_outside_faults: usize,
+    /// Still late 2 s after a lost majority was back, which P7 only aims to avoid.
+    pub late_past_aim: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Rollback {
+    pub late_inputs_per_tick: Spread,
+    pub depth_ticks: Spread,
+    pub passes_per_frame_max: Option<usize>,
+    pub six_ticks_late_per_tick: Spread,
+    /// Of the body steps that full passes would have made.
+    pub skipped_share: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Islands {
+    pub largest: Option<usize>,
+    pub most_pieces: Option<usize>,
+    pub merges_per_s: Option<f64>,
+    pub splits_per_s: Option<f64>,
+    /// Bodies that changed lot.
+    pub handoffs_per_s: Option<f64>,
+    pub whole_share: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Fault {
+    /// When it struck or, if it never did, when it was due.
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub harm: &'static str,
+    pub target: &'static str,
+    /// None if it never struck, or if it took a majority that never came back.
+    pub recovery_ms: Option<f64>,
+    pub undone_s: Option<f64>,
+    pub victims: Vec<String>,
+    /// If so, the recovery is counted from its return.
+    pub majority_lost: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Guard {
+    pub name: String,
+    /// Over all the time after warm-up.
+    pub figure: Option<f64>,
+    /// The same, without the seconds that a fault or declared overload excuses. This is what is judged.
+    pub judged: Option<f64>,
+    pub limit: Limit,
+    pub unit: &'static str,
+    /// "pass" or "fail", or none if there was nothing to measure.
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    Sealed,
+    Stepped,
+    Announced,
+    Heard,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SlowTick {
+    pub tick: Tick,
+    pub at_s: f64,
+    pub lag_ms: f64,
+    /// The stage that overran its usual length by the most, and who ended it.
+    pub stage: Stage,
+    pub process: Option<String>,
+    /// By stage. The last is missing if the tick never became final, and `lag_ms` then runs to the end.
+    pub stages_ms: [Option<f64>; 4],
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Restart {
+    pub tick: Tick,
+    pub at_s: f64,
+    pub skipped_ms: f64,
+}
+
+/// What is only drawn.
+#[derive(Clone, Debug, Default)]
+pub struct Series {
+    /// Each tick's start in seconds, and its stages in milliseconds.
+    pub finality: Vec<(f64, [Option<f64>; 4])>,
+    pub crowd: Vec<CrowdSecond>,
+    /// Each second's p99 of the acknowledgement, the provisional age and the final age.
+    pub players: Vec<(f64, [Option<f64>; 3])>,
+    pub picture: Option<Picture>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CrowdSecond {
+    pub at_s: f64,
+    pub bodies: f64,
+    pub largest_island: f64,
+    pub merges: f64,
+    pub splits: f64,
+    pub handoffs: f64,
+}
+
+/// The crowd from above, when its largest island was largest.
+#[derive(Clone, Debug)]
+pub struct Picture {
+    pub at_s: f64,
+    pub venue: Venue,
+    /// By lot, in metres.
+    pub lots: BTreeMap<u16, Vec<[f64; 2]>>,
+}
+
+impl Report {
+    /// Writes `report.json` and `report.html`.
+    pub fn save(&self, folder: &Path) -> std::io::Result<()> {
+        fs::write(folder.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        fs::write(folder.join("report.html"), html::page(self))
+    }
+}
+
+impl Stage {
+    pub const ALL: [Stage; 4] = [Stage::Sealed, Stage::Stepped, Stage::Announced, Stage::Heard];
+
+    pub fn name(self) -> &'static str {
+        ["sealed", "stepped", "announced", "heard"][self as usize]
+    }
+}
+
+impl Violations {
+    const EXAMPLES: usize = 5;
+
+    /// Counts `times` breaches of a promise, given by its number.
+    pub fn note(&mut self, promise: usize, times: u64, example: impl FnOnce() -> String) {
+        self.counts[promise - 1] += times;
+        if times > 0 && self.examples[promise - 1].len() < Violations::EXAMPLES {
+            self.examples[promise - 1].push(example());
+        }
+    }
+
+    pub fn join(&mut self, other: Violations) {
+        for (at, examples) in other.examples.into_iter().enumerate() {
+            self.counts[at] += other.counts[at];
+            self.examples[at].extend(examples);
+            self.examples[at].truncate(Violations::EXAMPLES);
+        }
+    }
+
+    pub fn count(&self, promise: usize) -> u64 {
+        self.counts[promise - 1]
+    }
+
+    /// Each promise that was broken: its number, how often, and examples.
+    pub fn broken(&self) -> impl Iterator<Item = (usize, u64, &[String])> {
+        let all = (1..).zip(self.counts).zip(&self.examples);
+        all.map(|((promise, count), examples)| (promise, count, &examples[..]))
+            .filter(|&(_, count, _)| count > 0)
+    }
+}
+
+impl Serialize for Violations {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map((1..).zip(self.counts).map(|(promise, count)| (format!("P{promise}"), count)))
+    }
+}
+
+impl Spread {
+    /// Of values in rising order, each with how often it occurred.
+    pub fn of_counts(counts: impl Iterator<Item = (f64, u64)>) -> Spread {
+        let counts = Vec::from_iter(counts);
+        let total: u64 = counts.iter().map(|&(_, count)| count).sum();
+        let at = |share: f64| {
+            let (rank, mut seen) = (((share * total as f64).ceil() as u64).max(1), 0);
+            counts.iter().find_map(|&(value, count)| {
+                seen += count;
+                (seen >= rank).then_some(value)
+            })
+        };
+        Spread { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0) }
+    }
+}
+
+impl FromIterator<f64> for Spread {
+    fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Spread {
+        let mut values = Vec::from_iter(values);
+        values.sort_by(f64::total_cmp);
+        Spread::of_counts(values.into_iter().map(|value| (value, 1)))
+    }
+}
+
+impl From<&Samples> for Spread {
+    fn from(samples: &Samples) -> Spread {
+        Spread::of_counts(samples.buckets())
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(["pass", "fail", "void"][*self as usize])
+    }
+}

@@ -1,8 +1,12 @@
 //! A player's side of the protocol.
 //!
-//! [`Session`] is one player, without sockets or clocks. [`transport`] carries its packets.
+//! [`Client`] is a player, ready to use: it picks a transport, and moves to another gate when one fails.
+//! `examples/walk.rs` shows it. Under it, [`Session`] is the same player without sockets or clocks, for
+//! those who run thousands or simulate them, and [`transport`] carries its packets.
 
+mod client;
 mod session;
 
+pub use client::{Client, Error, Update};
 pub use quayside_transport as transport;
 pub use session::{Acted, CannotAct, Event, Session};

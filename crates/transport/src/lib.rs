@@ -10,12 +10,13 @@ mod tls;
 mod websocket;
 mod webtransport;
 
-use std::fmt;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
 pub use hub::{ConnectionId, Hub};
+pub use mio::Waker;
 pub use tls::{BadCertificate, CertificateHash, Identity, Trust};
 pub use websocket::{Page, Pages};
 
@@ -49,6 +50,13 @@ impl From<SocketAddr> for Route {
 }
 
 impl Route {
+    /// Looks up `host:port`, which may block.
+    pub fn resolve(gate: &str) -> io::Result<Route> {
+        let address = gate.to_socket_addrs()?.min().ok_or(io::ErrorKind::NotFound)?;
+        let host = gate.rsplit_once(':').map_or(gate, |(host, _)| host);
+        Ok(Route { address, name: host.trim_matches(['[', ']']).into() })
+    }
+
     fn authority(&self) -> String {
         let port = self.address.port();
         if self.name.contains(':') {

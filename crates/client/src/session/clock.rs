@@ -46,6 +46,8 @@ pub struct Clock {
 
 impl Clock {
     const KEPT: usize = 16;
+    /// Before the first estimate. One sample says nothing of jitter.
+    const FEWEST: usize = 3;
     /// With fewer samples than this, ping quickly.
     const ENOUGH: usize = 8;
     /// This many samples in a row that are unlike the others mean a new path, not jitter.
@@ -80,7 +82,9 @@ impl Clock {
         if self.path_has_changed() {
             self.on_this_path = Self::NEW_PATH_AFTER;
         }
-        self.estimate = Some(self.reckon());
+        if self.estimate.is_some() || self.samples.len() >= Self::FEWEST {
+            self.estimate = Some(self.reckon());
+        }
     }
 
     /// Newest first.
@@ -111,13 +115,14 @@ impl Clock {
         // One ping that was held up says little about the next packet, so the median bounds the spread.
         let seen = (ups[count - 1] - ups[0]).min(3 * (ups[count / 2] - ups[0]) + Self::LEAST_JITTER_US);
         // What so few samples may have missed, at either end of the spread.
-        let unseen = 2 * seen.max(Self::LEAST_JITTER_US) / count as i64;
+        let jitter = seen.max(Self::LEAST_JITTER_US);
+        let unseen = 2 * jitter / count as i64;
         let one_way = (ups[0] + offset + least(&mut self.path().map(|it| it.down))) / 2;
 
         let span = |micros: i64| Duration::from_micros(micros.max(0) as u64);
         Estimate {
             offset,
-            surely_beyond: span(one_way - unseen),
+            surely_beyond: span(one_way - jitter.min(2 * unseen)),
             longest_way_up: span(ups[0] + seen + unseen),
             round_trip: span(2 * (one_way + seen)),
         }

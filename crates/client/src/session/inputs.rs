@@ -45,7 +45,7 @@ struct Unanswered {
 #[derive(Debug)]
 pub struct Inputs {
     pub body: BodyId,
-    since: Tick,
+    pub since: Tick,
     last: Stamped,
     /// By number.
     unanswered: VecDeque<Unanswered>,

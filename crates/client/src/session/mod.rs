@@ -145,6 +145,13 @@ impl Session {
         inputs.act((now, time), terms.schedule, path, intent)
     }
 
+    /// Whether the player has a body whose first tick has started.
+    pub fn can_act(&self, now: Duration) -> bool {
+        let joined =
+            self.inputs.as_ref().zip(self.tick(now)).is_some_and(|(inputs, tick)| tick >= inputs.since);
+        joined && matches!(self.wish, Wish::Play)
+    }
+
     /// Asks for a body's exact state in a final tick, to come as [`Event::Exact`]. Returns false, and does
     /// not ask, while four such questions are open.
     pub fn ask_exact(&mut self, tick: Tick, body: BodyId) -> bool {

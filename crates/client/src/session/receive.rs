@@ -154,7 +154,7 @@ impl Session {
         };
         let welcome = **welcome;
         self.line = Line::Seated;
-        self.watch.on_welcome(now);
+        self.watch.on_welcome(now, self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
             inputs.resume(now, &welcome);
             return tell(Event::Resumed);

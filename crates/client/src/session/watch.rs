@@ -34,8 +34,9 @@ impl Watch {
         self.heard = Some(now);
     }
 
-    pub fn on_welcome(&mut self, now: Duration) {
-        (self.answered, self.heard) = (now, Some(now + FIRST_FRAME_WITHIN - SILENT_AFTER));
+    /// What is sent again now cannot be answered before `round_trip` has passed.
+    pub fn on_welcome(&mut self, now: Duration, round_trip: Duration) {
+        (self.answered, self.heard) = (now + round_trip, Some(now + FIRST_FRAME_WITHIN - SILENT_AFTER));
     }
 
     /// Being turned away is an answer too.
@@ -60,7 +61,7 @@ impl Watch {
     pub fn deadline_in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Duration {
         let silent = self.heard.unwrap_or(self.answered) + self.stretched(SILENT_AFTER);
         let unanswered =
-            |since: Duration| since.max(self.answered) + round_trip + self.stretched(UNANSWERED_AFTER);
+            |since: Duration| (since + round_trip).max(self.answered) + self.stretched(UNANSWERED_AFTER);
         waiting_since.map_or(silent, |since| silent.min(unanswered(since)))
     }
 

@@ -59,7 +59,12 @@ impl Pair {
     pub fn run_until(&mut self, mut done: impl FnMut(&mut Pair) -> bool) {
         let started = Instant::now();
         while !done(self) {
-            assert!(started.elapsed() < Duration::from_secs(40), "{:?} {:?}", self.gate.closed, self.players.closed);
+            assert!(
+                started.elapsed() < Duration::from_secs(40),
+                "{:?} {:?}",
+                self.gate.closed,
+                self.players.closed
+            );
             self.gate.turn();
             self.players.turn();
         }
@@ -87,7 +92,8 @@ impl Pair {
         self.run_until(|pair| {
             pair.players.hub.send(near, &longest);
             pair.gate.hub.send(far, &longest);
-            pair.gate.messages.contains(&(far, longest.clone())) && pair.players.messages.contains(&(near, longest.clone()))
+            pair.gate.messages.contains(&(far, longest.clone()))
+                && pair.players.messages.contains(&(near, longest.clone()))
         });
     }
 

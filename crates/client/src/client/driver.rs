@@ -1,0 +1,188 @@
+//! The thread behind a [`Client`](super::Client). It keeps repeats and pings on time whatever the caller does.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use quayside_transport::{self as transport, ConnectionId, Route};
+use quayside_wire::{Answer, Finding, Seat, Section};
+use quayside_world::{BodyId, InputNumber, Tick};
+use tokio::sync::{broadcast, oneshot};
+
+use super::dialler::Dialler;
+use super::{Error, Update};
+use crate::{Event, Session};
+
+/// For the first gate. A player who has been in keeps trying for ever.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+
+/// What the caller and the thread both touch.
+pub struct Shared {
+    pub origin: Instant,
+    pub session: Session,
+    pub answers: BTreeMap<InputNumber, oneshot::Sender<Answer>>,
+    pub findings: Vec<((Tick, BodyId), oneshot::Sender<Finding>)>,
+    pub ending: Option<Error>,
+}
+
+pub fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
+    shared.lock().expect("nothing panics while it holds the session")
+}
+
+pub struct Driver {
+    pub dialler: Dialler,
+    pub updates: broadcast::Sender<Update>,
+    /// Told once the player can act.
+    pub entered: Option<oneshot::Sender<()>>,
+}
+
+/// What the transport said, kept until the hub is free to be used again.
+enum Heard {
+    Opened,
+    Packet(Vec<u8>),
+    Closed(String),
+}
+
+impl Driver {
+    pub fn run(mut self, shared: Arc<Mutex<Shared>>) {
+        let ending = loop {
+            let outcome = self.turn(&mut lock(&shared));
+            if let Err(ending) = outcome.and_then(|patience| Ok(self.dialler.hub.wait(patience)?)) {
+                break ending;
+            }
+        };
+        let mut shared = lock(&shared);
+        shared.ending = Some(ending);
+        shared.answers.clear();
+        shared.findings.clear();
+    }
+
+    /// Returns how long to wait for the next.
+    fn turn(&mut self, shared: &mut Shared) -> Result<Duration, Error> {
+        let now = shared.origin.elapsed();
+        let mut heard = Vec::new();
+        self.dialler.hub.receive(|id, event| match event {
+            transport::Event::Opened => heard.push((id, Heard::Opened)),
+            transport::Event::Message(packet) => heard.push((id, Heard::Packet(packet.to_vec()))),
+            transport::Event::Closed(ending) => heard.push((id, Heard::Closed(ending.0))),
+        });
+        heard.into_iter().for_each(|(id, heard)| self.hear(shared, now, id, heard));
+        shared.ending.clone().map_or(Ok(()), Err)?;
+
+        let session = &mut shared.session;
+        if session.needs_gate(now) && now >= self.dialler.rests_until() {
+            self.move_on(session, now, None);
+        }
+        self.dialler.wake(now);
+        self.transmit(session, now);
+        self.see_in(session, now)?;
+
+        let due = if session.needs_gate(now) { self.dialler.rests_until() } else { session.next_wake() };
+        Ok(due.min(self.dialler.next_wake()).saturating_sub(now))
+    }
+
+    fn see_in(&mut self, session: &Session, now: Duration) -> Result<(), Error> {
+        if let Some(entered) = self.entered.take_if(|_| session.can_act(now)) {
+            let _ = entered.send(());
+        }
+        match &self.entered {
+            Some(entered) if entered.is_closed() => Err(Error::Gone),
+            Some(_) if now > GIVE_UP_AFTER => Err(Error::Unreachable(self.dialler.last_failure.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    fn move_on(&mut self, session: &mut Session, now: Duration, gate: Option<Route>) {
+        if session.body().is_some() {
+            self.publish(Update::Reconnecting);
+        }
+        self.dialler.move_on(now, gate, session.is_seated());
+        session.connected(now);
+    }
+
+    fn transmit(&mut self, session: &mut Session, now: Duration) {
+        let Dialler { hub, current, old, .. } = &mut self.dialler;
+        let mut packet = Vec::new();
+        let mut send = |to: Option<ConnectionId>, packet: &mut Vec<u8>| {
+            to.into_iter().for_each(|to| hub.send(to, packet));
+            packet.clear();
+        };
+        while session.transmit(now, Seat(0), &mut packet) {
+            send(*current, &mut packet);
+        }
+        while session.transmit_to_old_gate(now, Seat(0), &mut packet) {
+            send(*old, &mut packet);
+        }
+        hub.flush();
+    }
+
+    fn hear(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, heard: Heard) {
+        match heard {
+            Heard::Opened => {
+                if self.dialler.on_opened(id) {
+                    shared.session.connected(now);
+                }
+            }
+            Heard::Closed(reason) => {
+                if self.dialler.on_closed(id, reason) {
+                    shared.session.disconnected();
+                }
+            }
+            Heard::Packet(packet) => {
+                let mut events = Vec::new();
+                if let Err(malformed) = shared.session.receive(now, &packet, |event| events.push(event)) {
+                    self.dialler.last_failure = malformed.to_string();
+                }
+                events.into_iter().for_each(|event| self.on_event(shared, now, id, event));
+            }
+        }
+    }
+
+    fn on_event(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, event: Event<'_>) {
+        match event {
+            Event::Joined(_) | Event::Resumed => {
+                self.dialler.on_seated();
+                let body = shared.session.body().expect("a seated player has a body");
+                self.publish(Update::Connected { body, transport: id.transport() });
+            }
+            Event::Answered { input, answer } => reply(shared.answers.remove(&input.number), answer),
+            Event::Abandoned(input) => reply(shared.answers.remove(&input.number), Answer::TooOldToTell),
+            Event::Exact { tick, body, finding } => {
+                let asker = shared.findings.extract_if(.., |(asked, _)| *asked == (tick, body)).next();
+                reply(asker.map(|(_, asker)| asker), finding);
+            }
+            Event::Frame(frame) => frame.sections().for_each(|section| self.publish(owned(section))),
+            Event::Venue(venue) => self.publish(Update::Venue(venue)),
+            Event::Move { address } if self.dialler.current == Some(id) => {
+                self.move_on(&mut shared.session, now, Route::resolve(address).ok());
+            }
+            Event::Move { .. } => {}
+            Event::TurnedAway { reason, retry_after } => {
+                shared.ending = Some(Error::TurnedAway { reason, retry_after })
+            }
+            Event::Ended { reason, why } => shared.ending = Some(Error::Ended { reason, why: why.into() }),
+            Event::Left(_) => shared.ending = Some(Error::Gone),
+        }
+    }
+
+    /// It fails only once the client is being dropped.
+    fn publish(&self, update: Update) {
+        let _ = self.updates.send(update);
+    }
+}
+
+/// The caller need not have waited.
+fn reply<T>(asker: Option<oneshot::Sender<T>>, reply: T) {
+    let _ = asker.map(|asker| asker.send(reply));
+}
+
+fn owned(section: Section<'_>) -> Update {
+    match section {
+        Section::Scene(scene) => {
+            Update::Scene { tick: scene.tick, tier: scene.tier, views: scene.views().collect() }
+        }
+        Section::Grid(grid) => {
+            Update::Grid { shape: grid.shape, first: grid.first, cells: grid.cells().collect() }
+        }
+    }
+}

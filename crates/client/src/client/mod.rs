@@ -1,0 +1,207 @@
+//! One player, for programs that would rather not know about gates and transports.
+
+mod dialler;
+mod driver;
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use quayside_transport::{Hub, Route, Transport, Trust, Waker};
+use quayside_wire::{Answer, Cell, Finding, GridShape, Reason, Tier, Turnaway, View};
+use quayside_world::{BodyId, Intent, Tick, Venue};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{broadcast, oneshot};
+
+use self::dialler::Dialler;
+use self::driver::{Driver, Shared, lock};
+use crate::{CannotAct, Session};
+
+/// About two seconds' worth. A caller who falls further behind misses the oldest.
+const UPDATES_KEPT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Update {
+    /// The body is another than before only if the player was away for so long that it was shown out.
+    Connected {
+        body: BodyId,
+        transport: Transport,
+    },
+    /// Inputs can still be made. Each gets its answer once another gate has been reached.
+    Reconnecting,
+    Venue(Venue),
+    /// Scenes may come out of order.
+    Scene {
+        tick: Tick,
+        tier: Tier,
+        views: Vec<View>,
+    },
+    /// A run of the cells of the coarse grid of the whole crowd.
+    Grid {
+        shape: GridShape,
+        first: u16,
+        cells: Vec<Cell>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("no gate could be reached ({0}); check their addresses, and that the venue is running")]
+    Unreachable(String),
+    #[error("{}; try again in {} s", describe(*reason), retry_after.as_secs())]
+    TurnedAway { reason: Turnaway, retry_after: Duration },
+    #[error("{why}")]
+    Ended { reason: Reason, why: String },
+    #[error(transparent)]
+    CannotAct(#[from] CannotAct),
+    #[error("the player has left")]
+    Gone,
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        Error::Unreachable(error.to_string())
+    }
+}
+
+fn describe(reason: Turnaway) -> &'static str {
+    match reason {
+        Turnaway::Full => "the venue is full",
+        Turnaway::Overloaded => "the venue is too busy to let anyone in",
+        Turnaway::Closed => "the doors are closed",
+        Turnaway::NoSuchArea => "the ticket's area is not in this venue",
+    }
+}
+
+/// A player in the venue. It runs on a thread of its own, so its futures work with any executor.
+///
+/// Dropping it closes the connection. The body stays for a while, and the same ticket finds it again.
+pub struct Client {
+    shared: Arc<Mutex<Shared>>,
+    waker: Waker,
+    updates: broadcast::Receiver<Update>,
+}
+
+impl Client {
+    /// Joins through any of `gates`, each `host:port`, and returns once the player can act.
+    pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
+        let routes: Vec<_> = gates.iter().filter_map(|gate| Route::resolve(gate.as_ref()).ok()).collect();
+        if routes.is_empty() {
+            return Err(Error::Unreachable("none is a known host:port".into()));
+        }
+        let hub = Hub::dialling(trust)?;
+        let waker = hub.waker()?;
+        let mut session = Session::new(ticket);
+        session.follow_venue();
+        let (answers, findings) = Default::default();
+        let shared =
+            Arc::new(Mutex::new(Shared { origin: Instant::now(), session, answers, findings, ending: None }));
+
+        let (publisher, updates) = broadcast::channel(UPDATES_KEPT);
+        let (entered, has_entered) = oneshot::channel();
+        let dialler = Dialler::new(hub, routes, RandomState::new().hash_one(()) as usize);
+        let driver = Driver { dialler, updates: publisher, entered: Some(entered) };
+        let client = Client { shared: shared.clone(), waker, updates };
+        thread::Builder::new().name("quayside-client".into()).spawn(move || driver.run(shared))?;
+        has_entered.await.map_err(|_| ending(&client.shared))?;
+        Ok(client)
+    }
+
+    /// Sends an input at once. Await the result only if you want its answer.
+    pub fn act(&self, intent: Intent) -> impl Future<Output = Result<Answer, Error>> + use<> {
+        self.ask(|shared, asker| {
+            let acted = shared.session.act(shared.origin.elapsed(), intent)?;
+            shared.answers.insert(acted.input.number, asker);
+            Ok(())
+        })
+        .wait()
+    }
+
+    /// Asks for any body's exact state in a final tick.
+    pub fn exact(&self, tick: Tick, body: BodyId) -> impl Future<Output = Result<Finding, Error>> + use<> {
+        self.ask(|shared, asker| {
+            match shared.session.ask_exact(tick, body) {
+                true => shared.findings.push(((tick, body), asker)),
+                false => drop(asker.send(Finding::TryAgain)),
+            }
+            Ok(())
+        })
+        .wait()
+    }
+
+    /// The next thing that the player sees, or why there will be no more.
+    pub async fn next(&mut self) -> Result<Update, Error> {
+        loop {
+            match self.updates.recv().await {
+                Ok(update) => return Ok(update),
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return Err(ending(&self.shared)),
+            }
+        }
+    }
+
+    /// When a tick starts on this computer's clock: what music and animation keep time by.
+    pub fn start_of(&self, tick: Tick) -> Option<Instant> {
+        let shared = lock(&self.shared);
+        let (origin, starts) =
+            (shared.session.venue_time(Duration::ZERO)?, shared.session.schedule()?.start_of(tick));
+        shared.origin.checked_add(starts.since(origin))?.checked_sub(origin.since(starts))
+    }
+
+    /// A ticket is shown at every new gate, so one that expires during the show has to be renewed.
+    pub fn renew_ticket(&self, ticket: &str) {
+        lock(&self.shared).session.renew_ticket(ticket);
+    }
+
+    /// Takes the body out of the venue, once every input has its answer.
+    pub async fn leave(mut self) -> Result<(), Error> {
+        self.change(|shared| shared.session.leave(shared.origin.elapsed()));
+        loop {
+            match self.next().await {
+                Ok(_) => {}
+                Err(Error::Gone) => return Ok(()),
+                Err(other) => return Err(other),
+            }
+        }
+    }
+
+    fn ask<T, Ask>(&self, ask: Ask) -> Reply<T>
+    where
+        Ask: FnOnce(&mut Shared, oneshot::Sender<T>) -> Result<(), Error>,
+    {
+        let (asker, reply) = oneshot::channel();
+        let asked = self.change(|shared| shared.ending.clone().map_or_else(|| ask(shared, asker), Err));
+        Reply { asked, reply, shared: self.shared.clone() }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
+        let outcome = change(&mut lock(&self.shared));
+        // If this fails, the thread still wakes by itself within milliseconds.
+        let _ = self.waker.wake();
+        outcome
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.change(|shared| shared.ending = shared.ending.take().or(Some(Error::Gone)));
+    }
+}
+
+struct Reply<T> {
+    asked: Result<(), Error>,
+    reply: oneshot::Receiver<T>,
+    shared: Arc<Mutex<Shared>>,
+}
+
+impl<T> Reply<T> {
+    async fn wait(self) -> Result<T, Error> {
+        self.asked?;
+        self.reply.await.map_err(|_| ending(&self.shared))
+    }
+}
+
+fn ending(shared: &Mutex<Shared>) -> Error {
+    lock(shared).ending.clone().unwrap_or(Error::Gone)
+}

@@ -1,0 +1,166 @@
+//! What a session promises its player.
+
+mod stage;
+
+use std::time::Duration;
+
+use quayside_wire::{Answer, Schedule};
+use quayside_world::Tick;
+
+use self::stage::{Ailment, BODY, Link, Stage, ms};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// As in the venue's own scenarios.
+fn usual(delay_ms: u64) -> Link {
+    Link { delay_ms, jitter_ms: 15, loss: 0.005, duplicate: 0.001 }
+}
+
+#[test]
+fn a_player_nearer_than_250_ms_never_stamps_ahead() {
+    for (seed, delay_ms) in (0..200).zip([1, 50, 200, 240, 249].into_iter().cycle()) {
+        let mut stage = Stage::joined(seed, usual(delay_ms));
+        stage.play(seconds(30), 30);
+        assert!(stage.acted.iter().all(|acted| acted.lead == 0), "seed {seed}, {delay_ms} ms");
+    }
+}
+
+#[test]
+fn inputs_arrive_in_the_window_from_any_distance_and_lead_no_more_than_they_must() {
+    for delay_ms in [15, 100, 230, 249, 253, 256, 260, 280, 300, 500] {
+        let (mut late, mut leads, mut packets) = (0.0, Vec::new(), 0);
+        for seed in 0..50 {
+            let mut stage = Stage::joined(seed, usual(delay_ms));
+            stage.play(seconds(60), 10);
+            late += stage.late_share(0) / 50.0;
+            leads.extend(stage.acted.iter().map(|acted| acted.lead));
+            packets += stage.packets_up;
+        }
+        let mean_lead = leads.iter().sum::<u64>() as f64 / leads.len() as f64;
+        let packets = f64::from(packets) / leads.len() as f64;
+        println!(
+            "{delay_ms} ms: {:.3}% late, lead {mean_lead:.2}, {packets:.2} packets an input",
+            late * 100.0
+        );
+        assert!(late <= 0.001, "{delay_ms} ms");
+        // What a player would need who knew the worst jitter, and half a tick more.
+        assert!(mean_lead <= ((delay_ms + 15 + 33) as f64 - 300.0).max(0.0) / 33.3 + 0.5, "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn each_input_is_answered_once_over_a_terrible_link_and_across_gates() {
+    for seed in 0..50 {
+        let mut stage = Stage::joined(seed, Link { delay_ms: 80, jitter_ms: 200, loss: 0.3, duplicate: 0.3 });
+        for _ in 0..5 {
+            stage.play(seconds(3), 30);
+            stage.session.disconnected();
+        }
+        stage.play(seconds(20), 0);
+        assert!(stage.gates_used > 5);
+        stage.assert_each_input_was_answered_once_as_logged();
+    }
+}
+
+#[test]
+fn a_player_is_playing_again_within_2_s_of_their_gate_failing() {
+    for ailment in [Ailment::Dead, Ailment::CutOff, Ailment::CannotReachTheLog] {
+        for (seed, delay_ms) in (0..30).zip([15, 50, 300].into_iter().cycle()) {
+            let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
+            stage.play(seconds(5), 30);
+            stage.ailment = Some(ailment);
+            stage.play(seconds(2), 30);
+
+            assert!(stage.gates_used == 2 && stage.session.is_seated(), "{ailment:?}, seed {seed}");
+            assert_eq!(stage.session.body(), Some(BODY));
+            let back = stage.acted.len();
+            stage.play(seconds(1), 30);
+            stage.play(seconds(2), 0);
+            assert_eq!(stage.late_share(back), 0.0);
+            stage.assert_each_input_was_answered_once_as_logged();
+        }
+    }
+}
+
+#[test]
+fn a_sound_gate_is_not_left_and_a_venue_that_is_down_is_not_stampeded() {
+    let mut stage = Stage::joined(1, Link { loss: 0.05, ..usual(300) });
+    stage.play(seconds(600), 10);
+    assert_eq!(stage.gates_used, 1);
+
+    stage.link.delay_ms = 20;
+    stage.play(seconds(20), 10);
+    (stage.ailment, stage.outage) = (Some(Ailment::Dead), true);
+    stage.play(seconds(60), 30);
+    assert!((5..25).contains(&stage.gates_used), "{}", stage.gates_used);
+    stage.outage = false;
+    stage.play(seconds(10), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
+}
+
+#[test]
+fn stamps_follow_a_new_path_a_new_clock_and_a_new_schedule_within_seconds() {
+    let changes: [fn(&mut Stage); 6] = [
+        |stage| stage.link.delay_ms += 250,
+        |stage| stage.epoch = stage.epoch + ms(500),
+        |stage| stage.epoch = stage.epoch - ms(500),
+        |stage| stage.epoch = stage.epoch + seconds(3_600),
+        |stage| stage.epoch = stage.epoch - seconds(3_600),
+        |stage| {
+            stage.terms.version += 1;
+            stage.terms.schedule = Schedule { tick: Tick(200), starts: stage.venue_time() };
+        },
+    ];
+    for (change, make) in changes.iter().enumerate() {
+        for seed in 0..10 {
+            let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(100) });
+            stage.terms.version += 1;
+            stage.terms.schedule.tick = Tick(1_000_000);
+            stage.play(seconds(30), 10);
+            make(&mut stage);
+            stage.play(seconds(4), 10);
+
+            let settled = stage.acted.len();
+            stage.play(seconds(5), 10);
+            stage.act();
+            let present = stage.terms.schedule.tick_at(stage.venue_time());
+            let stamp = stage.acted.last().unwrap().input.tick;
+            assert!((present - 1..=present + 5).contains(&stamp), "change {change}, seed {seed}");
+            assert_eq!(stage.late_share(settled), 0.0, "change {change}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_clock_is_found_to_a_few_ms_under_heavy_jitter_and_can_be_made_wrong() {
+    for seed in 0..50 {
+        let mut stage = Stage::joined(seed, Link { jitter_ms: 40, ..usual(100) });
+        stage.play(seconds(20), 0);
+        stage.session.set_clock_error(-70_000);
+        let believed = stage.session.venue_time(stage.now).unwrap() + ms(70);
+        assert!(believed.0.abs_diff(stage.venue_time().0) < 8_000, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_burst_larger_than_a_packet_is_sent_at_once() {
+    let mut stage = Stage::joined(1, Link { delay_ms: 100, ..Link::default() });
+    (0..500).for_each(|_| stage.act());
+    stage.play(ms(210), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
+    assert!(stage.told.iter().all(|(_, _, answer)| matches!(answer, Answer::Accepted(_))));
+}
+
+#[test]
+fn a_player_who_leaves_first_learns_every_answer() {
+    for seed in 0..50 {
+        let mut stage = Stage::joined(seed, Link { loss: 0.3, ..usual(100) });
+        stage.play(seconds(2), 30);
+        stage.session.leave(stage.now);
+        stage.play(seconds(10), 30);
+        assert!(stage.left && stage.session.next_wake() == Duration::MAX, "seed {seed}");
+        stage.assert_each_input_was_answered_once_as_logged();
+    }
+}

@@ -156,7 +156,7 @@ impl Gate {
         self.door.joining = joining;
 
         let present: Vec<_> = self.players.iter().map(|player| player.body).collect();
-        for replica in self.layout.replicas_of(Group::Control).filter(|_| !present.is_empty()) {
+        for replica in self.layout.replicas_of(Group::Control) {
             out.send(replica, Usher { present: present.clone(), ..Usher::default() });
         }
     }

@@ -31,7 +31,9 @@ impl Gate {
             } else if relay.awaits(body, number) {
                 continue;
             } else if !relay.is_full() && player.new_inputs.take(arrived) {
-                let objection = objection(posted.terms.schedule, tick, arrived);
+                // A shard does not know when a body joined, and would accept an input that nobody applies.
+                let absent = (tick < player.since).then_some(Refusal::Absent);
+                let objection = objection(posted.terms.schedule, tick, arrived).or(absent);
                 relay.submit(arrived, Submitted { tick, input: Input { body, number, intent }, objection });
             } else {
                 player.slow_down(arrived, &mut self.outgoing);

@@ -9,6 +9,8 @@ mod control;
 mod disk;
 mod memory_disk;
 mod shard;
+#[cfg(test)]
+mod tests;
 mod waiting;
 
 use std::io;

@@ -20,6 +20,8 @@ use crate::address::{Group, ReplicaId, ShardId};
 use crate::follower::Follower;
 use crate::message::{Answers, NotLeader, Progress, PullInputs, Submit, Whose};
 use crate::{Address, Event, Layout, Message, Outbox};
+#[cfg(test)]
+pub use batch::Batch;
 pub use batch::recall;
 use desk::Desk;
 use state::State;

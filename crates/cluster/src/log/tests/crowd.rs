@@ -1,0 +1,120 @@
+//! Who is let in, and who is shown out.
+
+use std::collections::BTreeSet;
+
+use quayside_wire::{Area, PlayerId, Turnaway};
+use quayside_world::{Bounds, InputNumber, Venue};
+
+use super::rig::Rig;
+use super::witness::Player;
+use super::{ms, seconds};
+use crate::Address;
+use crate::address::{DirectorId, Group};
+use crate::control::{LotId, Plan, Proposal};
+use crate::finality::HORIZON;
+
+const DIRECTOR: Address = Address::Director(DirectorId(0));
+
+impl Rig {
+    fn knock(&mut self, player: u64) -> Player {
+        self.witness.players.insert(PlayerId(player), Player::Joining);
+        self.run_for(ms(200));
+        self.witness.players[&PlayerId(player)]
+    }
+
+    fn decree(&mut self, from: Address, proposal: Proposal) {
+        self.witness.propose(from, proposal);
+        self.run_for(ms(100));
+    }
+}
+
+#[test]
+fn a_rush_fills_the_venue_to_its_capacity_and_no_further_though_its_leader_dies() {
+    let mut rig = Rig::new(1, 2, 3, 3000);
+    rig.witness.chatter = 0.0;
+    rig.witness.players.extend((0..4000).map(|player| (PlayerId(player), Player::Joining)));
+    while rig.witness.history.joined.is_empty() {
+        rig.run_for(ms(1));
+    }
+    rig.kill(rig.leader(Group::Control).unwrap());
+    rig.run_for(seconds(1));
+
+    let count =
+        |wanted: fn(&Player) -> bool| rig.witness.players.values().filter(|player| wanted(player)).count();
+    assert_eq!(count(|player| matches!(player, Player::In(_))), 3000);
+    assert_eq!(count(|player| *player == Player::TurnedAway(Turnaway::Full)), 1000);
+    let joins = rig.witness.history.orders.iter().flat_map(|orders| &orders.joins);
+    let places: BTreeSet<_> = joins.map(|join| join.place).collect();
+    assert_eq!(places.len(), 3000);
+    assert!(places.iter().all(|&place| Venue::plaza().zones["pit"].contains(place)));
+    assert!(rig.witness.history.joined.values().all(|tick| tick.0 > HORIZON));
+}
+
+#[test]
+fn a_player_who_comes_back_gets_their_body_and_their_last_number_even_in_a_full_venue() {
+    let mut rig = Rig::new(1, 2, 3, 1).with_players(1);
+    rig.witness.chatter = 0.0;
+    let first = rig.witness.admitted(0);
+    rig.witness.submit(first.body, InputNumber(777), rig.witness.notice().schedule.tick_at(rig.now));
+
+    assert_eq!(rig.knock(1), Player::TurnedAway(Turnaway::Full));
+    assert_eq!(rig.knock(0), Player::In(crate::message::Admitted { last_input: InputNumber(777), ..first }));
+
+    rig.witness.players.insert(PlayerId(0), Player::Leaving(first.body));
+    rig.run_for(ms(100));
+    rig.knock(0);
+    assert_ne!(rig.witness.admitted(0).body, first.body);
+}
+
+#[test]
+fn the_door_is_shut_by_overload_or_by_order_and_only_to_newcomers() {
+    let mut rig = Rig::small(1).with_players(1);
+    rig.decree(Address::Director(DirectorId(1)), Proposal::Overloaded(true));
+    assert!(matches!(rig.knock(1), Player::In(_)), "a standby director was heeded");
+
+    rig.decree(DIRECTOR, Proposal::Overloaded(true));
+    assert_eq!(rig.knock(2), Player::TurnedAway(Turnaway::Overloaded));
+    rig.decree(DIRECTOR, Proposal::Closed(true));
+    assert_eq!(rig.knock(2), Player::TurnedAway(Turnaway::Closed));
+    assert!(matches!(rig.knock(0), Player::In(_)));
+
+    rig.decree(DIRECTOR, Proposal::Overloaded(false));
+    rig.decree(DIRECTOR, Proposal::Closed(false));
+    for area in [Area::Zone("moon".into()), Area::Rect(Bounds::from_metres([80.0, 2.0, 90.0, 8.0]))] {
+        rig.witness.area = area;
+        assert_eq!(rig.knock(2), Player::TurnedAway(Turnaway::NoSuchArea));
+    }
+}
+
+#[test]
+fn a_joiner_goes_to_the_lot_whose_landing_is_nearest() {
+    let mut rig = Rig::small(1).with_players(0);
+    let landings =
+        [(1, [0.0, 0.0, 9.0, 9.0]), (2, [150.0, 100.0, 160.0, 110.0]), (9, [135.0, 10.0, 200.0, 75.0])];
+    let landings = landings.map(|(lot, rect)| (LotId(lot), Bounds::from_metres(rect))).into();
+    rig.decree(DIRECTOR, Proposal::Plan(Plan { landings, ..Plan::default() }));
+    for (player, zone) in [(0, "west"), (1, "east")] {
+        rig.witness.area = Area::Zone(zone.into());
+        rig.knock(player);
+    }
+    let joins = rig.witness.history.orders.iter().flat_map(|orders| &orders.joins);
+    assert_eq!(joins.map(|join| join.lot).collect::<Vec<_>>(), [LotId(1), LotId(2)]);
+}
+
+#[test]
+fn the_long_absent_are_shown_out_but_not_while_the_gates_are_down() {
+    let mut rig = Rig::small(1).with_players(2);
+    rig.witness.chatter = 0.0;
+    let [stays, goes] = [0, 1].map(|player| rig.witness.admitted(player).body);
+    rig.witness.gate_is_up = false;
+    rig.run_for(seconds(120));
+    assert!(rig.witness.history.left.is_empty());
+
+    rig.witness.gate_is_up = true;
+    rig.run_for(seconds(1));
+    rig.witness.players.insert(PlayerId(1), Player::Away(goes));
+    rig.run_for(seconds(85));
+    assert!(rig.witness.history.left.is_empty());
+    rig.run_for(seconds(10));
+    assert_eq!(rig.witness.history.lots.keys().collect::<Vec<_>>(), [&stays]);
+}

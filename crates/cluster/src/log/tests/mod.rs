@@ -1,0 +1,73 @@
+//! The log on its own, against a witness that plays every other part.
+
+mod answers;
+mod crowd;
+mod faults;
+mod history;
+mod lane;
+mod rig;
+mod storms;
+mod witness;
+
+use std::time::Duration;
+
+use quayside_wire::PlayerId;
+
+use crate::address::{Group, ShardId};
+use rig::Rig;
+use witness::Player;
+
+const SHARD: Group = Group::Shard(ShardId(0));
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// Runs a story for the first `count` seeds. `LOG_SEEDS=500..9000` runs others.
+fn for_each_seed(count: u64, story: impl Fn(u64)) {
+    struct Blame(u64);
+    impl Drop for Blame {
+        fn drop(&mut self) {
+            if std::thread::panicking() {
+                eprintln!("to see this again: LOG_SEEDS={}..{}", self.0, self.0 + 1);
+            }
+        }
+    }
+    let chosen = std::env::var("LOG_SEEDS").ok().map(|seeds| {
+        let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is written like 500..9000");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    chosen.unwrap_or(0..count).map(Blame).for_each(|blame| story(blame.0));
+}
+
+impl Rig {
+    /// One shard, in groups of three.
+    fn small(seed: u64) -> Rig {
+        Rig::new(seed, 1, 3, u32::MAX)
+    }
+
+    /// Opens the world, and has these many come to the door.
+    fn with_players(mut self, players: u64) -> Rig {
+        self.witness.players.extend((0..players).map(|player| (PlayerId(player), Player::Joining)));
+        self.run_for(seconds(1));
+        self
+    }
+
+    /// Ends every fault, lets the show wind down, and checks the whole of it.
+    fn assert_all_ends_well(&mut self) {
+        self.weather = rig::Weather::FAIR;
+        self.addresses().into_iter().for_each(|address| self.heal(address));
+        self.run_for(seconds(2));
+        let healed = self.now;
+        (self.witness.chatter, self.witness.churn) = (0.0, 0.0);
+        self.run_for(seconds(5));
+
+        assert!(self.addresses().into_iter().all(|address| self.is_trusted(address)));
+        assert!(self.worst_seal(healed) < ms(400), "seals are {:?} late", self.worst_seal(healed));
+        self.witness.assert_history_is_what_was_answered();
+    }
+}

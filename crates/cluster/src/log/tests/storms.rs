@@ -1,0 +1,76 @@
+//! Faults at random, many at once, in foul weather.
+
+use std::collections::BTreeMap;
+
+use quayside_wire::Answer;
+
+use super::rig::{Rig, Weather, group_of};
+use super::{for_each_seed, ms};
+use crate::Address;
+use crate::log::MemoryDisk;
+
+/// Anything at all may happen, except that more than a minority of one group have old disks at once.
+fn storm(seed: u64, replicas: u8) -> Rig {
+    let mut rig = Rig::new(seed, 1, replicas, u32::MAX).with_players(6);
+    rig.witness.churn = 0.002;
+    let (delay, sync) = (100..rig.rng.u64(200..12_000), 200..rig.rng.u64(500..25_000));
+    rig.weather = Weather { delay, sync, mischief: rig.rng.choice([0.0, 0.002, 0.03]).unwrap() };
+    let mut backups = BTreeMap::<Address, MemoryDisk>::new();
+    let mut ends = BTreeMap::new();
+    let (group, gap) = (group_of(rig.rng.choice(rig.addresses()).unwrap()), rig.rng.u64(40..300));
+    for _ in 0..60 {
+        let any = rig.rng.choice(rig.layout.replicas_of(group).collect::<Vec<_>>()).unwrap();
+        let victim = rig.leader(group).filter(|_| rig.rng.u8(..3) == 0).unwrap_or(any);
+        let others = rig.layout.replicas_of(group).filter(|&other| other != victim);
+        let may_be_old =
+            others.filter(|other| rig.nodes[other].disk_is_old).count() < usize::from(replicas / 2);
+        match rig.rng.u8(..14) {
+            0 | 1 => rig.kill(victim),
+            2 => rig.node(victim).paused = true,
+            3 => rig.node(victim).mute = true,
+            4 => rig.node(victim).deaf = true,
+            5 | 6 => (rig.node(victim).mute, rig.node(victim).deaf) = (true, true),
+            7 => rig.node(victim).disk.full = true,
+            8 if may_be_old => rig.swap_disk(victim, MemoryDisk::default()),
+            9 | 10 if may_be_old => rig.swap_disk(victim, backups.get(&victim).cloned().unwrap_or_default()),
+            11 if rig.rng.u8(..3) == 0 => {
+                for address in rig.addresses() {
+                    rig.kill(address);
+                    ends.insert(address, rig.now + ms(rig.rng.u64(..200)));
+                }
+            }
+            _ => _ = backups.insert(victim, rig.nodes[&victim].disk.clone()),
+        }
+        let longest = rig.rng.choice([5, 100, 600]).unwrap();
+        ends.insert(victim, rig.now + ms(rig.rng.u64(..longest)));
+        for _ in 0..rig.rng.u64(..gap) / 5 {
+            ends.extract_if(.., |_, end| *end <= rig.now)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|(at, _)| rig.heal(at));
+            rig.run_for(ms(5));
+        }
+    }
+    rig.assert_all_ends_well();
+    let answers = rig.witness.sendings.values().filter_map(|sending| sending.answer);
+    assert!(answers.filter(|(_, answer)| matches!(answer, Answer::Accepted(_))).count() > 50);
+    rig
+}
+
+#[test]
+fn a_group_of_three_gives_no_wrong_answer_with_one_old_disk_at_a_time() {
+    for_each_seed(60, |seed| drop(storm(seed, 3)));
+}
+
+#[test]
+fn a_group_of_five_gives_no_wrong_answer_with_two_old_disks_at_a_time() {
+    for_each_seed(40, |seed| drop(storm(seed, 5)));
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let [first, second] = [storm(7, 3), storm(7, 3)];
+    assert!(first.elections.len() > 3);
+    assert_eq!(first.messages_sent(), second.messages_sent());
+    assert_eq!((first.elections, first.seals), (second.elections, second.seals));
+}

@@ -1,0 +1,327 @@
+//! Plays every other part against the log, and checks all that it is told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use quayside_wire::{Answer, Area, PlayerId, Time, Turnaway};
+use quayside_world::{BodyId, Digest, Input, InputNumber, Intent, Tick};
+
+use super::history::History;
+use super::lane::Lane;
+use crate::address::{ArchiveId, DirectorId, GateId, Group, NodeId, ReplicaId, ShardId};
+use crate::control::{Cast, CastId, Handoff, LotId, Notice, Plan, Proposal, Role};
+use crate::finality::Checkpoint;
+use crate::message::{Admitted, Bulletin, PullInputs, PullOrders, Submit, Submitted, Usher, Ushered, Whose};
+use crate::{Address, Layout, Message};
+
+pub const LOTS: u16 = 3;
+const GATE: Address = Address::Gate(GateId(0));
+const DIRECTOR: Address = Address::Director(DirectorId(0));
+const ARCHIVE: Address = Address::Archive(ArchiveId(0));
+/// In turns of 5 ms.
+const ASK_EVERY: u64 = 6;
+const RARELY: u64 = 60;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Player {
+    Joining,
+    In(Admitted),
+    /// Has a body, and no connection.
+    Away(BodyId),
+    Leaving(BodyId),
+    Gone,
+    TurnedAway(Turnaway),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sending {
+    pub first: Submitted,
+    /// The first, and when it came.
+    pub answer: Option<(Time, Answer)>,
+    pub last_answer: Option<Answer>,
+}
+
+pub struct Witness {
+    pub players: BTreeMap<PlayerId, Player>,
+    pub area: Area,
+    /// The chance, in each turn, that a player sends an input, and that one leaves or reconnects.
+    pub chatter: f64,
+    pub churn: f64,
+    pub archiving: bool,
+    pub gate_is_up: bool,
+    pub sendings: BTreeMap<(BodyId, InputNumber), Sending>,
+    pub unanswered: BTreeMap<(BodyId, InputNumber), Submitted>,
+    pub history: History,
+    pub lanes: Vec<Lane>,
+    /// How many answers to pulls for ticks that were known already have been checked.
+    pub rereads: u64,
+    layout: Layout,
+    rng: Rng,
+    turn: u64,
+    notice: Option<Arc<Notice>>,
+    /// From, to, and what.
+    outbox: Vec<(Address, Address, Message)>,
+}
+
+impl Witness {
+    pub fn new(layout: Layout, seed: u64) -> Witness {
+        Witness {
+            players: BTreeMap::new(),
+            area: Area::Zone("pit".into()),
+            chatter: 0.05,
+            churn: 0.0,
+            archiving: true,
+            gate_is_up: true,
+            sendings: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            history: History::default(),
+            lanes: layout.shards().map(Lane::new).collect(),
+            rereads: 0,
+            layout,
+            rng: Rng::with_seed(!seed),
+            turn: 0,
+            notice: None,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn notice(&self) -> &Notice {
+        self.notice.as_ref().expect("the world has opened")
+    }
+
+    pub fn admitted(&self, player: u64) -> Admitted {
+        match self.players[&PlayerId(player)] {
+            Player::In(admitted) => admitted,
+            other => panic!("player {player} is {other:?}"),
+        }
+    }
+
+    pub fn submit(&mut self, body: BodyId, number: InputNumber, tick: Tick) {
+        let intent = Intent { heading: self.rng.u8(..), ..Intent::default() };
+        let first = Submitted { tick, input: Input { body, number, intent }, objection: None };
+        self.sendings.entry((body, number)).or_insert(Sending { first, answer: None, last_answer: None });
+        self.unanswered.insert((body, number), first);
+        let group = Group::Shard(self.layout.shard_of(body));
+        self.tell_all(GATE, group, Submit { inputs: vec![first] }.into());
+    }
+
+    pub fn propose(&mut self, from: Address, proposal: Proposal) {
+        self.tell_all(from, Group::Control, proposal.into());
+    }
+
+    pub fn act(&mut self, now: Time) -> Vec<(Address, Address, Message)> {
+        self.turn += 1;
+        if let Some(tick) = self.notice.as_ref().map(|notice| notice.schedule.tick_at(now)) {
+            self.play(tick);
+        }
+        if self.turn.is_multiple_of(ASK_EVERY) {
+            self.ask_again();
+            self.pull();
+        }
+        if self.turn.is_multiple_of(RARELY) && self.notice.is_some() {
+            self.direct();
+            self.archive();
+        }
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn play(&mut self, tick: Tick) {
+        for (id, player) in self.players.clone() {
+            let (chatty, restless) = (self.rng.f64() < self.chatter, self.rng.f64() < self.churn);
+            match player {
+                Player::In(Admitted { body, .. }) if restless => {
+                    self.players
+                        .insert(id, if self.rng.bool() { Player::Leaving(body) } else { Player::Joining });
+                }
+                Player::Gone if self.churn > 0.0 => _ = self.players.insert(id, Player::Joining),
+                Player::In(admitted) if chatty => {
+                    let number = InputNumber(self.highest_sent(admitted.body).0 + 1);
+                    let stamp = tick - 10 + self.rng.u64(..20);
+                    self.submit(admitted.body, number, stamp.max(admitted.since));
+                }
+                // Racing their own leave.
+                Player::Leaving(body) if chatty => {
+                    self.submit(body, InputNumber(self.highest_sent(body).0 + 1), tick)
+                }
+                _ => {}
+            }
+        }
+        // An old number, with new contents.
+        let from =
+            (BodyId(self.rng.u32(..=self.history.joined.len() as u32)), InputNumber(self.rng.u32(..200)));
+        if let Some((&(body, number), Sending { answer: Some(_), .. })) = self.sendings.range(from..).next()
+            && self.rng.f64() < self.chatter
+        {
+            self.submit(body, number, tick);
+        }
+    }
+
+    fn highest_sent(&self, body: BodyId) -> InputNumber {
+        let mut sent = self.sendings.range((body, InputNumber(0))..=(body, InputNumber(u32::MAX)));
+        sent.next_back().map_or(InputNumber(0), |(&(_, number), _)| number)
+    }
+
+    fn ask_again(&mut self) {
+        for shard in self.layout.shards() {
+            let inputs = self.unanswered.values().filter(|one| self.layout.shard_of(one.input.body) == shard);
+            self.tell_all(GATE, Group::Shard(shard), Submit { inputs: inputs.copied().collect() }.into());
+        }
+        let mut usher = Usher::default();
+        for (&id, player) in &self.players {
+            match *player {
+                Player::Joining => usher.joins.push((id, self.area.clone())),
+                Player::In(admitted) => usher.present.push(admitted.body),
+                Player::Leaving(body) => usher.leaves.push((id, body)),
+                Player::Away(_) | Player::Gone | Player::TurnedAway(_) => {}
+            }
+        }
+        if self.gate_is_up {
+            self.tell_all(GATE, Group::Control, usher.into());
+        }
+    }
+
+    /// Mostly the next ticks, and now and then any that the log must still have.
+    fn pull(&mut self) {
+        let kept =
+            self.notice.as_ref().map_or(Tick(1), |notice| notice.kept.tick.min(notice.archived).max(Tick(1)));
+        let choose = |rng: &mut Rng, last: Tick| match rng.u8(..8) {
+            0 if kept <= last => Tick(rng.u64(kept.0..=last.0)),
+            _ => last.next(),
+        };
+        let from = Some(choose(&mut self.rng, self.history.ordered()));
+        let notice = self.notice.as_ref().map_or(0, |notice| notice.version);
+        self.tell_any(Group::Control, PullOrders { notice, from }.into());
+        for shard in self.layout.shards() {
+            let from = choose(&mut self.rng, self.history.sealed(shard));
+            let bodies = Whose::Sealed { through: from + self.rng.u64(..40), only: None };
+            self.tell_any(
+                Group::Shard(shard),
+                PullInputs { tag: from.0 << 8 | u64::from(shard.0), from, bodies }.into(),
+            );
+            let pull = self.lanes[shard.index()].pull(&self.history, self.layout, &mut self.rng);
+            self.tell_any(Group::Shard(shard), pull.into());
+        }
+    }
+
+    fn direct(&mut self) {
+        let role = Role { owner: NodeId(0), understudies: Vec::new() };
+        let cast = Cast { id: CastId(1), roles: vec![role; LOTS.into()] };
+        let (giver, taker) = (LotId(self.rng.u16(..LOTS)), LotId(self.rng.u16(..=LOTS)));
+        let bodies = self.history.joined.keys().copied().filter(|_| self.rng.bool()).collect();
+        let plan =
+            Plan { cast: Some(cast), handoffs: vec![Handoff { giver, taker, bodies }], landings: Vec::new() };
+        self.propose(DIRECTOR, Proposal::Plan(plan));
+    }
+
+    fn archive(&mut self) {
+        let read = self
+            .lanes
+            .iter()
+            .map(Lane::sealed)
+            .chain(self.layout.shards().map(|shard| self.history.sealed(shard)));
+        let tick = read.fold(self.history.ordered(), Tick::min);
+        let checkpoint = Checkpoint { tick, ..Checkpoint::opening((*self.notice().venue).clone()) }.into();
+        let digests = self.notice().kept.tick.next().through(tick).map(|tick| Digest(tick.0)).collect();
+        self.propose(ARCHIVE, Proposal::Kept { checkpoint, digests });
+        if self.archiving {
+            self.propose(ARCHIVE, Proposal::Archived(tick));
+        }
+    }
+
+    fn tell_all(&mut self, from: Address, group: Group, message: Message) {
+        self.outbox.extend(self.layout.replicas_of(group).map(|to| (from, to, message.clone())));
+    }
+
+    fn tell_any(&mut self, group: Group, message: Message) {
+        let to = Address::Log(group, ReplicaId(self.rng.u8(..self.layout.replicas)));
+        self.outbox.push((ARCHIVE, to, message));
+    }
+
+    pub fn hear(&mut self, now: Time, message: Message) {
+        match message {
+            Message::Answers(answers) => {
+                answers.answers.into_iter().for_each(|answer| self.hear_answer(now, answer))
+            }
+            Message::Ushered(ushered) => self.hear_ushered(ushered),
+            Message::Bulletin(bulletin) => self.hear_bulletin(bulletin),
+            Message::Inputs(inputs) => {
+                let shard = ShardId(inputs.tag as u8);
+                if inputs.tag & Lane::TAG != 0 {
+                    return self.lanes[shard.index()].hear(inputs);
+                }
+                self.rereads += u64::from(inputs.sealed < self.history.sealed(shard));
+                self.history.hear_inputs(shard, Tick(inputs.tag >> 8), &inputs);
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_answer(&mut self, now: Time, (body, number, answer): (BodyId, InputNumber, Answer)) {
+        self.unanswered.remove(&(body, number));
+        let sending = self.sendings.get_mut(&(body, number)).expect("only what was sent is answered");
+        sending.last_answer = Some(answer);
+        let (when, first) = *sending.answer.get_or_insert((now, answer));
+        let may_be_forgotten = answer == Answer::TooOldToTell && now.since(when) > Duration::from_secs(60);
+        assert!(answer == first || may_be_forgotten, "{body} #{} was {first:?}, and is {answer:?}", number.0);
+    }
+
+    fn hear_ushered(&mut self, ushered: Ushered) {
+        for admitted in ushered.admitted {
+            if let Some(player @ Player::Joining) = self.players.get_mut(&admitted.player) {
+                *player = Player::In(admitted);
+            }
+        }
+        for (id, why) in ushered.turned_away {
+            self.players.insert(id, Player::TurnedAway(why));
+        }
+        for (id, body) in ushered.leaving {
+            if self.players[&id] == Player::Leaving(body) {
+                self.players.insert(id, Player::Gone);
+            }
+        }
+    }
+
+    fn hear_bulletin(&mut self, bulletin: Bulletin) {
+        match (&self.notice, bulletin.notice) {
+            (Some(known), Some(told)) if told.version == known.version => assert_eq!(*known, told),
+            (Some(known), Some(told)) if told.version < known.version => {}
+            (_, told) => self.notice = told.or(self.notice.take()),
+        }
+        bulletin.orders.into_iter().for_each(|orders| self.history.hear_orders(orders));
+    }
+
+    /// Call it once everything has been answered, and every stamped tick has been read.
+    pub fn assert_history_is_what_was_answered(&self) {
+        assert!(self.unanswered.is_empty(), "{} inputs have no answer", self.unanswered.len());
+        let mut accepted = BTreeSet::new();
+        for Sending { first, answer, .. } in self.sendings.values() {
+            let Some((_, Answer::Accepted(tick))) = *answer else { continue };
+            let body = first.input.body;
+            assert_eq!(tick, first.tick, "an input was moved");
+            assert!(
+                self.history.left.get(&body).is_none_or(|&left| tick < left),
+                "{body} left before its input"
+            );
+            accepted.insert((tick, first.input));
+        }
+        let mut logged = Vec::new();
+        for ticks in self.history.inputs.values() {
+            logged.extend(
+                (1..).zip(ticks).flat_map(|(tick, inputs)| inputs.iter().map(move |&one| (Tick(tick), one))),
+            );
+        }
+        logged.sort_unstable();
+        assert!(
+            logged.iter().eq(&accepted),
+            "{} inputs were accepted, and {} logged",
+            accepted.len(),
+            logged.len()
+        );
+        self.lanes.iter().for_each(|lane| lane.assert_agrees_with(&self.history));
+
+        let announced = self.history.orders.iter().flat_map(|orders| &orders.announced);
+        assert!(announced.zip(1..).all(|(&announced, tick)| announced == (Tick(tick), Digest(tick))));
+    }
+}

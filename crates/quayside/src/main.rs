@@ -8,6 +8,7 @@ mod rehearse;
 mod replay;
 mod run;
 mod sizing;
+mod status;
 mod ticket;
 mod up;
 
@@ -29,6 +30,7 @@ enum Command {
     Rehearse(rehearse::Options),
     Check(check::Options),
     Replay(replay::Options),
+    Status(status::Options),
     Ticket(ticket::Options),
     Init(init::Options),
     Keys(keys::Options),
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
         Command::Rehearse(options) => options.run(),
         Command::Check(options) => options.run(),
         Command::Replay(options) => options.run(),
+        Command::Status(options) => options.run(),
         Command::Ticket(options) => options.run(),
         Command::Init(options) => options.run(),
         Command::Keys(options) => options.run(),

@@ -12,6 +12,7 @@ use quayside_world::Venue;
 
 use crate::progress::Progress;
 use crate::sizing::Sizing;
+use crate::status::Survey;
 
 /// Starts a cluster on this computer, each part its own process, and stays in front.
 ///
@@ -51,6 +52,7 @@ impl Options {
         let config = self.plan(&home)?;
         config.save()?;
         keys::make_missing(&config)?;
+        let token = keys::operator_token(&config)?;
         introduce(&config, &home);
 
         let interrupt = Interrupt::catch()?;
@@ -68,7 +70,7 @@ impl Options {
                     .for_each(|(part, how)| progress.say(&format!("{part} ended ({how})"))),
                 false => supervisor.tend()?.iter().for_each(|news| progress.say(news)),
             }
-            progress.show(|| format!("{} parts running", supervisor.launcher.running()));
+            progress.show(|| Survey::take(&supervisor.launcher.config, &token).summary());
         }
         progress.say("Stopping.");
         supervisor.launcher.stop();
@@ -108,6 +110,7 @@ fn introduce(config: &Config, home: &Home) {
         println!("  {gate}  https://{public}");
     }
     println!("  tickets quayside ticket --config {} --player 1", config.path.display());
+    println!("  status  quayside status --config {}", config.path.display());
     println!("  logs    {}", home.logs().display());
     println!("Ctrl-C stops everything.");
 }

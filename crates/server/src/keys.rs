@@ -26,6 +26,7 @@ const AUTHORITY_KEY: &str = "authority.key";
 /// Only needed to issue tickets. A gate has just the public half.
 const TICKET_ISSUER: &str = "tickets.key";
 const TICKET_CHECKER: &str = "tickets.pub";
+const OPERATOR_TOKEN: &str = "operator.token";
 const MAKE_KEYS: &str = "make keys with `quayside keys --config FILE`, and copy them to every machine";
 
 /// Makes whichever keys the cluster lacks, and leaves the others as they are.
@@ -42,7 +43,20 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
         }
     }
     crate::gate::certificate::renew(&folder)?;
+    make_operator_token(&folder)?;
     make_ticket_keys(&folder)
+}
+
+fn make_operator_token(folder: &Path) -> anyhow::Result<()> {
+    if folder.join(OPERATOR_TOKEN).exists() {
+        return Ok(());
+    }
+    let token = format!("{:016x}{:016x}\n", getrandom::u64()?, getrandom::u64()?);
+    write_secret(&folder.join(OPERATOR_TOKEN), token.as_bytes())
+}
+
+pub fn operator_token(config: &Config) -> anyhow::Result<String> {
+    Ok(read_key(config, OPERATOR_TOKEN)?.trim().to_owned())
 }
 
 /// An operator whose login service has a key of its own puts the public half there first.

@@ -1,6 +1,7 @@
 //! The shells around the cluster's parts: everything that touches a socket, a disk, a clock, a thread or a
 //! process, and nothing that decides.
 
+mod alarm;
 pub mod archive;
 pub mod config;
 pub mod drive;
@@ -10,6 +11,7 @@ pub mod launcher;
 pub mod log;
 pub mod mesh;
 mod misuse;
+pub mod monitor;
 pub mod process;
 pub mod recorder;
 mod run;

@@ -5,7 +5,6 @@
 //! [`Shell::dispatch`]. [`crate::drive`] is that loop. A part with sockets of its own registers them with
 //! [`Shell::registry`] and writes its own.
 
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,14 +12,14 @@ use std::{io, vec};
 
 use anyhow::Context;
 use mio::event::Event as Readiness;
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use mio::{Events, Poll, Registry, Token, Waker};
 use quayside_cluster::clock::{Clock, Local};
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
-use rustix::time::{self as os, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
+use crate::alarm::Alarm;
 use crate::mesh::{FIRST_TOKEN, Mesh};
+use crate::monitor::Monitor;
 use crate::recorder::{Recorder, wall_time};
 use crate::sabotage::{Sabotage, set_disk_full};
 use crate::signals::Signals;
@@ -58,6 +57,7 @@ pub struct Shell {
     clock: Clock,
     started: Instant,
     recorder: Option<Recorder>,
+    monitor: Monitor,
     sabotage: Sabotage,
     arrivals: Vec<(Address, Message)>,
     /// The clock's, to go out with the part's.
@@ -95,12 +95,13 @@ impl Shell {
         Ok(Shell {
             events: Events::with_capacity(1024),
             waker: Waker::new(poll.registry(), NUDGE)?.into(),
-            alarm: Alarm::new(poll.registry())?,
+            alarm: Alarm::new(poll.registry(), NUDGE)?,
             signals: Signals::catch(poll.registry(), NUDGE)?,
             mesh: Mesh::open(&launch.config, launch.me, poll.registry())?,
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
             started: Instant::now(),
             recorder: recorder.transpose()?,
+            monitor: Monitor::open(&launch)?,
             sabotage: Sabotage::default(),
             arrivals: Vec::new(),
             outbox: Outbox::default(),
@@ -144,6 +145,7 @@ impl Shell {
         self.clock.wake(self.local(), &mut self.outbox);
         // Events first: a tick that others have heard of must not be missing from the record after a kill.
         self.record(&mut out.events);
+        self.monitor.metrics.messages_sent.inc_by((out.messages.len() + self.outbox.messages.len()) as u64);
         let messages = out.messages.drain(..).chain(self.outbox.messages.drain(..));
         let to_itself = |(to, message)| {
             if to != self.launch.me {
@@ -197,6 +199,7 @@ impl Shell {
         self.mesh.receive(&mut received);
         let local = self.local();
         for (from, message) in received.into_iter().filter(|&(from, _)| self.sabotage.hears(from)) {
+            self.monitor.overhear(&message);
             let others = self.clock.handle(local, from, message, &mut self.outbox);
             self.arrivals.extend(others.map(|message| (from, message)));
         }
@@ -225,6 +228,7 @@ impl Shell {
 
     fn record(&self, events: &mut Vec<Event>) {
         events.iter().for_each(log);
+        self.monitor.turn(self.clock.now(self.started.elapsed()), self.is_draining(), events);
         match &self.recorder {
             Some(recorder) if !events.is_empty() => recorder.record(self.now(), events.drain(..)),
             _ => events.clear(),
@@ -250,35 +254,5 @@ fn log(event: &Event) {
         Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),
         _ => tracing::trace!(?event),
-    }
-}
-
-/// Ends a wait to the microsecond. The poll's own time-out is rounded up to a millisecond, which every
-/// seal would pay.
-struct Alarm {
-    timer: OwnedFd,
-    set_for: Instant,
-}
-
-impl Alarm {
-    /// Deadlines are carried over from the venue's clock, so the same one comes out a little different.
-    const SAME: Duration = Duration::from_micros(20);
-
-    fn new(registry: &Registry) -> io::Result<Alarm> {
-        let timer = os::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        registry.register(&mut SourceFd(&timer.as_raw_fd()), NUDGE, Interest::READABLE)?;
-        Ok(Alarm { timer, set_for: Instant::now() })
-    }
-
-    /// An alarm that is already set for sooner is left so: waking early is harmless, and setting is not free.
-    fn set(&mut self, now: Instant, until: Instant) -> io::Result<()> {
-        if now < self.set_for && self.set_for <= until + Alarm::SAME {
-            return Ok(());
-        }
-        self.set_for = until;
-        let it_value = (until - now).try_into().expect("a wait is short");
-        let once = Itimerspec { it_value, it_interval: Default::default() };
-        os::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
-        Ok(())
     }
 }

@@ -44,6 +44,8 @@ pub struct Post {
     pub inner: String,
     /// For a gate: `host:port`, at which players reach it, over both UDP and TCP.
     pub public: Option<String>,
+    /// `host:port`, at which it serves its health, readiness, metrics and status.
+    pub monitor: Option<String>,
 }
 
 impl Config {
@@ -139,7 +141,7 @@ impl Post {
                 "parts.{part}: every gate needs a `public` address, and no other part has one"
             ));
         }
-        for address in [&self.inner].into_iter().chain(&self.public) {
+        for address in [&self.inner].into_iter().chain(&self.public).chain(&self.monitor) {
             if address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
                 return Err(format!("parts.{part}: write `{address}` as host:port"));
             }

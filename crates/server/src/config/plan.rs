@@ -109,7 +109,8 @@ impl Config {
             let inner = ports.next(machine, earlier.map(|post| post.inner.as_str()))?;
             let public = matches!(part, Address::Gate(_))
                 .then(|| ports.next(machine, earlier.and_then(|post| post.public.as_deref())));
-            self.parts.insert(part, Post { machine, inner, public: public.transpose()? });
+            let monitor = Some(ports.next(machine, earlier.and_then(|post| post.monitor.as_deref()))?);
+            self.parts.insert(part, Post { machine, inner, public: public.transpose()?, monitor });
         }
         Ok(())
     }

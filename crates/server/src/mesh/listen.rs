@@ -24,15 +24,21 @@ pub fn bind_address(address: &str) -> Result<SocketAddr, Misuse> {
 
 /// `setting` names the key that the address came from.
 pub fn listen(address: &str, setting: &str) -> Result<TcpListener, Misuse> {
+    let listener = listen_blocking(address, setting)?;
+    listener.set_nonblocking(true).expect("a socket can be made non-blocking");
+    Ok(TcpListener::from_std(listener))
+}
+
+pub fn listen_blocking(address: &str, setting: &str) -> Result<std::net::TcpListener, Misuse> {
     bind(bind_address(address)?).map_err(|error| {
         misuse!("cannot listen on {address}: {error}; stop whatever has that port, or change {setting}")
     })
 }
 
-fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
     socket.listen(CALLERS_WAITING)?;
-    Ok(TcpListener::from_std(socket.into()))
+    Ok(socket.into())
 }

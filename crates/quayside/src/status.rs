@@ -1,0 +1,130 @@
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+
+use quayside_cluster::Address;
+use quayside_server::config::by_name;
+use quayside_server::monitor::{Status, ask_status};
+use quayside_server::{Config, keys};
+use quayside_wire::FINAL_WITHIN;
+use serde::Serialize;
+
+/// A dead machine takes a time-out to find, so many parts are asked at once.
+const ASKERS: usize = 16;
+
+/// Asks every part of a running cluster how it is. Exits 1 unless ticks are becoming final in time.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside status --config show/cluster.toml --json")]
+pub struct Options {
+    /// The cluster's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let config = Config::load(&self.config)?;
+        let survey = Survey::take(&config, &keys::operator_token(&config)?);
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&survey)?);
+        } else {
+            for (part, answer) in &survey.parts {
+                let (name, machine) = (part.to_string(), config.parts[part].machine.0);
+                println!("{name:<12} machine {machine:<4} {}", answer.describe());
+            }
+            println!("{}", survey.summary());
+        }
+        Ok(if survey.is_on_time() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+#[derive(Serialize)]
+pub struct Survey {
+    final_tick: Option<u64>,
+    /// Of the last few seconds, at the director that did best.
+    worst_lag_ms: Option<f64>,
+    bodies: u32,
+    #[serde(with = "by_name")]
+    parts: BTreeMap<Address, Answer>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Answer {
+    Given(Status),
+    None { unreachable: String },
+}
+
+impl Survey {
+    pub fn take(config: &Config, token: &str) -> Survey {
+        let monitored =
+            config.parts.iter().filter_map(|(&part, post)| Some((part, post.monitor.as_deref()?)));
+        let monitored = Vec::from_iter(monitored);
+        let ask = |&(part, address): &(Address, &str)| match ask_status(address, token) {
+            Ok(status) => (part, Answer::Given(status)),
+            Err(error) => (part, Answer::None { unreachable: error.to_string() }),
+        };
+        let parts: BTreeMap<_, _> = thread::scope(|scope| {
+            let shares = monitored.chunks(monitored.len().div_ceil(ASKERS).max(1));
+            let askers =
+                Vec::from_iter(shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(ask)))));
+            askers.into_iter().flat_map(|asker| asker.join().expect("asking does not panic")).collect()
+        });
+        let directors = || config.layout.directors().filter_map(|director| parts.get(&director)?.status());
+        Survey {
+            final_tick: directors().filter_map(|status| Some(status.tick?.0)).max(),
+            worst_lag_ms: directors().filter_map(|status| status.worst_lag_ms).min_by(f64::total_cmp),
+            bodies: parts.values().filter_map(Answer::status).map(|status| status.bodies).sum(),
+            parts,
+        }
+    }
+
+    pub fn summary(&self) -> String {
+        let ready = self.parts.values().filter_map(Answer::status).filter(|status| status.ready).count();
+        let finality = match self.final_tick.zip(self.worst_lag_ms) {
+            Some((tick, lag)) => {
+                format!("tick {tick} is final, worst lag lately {lag:.0} ms, {} bodies", self.bodies)
+            }
+            None => "no tick is final yet".to_owned(),
+        };
+        format!("{ready} of {} parts ready; {finality}", self.parts.len())
+    }
+
+    fn is_on_time(&self) -> bool {
+        self.worst_lag_ms.is_some_and(|lag| lag <= FINAL_WITHIN.as_millis() as f64)
+    }
+}
+
+impl Answer {
+    fn status(&self) -> Option<&Status> {
+        match self {
+            Answer::Given(status) => Some(status),
+            Answer::None { .. } => None,
+        }
+    }
+
+    fn describe(&self) -> String {
+        let status = match self {
+            Answer::Given(status) => status,
+            Answer::None { unreachable } => return format!("unreachable: {unreachable}"),
+        };
+        let state = match (status.ready, status.healthy) {
+            (true, _) => "ready",
+            (false, true) => "starting or leaving",
+            (false, false) => "hung",
+        };
+        let facts = [
+            Some(state.to_owned()),
+            status.leads.then(|| "leads".to_owned()),
+            status.tick.map(|tick| format!("tick {tick}")),
+            status.worst_lag_ms.map(|lag| format!("worst lag {lag:.0} ms")),
+            (status.bodies > 0).then(|| format!("{} bodies", status.bodies)),
+            status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),
+        ];
+        Vec::from_iter(facts.into_iter().flatten()).join(", ")
+    }
+}

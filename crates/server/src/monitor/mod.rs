@@ -1,0 +1,151 @@
+//! How a part looks from outside: its health, its readiness, its metrics and its status.
+//!
+//! All of it is worked out from the part's events, and served from another thread, so that a part that
+//! hangs is reported as hung.
+
+mod http;
+mod metrics;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use quayside_cluster::{Event, Message};
+use quayside_wire::{Schedule, Time};
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+pub use self::http::ask_status;
+use self::metrics::Metrics;
+use crate::{Launch, keys};
+
+/// An idle part's loop turns once a second.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// How far back "lately" goes.
+const LATELY: Duration = Duration::from_secs(5);
+const OWNING_LASTS: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its loop turns.
+    pub healthy: bool,
+    /// It is healthy, has the venue's time, and has not been asked to leave.
+    pub ready: bool,
+    /// It leads its Raft group, or places the islands.
+    pub leads: bool,
+    /// The last that it sealed, stepped, announced or heard to be final, whichever is its job.
+    pub tick: Option<Tick>,
+    /// For a director or a gate: the worst finality lag of the last few seconds, counting the tick that it
+    /// is still waiting for.
+    pub worst_lag_ms: Option<f64>,
+    /// For a sim node: the bodies that it owns.
+    pub bodies: u32,
+    /// Why finality has stopped, if this part raised the alarm.
+    pub alarm: Option<String>,
+}
+
+#[derive(Default)]
+struct Vitals {
+    status: Status,
+    turned: Option<(Instant, Option<Time>)>,
+    schedule: Option<Schedule>,
+    /// When each recent tick became final, and its lag.
+    lags: VecDeque<(Time, Duration)>,
+    owned_at: Time,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Monitor {
+    vitals: Arc<Mutex<Vitals>>,
+    pub metrics: Metrics,
+}
+
+impl Monitor {
+    /// Serves at the part's `monitor` address, if it has one.
+    pub fn open(Launch { config, me, .. }: &Launch) -> anyhow::Result<Monitor> {
+        let monitor = Monitor::default();
+        if let Some(address) = &config.post(*me)?.monitor {
+            let listener = crate::mesh::listen_blocking(address, &format!("parts.{me}.monitor"))?;
+            let (token, monitor) = (keys::operator_token(config)?, monitor.clone());
+            std::thread::Builder::new()
+                .name("monitor".into())
+                .spawn(move || http::serve(&listener, &token, &monitor))?;
+        }
+        Ok(monitor)
+    }
+
+    /// Lag is counted from the schedule, which comes to the part in the control group's notices.
+    pub fn overhear(&self, message: &Message) {
+        self.metrics.messages_received.inc();
+        if let Message::Bulletin(bulletin) = message
+            && let Some(notice) = &bulletin.notice
+        {
+            let schedule = &mut self.vitals().schedule;
+            *schedule =
+                schedule.filter(|known| known.starts > notice.schedule.starts).or(Some(notice.schedule));
+        }
+    }
+
+    /// The part's loop has turned, and this is what it told.
+    pub fn turn(&self, now: Option<Time>, draining: bool, events: &[Event]) {
+        let mut vitals = self.vitals();
+        vitals.turned = Some((Instant::now(), now));
+        vitals.status.ready = now.is_some() && !draining;
+        for event in events {
+            let lag = vitals.note(now.unwrap_or_default(), event);
+            self.metrics.count(event, lag);
+        }
+    }
+
+    fn status(&self) -> Status {
+        self.vitals().status()
+    }
+
+    fn vitals(&self) -> MutexGuard<'_, Vitals> {
+        self.vitals.lock().expect("no holder panics")
+    }
+}
+
+impl Vitals {
+    /// Returns the finality lag, if the event is a tick becoming final.
+    fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
+        match *event {
+            Event::Leads(leads) => self.status.leads = leads,
+            Event::Sealed { tick, .. } => self.status.tick = Some(tick),
+            Event::Stepped { tick, bodies, owner, .. } => {
+                self.status.tick = Some(tick);
+                if owner {
+                    (self.status.bodies, self.owned_at) = (bodies, now);
+                }
+            }
+            Event::Alarm { ref what, .. } => self.status.alarm = Some(what.clone()),
+            Event::Announced { tick, .. } | Event::HeardFinal { tick, .. } => {
+                self.status.tick = Some(tick);
+                let lag = now.since(self.schedule?.start_of(tick));
+                while self.lags.pop_front_if(|(at, _)| now.since(*at) > LATELY).is_some() {}
+                self.lags.push_back((now, lag));
+                return Some(lag);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn status(&self) -> Status {
+        let Some((turned, time)) = self.turned else { return Status::default() };
+        let (healthy, now) = (turned.elapsed() < HUNG_AFTER, time.unwrap_or_default() + turned.elapsed());
+        let awaited = self
+            .schedule
+            .zip(self.status.tick)
+            .map(|(schedule, tick)| now.since(schedule.start_of(tick + 1)));
+        let worst =
+            self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
+        Status {
+            healthy,
+            ready: healthy && self.status.ready,
+            worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
+            bodies: if now.since(self.owned_at) < OWNING_LASTS { self.status.bodies } else { 0 },
+            ..self.status.clone()
+        }
+    }
+}

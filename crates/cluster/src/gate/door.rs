@@ -194,7 +194,7 @@ impl Gate {
             again |= due && asked.replace(now).is_some();
             due
         };
-        let mut usher = Usher::default();
+        let mut usher = Usher { crowded: self.is_overloaded(), ..Usher::default() };
         for (&player, joining) in &mut self.door.joining {
             usher.joins.extend(is_due(&mut joining.asked).then(|| (player, joining.area.clone())));
         }
@@ -203,7 +203,7 @@ impl Gate {
         }
         if again {
             self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, usher.clone()));
-        } else if usher != Usher::default() {
+        } else if !usher.joins.is_empty() || !usher.leaves.is_empty() {
             out.send(Address::Log(Group::Control, self.door.leader), usher);
         }
     }

@@ -103,6 +103,9 @@ impl Rounds {
 
 impl Gate {
     pub(super) fn wake_rounds(&mut self, now: Time, schedule: Schedule) {
+        if let Some(round) = self.rounds.under_way.filter(|round| round.next_slot == round.slots) {
+            self.end_round(now, round);
+        }
         let present = schedule.tick_at(now);
         // The schedule has restarted if the present is before the last round.
         self.rounds.tick = self.rounds.tick.min(present);
@@ -155,12 +158,14 @@ impl Gate {
                 self.lookout.hurry();
             }
         }
+        rounds.under_way = Some(Round { next_slot: end, ..round });
+    }
 
-        rounds.under_way = (end < round.slots).then_some(Round { next_slot: end, ..round });
-        if rounds.under_way.is_none() {
-            rounds.strain.note_round(now.since(round.started));
-            let needed = self.players.iter().filter_map(|player| player.sight.next_final).min();
-            self.finals.forget_drawn_before(needed.unwrap_or(self.finals.latest()));
-        }
+    /// A wake after its last slice, so that the time which the shell took to send that slice counts too.
+    fn end_round(&mut self, now: Time, round: Round) {
+        self.rounds.under_way = None;
+        self.rounds.strain.note_round(now.since(round.started));
+        let needed = self.players.iter().filter_map(|player| player.sight.next_final).min();
+        self.finals.forget_drawn_before(needed.unwrap_or(self.finals.latest()));
     }
 }

@@ -14,7 +14,9 @@ use super::provisional::Provisional;
 use crate::audience::Notes;
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
-const FAR_SPARE: usize = 6;
+const FAR_SPARE: usize = 10;
+/// And again as soon as the player has moved this share of it: a runner soon has another crowd around them.
+const FAR_HOLDS_FOR: f32 = 0.04;
 /// Announcements jitter against a player's frames. If every frame took all the final ticks that it could,
 /// some would hold none and the next two, which does not fit a packet. So a frame takes one, and more only
 /// of those that would be older than this by the next frame. The guard is 450 ms.
@@ -103,12 +105,12 @@ impl Show<'_> {
 
     fn choose_far(&self, sight: &mut Sight, at: [u32; 2], draft: &mut Draft, found: &mut Vec<Found>) {
         let Provisional { everyone, in_turn, tick, .. } = self.provisional;
-        if sight.far_in == 0 {
+        let moved = sight.far.at.map_or(0, |[x, y]| x.abs_diff(at[0]).max(y.abs_diff(at[1])));
+        if sight.far_in == 0 || moved as f32 > sight.far.reach * FAR_HOLDS_FOR {
             everyone.nearest(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
-            sight.far_in = FAR_EVERY as u8;
+            (sight.far.at, sight.far_in) = (Some(at), FAR_EVERY as u8);
         }
         sight.far_in -= 1;
-        sight.far.at = Some(at);
         // Whoever is as far as the last of the nearest may or may not be among them.
         let (surely_near, maybe_near) =
             (sight.near.reach.powi(2) * 0.9999, sight.near.reach.powi(2) * 1.0001);

@@ -42,6 +42,8 @@ pub struct NotLeader {
 pub struct Usher {
     /// A player who has a body already gets that body, even in a full venue.
     pub joins: Vec<(PlayerId, Area)>,
+    /// The gate is overloaded, so of these joins only those who have a body are to be let in (P9).
+    pub crowded: bool,
     pub leaves: Vec<(PlayerId, BodyId)>,
     /// Connected to this gate. A body that no gate has named for a long time is shown out. Not answered.
     pub present: Vec<BodyId>,

@@ -29,7 +29,7 @@ impl Chair {
     pub fn usher(&mut self, gate: Address, usher: Usher, state: &State) {
         let returning = usher.joins.iter().filter_map(|(player, _)| state.bodies.get(player).copied());
         self.presence.name(usher.present.into_iter().chain(returning));
-        usher.joins.into_iter().for_each(|(player, area)| self.door.knock(gate, player, area));
+        usher.joins.into_iter().for_each(|(player, area)| self.door.knock(gate, player, area, usher.crowded));
         usher.leaves.into_iter().for_each(|(player, body)| self.door.leave(gate, player, body));
     }
 

@@ -31,6 +31,7 @@ struct Knock {
     gate: Address,
     player: PlayerId,
     area: Area,
+    crowded: bool,
 }
 
 #[derive(Debug, Default)]
@@ -48,10 +49,10 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn knock(&mut self, gate: Address, player: PlayerId, area: Area) {
+    pub fn knock(&mut self, gate: Address, player: PlayerId, area: Area, crowded: bool) {
         if self.knocks.len() < MOST_WAITING {
             let turn = *self.turns.entry(player).or_insert(self.next_turn);
-            self.knocks.insert(turn, Knock { gate, player, area });
+            self.knocks.insert(turn, Knock { gate, player, area, crowded });
             self.next_turn += 1;
         }
     }
@@ -93,7 +94,7 @@ impl Door {
             return joins;
         }
         let mut dealer = Dealer { state, areas: FxHashMap::default() };
-        self.knocks.retain(|_, Knock { gate, player, area }| {
+        self.knocks.retain(|_, Knock { gate, player, area, crowded }| {
             let inside = state.members.len() + joins.len();
             let turnaway = match state.bodies.get(player) {
                 // They get a new body once the old one's leaving is committed.
@@ -104,7 +105,7 @@ impl Door {
                 }
                 None if notice.closed => Some(Turnaway::Closed),
                 None if inside - state.leaving.len() >= capacity as usize => Some(Turnaway::Full),
-                None if notice.overloaded => Some(Turnaway::Overloaded),
+                None if notice.overloaded || *crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return true,
                 None => match dealer.deal(area, BodyId(state.last_body.0 + 1 + joins.len() as u32)) {
                     Some(join) => {

@@ -1,0 +1,215 @@
+use quayside_cluster::Part;
+use quayside_cluster::gate::{Carrier, ConnectionId};
+use quayside_wire::{Down, Reason, Seat, Turnaway, Up, VERSION, read_venue, venue_tag};
+use quayside_world::{Block, BodyId, Bounds, InputNumber};
+
+use crate::inputs::input;
+use crate::rig::{Rig, ms, ticket};
+use crate::small_venue;
+
+fn closed_for(rig: &Rig, connection: u32, seat: Seat) -> Option<Reason> {
+    rig.heard_on(connection, seat).find_map(|(_, message)| match message {
+        Down::Close(close) => Some(close.reason),
+        _ => None,
+    })
+}
+
+fn gets_frames(rig: &mut Rig, connection: u32, seat: Seat) -> bool {
+    rig.packets.clear();
+    rig.run(ms(200));
+    rig.heard_on(connection, seat).any(|(_, message)| matches!(message, Down::Frame(_)))
+}
+
+#[test]
+fn each_offence_gets_its_reason_and_ends_only_its_own_connection() {
+    let mut rig = small_venue();
+    rig.admit(1..=5);
+    rig.say(2, Seat(0), input(1, 1, rig.tick()));
+    rig.say(3, Seat(0), Up::Leave { body: BodyId(1) });
+    rig.say_bytes(4, &[3, 0, 0, 200, 0, 1]);
+    rig.say_bytes(5, &[99, 0, 0, 0, 0]);
+    for (connection, version, ticket) in [(6, VERSION + 1, ticket(6)), (7, VERSION, ticket(7) + "A")] {
+        rig.gate.opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        rig.say(connection, Seat(0), input(1, 1, rig.tick()));
+        rig.say(connection, Seat(0), Up::Hello { version, attempt: 1, ticket: &ticket });
+    }
+    rig.run(ms(100));
+
+    rig.closes.sort_by_key(|&(connection, _)| connection);
+    let reasons: Vec<_> = rig.closes.iter().map(|&(_, reason)| reason).collect();
+    use Reason::*;
+    assert_eq!(reasons, [Forbidden, Forbidden, Malformed, Malformed, Version, BadTicket]);
+    assert!(rig.answered.is_empty() && gets_frames(&mut rig, 1, Seat(0)));
+}
+
+#[test]
+fn a_hostile_seat_does_not_harm_those_who_share_its_connection() {
+    let mut rig = small_venue();
+    rig.gate.opened(rig.now, ConnectionId(0), Carrier::Stream);
+    (1..=30).for_each(|player| rig.hello(0, Seat(player as u16), 1, player));
+    rig.run(ms(500));
+    for number in 1..2000 {
+        rig.say(0, Seat(2), input(1, 1, rig.tick()));
+        rig.say_bytes(0, &[3, 3, 0, 1, 0, 0]);
+        rig.say(0, Seat(4), input(4, number, rig.tick()));
+    }
+    rig.say(0, Seat(1), input(1, 2, rig.tick()));
+    rig.run(ms(100));
+
+    assert_eq!(
+        [1, 2, 3].map(|seat| closed_for(&rig, 0, Seat(seat))),
+        [None, Some(Reason::Forbidden), Some(Reason::Malformed)]
+    );
+    let own: Vec<_> = rig.answered.keys().filter(|(body, _)| body.0 == 1).collect();
+    assert_eq!(own, [&(BodyId(1), InputNumber(2))]);
+    assert!(rig.closes.is_empty() && gets_frames(&mut rig, 0, Seat(1)));
+    assert!(rig.packets.len() <= 7, "the seats' frames travel together");
+}
+
+#[test]
+fn stray_copies_of_old_messages_neither_bring_a_player_back_nor_throw_them_out() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    for _ in 0..2 {
+        rig.packets.clear();
+        rig.say(1, Seat(0), Up::Leave { body: BodyId(1) });
+        rig.run(ms(50));
+        assert!(rig.heard(1).any(|(_, message)| message == Down::Left { body: BodyId(1) }));
+    }
+    rig.hello(1, Seat(0), 1, 1);
+    assert!(!gets_frames(&mut rig, 1, Seat(0)));
+
+    rig.hello(1, Seat(0), 2, 2);
+    rig.run(ms(200));
+    rig.say(1, Seat(0), input(1, 9, rig.tick()));
+    rig.say(1, Seat(0), Up::Leave { body: BodyId(1) });
+    rig.say(1, Seat(0), Up::Bye { attempt: 1 });
+    assert!(gets_frames(&mut rig, 1, Seat(0)) && rig.answered.is_empty());
+}
+
+#[test]
+fn a_player_who_connects_again_replaces_their_old_seat() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.gate.opened(rig.now, ConnectionId(9), Carrier::Datagrams);
+    rig.hello(9, Seat(0), 2, 1);
+    assert!(gets_frames(&mut rig, 9, Seat(0)));
+    assert_eq!(rig.closes, [(ConnectionId(1), Reason::Replaced)]);
+}
+
+#[test]
+fn a_player_who_is_turned_away_is_told_why_each_time_they_ask() {
+    let mut rig = small_venue();
+    rig.admit([500]);
+    rig.hello(500, Seat(0), 1, 500);
+    rig.run(ms(10));
+    let full = |message: &Down| matches!(message, Down::TurnedAway(it) if it.reason == Turnaway::Full && it.retry_ms > 0);
+    assert_eq!(rig.heard(500).filter(|(_, message)| full(message)).count(), 2);
+}
+
+#[test]
+fn the_silent_and_the_bodiless_are_closed_but_a_pause_of_the_gate_closes_nobody() {
+    let mut rig = small_venue();
+    rig.admit(1..=3);
+    rig.gate.opened(rig.now, ConnectionId(9), Carrier::Stream);
+    rig.now = rig.now + ms(40_000);
+    rig.run(ms(1000));
+    assert!(rig.closes.is_empty());
+
+    rig.crowd.homes.remove(2);
+    for _ in 0..32 {
+        [1, 3, 9].into_iter().for_each(|connection| rig.say(connection, Seat(0), Up::Ping { echo: 0 }));
+        rig.run(ms(1000));
+    }
+    rig.closes.sort_by_key(|&(connection, _)| connection);
+    assert_eq!(
+        rig.closes,
+        [(2, Reason::Idle), (3, Reason::ShownOut), (9, Reason::Idle)]
+            .map(|(id, why)| (ConnectionId(id), why))
+    );
+}
+
+#[test]
+fn a_draining_gate_asks_players_to_move_and_serves_them_until_they_do() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    rig.gate.drain();
+    assert!(
+        gets_frames(&mut rig, 1, Seat(0))
+            && rig.heard(1).any(|(_, message)| matches!(message, Down::Move { .. }))
+    );
+    rig.say(1, Seat(0), input(1, 1, rig.tick()));
+    rig.gate.closed(ConnectionId(1));
+    rig.admit([3]);
+    assert!(rig.answered.len() == 1 && !rig.gate.is_drained());
+    rig.run(ms(2000));
+    assert!(rig.gate.is_drained());
+    assert_eq!([2, 3].map(|player| closed_for(&rig, player, Seat(0))), [Some(Reason::Draining); 2]);
+}
+
+#[test]
+fn a_changed_venue_is_announced_and_can_be_fetched_however_long_it_is() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let mut venue = rig.crowd.venue.clone();
+    venue
+        .blocks
+        .extend((0..500).map(|height| Block { rect: Bounds::from_metres([0.0, 0.0, 1.0, 1.0]), height }));
+    (rig.notice.version, rig.notice.venue) = (2, venue.clone().into());
+    rig.packets.clear();
+    rig.run(ms(200));
+    let tag = rig
+        .heard(1)
+        .find_map(|(_, message)| if let Down::Welcome(it) = message { Some(it.terms.venue) } else { None });
+
+    let mut description = Vec::new();
+    for _ in 0..12 {
+        rig.packets.clear();
+        rig.say(1, Seat(0), Up::AskVenue { offset: description.len() as u32 });
+        rig.run(ms(100));
+        for (_, message) in rig.heard(1) {
+            let Down::VenuePart(part) = message else { continue };
+            description.extend_from_slice(part.bytes);
+        }
+    }
+    assert_eq!((tag, read_venue(&description)), (Some(venue_tag(&description)), Ok(venue)));
+}
+
+/// Mangles real packets, and sends well-formed ones with wild values, on seats of every state.
+#[test]
+fn no_bytes_from_a_player_crash_the_gate_or_touch_another_player() {
+    let mut random = fastrand::Rng::with_seed(11);
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tickets = [2, 3, 4, 500].map(ticket);
+    for step in 0..60_000 {
+        let connection = random.u32(2..5);
+        if random.u8(..) < 2 {
+            rig.gate.opened(rig.now, ConnectionId(connection.into()), Carrier::Stream);
+        }
+        let wild = [0, 1, 2, 3, 4, rig.tick().0 - 12, u64::from(u32::MAX), u64::MAX, random.u64(..)];
+        let [a, b] = [(); 2].map(|()| wild[random.usize(..wild.len())]);
+        let (tick, body) = (quayside_world::Tick(a), BodyId(b as u32));
+        let message = match random.u8(..12) {
+            0 => Up::Hello { version: VERSION, attempt: step / 300, ticket: &tickets[random.usize(..4)] },
+            1 => Up::Ping { echo: a },
+            2 if random.u8(..) < 9 => Up::Leave { body },
+            3 => Up::AskExact { tick, body },
+            4 => Up::AskVenue { offset: a as u32 },
+            5 => Up::Bye { attempt: a as u32 },
+            _ => input(connection, b as u32, tick),
+        };
+        let mut packet = Vec::new();
+        message.encode(Seat(random.u16(..2)), &mut packet);
+        if random.u8(..) < 2 {
+            let at = random.usize(..packet.len());
+            packet[at] = random.u8(..);
+        }
+        rig.say_bytes(connection, &packet);
+        if step % 10 == 0 {
+            rig.run(ms(1));
+        }
+    }
+    assert!(!rig.answered.is_empty() && rig.answered.keys().all(|(body, _)| body.0 != 1));
+    assert!(gets_frames(&mut rig, 1, Seat(0)));
+}

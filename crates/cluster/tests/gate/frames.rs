@@ -1,0 +1,293 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use quayside_cluster::address::NodeId;
+use quayside_cluster::audience::Audience;
+use quayside_cluster::control::{CastId, LotId};
+use quayside_cluster::message::Lane;
+use quayside_cluster::{Address, Event, Message, Outbox};
+use quayside_wire::{Down, FARTHER, Finding, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Turnaway, Up, View};
+use quayside_world::{BodyId, Tick};
+
+use crate::crowd::Crowd;
+use crate::rig::{Rig, SCHEDULE, digest, ms};
+use crate::small_venue;
+
+/// Everyone in a tick, by distance from one body.
+fn ranked(crowd: &Crowd, tick: Tick, body: u32) -> Vec<(u64, View)> {
+    let views: Vec<_> = crowd.at(tick).iter().map(View::of).collect();
+    let own = *views.iter().find(|view| view.body.0 == body).unwrap();
+    let squared = |a: u32, b: u32| u64::from(a.abs_diff(b)).pow(2);
+    let mut ranked: Vec<_> = views.iter().map(|&v| (squared(v.x, own.x) + squared(v.y, own.y), v)).collect();
+    ranked.sort_unstable();
+    ranked
+}
+
+fn final_ticks(rig: &Rig, player: u32) -> Vec<Tick> {
+    rig.scenes(player).filter(|(_, scene)| scene.is_final()).map(|(_, scene)| scene.tick).collect()
+}
+
+fn assert_consecutive(ticks: &[Tick], at_least: usize) {
+    assert!(ticks.len() >= at_least && ticks.is_sorted_by(|a, b| a.next() == *b), "{ticks:?}");
+}
+
+/// Holds a few players' frames to every guard about them.
+fn assert_shown_truly(crowd: Crowd) {
+    let players: Vec<_> = crowd.homes.iter().take(12).map(|(id, _)| id.0).collect();
+    let mut rig = Rig::new(crowd, 5);
+    rig.admit(players.iter().copied());
+    rig.packets.clear();
+    rig.run(ms(2000));
+
+    assert!(rig.packets.iter().all(|(_, _, packet)| packet.len() <= MAX_DATAGRAM));
+    for player in players {
+        let own = rig.packets.iter().filter(|(_, to, _)| to.0 == u64::from(player));
+        let bits: usize = own.map(|(_, _, packet)| 8 * (packet.len() + 72)).sum();
+        assert!(bits <= 2 * 300_000, "player {player} got {bits} bits in 2 s");
+        assert_consecutive(&final_ticks(&rig, player), 59);
+
+        let mut shown = BTreeMap::<Tick, BTreeSet<BodyId>>::new();
+        let mut wanted = BTreeMap::<Tick, BTreeSet<BodyId>>::new();
+        for (at, scene) in rig.scenes(player) {
+            let truth = ranked(&rig.crowd, scene.tick, player);
+            let distance =
+                |view| truth.iter().find(|(_, true_view)| *true_view == view).expect("a false view").0;
+            let farthest = scene.views().map(distance).max().unwrap();
+            let age = at.since(SCHEDULE.start_of(scene.tick));
+            assert!(age <= if scene.is_final() { ms(400) } else { ms(60) }, "{age:?}");
+            if scene.tier != Tier::Others {
+                let count = truth.len().min(1 + NEAREST);
+                assert_eq!(scene.views().next().unwrap().body.0, player);
+                assert_eq!(scene.views().collect::<BTreeSet<_>>().len(), count);
+                // Beyond 32 m the gate's distances are rounded to 24 bits.
+                assert!(
+                    farthest - truth[count - 1].0 <= farthest >> 22,
+                    "player {player}, tick {}",
+                    scene.tick
+                );
+            }
+            if let Tier::Final { digest: told } = scene.tier {
+                assert_eq!(told, digest(scene.tick));
+            } else {
+                shown.entry(scene.tick).or_default().extend(scene.views().map(|view| view.body));
+                wanted.insert(
+                    scene.tick,
+                    truth.iter().take(1 + NEAREST + FARTHER).map(|(_, v)| v.body).collect(),
+                );
+            }
+        }
+        assert_consecutive(&shown.keys().copied().collect::<Vec<_>>(), 59);
+
+        // Of those who are among the 230 for a fifth of a second, hardly any go unseen in it.
+        let (mut due, mut missed) = (0, 0);
+        for ticks in shown.keys().collect::<Vec<_>>().windows(6) {
+            for body in
+                wanted[ticks[0]].iter().filter(|body| ticks.iter().all(|tick| wanted[tick].contains(body)))
+            {
+                due += 1;
+                missed += usize::from(!ticks.iter().any(|tick| shown[tick].contains(body)));
+            }
+        }
+        assert!(missed * 500 <= due, "player {player} missed {missed} of {due}");
+    }
+}
+
+#[test]
+fn a_player_is_shown_the_true_nearest_in_a_pit_beside_a_plaza() {
+    assert_shown_truly(Crowd::scattered(
+        1,
+        1,
+        &[(2000, [20.0, 2.0, 40.0, 20.0]), (2000, [2.0, 25.0, 90.0, 60.0])],
+    ));
+}
+
+#[test]
+fn a_player_is_shown_the_true_nearest_when_they_are_kilometres_away() {
+    let groups =
+        [(15, [2.0, 2.0, 9.0, 9.0]), (15, [2.0, 2.0, 20_000.0, 300.0]), (20, [9000.0, 5.0, 9004.0, 9.0])];
+    assert_shown_truly(Crowd::scattered(2, u32::MAX - 100, &groups));
+}
+
+#[test]
+fn a_player_is_shown_the_true_nearest_after_millions_have_come_and_gone() {
+    assert_shown_truly(Crowd::scattered(3, 5_000_000, &[(1500, [3000.0, 2.0, 3030.0, 20.0])]));
+}
+
+#[test]
+fn a_player_in_a_tiny_crowd_on_one_spot_is_shown_all_of_it() {
+    assert_shown_truly(Crowd::scattered(4, 1, &[(12, [2.0, 2.0, 2.0, 2.0])]));
+}
+
+#[test]
+fn the_whole_coarse_grid_comes_within_two_seconds_in_a_venue_of_any_size() {
+    for far_corner in [[30.0, 30.0], [198.0, 158.0], [20_000.0, 40.0], [9000.0, 9000.0]] {
+        let groups = [(600, [2.0, 2.0, 15.0, 15.0]), (200, [2.0, 2.0, far_corner[0], far_corner[1]])];
+        let mut rig = Rig::new(Crowd::scattered(5, 1, &groups), 3);
+        rig.admit([1]);
+        rig.run(ms(500));
+        rig.packets.clear();
+        rig.run(ms(2000));
+
+        let (mut cells, mut all) = (BTreeMap::new(), usize::MAX);
+        for (_, message) in rig.heard(1) {
+            let Down::Frame(frame) = message else { continue };
+            for section in frame.sections() {
+                let Section::Grid(grid) = section else { continue };
+                cells.extend((grid.first..).zip(grid.cells()));
+                all = grid.shape.cells();
+            }
+        }
+        assert_eq!(cells.len(), all);
+        // The cells are of different moments.
+        assert!((760..=840).contains(&cells.values().map(|cell| cell.bodies).sum::<u16>()));
+    }
+}
+
+#[test]
+fn a_gate_is_sent_only_the_part_of_the_crowd_that_its_players_need() {
+    let mut rig = Rig::new(Crowd::scattered(6, 1, &[(20_000, [2.0, 2.0, 200.0, 100.0])]), 4);
+    rig.admit([1, 2]);
+    rig.lose = Box::new(|_, message| {
+        assert!(!matches!(message, Message::Scene(scene) if scene.records.len() > 1500));
+        false
+    });
+    rig.run(ms(500));
+}
+
+#[test]
+fn no_final_tick_is_skipped_or_shown_early_when_announcements_are_uneven_or_lost() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.announce_after = |tick| ms(316 + tick.0 * 37 % 80);
+    let mut count = 0;
+    rig.lose = Box::new(move |_, message| {
+        count += u32::from(matches!(message, Message::Announcement(_)));
+        matches!(message, Message::Announcement(_)) && count % 17 == 0
+    });
+    rig.packets.clear();
+    let first = rig.tick() - 9;
+    rig.run(ms(5000));
+
+    assert_consecutive(&final_ticks(&rig, 1), 145);
+    for (at, scene) in rig.scenes(1).filter(|(_, scene)| scene.is_final() && scene.tick > first) {
+        assert!(at >= SCHEDULE.start_of(scene.tick) + (rig.announce_after)(scene.tick));
+    }
+    let heard = rig
+        .events
+        .iter()
+        .filter(|event| matches!(event, Event::HeardFinal { tick, .. } if *tick == first + 50));
+    assert_eq!(heard.count(), 1);
+}
+
+#[test]
+fn a_deposed_owner_is_not_shown_to_anyone() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.notice.version += 1;
+    rig.notice.cast.id = CastId(2);
+    rig.notice.cast.roles.iter_mut().for_each(|role| role.owner = NodeId(9));
+    rig.run(ms(300));
+    rig.packets.clear();
+    rig.run(ms(500));
+
+    assert!(!final_ticks(&rig, 1).is_empty(), "the old owners still send");
+    assert!(rig.scenes(1).all(|(_, scene)| scene.is_final()));
+}
+
+#[test]
+fn a_lot_that_falls_behind_is_shown_under_its_own_tick_and_holds_up_nobody() {
+    let mut rig = small_venue();
+    rig.admit(1..=20);
+    rig.lose = Box::new(|from, message| {
+        let slow = |scene: &quayside_cluster::message::Scene| {
+            scene.lane == Lane::Provisional && !scene.tick.0.is_multiple_of(5)
+        };
+        from == Address::Sim(NodeId(1)) && matches!(message, Message::Scene(scene) if slow(scene))
+    });
+    rig.packets.clear();
+    rig.run(ms(1000));
+
+    for player in 1..=20 {
+        assert_consecutive(&final_ticks(&rig, player), 29);
+        for (_, scene) in rig.scenes(player) {
+            let truth: BTreeSet<_> = rig.crowd.at(scene.tick).iter().map(View::of).collect();
+            assert!(scene.views().all(|view| truth.contains(&view)));
+        }
+    }
+}
+
+#[test]
+fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let (mut audience, mut out) = (Audience::default(), Outbox::<()>::default());
+    audience.hear(rig.now, Default::default(), rig.interest.clone().unwrap());
+    rig.lose = Box::new(|_, message| matches!(message, Message::Scene(scene) if scene.cast == CastId(1)));
+    rig.packets.clear();
+
+    for (in_giver, in_taker) in [(true, false), (false, false), (false, false), (true, true), (false, true)] {
+        let tick = rig.tick().next();
+        let all = rig.crowd.at(tick);
+        for (lot, bodies) in [(0, &all[usize::from(!in_giver)..]), (1, &all[..usize::from(in_taker)])] {
+            audience.show(rig.now, LotId(lot), CastId(2), tick, Lane::Provisional, bodies, &mut out);
+            rig.tell(Address::Sim(NodeId(lot)), out.messages.pop().unwrap().1);
+        }
+        rig.run(SCHEDULE.start_of(tick).since(rig.now) + ms(5));
+        let own = rig
+            .scenes(1)
+            .filter(|(_, scene)| !scene.is_final())
+            .flat_map(|(_, scene)| scene.views().filter(|view| view.body.0 == 1).map(move |_| scene.tick));
+        let own: Vec<_> = own.collect();
+        assert_eq!(own.len(), 1);
+        assert_eq!(own[0] == tick, in_giver || in_taker);
+        rig.packets.clear();
+    }
+}
+
+#[test]
+fn an_overloaded_gate_thins_provisional_state_refuses_joins_keeps_final_state_and_recovers() {
+    let mut rig = small_venue();
+    rig.admit(1..=100);
+    rig.packet_cost = ms(1) / 2;
+    rig.packets.clear();
+    rig.run(ms(2000));
+    assert!(rig.gate.is_overloaded());
+    rig.admit([500]);
+
+    let refused = |message| matches!(message, Down::TurnedAway(it) if it.reason == Turnaway::Overloaded);
+    assert!(rig.heard(500).any(|(_, message)| refused(message)));
+    assert_consecutive(&final_ticks(&rig, 100), 85);
+    assert!(rig.scenes(100).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. })).count() < 65);
+
+    rig.packet_cost = ms(0);
+    rig.run(ms(7000));
+    assert!(!rig.gate.is_overloaded());
+    assert_eq!(rig.gate.players(), 100);
+}
+
+#[test]
+fn any_bodys_exact_state_can_be_asked_for_at_a_limited_rate() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let kept = rig.tick() - 20;
+    let cases = [
+        (kept, 77, Finding::Found(digest(kept), rig.crowd.at(kept)[76])),
+        (kept, 777, Finding::Absent),
+        (rig.tick(), 77, Finding::NotFinalYet),
+        (Tick(5), 77, Finding::NoLongerKept),
+    ];
+    for (tick, body, finding) in cases {
+        rig.say(1, Seat(0), Up::AskExact { tick, body: BodyId(body) });
+        rig.run(ms(50));
+        assert!(
+            rig.heard(1).any(|(_, message)| message == Down::Exact { tick, body: BodyId(body), finding })
+        );
+    }
+
+    (1..=100).for_each(|body| rig.say(1, Seat(0), Up::AskExact { tick: kept, body: BodyId(body) }));
+    rig.packets.clear();
+    rig.run(ms(100));
+    let found = rig
+        .heard(1)
+        .filter(|(_, message)| matches!(message, Down::Exact { finding: Finding::Found(..), .. }));
+    assert!((1..=10).contains(&found.count()));
+}

@@ -1,0 +1,294 @@
+//! One real gate and real audiences, between a scripted cluster and scripted players, in virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quayside_cluster::address::{DirectorId, GateId, Group, NodeId, ReplicaId, ShardId};
+use quayside_cluster::audience::Audience;
+use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
+use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
+use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Transmit};
+use quayside_cluster::message::{
+    Admitted, Answers, Bulletin, Interest, Lane, NotLeader, Submit, Usher, Ushered,
+};
+use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
+use quayside_wire::{
+    Answer, Area, PlayerId, Reason, Schedule, Seat, Ticket, TicketIssuer, Time, Turnaway, Up, VERSION,
+};
+use quayside_world::{Body, BodyId, Bounds, Digest, InputNumber, Place, RULES_VERSION, Tick};
+
+use crate::crowd::Crowd;
+
+pub const SCHEDULE: Schedule = Schedule { tick: Tick(1000), starts: Time(1_800_000_000_000_000) };
+const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 1 };
+const GATE: GateId = GateId(0);
+const COMMIT: Duration = ms(5);
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn digest(tick: Tick) -> Digest {
+    Digest(tick.0 * 77)
+}
+
+pub fn ticket(player: u32) -> String {
+    let ticket = Ticket { player: PlayerId(player.into()), area: Area::Anywhere, expires: Time::NEVER };
+    TicketIssuer::from_secret([7; 32]).issue(&ticket)
+}
+
+pub type Loss = Box<dyn FnMut(Address, &Message) -> bool>;
+
+/// Lot `n` is owned by node `n`, and player `n` has body `n`.
+pub struct Rig {
+    pub gate: Gate,
+    pub now: Time,
+    pub crowd: Crowd,
+    pub notice: Notice,
+    pub leader: ReplicaId,
+    /// Says which of the messages to the gate are lost.
+    pub lose: Loss,
+    /// How long the gate's shell takes over each packet.
+    pub packet_cost: Duration,
+    /// After each tick's start.
+    pub announce_after: fn(Tick) -> Duration,
+
+    pub packets: Vec<(Time, ConnectionId, Vec<u8>)>,
+    pub keep_packets: bool,
+    pub bytes: u64,
+    pub interest: Option<Interest>,
+    pub closes: Vec<(ConnectionId, Reason)>,
+    pub events: Vec<Event>,
+    pub answered: BTreeMap<(BodyId, InputNumber), Answer>,
+    pub submitted: usize,
+    /// Real time, in the gate and in the audiences.
+    pub spent: [Duration; 2],
+
+    audiences: Vec<Audience>,
+    committing: VecDeque<(Time, Address, Message)>,
+    next_provisional: Tick,
+    next_stepped: Tick,
+    next_announced: Tick,
+}
+
+impl Rig {
+    pub fn new(crowd: Crowd, lots: u16) -> Rig {
+        let roles = (0..lots).map(|lot| Role { owner: NodeId(lot), understudies: Vec::new() }).collect();
+        let notice = Notice {
+            version: 1,
+            rules: RULES_VERSION,
+            schedule: SCHEDULE,
+            venue: Arc::new(crowd.venue.clone()),
+            cast: Cast { id: CastId(1), roles },
+            director: DirectorId(0),
+            kept: Arc::new(Checkpoint::opening(crowd.venue.clone())),
+            archived: Tick(0),
+            overloaded: false,
+            closed: false,
+        };
+        let mut rig = Rig {
+            gate: Gate::new(LAYOUT, GATE, TicketIssuer::from_secret([7; 32]).checker()),
+            now: SCHEDULE.starts,
+            crowd,
+            notice,
+            leader: ReplicaId(0),
+            lose: Box::new(|_, _| false),
+            packet_cost: Duration::ZERO,
+            announce_after: |_| ms(320),
+            packets: Vec::new(),
+            keep_packets: true,
+            bytes: 0,
+            interest: None,
+            closes: Vec::new(),
+            events: Vec::new(),
+            answered: BTreeMap::new(),
+            submitted: 0,
+            spent: Default::default(),
+            audiences: (0..lots).map(|_| Audience::default()).collect(),
+            committing: VecDeque::new(),
+            next_provisional: SCHEDULE.tick,
+            next_stepped: SCHEDULE.tick - 9,
+            next_announced: SCHEDULE.tick - 9,
+        };
+        rig.run(ms(200));
+        rig
+    }
+
+    /// Each player gets a connection of their own, with their own number.
+    pub fn admit(&mut self, players: impl IntoIterator<Item = u32>) {
+        for player in players {
+            self.gate.opened(self.now, ConnectionId(player.into()), Carrier::Datagrams);
+            self.hello(player, Seat(0), 1, player);
+        }
+        self.run(ms(1000));
+    }
+
+    pub fn hello(&mut self, connection: u32, seat: Seat, attempt: u32, player: u32) {
+        self.say(connection, seat, Up::Hello { version: VERSION, attempt, ticket: &ticket(player) });
+    }
+
+    pub fn say(&mut self, connection: u32, seat: Seat, message: Up) {
+        let mut packet = Vec::new();
+        message.encode(seat, &mut packet);
+        self.say_bytes(connection, &packet);
+    }
+
+    pub fn say_bytes(&mut self, connection: u32, packet: &[u8]) {
+        let started = Instant::now();
+        self.gate.received(self.now, ConnectionId(connection.into()), packet);
+        self.spent[0] += started.elapsed();
+    }
+
+    pub fn tick(&self) -> Tick {
+        SCHEDULE.tick_at(self.now)
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.play_cluster();
+            self.wake_gate();
+            self.now = self.gate.next_wake().clamp(self.now + Duration::from_micros(1), self.now + ms(1));
+        }
+    }
+
+    pub fn tell(&mut self, from: Address, message: Message) {
+        if !(self.lose)(from, &message) {
+            let (mut out, started) = (Outbox::default(), Instant::now());
+            self.gate.handle(self.now, from, message, &mut out);
+            self.spent[0] += started.elapsed();
+            self.events.append(&mut out.events);
+        }
+    }
+
+    fn wake_gate(&mut self) {
+        let (mut out, started) = (Outbox::default(), Instant::now());
+        self.gate.wake(self.now, &mut out);
+        while let Some(transmit) = self.gate.poll_transmit() {
+            match transmit {
+                Transmit::Packet(to, packet) => {
+                    self.now = self.now + self.packet_cost;
+                    self.bytes += packet.len() as u64;
+                    self.packets.extend(self.keep_packets.then(|| (self.now, to, packet.to_vec())));
+                }
+                Transmit::Close(connection, reason, _) => self.closes.push((connection, reason)),
+            }
+        }
+        self.spent[0] += started.elapsed();
+        out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
+    }
+
+    fn play_cluster(&mut self) {
+        while let Some((_, from, message)) = self.committing.pop_front_if(|(due, ..)| *due <= self.now) {
+            self.tell(from, message);
+        }
+        while self.now >= SCHEDULE.start_of(self.next_provisional) + ms(20) {
+            self.show(self.next_provisional, Lane::Provisional);
+            self.next_provisional = self.next_provisional.next();
+        }
+        while self.now >= SCHEDULE.start_of(self.next_stepped) + ms(315) {
+            self.show(self.next_stepped, Lane::Final);
+            self.next_stepped = self.next_stepped.next();
+        }
+        while self.now >= SCHEDULE.start_of(self.next_announced) + (self.announce_after)(self.next_announced)
+        {
+            self.announce(self.next_announced);
+            self.next_announced = self.next_announced.next();
+        }
+    }
+
+    fn announce(&mut self, tick: Tick) {
+        let footprints =
+            self.notice.cast.lots().map(|(lot, _)| (lot, Bounds::at(Place::default()))).collect();
+        let announcement = Announcement { tick, digest: digest(tick), chart: Chart { footprints } };
+        self.tell(Address::Director(DirectorId(0)), announcement.into());
+    }
+
+    fn lots_at(&self, tick: Tick) -> Vec<Vec<Body>> {
+        let mut lots = vec![Vec::new(); self.audiences.len()];
+        for (index, body) in self.crowd.at(tick).into_iter().enumerate() {
+            lots[self.crowd.lot_of(index, self.audiences.len())].push(body);
+        }
+        lots
+    }
+
+    fn show(&mut self, tick: Tick, lane: Lane) {
+        for (lot, bodies) in (0..).zip(self.lots_at(tick)) {
+            let (mut out, started) = (Outbox::<()>::default(), Instant::now());
+            self.audiences[usize::from(lot)].show(
+                self.now,
+                LotId(lot),
+                CastId(1),
+                tick,
+                lane,
+                &bodies,
+                &mut out,
+            );
+            self.spent[1] += started.elapsed();
+            out.messages.into_iter().for_each(|(_, message)| self.tell(Address::Sim(NodeId(lot)), message));
+        }
+    }
+
+    fn serve(&mut self, to: Address, message: Message) {
+        match (to, message) {
+            (_, Message::PullOrders(pull)) if pull.notice < self.notice.version => {
+                let notice = Some(Arc::new(self.notice.clone()));
+                self.tell(to, Bulletin { notice, orders: Vec::new(), sealed: Tick(0), leader: None }.into());
+            }
+            (Address::Log(_, replica), Message::Submit(_) | Message::Usher(_)) if replica != self.leader => {
+                self.tell(to, NotLeader { leader: Some(self.leader) }.into());
+            }
+            (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),
+            (_, Message::Usher(usher)) => self.usher(to, usher),
+            (_, Message::Subscribe(subscribe)) => {
+                let first = subscribe.next.unwrap_or(self.next_announced);
+                first.through(self.next_announced - 1).for_each(|tick| self.announce(tick));
+            }
+            (Address::Sim(node), Message::Interest(interest)) => {
+                self.interest = Some(interest.clone());
+                if let Some(audience) = self.audiences.get_mut(node.index()) {
+                    audience.hear(self.now, GATE, interest);
+                }
+            }
+            (_, Message::ExactQuery(query)) => {
+                let history: BTreeMap<_, _> =
+                    query.wanted.iter().map(|&(tick, _)| (tick, self.lots_at(tick))).collect();
+                let mut out = Outbox::<()>::default();
+                Audience::answer(GATE, query, |lot, tick| Some(&history[&tick][lot.index()]), &mut out);
+                out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
+            }
+            _ => {}
+        }
+    }
+
+    fn decide(&mut self, leader: Address, shard: ShardId, submit: Submit) {
+        self.submitted += submit.inputs.len();
+        let answers = submit.inputs.into_iter().map(|submitted| {
+            let (body, number) = (submitted.input.body, submitted.input.number);
+            assert_eq!(LAYOUT.shard_of(body), shard);
+            let answer = submitted.objection.map_or(Answer::Accepted(submitted.tick), Answer::Refused);
+            (body, number, *self.answered.entry((body, number)).or_insert(answer))
+        });
+        self.committing.push_back((self.now + COMMIT, leader, Answers { answers: answers.collect() }.into()));
+    }
+
+    /// Whoever has no body in the crowd finds the venue full.
+    fn usher(&mut self, leader: Address, usher: Usher) {
+        let mut ushered = Ushered { leaving: usher.leaves, ..Ushered::default() };
+        for (player, _) in usher.joins {
+            let body = BodyId(player.0 as u32);
+            match self.crowd.homes.binary_search_by_key(&body, |&(id, _)| id) {
+                Ok(_) => ushered.admitted.push(Admitted {
+                    player,
+                    body,
+                    since: Tick(4),
+                    last_input: InputNumber(0),
+                }),
+                Err(_) if usher.crowded => ushered.turned_away.push((player, Turnaway::Overloaded)),
+                Err(_) => ushered.turned_away.push((player, Turnaway::Full)),
+            }
+        }
+        self.committing.push_back((self.now + COMMIT, leader, ushered.into()));
+    }
+}

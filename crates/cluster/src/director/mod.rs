@@ -62,6 +62,8 @@ pub struct Director {
     placing: Placing,
     succession: Succession,
     leads: bool,
+    /// What the notice last said.
+    declared_overload: Option<bool>,
     draining: bool,
     stalls: StallMeter,
     trouble: Trouble,
@@ -88,6 +90,7 @@ impl Director {
             placing: Placing::default(),
             succession: Succession::default(),
             leads: false,
+            declared_overload: None,
             draining: false,
             stalls: StallMeter::default(),
             trouble: Trouble::default(),
@@ -115,6 +118,9 @@ impl Director {
         if std::mem::replace(&mut self.leads, notice.director == self.me) != self.leads {
             out.note(Event::Leads(self.leads));
             self.placing.stand_by();
+        }
+        if self.declared_overload.replace(notice.overloaded) != Some(notice.overloaded) {
+            out.note(Event::Overloaded(notice.overloaded));
         }
         if self.cast.0 != notice.cast.id {
             self.cast = (notice.cast.id, notice.cast.lots().flat_map(|(_, role)| role.nodes()).collect());

@@ -1,0 +1,138 @@
+//! What a fault excuses, and what it does not.
+
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_cluster::Event;
+use quayside_cluster::address::DirectorId;
+use quayside_server::recorder::Recorded;
+use quayside_wire::Schedule;
+use quayside_world::Tick;
+
+use super::assert_breaks;
+use super::show::{GATES, SIMS, Show, replica, time};
+use crate::record::Samples;
+use crate::report::{Stage, Verdict};
+use crate::scenario::Harm;
+
+const DIRECTOR: Address = Address::Director(DirectorId(0));
+
+#[test]
+fn one_late_tick_at_one_gate_is_caught_even_in_the_warm_up() {
+    let mut show = Show::flawless();
+    show.hold_up(&[GATES[1]], 0.31, 0.401);
+    assert_breaks(&show, &[4]);
+    assert_eq!(show.check().ticks.late_outside_faults, 1);
+}
+
+#[test]
+fn a_late_tick_is_put_down_to_the_stage_and_process_that_held_it_up() {
+    let mut show = Show::flawless();
+    show.hold_up(&[SIMS[1], DIRECTOR, GATES[0], GATES[1]], 5.0, 5.2);
+    let worst = &show.check().worst_ticks[0];
+    assert_eq!((worst.stage, worst.process.as_deref()), (Stage::Stepped, Some("sim-1")));
+}
+
+#[test]
+fn ticks_that_never_become_final_are_late() {
+    let mut show = Show::flawless();
+    show.events(GATES[0]).truncate(350);
+    assert_breaks(&show, &[4]);
+}
+
+#[test]
+fn a_fault_excuses_two_seconds_and_no_more() {
+    for (back_s, broken, recovery_ms) in [(5.0, &[][..], 0.0), (6.99, &[], 1990.0), (7.01, &[4, 7], 2010.0)] {
+        let mut show = Show::flawless();
+        show.strike(Harm::Kill, &[SIMS[0]], 5.0, 9.0);
+        show.hold_up(&GATES, 5.0, back_s);
+        assert_breaks(&show, broken);
+        assert_eq!(show.check().faults[0].recovery_ms.map(f64::round), Some(recovery_ms));
+    }
+}
+
+#[test]
+fn a_fault_excuses_no_tick_that_was_late_before_it_and_a_drain_excuses_none() {
+    for (harm, from_s, broken) in [(Harm::Kill, 4.8, &[4][..]), (Harm::Drain, 5.0, &[4, 7])] {
+        let mut show = Show::flawless();
+        show.strike(harm, &[SIMS[0]], 5.0, 9.0);
+        show.hold_up(&GATES, from_s, 5.5);
+        assert_breaks(&show, broken);
+    }
+}
+
+#[test]
+fn a_gate_is_left_out_only_while_it_is_under_a_fault() {
+    for (back_s, late) in [(6.5, false), (9.0, true)] {
+        let mut show = Show::flawless();
+        show.strike(Harm::Pause, &[GATES[0]], 3.0, 6.0);
+        show.hold_up(&[GATES[0]], 3.0, back_s);
+        assert_eq!(show.check().ticks.late > 0, late);
+    }
+}
+
+#[test]
+fn after_a_lost_majority_recovery_runs_from_its_return_and_is_only_an_aim() {
+    for (back_s, past_aim) in [(7.0, false), (9.0, true)] {
+        let mut show = Show::flawless();
+        show.strike(Harm::Kill, &[replica(0), replica(1)], 3.0, 6.0);
+        show.hold_up(&GATES, 3.0, back_s);
+        assert_breaks(&show, &[]);
+        let report = show.check();
+        assert_eq!(report.faults[0].recovery_ms, Some((back_s - 6.0) * 1000.0));
+        assert_eq!(report.ticks.late_past_aim > 0, past_aim);
+    }
+}
+
+#[test]
+fn restarting_the_schedule_hides_no_outage_and_needs_a_lost_majority() {
+    for (victims, broken) in [(&[replica(0), replica(1)][..], &[][..]), (&[replica(0)], &[4])] {
+        let mut show = Show::flawless();
+        show.strike(Harm::Pause, victims, 4.99, 6.0);
+        show.orders(Tick(151)).schedule = Some(Schedule { tick: Tick(151), starts: time(6.0) });
+        for gate in GATES {
+            show.events(gate)[150..].iter_mut().for_each(|it| it.at = it.at + Duration::from_secs(1));
+        }
+        assert_breaks(&show, broken);
+        let report = show.check();
+        assert_eq!((report.finality_ms.max, report.schedule_restarts[0].skipped_ms), (Some(1320.0), 1000.0));
+    }
+}
+
+#[test]
+fn a_guard_is_not_judged_in_a_fault_but_its_figure_is_never_softened() {
+    for (struck_s, verdict) in [(5.0, Verdict::Pass), (9.0, Verdict::Fail)] {
+        let mut show = Show::flawless();
+        show.evidence.record.second_mut(2).ack_extra_ms = Samples::from_iter([5.0]);
+        show.evidence.record.second_mut(5).ack_extra_ms = Samples::from_iter([500.0]);
+        show.strike(Harm::Kill, &[SIMS[0]], struck_s, 10.0);
+        let report = show.check();
+        assert!(report.verdict == verdict && report.ack_extra_ms.p99 >= Some(500.0), "{report}");
+    }
+}
+
+#[test]
+fn overload_excuses_provisional_state_and_never_final_state() {
+    let mut show = Show::flawless();
+    for (at, overloaded) in [(time(5.0), true), (time(8.0), false)] {
+        show.events(DIRECTOR).push(Recorded { at, venue_time: at, event: Event::Overloaded(overloaded) });
+    }
+    show.evidence.record.second_mut(6).provisional_age_ms = Samples::from_iter([900.0]);
+    assert_eq!(show.check().verdict, Verdict::Pass);
+    show.evidence.record.second_mut(6).final_age_ms = Samples::from_iter([900.0]);
+    assert_eq!(show.check().verdict, Verdict::Fail);
+}
+
+#[test]
+fn a_run_is_void_if_a_fault_never_struck_or_the_bots_fell_behind_but_a_wrong_answer_still_fails() {
+    let mut show = Show::flawless();
+    show.strike(Harm::Kill, &[], 5.0, 6.0);
+    show.evidence.manifest.strikes[0].struck = None;
+    assert_eq!(show.check().verdict, Verdict::Void);
+
+    let mut show = Show::flawless();
+    show.evidence.record.second_mut(3).behind_script_ms = Samples::from_iter([2000.0]);
+    assert_eq!(show.check().verdict, Verdict::Void);
+    show.evidence.record.exact[200].state = None;
+    assert_eq!(show.check().verdict, Verdict::Fail);
+}

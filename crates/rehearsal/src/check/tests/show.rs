@@ -1,0 +1,242 @@
+//! The record of a small, flawless show, made without a cluster, for the tests to doctor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
+use quayside_cluster::archive::{LANDMARK_EVERY, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::control::{Cast, CastId, Handoff, Join, LotId, Orders, PlanId, Role};
+use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::{Address, Event, Layout};
+use quayside_server::archive::{Entry, History, Segment};
+use quayside_server::recorder::Recorded;
+use quayside_wire::{PlayerId, Schedule, Time, View};
+use quayside_world::{
+    BodyId, Events, Input, InputNumber, Intent, Place, RULES_VERSION, Roster, Stance, StateSum, Tick, Venue,
+    World,
+};
+use tempfile::TempDir;
+
+use crate::check::{Evidence, summary};
+use crate::manifest::{Manifest, Strike};
+use crate::record::{Announced, Exact, FinalViews, Life, Record, Tally, ViewMark};
+use crate::report::Report;
+use crate::scenario::{Fault, Harm, Pick, Scenario, Target};
+
+const SCRIPT: &str = "duration_s = 12\nwarmup_s = 1\ncrowd = [{ name = 'all', count = 40, spawn = 'pit' }]";
+const LAYOUT: Layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 1 };
+const SCHEDULE: Schedule = Schedule { tick: Tick(1), starts: Time(1_800_000_000_000_000) };
+const LAST: Tick = Tick(8 * SEGMENT_TICKS);
+const BODIES: u32 = 40;
+const JOINS: Tick = Tick(4);
+/// Body 0 goes from lot 0 to lot 1.
+pub const HANDOFF: Tick = Tick(100);
+pub const GATES: [Address; 2] = [Address::Gate(GateId(0)), Address::Gate(GateId(1))];
+pub const SIMS: [Address; 2] = [Address::Sim(NodeId(0)), Address::Sim(NodeId(1))];
+
+pub struct Show {
+    pub evidence: Evidence,
+    pub log: Vec<Entry>,
+    pub landmark: Option<Snapshot>,
+    _folder: TempDir,
+}
+
+pub fn time(seconds: f64) -> Time {
+    SCHEDULE.starts + Duration::from_secs_f64(seconds)
+}
+
+pub fn replica(replica: u8) -> Address {
+    Address::Log(Group::Shard(ShardId(0)), ReplicaId(replica))
+}
+
+fn lot(body: BodyId, tick: Tick) -> LotId {
+    LotId(if body.0 == 0 { (tick >= HANDOFF).into() } else { body.0 as u16 % 2 })
+}
+
+fn present(tick: Tick) -> impl Iterator<Item = BodyId> {
+    (0..BODIES).map(BodyId).filter(move |_| tick >= JOINS)
+}
+
+/// Each lot is a huddle of its own, and the body that changes lots stands apart.
+fn place(BodyId(id): BodyId) -> Place {
+    let west = if id == 0 { 75.0 } else { 90.0 + 20.0 * f64::from(id % 2) };
+    Place::from_metres(west + 0.5 * f64::from(id / 2 % 4), 11.0 + 0.5 * f64::from(id / 8))
+}
+
+fn orders(tick: Tick) -> Orders {
+    let join = |body| Join { body, place: place(body), lot: lot(body, tick) };
+    let handoff = Handoff { giver: LotId(0), taker: LotId(1), bodies: vec![BodyId(0)] };
+    let roles = [0, 1].map(|node| Role { owner: NodeId(node), understudies: Vec::new() }).into();
+    let opens = tick == Tick(1);
+    Orders {
+        tick,
+        plan: PlanId((tick >= HANDOFF).into()),
+        handoffs: Vec::from_iter((tick == HANDOFF).then_some(handoff)),
+        joins: present(tick).filter(|_| tick == JOINS).map(join).collect(),
+        rosters: [0, 1]
+            .map(|it| Roster::of(present(tick).filter(|&body| lot(body, tick) == LotId(it))))
+            .into(),
+        cast: opens.then_some(Cast { id: CastId(1), roles }),
+        venue: opens.then(Venue::plaza),
+        schedule: opens.then_some(SCHEDULE),
+        rules: opens.then_some(RULES_VERSION),
+        ..Orders::default()
+    }
+}
+
+/// Everyone presses on the stage, in every third tick.
+fn inputs(tick: Tick) -> Vec<Input> {
+    let number = InputNumber(tick.0 as u32 / 3);
+    let input = |body| Input { body, number, intent: Intent::new(Stance::Press, 192, 255) };
+    present(tick).filter(|_| tick.0.is_multiple_of(3)).map(input).collect()
+}
+
+impl Show {
+    pub fn flawless() -> Show {
+        Show::with_log(|_| ())
+    }
+
+    /// The players are told one thing, while the cluster steps, announces and archives a doctored log.
+    pub fn with_log(doctor: impl FnOnce(&mut [Entry])) -> Show {
+        let entry = |tick| Entry { orders: orders(tick).into(), inputs: inputs(tick) };
+        let mut show = Show::empty(Tick(1).through(LAST).map(entry).collect());
+        for entry in &show.log {
+            for input in &entry.inputs {
+                let (record, tally) = (&mut show.evidence.record, Tally::of(entry.orders.tick, input));
+                *record.accepted.entry(entry.orders.tick).or_default() += tally;
+                record.lives[input.body.0 as usize].accepted += tally;
+            }
+        }
+        doctor(&mut show.log);
+        let mut world = World::new(Venue::plaza());
+        for at in 0..show.log.len() {
+            show.log[at].inputs.sort();
+            let Entry { orders, inputs } = &show.log[at];
+            let joins = Vec::from_iter(orders.joins.iter().map(|join| (join.body, join.place)));
+            let digest = world.step(Events { joins: &joins, inputs, ..Events::default() });
+            show.witness(&world);
+            if let Some(later) = show.log.get_mut(at + 40) {
+                Arc::make_mut(&mut later.orders).announced.push((world.tick(), digest));
+            }
+        }
+        show
+    }
+
+    fn empty(log: Vec<Entry>) -> Show {
+        let life = |body: BodyId| Life {
+            player: PlayerId(body.0.into()),
+            body,
+            since: JOINS,
+            asked: time(0.0),
+            admitted: time(0.1),
+            asked_to_leave: None,
+            left: None,
+            abuses: Vec::new(),
+            accepted: Tally::default(),
+            unsettled: Default::default(),
+            bytes_received: 0,
+            time_in: Duration::ZERO,
+        };
+        let (folder, lives) = (TempDir::new().unwrap(), present(JOINS).map(life).collect());
+        let evidence = Evidence {
+            scenario: Scenario::parse("show.toml".as_ref(), SCRIPT).unwrap(),
+            manifest: Manifest { start: time(0.0), end: time(13.0), ..Manifest::default() },
+            layout: LAYOUT,
+            parts: GATES.into_iter().chain(SIMS).map(|part| (part, MachineId(0))).collect(),
+            record: Record { parts: vec![0], of: 1, start: time(0.0), lives, ..Record::default() },
+            events: Default::default(),
+            history: History::in_folder(folder.path()).unwrap(),
+        };
+        Show { evidence, log, landmark: None, _folder: folder }
+    }
+
+    /// Writes down what parts and players would have about the tick that is just over.
+    fn witness(&mut self, world: &World) {
+        let (tick, digest) = (world.tick(), world.digest());
+        let (orders, at) = (orders(tick), |ms| SCHEDULE.start_of(tick) + Duration::from_millis(ms));
+        let mut note = |part, ms, event| {
+            self.evidence.events.entry(part).or_default().push(Recorded {
+                at: at(ms),
+                venue_time: at(ms),
+                event,
+            });
+        };
+        note(replica(0), 312, Event::Sealed { tick });
+        for lot in orders.peopled() {
+            let bodies = orders.roster(lot).count;
+            note(
+                SIMS[lot.index()],
+                315,
+                Event::Stepped { tick, lot, plan: orders.plan, bodies, owner: true },
+            );
+        }
+        note(Address::Director(DirectorId(0)), 317, Event::Announced { tick, digest });
+        GATES.into_iter().for_each(|gate| note(gate, 320, Event::HeardFinal { tick, digest }));
+
+        let record = &mut self.evidence.record;
+        record.announced.insert(tick, Announced { digest, first_heard: at(325) });
+        let marks = world.bodies().iter().map(|body| ViewMark::of(body.id, &View::of(body)));
+        record.final_views.push(FinalViews::of(tick, marks));
+        let state = world.body(BodyId(5)).map(|&body| StateSum::of(&[body]));
+        record.exact.push(Exact { asked: at(500), tick, body: BodyId(5), answered: true, state });
+        if tick == Tick(LANDMARK_EVERY) {
+            let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(Venue::plaza()) }.into();
+            self.landmark =
+                Some(Snapshot { checkpoint, lots: vec![(LotId(0), world.bodies().to_vec().into())] });
+        }
+    }
+
+    pub fn orders(&mut self, tick: Tick) -> &mut Orders {
+        Arc::make_mut(&mut self.log[tick.0 as usize - 1].orders)
+    }
+
+    pub fn events(&mut self, part: Address) -> &mut Vec<Recorded> {
+        self.evidence.events.get_mut(&part).unwrap()
+    }
+
+    /// Whatever these parts did in a span of seconds, they did at its end.
+    pub fn hold_up(&mut self, parts: &[Address], from_s: f64, until_s: f64) {
+        for &part in parts {
+            let held =
+                self.events(part).iter_mut().filter(|it| (time(from_s)..time(until_s)).contains(&it.at));
+            held.for_each(|it| (it.at, it.venue_time) = (time(until_s), time(until_s)));
+        }
+    }
+
+    pub fn strike(&mut self, harm: Harm, victims: &[Address], at_s: f64, undone_s: f64) {
+        let (at, target, pick) = (Duration::from_secs_f64(at_s), Target::Machine, Pick::BySeed);
+        let fault = Fault {
+            at,
+            harm,
+            target,
+            count: 1,
+            pick,
+            lasts: None,
+            every: None,
+            until: None,
+            in_handoff: false,
+        };
+        let (struck, undone) = (Some(time(at_s)), Some(time(undone_s)));
+        self.evidence.manifest.strikes.push(Strike {
+            fault,
+            due: at,
+            struck,
+            undone,
+            victims: victims.to_vec(),
+        });
+    }
+
+    pub fn archive(&self) -> &History {
+        let history = &self.evidence.history;
+        for entries in self.log.chunks(SEGMENT_TICKS as usize) {
+            history.put_segment(&Segment { entries: entries.to_vec() }).unwrap();
+        }
+        self.landmark.iter().for_each(|landmark| history.put_checkpoint(landmark).unwrap());
+        history
+    }
+
+    pub fn check(&self) -> Report {
+        self.archive();
+        summary::report(&self.evidence)
+    }
+}

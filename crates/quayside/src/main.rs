@@ -1,5 +1,6 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+mod bots;
 mod check;
 mod init;
 mod keys;
@@ -35,6 +36,7 @@ enum Command {
     Init(init::Options),
     Keys(keys::Options),
     Run(run::Options),
+    Bots(bots::Options),
 }
 
 fn main() -> ExitCode {
@@ -51,6 +53,7 @@ fn main() -> ExitCode {
         Command::Init(options) => options.run(),
         Command::Keys(options) => options.run(),
         Command::Run(options) => options.run(),
+        Command::Bots(options) => options.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,6 +1,7 @@
 //! Rehearsing a show: bots play a [`scenario`] against a real cluster, and what they record is checked
 //! against the promises.
 
+pub mod bots;
 pub mod check;
 mod faults;
 pub mod manifest;

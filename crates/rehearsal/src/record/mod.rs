@@ -14,6 +14,7 @@ mod file;
 mod inputs;
 mod samples;
 mod second;
+mod summary;
 mod views;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub use file::RecordError;
 pub use inputs::{Band, InputCounts, SentInput, Tally};
 pub use samples::{Sampler, Samples};
 pub use second::Second;
+pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, ViewMark};
 
 use crate::scenario::Abuse;
@@ -45,7 +47,7 @@ pub struct Record {
     pub transport: String,
     pub players_per_connection: u32,
     pub players_wanted: u32,
-    /// As they were at first. Reconnections are not counted.
+    /// The most that each thread had open at once, added up.
     pub connections: u32,
     /// Every schedule that a gate announced, by first tick.
     pub schedules: Vec<Schedule>,

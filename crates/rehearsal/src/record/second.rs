@@ -35,6 +35,9 @@ pub struct Second {
     pub own_final: u64,
     /// Final views received, of any body. Each was compared with every other copy in its process.
     pub final_views: u64,
+    /// The most that a gate's clock read ahead of the bots' own, when its pong came. It is a little below
+    /// zero if the clocks agree. If they do not, ages and windows are wrong by as much.
+    pub venue_clock_ahead_micros: Option<i64>,
     /// How late the bots did what was due.
     pub behind_script_ms: Samples,
     /// CPU time that the bots' processes used.
@@ -65,6 +68,7 @@ impl Second {
         self.own_provisional += other.own_provisional;
         self.own_final += other.own_final;
         self.final_views += other.final_views;
+        self.venue_clock_ahead_micros = self.venue_clock_ahead_micros.max(other.venue_clock_ahead_micros);
         self.behind_script_ms.join(&other.behind_script_ms);
         self.bot_cpu_micros += other.bot_cpu_micros;
     }

@@ -1,8 +1,6 @@
 //! What players were shown, for the checker to hold against the replay.
 
-use std::hash::{Hash, Hasher};
-
-use quayside_wire::Time;
+use quayside_wire::{Time, View};
 use quayside_world::{BodyId, StateSum, Tick};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -15,15 +13,17 @@ pub(crate) const fn mix(word: u64) -> u64 {
     word ^ (word >> 31)
 }
 
-/// A body's id in the upper half, and a hash of its view in the lower. Never zero.
+/// A body's id in the upper half, and a hash of its view in the lower. Never zero, and always even.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ViewMark(pub u64);
 
 impl ViewMark {
-    pub fn of(body: BodyId, view: &impl Hash) -> ViewMark {
-        let mut hasher = std::hash::DefaultHasher::new();
-        view.hash(&mut hasher);
-        ViewMark(u64::from(body.0) << 32 | hasher.finish() >> 32 | 1)
+    #[inline]
+    pub fn of(body: BodyId, view: &View) -> ViewMark {
+        let place = u64::from(view.x) | u64::from(view.y) << 24;
+        let hash = mix(place | u64::from(view.z) << 48 | u64::from(view.facing) << 56) >> 32;
+        // The pose has no room in that word, so it turns eight bits of the hash.
+        ViewMark(u64::from(body.0) << 32 | (hash ^ u64::from(view.pose) << 8) & !0b11 | 0b10)
     }
 
     pub fn body(self) -> BodyId {

@@ -84,7 +84,10 @@ fn an_unanswered_input_is_caught() {
 fn a_changed_final_state_is_caught_in_a_view_a_query_or_a_digest() {
     let doctors: [fn(&mut Show); 4] = [
         |show| {
-            show.evidence.record.final_views.push(FinalViews::of(Tick(150), [ViewMark::of(BodyId(1), &0)]))
+            show.evidence
+                .record
+                .final_views
+                .push(FinalViews::of(Tick(150), [ViewMark::of(BodyId(1), &quayside_wire::View::default())]))
         },
         |show| show.evidence.record.exact[AT].state = Some(StateSum(1)),
         |show| show.evidence.record.announced.get_mut(&Tick(150)).unwrap().digest.0 ^= 1,

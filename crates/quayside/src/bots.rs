@@ -1,0 +1,115 @@
+use std::net::ToSocketAddrs;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use quayside_client::transport::{Route, Transport};
+use quayside_rehearsal::bots::{GateChoice, Performance};
+use quayside_rehearsal::scenario::Scenario;
+use quayside_server::recorder::wall_time;
+use quayside_server::{Config, gate, keys, misuse};
+use quayside_wire::Time;
+
+use crate::progress::Progress;
+
+/// Plays a scenario's crowd, or a part of it, against a running cluster, and writes down what it saw.
+///
+/// It causes no faults. To split a crowd over machines, give each the same scenario, configuration and
+/// --start, and a --part of its own. With as many parts as gates, each part plays through the gate that
+/// comes at that place in the configuration.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  quayside bots scenarios/club.toml --config show/cluster.toml --out run/bots"
+)]
+pub struct Options {
+    /// The scenario file
+    #[arg(value_name = "FILE")]
+    scenario: PathBuf,
+    /// The cluster's configuration file. Its keys' folder must hold the key that signs tickets
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The folder for the record
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// When the script begins, in microseconds since 1970, as `date +%s%6N` prints [default: in 2 s]
+    #[arg(long, value_name = "MICROS")]
+    start: Option<u64>,
+    /// Instead of the scenario's
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Which part of the crowd to play, from 0
+    #[arg(long, value_name = "I", default_value_t = 0, requires = "start")]
+    part: u32,
+    /// How many parts there are
+    #[arg(long, value_name = "N", default_value = "1", requires = "start")]
+    of: NonZero<u32>,
+    /// Lets this many players share a connection
+    #[arg(long, value_name = "K", default_value = "1")]
+    players_per_connection: NonZero<u16>,
+    /// [default: webtransport, or websocket for shared connections, whose packets it can send together]
+    #[arg(long, value_parser = ["webtransport", "websocket"])]
+    transport: Option<String>,
+    /// Deals players out to the gates in turn, instead of giving neighbours the same one
+    #[arg(long)]
+    gates_in_turn: bool,
+    /// [default: by the number of players]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let performance = self.performance()?;
+        let cannot_write =
+            || misuse!("cannot make the folder {}; name another with --out", self.out.display());
+        std::fs::create_dir_all(&self.out).with_context(cannot_write)?;
+
+        let mut progress = Progress::new();
+        let record = performance.play(|elapsed, record| progress.show(|| record.headline(elapsed)))?;
+        drop(progress);
+        let path = record.save(&self.out)?;
+        println!("{}\nThe record is {}", record.summary(performance.scenario.warmup), path.display());
+        // Whatever the record shows, the verdict is the checker's to give.
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn performance(&self) -> anyhow::Result<Performance> {
+        if self.part >= self.of.get() {
+            return Err(
+                misuse!("--part counts from 0, so make it less than --of, which is {}", self.of).into()
+            );
+        }
+        let scenario = Scenario::load(&self.scenario).map_err(|error| misuse!("{error}"))?;
+        let config = Config::load(&self.config)?;
+        let gates = config.gates().map(|(_, address)| route(address)).collect::<anyhow::Result<Vec<_>>>()?;
+        if gates.is_empty() {
+            return Err(misuse!("{} has no gate; add one under [parts]", self.config.display()).into());
+        }
+        let transport = match (self.transport.as_deref(), self.players_per_connection.get()) {
+            (Some("webtransport"), _) | (None, 1) => Transport::WebTransport,
+            _ => Transport::WebSocket,
+        };
+        Ok(Performance {
+            scenario: Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
+            gates,
+            trust: gate::trust(&config)?,
+            issuer: keys::ticket_issuer(&config)?,
+            start: self.start.map_or(wall_time() + Duration::from_secs(2), Time),
+            part: self.part,
+            of: self.of,
+            players_per_connection: self.players_per_connection,
+            transport,
+            gate_choice: if self.gates_in_turn { GateChoice::InTurn } else { GateChoice::ByPlace },
+            threads: self.threads,
+        })
+    }
+}
+
+fn route(address: &str) -> anyhow::Result<Route> {
+    let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
+    Ok(found
+        .ok_or_else(|| misuse!("cannot find the gate {address}; check its name in the configuration"))?
+        .into())
+}

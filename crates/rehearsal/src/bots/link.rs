@@ -1,0 +1,76 @@
+//! What a player's line does to each message, in either direction.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use super::cues::Directions;
+use crate::scenario::Link;
+
+#[derive(Debug)]
+pub struct EmulatedLink {
+    base: Duration,
+    usual_loss: f32,
+    delay_micros: u32,
+    jitter_micros: u32,
+    loss: f32,
+    duplicate: f32,
+    rng: Rng,
+}
+
+impl EmulatedLink {
+    pub fn new(link: &Link, base: Duration, seed: u64) -> EmulatedLink {
+        EmulatedLink {
+            base,
+            usual_loss: link.loss as f32,
+            delay_micros: base.as_micros() as u32,
+            jitter_micros: link.jitter.as_micros() as u32,
+            loss: link.loss as f32,
+            duplicate: link.duplicate as f32,
+            rng: Rng::with_seed(seed),
+        }
+    }
+
+    pub fn direct(&mut self, directions: &Directions) {
+        self.delay_micros = (self.base + directions.lag).as_micros().min(u128::from(u32::MAX / 2)) as u32;
+        self.loss = directions.loss.map_or(self.usual_loss, |loss| loss as f32);
+    }
+
+    /// Without jitter.
+    pub fn delay(&self) -> Duration {
+        Duration::from_micros(self.delay_micros.into())
+    }
+
+    pub fn longest(&self) -> Duration {
+        Duration::from_micros((self.delay_micros + self.jitter_micros).into())
+    }
+
+    /// How long each copy of one message takes: none if it is lost, two if it is doubled.
+    pub fn carry(&mut self) -> impl Iterator<Item = Duration> + Clone + use<> {
+        let first = (self.rng.f32() >= self.loss).then(|| self.draw());
+        let second = (first.is_some() && self.rng.f32() < self.duplicate).then(|| self.draw());
+        first.into_iter().chain(second)
+    }
+
+    fn draw(&mut self) -> Duration {
+        Duration::from_micros((self.delay_micros + self.rng.u32(..=self.jitter_micros)).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_are_lost_doubled_and_delayed_each_on_its_own() {
+        let asked = Link { jitter: Duration::from_millis(20), loss: 0.1, duplicate: 0.05, ..Link::PERFECT };
+        let mut link = EmulatedLink::new(&asked, Duration::from_millis(100), 1);
+        let fates: Vec<Vec<_>> = (0..10_000).map(|_| link.carry().collect()).collect();
+        let with = |copies| fates.iter().filter(|fate| fate.len() == copies).count();
+
+        assert!((900..1100).contains(&with(0)) && (380..520).contains(&with(2)));
+        let millis = || fates.iter().flatten().map(Duration::as_millis);
+        assert_eq!((millis().min(), millis().filter(|&ms| ms < 120).max()), (Some(100), Some(119)));
+        assert!(millis().all(|ms| ms <= 120));
+    }
+}

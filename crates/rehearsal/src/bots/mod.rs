@@ -1,0 +1,155 @@
+//! Players that follow a scenario. They speak only the players' protocol, through the client library.
+//!
+//! ```text
+//! Mind ──intent──▶ Session ──▶ emulated link ──▶ Watch ──▶ socket
+//!  ▲                  ▲                            ▲         │
+//!  └───own place──────┴─────── emulated link ◀─────┴─────────┘
+//! ```
+//!
+//! A process plays one part of the crowd, on a few threads that share nothing but the record.
+
+mod abuse;
+mod cues;
+mod huddle;
+mod link;
+mod mind;
+mod player;
+mod role;
+mod seating;
+mod steering;
+mod switchboard;
+#[cfg(test)]
+mod tests;
+mod troupe;
+mod watch;
+mod wheel;
+
+use std::io;
+use std::num::NonZero;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use quayside_client::transport::{Route, Transport, Trust};
+use quayside_wire::{TicketIssuer, Time};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::record::Record;
+use crate::scenario::Scenario;
+use role::Role;
+pub use seating::GateChoice;
+use seating::Seating;
+use troupe::Troupe;
+use watch::Scribe;
+
+/// A run that sends no more inputs than this lists them all in its record.
+const MOST_INPUTS_LISTED: f64 = 2e6;
+
+/// All that a process of bots needs to know.
+#[derive(Clone, Debug)]
+pub struct Performance {
+    pub scenario: Scenario,
+    /// In the same order for every part.
+    pub gates: Vec<Route>,
+    pub trust: Trust,
+    pub issuer: TicketIssuer,
+    pub start: Time,
+    /// Which of the crowd's `of` parts to play, from 0. With as many parts as gates, it is that gate's players.
+    pub part: u32,
+    pub of: NonZero<u32>,
+    pub players_per_connection: NonZero<u16>,
+    pub transport: Transport,
+    pub gate_choice: GateChoice,
+    /// Without one, it follows from the number of players.
+    pub threads: Option<NonZero<usize>>,
+}
+
+impl Performance {
+    /// Plays the script, and then listens until every input has its answer, for half a minute at most.
+    /// `progress` is shown the record so far, once a second.
+    pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
+        let (clock, cast) = (Clock::start(), self.cast());
+        let scribe = Scribe::new(self.blank_record(cast.len()), self.scenario.players());
+        thread::scope(|scope| {
+            let spawn = |cast| {
+                let scribe = scribe.clone();
+                let perform = move || Troupe::new(self, cast, scribe, clock)?.perform();
+                thread::Builder::new().name("bots".into()).spawn_scoped(scope, perform)
+            };
+            let shares = cast.chunks(cast.len().div_ceil(self.threads_for(cast.len())).max(1));
+            let threads = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
+            let (mut second, mut cpu) = (0, cpu_micros());
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                thread::sleep(Duration::from_millis(20));
+                let elapsed = clock.now().since(self.start);
+                if elapsed.as_secs() > second {
+                    let (mut record, before) = (scribe.record(), std::mem::replace(&mut cpu, cpu_micros()));
+                    record.second_mut(second as usize).bot_cpu_micros += cpu - before;
+                    second = elapsed.as_secs();
+                    progress(elapsed, &record);
+                }
+            }
+            threads.into_iter().try_for_each(|thread| thread.join().expect("no bot has panicked"))
+        })?;
+        Ok(std::mem::take(&mut scribe.record()))
+    }
+
+    /// This part's players, with neighbours next to each other.
+    fn cast(&self) -> Vec<(Role, Seating)> {
+        let roles = role::deal(&self.scenario);
+        let seatings = seating::seat(&self.scenario, &roles, self.gates.len(), self.gate_choice);
+        let mut cast: Vec<_> = roles.into_iter().zip(seatings).collect();
+        cast.sort_by_key(|(role, seating)| (seating.district, role.player));
+
+        let (of, gates, players) = (self.of.get() as usize, self.gates.len(), cast.len());
+        let part_of = |nth: usize, seating: &Seating| match gates % of {
+            0 => seating.district * of / gates,
+            _ => nth * of / players,
+        };
+        let ours =
+            cast.into_iter().enumerate().filter(|(nth, it)| part_of(*nth, &it.1) == self.part as usize);
+        ours.map(|(_, player)| player).collect()
+    }
+
+    /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
+    fn threads_for(&self, players: usize) -> usize {
+        let players_per_thread = if self.players_per_connection.get() < 8 { 400 } else { 2500 };
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        self.threads.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
+    }
+
+    fn blank_record(&self, players: usize) -> Record {
+        let crowds = self.scenario.crowds.iter();
+        let inputs_per_s: f64 = crowds.map(|crowd| f64::from(crowd.count) * crowd.inputs_per_s).sum();
+        Record {
+            parts: vec![self.part],
+            of: self.of.get(),
+            start: self.start,
+            transport: format!("{:?}", self.transport).to_lowercase(),
+            players_per_connection: self.players_per_connection.get().into(),
+            players_wanted: players as u32,
+            lists_every_input: inputs_per_s * self.scenario.duration.as_secs_f64() <= MOST_INPUTS_LISTED,
+            // Which strangers a part saw in a tick takes a few kilobytes to say, so many parts take turns.
+            strangers_stride: if self.of.get() <= 4 { 1 } else { self.of.get() },
+            ..Record::default()
+        }
+    }
+}
+
+/// The computer's clock as it was at the start, carried on so that it never jumps.
+#[derive(Clone, Copy, Debug)]
+struct Clock(Time, Instant);
+
+impl Clock {
+    fn start() -> Clock {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970");
+        Clock(Time::default() + wall, Instant::now())
+    }
+
+    fn now(self) -> Time {
+        self.0 + self.1.elapsed()
+    }
+}
+
+fn cpu_micros() -> u64 {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().as_micros() as u64
+}

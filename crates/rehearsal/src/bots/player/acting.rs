@@ -1,0 +1,168 @@
+//! What a player does in its moment of each tick.
+
+use std::io;
+
+use quayside_wire::{Seat, Stamped, Time, Up};
+use quayside_world::{BodyId, Intent, TICKS_PER_SECOND, Tick};
+
+use super::{Player, uptime};
+use crate::bots::abuse;
+use crate::bots::switchboard::Switchboard;
+use crate::bots::troupe::Backstage;
+use crate::bots::watch::Witness;
+use crate::record::{Band, Exact};
+use crate::scenario::{Abuse, Deed, Line, Scenario};
+
+/// About this many glimpses and exact queries in a run, over the whole crowd.
+const SAMPLES: f64 = 3000.0;
+const MOST_SAMPLES_PER_S: f64 = 20.0;
+
+impl Player {
+    /// `moment` is when this was due.
+    pub(super) fn follow_script(
+        &mut self,
+        now: Time,
+        moment: Time,
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) -> io::Result<()> {
+        let start = backstage.performance.start;
+        if self.mind.is_cued(moment.since(start)) {
+            self.take_cues(now, moment, board, backstage)?;
+        }
+        let is_playing = self.session.is_seated() || self.old_hookup.is_some();
+        let body = self.session.body().filter(|_| is_playing);
+        let Some(witness) = self.witness.as_mut().filter(|witness| Some(witness.body()) == body) else {
+            return Ok(());
+        };
+        witness.tick(now, &mut backstage.watch);
+
+        // It hears the beat by its own clock.
+        let believed = Time(moment.0.saturating_add_signed(self.clock_error_micros));
+        let intent = self.mind.decide(believed.since(start), || witness.place(now));
+        if self.writes_own_inputs || !self.mind.directions().abuses.is_empty() {
+            self.misbehave(now, intent, board, backstage);
+        } else if let Some(intent) = intent {
+            self.act(now, intent, backstage);
+        }
+        self.sample(now, backstage);
+        Ok(())
+    }
+
+    fn take_cues(
+        &mut self,
+        now: Time,
+        moment: Time,
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) -> io::Result<()> {
+        let performance = backstage.performance;
+        let place = self.witness.as_mut().and_then(|witness| witness.place(now));
+        for deed in self.mind.take_cues(&performance.scenario, moment.since(performance.start), place) {
+            match deed {
+                Deed::Line(Line::Reconnect { after }) => self.drop_out(now + after, board),
+                Deed::Line(Line::Leave { rejoin_after }) => self.leave(now, rejoin_after),
+                Deed::Line(Line::Abuse(abuse)) => self.turn_hostile(abuse),
+                _ => {}
+            }
+        }
+        self.follow_directions(now, board, backstage)
+    }
+
+    /// Makes the link what the cues that hold say it is.
+    pub(super) fn follow_directions(
+        &mut self,
+        now: Time,
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) -> io::Result<()> {
+        self.link.direct(self.mind.directions());
+        if self.mind.directions().stalled {
+            self.held.get_or_insert_default();
+        } else if let Some(held) = self.held.take() {
+            self.attendance.bear_with_gate(now + 2 * self.link.longest());
+            held.iter().try_for_each(|(due, bytes)| self.handle(now, due, bytes, board, backstage))?;
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, now: Time, intent: Intent, backstage: &mut Backstage) {
+        if let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) {
+            let band = Band::of(self.link.delay());
+            witness.ledger.made(now, acted.input, band, acted.lead > 0, &mut backstage.watch);
+        }
+    }
+
+    /// Now and then, notes who it is shown, and asks for the exact state of its own body or of any.
+    fn sample(&mut self, now: Time, backstage: &Backstage) {
+        if self.rng.f32() >= backstage.sampling {
+            return;
+        }
+        let Some(witness) = self.witness.as_mut().filter(|witness| witness.ledger.honest) else { return };
+        witness.start_glimpse(now, &backstage.watch);
+
+        let Some(last_final) = witness.last_final().filter(|_| self.question.is_none()) else { return };
+        let tick = last_final - (self.rng.u64(..256) >> self.rng.u32(..8));
+        let anyone = BodyId(self.rng.u32(1..=backstage.performance.scenario.players()));
+        let body = if self.rng.bool() { witness.body() } else { anyone };
+        let question = Exact { asked: now, tick, body, answered: false, state: None };
+        self.question = self.session.ask_exact(tick, body).then(|| Box::new(question));
+    }
+
+    fn misbehave(
+        &mut self,
+        now: Time,
+        intent: Option<Intent>,
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) {
+        let abuses = self.mind.directions().abuses.clone();
+        self.writes_own_inputs |= abuse::writes_own_inputs(&abuses);
+        let Some(present) = self.session.tick(uptime(now)) else { return };
+        if self.writes_own_inputs {
+            let count = if abuses.contains(&Abuse::Flood) {
+                abuse::flood_in(present)
+            } else {
+                intent.is_some().into()
+            };
+            for nth in 0..count {
+                let stamp = abuse::stamp(&abuses, present, &mut self.rng);
+                let at = Time(now.0 + nth * 1_000_000 / TICKS_PER_SECOND / count);
+                self.send_own_input(at, stamp, intent.unwrap_or(self.mind.held_intent()), backstage);
+            }
+        } else if let Some(intent) = intent {
+            self.act(now, intent, backstage);
+        }
+        for abuse in abuses {
+            let Some(ledger) = self.witness.as_ref().map(|witness| &witness.ledger) else { return };
+            let (rng, packet) = (&mut self.rng, &mut backstage.packet);
+            packet.clear();
+            match abuse {
+                Abuse::Garbage => abuse::garbage(rng, packet),
+                Abuse::Forge => abuse::forge(ledger.body(), ledger.next_number(), present, rng, packet),
+                Abuse::Replay => {
+                    let old = ledger.answered().nth(rng.usize(..32));
+                    old.inspect(|&number| abuse::replay(ledger.body(), number, present, rng, packet));
+                }
+                Abuse::Deaf => self.go_deaf(board),
+                Abuse::Flood | Abuse::Future | Abuse::Stale => {}
+            }
+            self.send_packet(now, self.hookup, backstage);
+        }
+    }
+
+    fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, backstage: &mut Backstage) {
+        let Some(Witness { ledger, .. }) = &mut self.witness else { return };
+        let input = Stamped { number: ledger.next_number(), tick, intent };
+        ledger.made(at, input, Band::of(self.link.delay()), false, &mut backstage.watch);
+        backstage.packet.clear();
+        Up::encode_inputs(Seat(0), ledger.body(), [input].into_iter(), &mut backstage.packet);
+        self.send_packet(at, self.hookup, backstage);
+    }
+}
+
+/// The chance that a player samples in a tick.
+pub fn sampling(scenario: &Scenario) -> f32 {
+    let per_s = (SAMPLES / scenario.duration.as_secs_f64()).min(MOST_SAMPLES_PER_S);
+    ((per_s / f64::from(scenario.players())).min(0.5) / TICKS_PER_SECOND as f64) as f32
+}

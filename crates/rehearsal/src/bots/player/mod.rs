@@ -1,0 +1,156 @@
+//! One bot: a mind, a session, the link between it and the socket, and a witness to what crosses that.
+
+mod acting;
+mod attendance;
+mod traffic;
+
+use std::io;
+use std::time::Duration;
+
+use fastrand::Rng;
+use quayside_client::Session;
+use quayside_wire::{Area, Ticket, Time};
+use quayside_world::TICKS_PER_SECOND;
+
+use super::link::EmulatedLink;
+use super::mind::Mind;
+use super::role::Role;
+use super::seating::Seating;
+use super::switchboard::{Hookup, Switchboard};
+use super::troupe::Backstage;
+use super::watch::{Watch, Witness};
+use super::wheel::Slot;
+use crate::record::{Exact, mix};
+pub use acting::sampling;
+use attendance::Attendance;
+
+/// What a player has coming.
+#[derive(Clone, Copy, Debug)]
+pub enum Due {
+    /// Its moment in a tick.
+    Tick,
+    /// Its session has something to do before that.
+    Wake,
+    /// A packet has come through its link, to the socket or to the player.
+    Up(Hookup),
+    Down(Hookup),
+    /// So has the news that the connection has ended, at the gate's end or at its own.
+    Closed(Hookup),
+    HangUp(Hookup),
+}
+
+#[derive(Debug)]
+pub struct Player {
+    /// Its place in its troupe.
+    index: u32,
+    /// Its moment in the script's first tick, and how many ticks it has had.
+    first_moment: Time,
+    ticks: u64,
+    wake_at: Time,
+    clock_error_micros: i64,
+    mind: Mind,
+    session: Session,
+    link: EmulatedLink,
+    hookup: Option<Hookup>,
+    /// While it moves to another gate, the one that still serves it.
+    old_hookup: Option<Hookup>,
+    /// What a stall is holding back.
+    held: Option<Box<Slot<Due>>>,
+    witness: Option<Witness>,
+    attendance: Box<Attendance>,
+    /// It has numbered inputs behind its session's back, and has to go on so while it has this body.
+    writes_own_inputs: bool,
+    question: Option<Box<Exact>>,
+    rng: Rng,
+}
+
+impl Player {
+    pub fn new(index: u32, role: &Role, seating: &Seating, backstage: &mut Backstage) -> Player {
+        let performance = backstage.performance;
+        let expires = backstage.end + Duration::from_secs(3600);
+        let ticket = Ticket { player: role.player, area: Area::Rect(seating.area), expires };
+        let mut session = Session::new(&performance.issuer.issue(&ticket));
+        session.set_clock_error(role.clock_error_micros);
+        let first_moment = performance.start + role.phase;
+        backstage.schedule(first_moment, index, Due::Tick, &[]);
+        Player {
+            index,
+            first_moment,
+            ticks: 0,
+            wake_at: Time::NEVER,
+            clock_error_micros: role.clock_error_micros,
+            mind: Mind::new(&performance.scenario, role),
+            session,
+            link: EmulatedLink::new(
+                &performance.scenario.crowds[role.crowd].link,
+                role.delay,
+                mix(role.seed),
+            ),
+            hookup: None,
+            old_hookup: None,
+            held: None,
+            witness: None,
+            attendance: Box::new(Attendance::new(performance, role, seating.district)),
+            writes_own_inputs: false,
+            question: None,
+            rng: Rng::with_seed(mix(!role.seed)),
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Time,
+        due: Due,
+        bytes: &[u8],
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) -> io::Result<()> {
+        match (due, &mut self.held) {
+            (Due::Tick, _) => self.tick(now, board, backstage)?,
+            (Due::Wake, _) => self.wake_at = Time::NEVER,
+            (_, Some(held)) => held.push(due, bytes),
+            (Due::Up(hookup), None) => {
+                self.put_on_socket(now, hookup, bytes, board, &mut backstage.watch);
+                return Ok(());
+            }
+            (Due::Down(hookup), None) => self.hear(now, hookup, bytes, board, backstage)?,
+            (Due::Closed(hookup), None) => self.notice_loss(hookup),
+            (Due::HangUp(hookup), None) => board.hang_up(hookup, bytes),
+        }
+        self.transmit(now, backstage);
+        Ok(())
+    }
+
+    fn tick(&mut self, now: Time, board: &mut Switchboard, backstage: &mut Backstage) -> io::Result<()> {
+        let moment = self.next_moment();
+        self.ticks += 1;
+        backstage.schedule(self.next_moment(), self.index, Due::Tick, &[]);
+        if moment < backstage.end {
+            backstage.watch.behind_script(now.since(moment));
+            self.follow_script(now, moment, board, backstage)?;
+        } else if self.mind.end_script() {
+            self.follow_directions(now, board, backstage)?;
+            self.stop_coming_and_going(now);
+        }
+        self.attend(now, board, backstage)
+    }
+
+    fn next_moment(&self) -> Time {
+        Time(self.first_moment.0 + self.ticks * 1_000_000 / TICKS_PER_SECOND)
+    }
+
+    /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.
+    pub fn is_settled(&self) -> bool {
+        let is_answered = self.session.unanswered() == 0 && self.question.is_none();
+        !self.is_at_the_door() && (is_answered || !self.attendance.is_honest())
+    }
+
+    pub fn bow_out(mut self, watch: &mut Watch) {
+        self.close_life(None, watch);
+    }
+}
+
+/// A session takes any clock that does not jump.
+fn uptime(now: Time) -> Duration {
+    Duration::from_micros(now.0)
+}

@@ -1,0 +1,160 @@
+//! The way of a packet between a player's session and the socket.
+
+use std::io;
+
+use quayside_client::Event;
+use quayside_client::transport::Transport;
+use quayside_wire::{Down, Finding, FrameWriter, MAX_DATAGRAM, Time, Up, envelopes};
+use quayside_world::StateSum;
+
+use super::{Due, Player, uptime};
+use crate::bots::switchboard::{Hookup, Switchboard};
+use crate::bots::troupe::Backstage;
+use crate::bots::watch::Watch;
+use crate::record::{Announced, BreachKind};
+
+/// What a packet costs on the wire beyond its messages, on a connection of the player's own.
+fn overhead_bytes(transport: Transport) -> usize {
+    match transport {
+        // IPv4 20, UDP 8, QUIC's header 11 and tag 16, an acknowledgement 13, the datagram's framing 4.
+        Transport::WebTransport => 72,
+        // IPv4 20, TCP with timestamps 32, TLS 22, the WebSocket's framing 4.
+        Transport::WebSocket => 78,
+    }
+}
+
+impl Player {
+    /// Puts what the session has to say on the link, and sees that it is woken for the next.
+    pub(super) fn transmit(&mut self, now: Time, backstage: &mut Backstage) {
+        let Some(hookup) = self.hookup else { return };
+        backstage.packet.clear();
+        while self.session.transmit(uptime(now), hookup.seat, &mut backstage.packet) {
+            self.send_packet(now, Some(hookup), backstage);
+        }
+        if let Some(old) = self.old_hookup
+            && self.session.transmit_to_old_gate(uptime(now), old.seat, &mut backstage.packet)
+        {
+            self.send_packet(now, Some(old), backstage);
+        }
+        // The wheel rounds down, and a session that is woken early does nothing.
+        let wake =
+            Time(u64::try_from(self.session.next_wake().as_micros()).unwrap_or(u64::MAX).saturating_add(999));
+        if now.0 + 999 < wake.0 && wake < self.wake_at.min(self.next_moment()) {
+            self.wake_at = wake;
+            backstage.schedule(wake, self.index, Due::Wake, &[]);
+        }
+    }
+
+    /// Takes the packet that has been built backstage.
+    pub(super) fn send_packet(&mut self, now: Time, hookup: Option<Hookup>, backstage: &mut Backstage) {
+        if let Some(hookup) = hookup.filter(|_| !backstage.packet.is_empty()) {
+            backstage.carry(now, self.link.carry(), self.index, Due::Up(hookup));
+        }
+    }
+
+    pub(super) fn put_on_socket(
+        &mut self,
+        now: Time,
+        hookup: Hookup,
+        packet: &[u8],
+        board: &mut Switchboard,
+        watch: &mut Watch,
+    ) {
+        let (true, Some(witness)) = (board.send(hookup, packet), &mut self.witness) else { return };
+        for message in envelopes(packet).flatten().flat_map(Up::decode) {
+            if let Up::Inputs { body, inputs } = message
+                && body == witness.body()
+            {
+                witness.ledger.sent(now, inputs.iter().map(|input| input.number), watch);
+            }
+        }
+    }
+
+    /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
+    /// Of a frame the session needs only that it came, so an empty one goes in its place.
+    pub fn overhear(&mut self, now: Time, hookup: Hookup, packet: &[u8], backstage: &mut Backstage) {
+        let delays = self.link.carry();
+        let first_copy = delays.clone().min().filter(|_| self.held.is_none());
+        let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
+        backstage.packet.clear();
+        for envelope in envelopes(packet).flatten() {
+            match Down::decode(envelope) {
+                Ok(Some(Down::Frame(frame))) => {
+                    drop(FrameWriter::new(hookup.seat, [0, 0], &mut backstage.packet));
+                    self.note_frame(now, hookup, &backstage.watch);
+                    if let Some(witness) = &mut self.witness {
+                        witness.frame(now, frame, known_from, &mut backstage.watch);
+                    }
+                }
+                Ok(Some(message)) => {
+                    backstage.packet.extend_from_slice(envelope.bytes);
+                    self.witness_message(now, message, &mut backstage.watch);
+                }
+                Ok(None) => {}
+                Err(error) => backstage.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
+            }
+        }
+        if let Some(witness) = &mut self.witness {
+            let overhead = overhead_bytes(backstage.performance.transport);
+            witness.add_bytes(packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead);
+        }
+        backstage.carry(now, delays, self.index, Due::Down(hookup));
+    }
+
+    fn witness_message(&mut self, now: Time, message: Down, watch: &mut Watch) {
+        match (message, &mut self.witness) {
+            (Down::Answers(answers), Some(witness)) => {
+                answers
+                    .into_iter()
+                    .for_each(|(number, answer)| witness.ledger.answer(now, number, answer, watch));
+            }
+            (Down::Left { .. } | Down::Close(_), Some(witness)) => witness.look_away(),
+            (Down::Welcome(welcome), _) => self.note_welcome(now, &welcome, watch),
+            (Down::Pong(pong), _) => watch.hear_pong(now, &pong),
+            (Down::Exact { tick, finding: Finding::Found(digest, _), .. }, _) => {
+                watch.record().note_announced(tick, Announced { digest, first_heard: now });
+            }
+            _ => {}
+        }
+    }
+
+    /// A packet has come through the link.
+    pub(super) fn hear(
+        &mut self,
+        now: Time,
+        hookup: Hookup,
+        packet: &[u8],
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) -> io::Result<()> {
+        if ![self.hookup, self.old_hookup].contains(&Some(hookup)) {
+            return Ok(());
+        }
+        let mut news = Vec::new();
+        let routine = |event: &Event| matches!(event, Event::Frame(_) | Event::Answered { .. });
+        self.session
+            .receive(uptime(now), packet, |event| news.extend(Some(event).filter(|event| !routine(event))))
+            .expect("only what could be read was passed on");
+        for event in news {
+            match event {
+                Event::Exact { finding, .. } => self.close_question(Some(finding), &backstage.watch),
+                event => self.on_news(now, event, board, backstage)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_question(&mut self, finding: Option<Finding>, watch: &Watch) {
+        let Some(mut question) = self.question.take() else { return };
+        question.answered = matches!(finding, Some(Finding::Found(..) | Finding::Absent));
+        if let Some(Finding::Found(_, body)) = finding {
+            question.state = Some(StateSum::of(&[body]));
+        }
+        watch.record().exact.push(*question);
+    }
+
+    /// The connection has ended at the socket. The player learns that after all that came before it.
+    pub fn lose(&mut self, now: Time, hookup: Hookup, backstage: &mut Backstage) {
+        backstage.schedule(now + self.link.longest(), self.index, Due::Closed(hookup), &[]);
+    }
+}

@@ -1,0 +1,133 @@
+//! Deals out a scenario's roles. Every process of bots deals the same ones from the seed, and plays its part.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use quayside_wire::{PlayerId, TICK};
+
+use crate::record::mix;
+use crate::scenario::{Crowd, Deed, Line, Link, MAX_INPUTS_PER_S, Scenario};
+
+/// All that the seed decides about one player.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Role {
+    pub player: PlayerId,
+    /// An index into the scenario's crowds.
+    pub crowd: usize,
+    pub joins: Duration,
+    pub inputs_per_s: f64,
+    /// One way, without jitter.
+    pub delay: Duration,
+    pub clock_error_micros: i64,
+    /// When in each tick it makes up its mind. People do not wait for a tick to start.
+    pub phase: Duration,
+    /// The cues that picked it, in order of time, as indices into its crowd's.
+    pub cues: Vec<usize>,
+    /// For what it decides as it plays.
+    pub seed: u64,
+}
+
+impl Role {
+    pub fn may_abuse(&self, scenario: &Scenario) -> bool {
+        let cues = &scenario.crowds[self.crowd].cues;
+        self.cues.iter().any(|&cue| matches!(cues[cue].deed, Deed::Line(Line::Abuse(_))))
+    }
+}
+
+/// Players are numbered from 1, crowd after crowd.
+pub fn deal(scenario: &Scenario) -> Vec<Role> {
+    let mut roles = Vec::new();
+    for (index, crowd) in scenario.crowds.iter().enumerate() {
+        let seed = mix(mix(scenario.seed) ^ index as u64);
+        roles.extend(deal_crowd(crowd, index, roles.len() as u64 + 1, seed));
+    }
+    roles
+}
+
+fn deal_crowd(crowd: &Crowd, index: usize, first_player: u64, seed: u64) -> Vec<Role> {
+    let mut rng = Rng::with_seed(seed);
+    let mut rates = rates(crowd);
+    rng.shuffle(&mut rates);
+    let joining = *crowd.joins.end() - *crowd.joins.start();
+    let clock_error = crowd.clock_error.as_micros() as i64;
+    let role = |(nth, inputs_per_s): (u32, f64)| Role {
+        player: PlayerId(first_player + u64::from(nth)),
+        crowd: index,
+        joins: *crowd.joins.start() + joining * nth / crowd.count,
+        inputs_per_s,
+        delay: draw_delay(&crowd.link, &mut rng),
+        clock_error_micros: rng.i64(-clock_error..=clock_error),
+        phase: TICK.mul_f64(rng.f64()),
+        cues: Vec::new(),
+        seed: rng.u64(..),
+    };
+    let mut roles: Vec<Role> = (0..).zip(rates).map(role).collect();
+
+    let mut by_time: Vec<_> = crowd.cues.iter().enumerate().collect();
+    by_time.sort_by_key(|(_, cue)| cue.at);
+    for (index, cue) in by_time {
+        let picked = (cue.share * f64::from(crowd.count)).round() as usize;
+        let mut rng = Rng::with_seed(mix(seed ^ index as u64));
+        rng.choose_multiple(roles.iter_mut(), picked).into_iter().for_each(|role| role.cues.push(index));
+    }
+    roles
+}
+
+/// Busiest first. What is clipped off the busiest is not given to the others.
+fn rates(crowd: &Crowd) -> Vec<f64> {
+    let weights: Vec<f64> = (1..=crowd.count).map(|rank| f64::from(rank).powf(-crowd.input_skew)).collect();
+    let scale = crowd.inputs_per_s * f64::from(crowd.count) / weights.iter().sum::<f64>();
+    weights.iter().map(|weight| (weight * scale).min(MAX_INPUTS_PER_S)).collect()
+}
+
+/// The log-normal has the farther end of the range two deviations out. Its two halves are cut off at the
+/// ends separately, so that the median stays where it was asked to be.
+fn draw_delay(link: &Link, rng: &mut Rng) -> Duration {
+    let (least, most) = (*link.delay.start(), *link.delay.end());
+    let Some(median) = link.median else { return least + (most - least).mul_f64(rng.f64()) };
+    let log_ratio = |end: Duration| (end.as_secs_f64().max(1e-3) / median.as_secs_f64().max(1e-3)).ln();
+    let deviation = log_ratio(least).abs().max(log_ratio(most)) / 2.0;
+    let end = log_ratio(if rng.bool() { least } else { most });
+    let inside = (0..100).map(|_| normal(rng).abs() * deviation).find(|&draw| draw <= end.abs());
+    median.mul_f64(inside.unwrap_or(0.0).copysign(end).exp()).clamp(least, most)
+}
+
+/// Box and Muller (1958).
+fn normal(rng: &mut Rng) -> f64 {
+    (-2.0 * (1.0 - rng.f64()).ln()).sqrt() * (std::f64::consts::TAU * rng.f64()).cos()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bots::tests::scenario;
+
+    #[test]
+    fn a_crowd_gets_the_delays_rates_and_shares_that_it_asked_for() {
+        let scenario = scenario(
+            r#"count = 4000
+            spawn = "pit"
+            join_s = [2, 6]
+            inputs_per_s = 10
+            input_skew = 0.5
+            link = { delay_ms = [15, 300], median_ms = 60 }
+            cues = [{ at_s = 9, do = "stall", share = 0.5 }, { at_s = 1, do = "idle", share = 0.5 }]"#,
+        );
+        let roles = deal(&scenario);
+        assert_eq!(roles, deal(&scenario));
+        assert_ne!(roles, deal(&Scenario { seed: 99, ..scenario }));
+
+        let count = |test: &dyn Fn(&Role) -> bool| roles.iter().filter(|role| test(role)).count();
+        assert_eq!(count(&|role| (15..300).contains(&role.delay.as_millis())), 4000);
+        assert!((1900..2100).contains(&count(&|role| role.delay.as_millis() < 60)));
+        assert!(count(&|role| role.delay.as_millis() > 250) > 30);
+        assert_eq!(count(&|role| role.joins.as_secs() == 3), 1000);
+        assert_eq!(count(&|role| role.cues.contains(&0)), 2000);
+        assert!((900..1100).contains(&count(&|role| role.cues == [1, 0])));
+
+        let mut rates: Vec<_> = roles.iter().map(|role| role.inputs_per_s).collect();
+        rates.sort_by(|a, b| b.total_cmp(a));
+        assert_eq!(rates[0], 30.0);
+        assert!((rates[999] / rates[3999] - 2.0).abs() < 1e-9);
+    }
+}

@@ -1,0 +1,168 @@
+//! One thread's connections, and who sits where on each.
+
+use std::io;
+use std::time::Duration;
+
+use quayside_client::transport::{ConnectionId, Event, Hub, Transport};
+use quayside_wire::{MAX_BATCH, MAX_DATAGRAM, Seat, Time};
+use rustc_hash::FxHashMap;
+
+use super::Performance;
+
+/// A shared connection that has been silent for this long gets no new players: its gate may be dead.
+const SUSPECT_AFTER: Duration = Duration::from_millis(500);
+
+/// A seat on a connection. Neither is ever used again, so one that is over does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hookup {
+    connection: ConnectionId,
+    pub seat: Seat,
+}
+
+#[derive(Debug)]
+pub struct Line {
+    connection: ConnectionId,
+    gate: usize,
+    shared: bool,
+    /// Each seat's player, by its place in the troupe, until it hangs up.
+    seats: Vec<Option<u32>>,
+    seated: u16,
+    heard: Time,
+    /// What its players have sent since the last flush, if it is shared.
+    outbox: Vec<u8>,
+}
+
+impl Line {
+    /// None for a seat that was never given out, and `Some(None)` for one that is over.
+    pub fn player_at(&self, seat: Seat) -> Option<Option<(u32, Hookup)>> {
+        let player = self.seats.get(usize::from(seat.0))?;
+        Some(player.map(|player| (player, Hookup { connection: self.connection, seat })))
+    }
+
+    pub fn players(&self) -> impl Iterator<Item = (u32, Hookup)> {
+        (0..self.seats.len()).filter_map(|seat| self.player_at(Seat(seat as u16))?)
+    }
+}
+
+pub struct Switchboard<'a> {
+    performance: &'a Performance,
+    hub: Hub,
+    lines: FxHashMap<ConnectionId, Line>,
+    /// The shared lines, oldest first.
+    shared: Vec<ConnectionId>,
+    pub most_lines: usize,
+}
+
+impl<'a> Switchboard<'a> {
+    pub fn new(performance: &'a Performance) -> io::Result<Switchboard<'a>> {
+        let hub = Hub::dialling(&performance.trust)?;
+        Ok(Switchboard { performance, hub, lines: FxHashMap::default(), shared: Vec::new(), most_lines: 0 })
+    }
+
+    pub fn connect(&mut self, now: Time, player: u32, gate: usize, alone: bool) -> io::Result<Hookup> {
+        let room = self.performance.players_per_connection.get();
+        let shared = !alone && room > 1;
+        let has_room = |line: &Line| {
+            let serves = line.gate == gate && now.since(line.heard) < SUSPECT_AFTER;
+            shared && serves && line.seated < room && line.seats.len() < usize::from(u16::MAX)
+        };
+        let connection = match self.shared.iter().rfind(|connection| has_room(&self.lines[connection])) {
+            Some(&connection) => connection,
+            None => self.dial(now, gate, shared)?,
+        };
+        let line = self.lines.get_mut(&connection).expect("it was just found or dialled");
+        line.seats.push(Some(player));
+        line.seated += 1;
+        self.hub.admit(connection, line.seated.into());
+        Ok(Hookup { connection, seat: Seat(line.seats.len() as u16 - 1) })
+    }
+
+    fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
+        let connection = self.hub.dial(&self.performance.gates[gate], self.performance.transport)?;
+        let line =
+            Line { connection, gate, shared, seats: Vec::new(), seated: 0, heard: now, outbox: Vec::new() };
+        self.lines.insert(connection, line);
+        self.shared.extend(shared.then_some(connection));
+        self.most_lines = self.most_lines.max(self.lines.len());
+        Ok(connection)
+    }
+
+    /// Says whether it went.
+    pub fn send(&mut self, hookup: Hookup, packet: &[u8]) -> bool {
+        let most = if self.performance.transport == Transport::WebSocket { MAX_BATCH } else { MAX_DATAGRAM };
+        let Some(line) = self.lines.get_mut(&hookup.connection) else { return false };
+        if line.seats[usize::from(hookup.seat.0)].is_none() {
+            return false;
+        }
+        if !line.shared {
+            self.hub.send(line.connection, packet);
+            return true;
+        }
+        if line.outbox.len() + packet.len() > most {
+            self.hub.send(line.connection, &line.outbox);
+            line.outbox.clear();
+        }
+        line.outbox.extend_from_slice(packet);
+        true
+    }
+
+    /// `bye` frees the seat, if others go on using its connection.
+    pub fn hang_up(&mut self, hookup: Hookup, bye: &[u8]) {
+        if self.lines.get(&hookup.connection).is_some_and(|line| line.seated > 1) {
+            self.send(hookup, bye);
+        }
+        let Some(line) = self.lines.get_mut(&hookup.connection) else { return };
+        line.seated -= u16::from(line.seats[usize::from(hookup.seat.0)].take().is_some());
+        if line.seated == 0 {
+            self.hub.close(hookup.connection, "goodbye");
+            self.lines.remove(&hookup.connection);
+            self.shared.retain(|&connection| connection != hookup.connection);
+        }
+    }
+
+    pub fn deafen(&mut self, hookup: Hookup) {
+        self.hub.deafen(hookup.connection);
+    }
+
+    /// Does not wait. `hear` gets each packet, or none for a connection that has ended.
+    pub fn receive(&mut self, now: Time, mut hear: impl FnMut(&Line, Option<&[u8]>)) -> io::Result<()> {
+        self.hub.wait(Duration::ZERO)?;
+        self.hub.receive(|connection, event| match event {
+            Event::Opened => {}
+            Event::Message(packet) => {
+                if let Some(line) = self.lines.get_mut(&connection) {
+                    line.heard = now;
+                    hear(line, Some(packet));
+                }
+            }
+            Event::Closed(ending) => {
+                tracing::debug!("a connection ended: {ending}");
+                self.shared.retain(|&other| other != connection);
+                self.lines.remove(&connection).inspect(|line| hear(line, None));
+            }
+        });
+        Ok(())
+    }
+
+    pub fn flush(&mut self) {
+        for connection in &self.shared {
+            let line = self.lines.get_mut(connection).expect("a shared line is a line");
+            if !line.outbox.is_empty() {
+                self.hub.send(*connection, &line.outbox);
+                line.outbox.clear();
+            }
+        }
+        self.hub.flush();
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.hub.patience().is_zero()
+    }
+}
+
+impl Drop for Switchboard<'_> {
+    fn drop(&mut self) {
+        self.lines.keys().for_each(|&connection| self.hub.close(connection, "the script is over"));
+        self.hub.flush();
+    }
+}

@@ -1,0 +1,131 @@
+//! Each thing that the bots check by themselves is shown to be caught.
+
+use quayside_wire::{
+    Answer, Down, FrameWriter, PlayerId, Refusal, Seat, Stamped, Tier, View, Welcome, envelopes,
+};
+use quayside_world::{BodyId, Digest, Input, InputNumber, Intent};
+
+use super::*;
+use crate::record::ViewMark;
+
+const SCHEDULE: Schedule = Schedule { tick: Tick(100), starts: Time(1_800_000_000_000_000) };
+
+fn at(millis: u64) -> Time {
+    SCHEDULE.starts + Duration::from_millis(millis)
+}
+
+fn view(body: u32, x: u32) -> View {
+    View { body: BodyId(body), x, ..View::default() }
+}
+
+/// Bodies 1 and 2, each watched on a thread of its own.
+fn watched(play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
+    let scribe = Scribe::new(Record { start: at(0), strangers_stride: 1, ..Record::default() }, 2);
+    let mut pair = [1, 2].map(|body| {
+        let mut watch = Watch::new(scribe.clone());
+        let welcome = Welcome {
+            attempt: 1,
+            player: PlayerId(body.into()),
+            body: BodyId(body),
+            since: Tick(90),
+            last_input: InputNumber(0),
+            terms: Terms { version: 1, schedule: SCHEDULE, venue: 0 },
+        };
+        (Witness::new(&welcome, at(0), at(0), &[], &mut watch), watch)
+    });
+    play(&mut pair);
+    pair.into_iter().for_each(|(witness, mut watch)| witness.close(&mut watch));
+    scribe.record().clone()
+}
+
+/// Stamped with tick 100.
+fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
+    let number = witness.ledger.next_number();
+    let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
+    witness.ledger.made(at(0), input, Band(1), false, watch);
+    witness.ledger.sent(at(millis), [number].into_iter(), watch);
+    number
+}
+
+fn show((witness, watch): &mut (Witness, Watch), millis: u64, tier: Tier, views: &[View]) {
+    let records: Vec<_> = views.iter().copied().map(quayside_wire::Record::new).collect();
+    let mut packet = Vec::new();
+    FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(Tick(100), tier, 13, &records);
+    let Ok(Some(Down::Frame(frame))) = Down::decode(envelopes(&packet).next().unwrap().unwrap()) else {
+        panic!("a frame was written");
+    };
+    witness.frame(at(millis), frame, at(millis + 50), watch);
+}
+
+fn breaches(record: &Record) -> Vec<BreachKind> {
+    record.breaches.counts.keys().copied().collect()
+}
+
+#[test]
+fn an_input_is_counted_once_and_timed_from_its_arrival() {
+    let record = watched(|[one, _]| {
+        let [accepted, refused, _] = [60, 301, 70].map(|millis| send(one, millis));
+        show(one, 85, Tier::Own { last_input: accepted }, &[view(1, 1000)]);
+        for millis in [310, 400] {
+            one.0.ledger.answer(at(millis), refused, Answer::Refused(Refusal::Late), &mut one.1);
+            one.0.ledger.answer(at(millis - 240), accepted, Answer::Accepted(Tick(100)), &mut one.1);
+        }
+        show(one, 320, Tier::Final { digest: Digest(7) }, &[view(1, 1016)]);
+        assert_eq!((one.0.place(at(134)), one.0.place(at(135))), (None, Some(view(1, 1000).place())));
+    });
+    let total = record.total(|_, _| true);
+    let InputCounts { sent, accepted, refused, unanswered, in_window, in_window_accepted, .. } =
+        total.inputs[1];
+    assert_eq!([sent, accepted, refused, unanswered, in_window, in_window_accepted], [3, 1, 1, 1, 2, 1]);
+
+    let worst = [total.ack_extra_ms, total.input_shows_ms, total.provisional_age_ms, total.correction_cm];
+    assert_eq!(worst.map(|samples| samples.max().unwrap()), [10.0, 25.0, 85.1, 12.5]);
+    let input = Input { body: BodyId(1), number: InputNumber(1), intent: Intent::default() };
+    assert_eq!(record.accepted[&Tick(100)], Tally::of(Tick(100), &input));
+    assert!(record.lives[0].unsettled.iter().eq([3]) && record.inputs.len() == 1);
+    assert_eq!(breaches(&record), []);
+}
+
+#[test]
+fn a_wrong_answer_is_a_breach() {
+    let (accepted, late) = (Answer::Accepted(Tick(100)), Answer::Refused(Refusal::Late));
+    let cases = [
+        (1, vec![accepted, late], BreachKind::AnswerChanged),
+        (1, vec![late, accepted], BreachKind::AnswerChanged),
+        (1, vec![Answer::Accepted(Tick(101))], BreachKind::AcceptedAtOtherTick),
+        (1, vec![accepted, Answer::TooOldToTell], BreachKind::ForgottenTooSoon),
+        (2, vec![accepted], BreachKind::AcceptedUnsent),
+    ];
+    for (number, answers, breach) in cases {
+        let record = watched(|[one, _]| {
+            send(one, 60);
+            answers
+                .iter()
+                .for_each(|&answer| one.0.ledger.answer(at(70), InputNumber(number), answer, &mut one.1));
+        });
+        assert_eq!(breaches(&record), [breach]);
+    }
+}
+
+#[test]
+fn final_views_are_held_against_each_other_and_against_the_truth() {
+    // Body 513 has the same slot as body 1.
+    let seen_by_two = |digest, x| {
+        watched(|[one, two]| {
+            show(one, 320, Tier::Final { digest: Digest(7) }, &[view(1, 10), view(513, 30)]);
+            show(two, 321, Tier::Final { digest: Digest(digest) }, &[view(2, 20), view(513, x), view(1, 10)]);
+        })
+    };
+    assert_eq!(breaches(&seen_by_two(7, 31)), [BreachKind::FinalViewsDiffer]);
+    assert_eq!(breaches(&seen_by_two(8, 30)), [BreachKind::DigestsDiffer]);
+
+    let record = seen_by_two(7, 30);
+    let agrees = |truth: [View; 3]| {
+        let mark = |body| truth.iter().find(|view| view.body == body).map(|view| ViewMark::of(body, view));
+        record.final_views.iter().all(|views| views.agree_with(mark))
+    };
+    assert_eq!(breaches(&record), []);
+    assert!(agrees([view(1, 10), view(2, 20), view(513, 30)]));
+    assert!(!agrees([view(1, 10), view(2, 20), view(513, 31)]));
+    assert!(!agrees([view(1, 10), view(2, 20), view(514, 30)]));
+}

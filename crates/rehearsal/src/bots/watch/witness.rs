@@ -1,0 +1,189 @@
+//! Follows one body: what its player is sent, and what it sends.
+
+use std::time::Duration;
+
+use quayside_wire::{Frame, Grid, Scene, Section, Tier, Time, View, Welcome};
+use quayside_world::{BodyId, Digest, Place, Tick};
+
+use super::ledger::Ledger;
+use super::sight::Sight;
+use super::{Watch, millis_between};
+use crate::bots::steering::point;
+use crate::record::{Glimpse, GlimpsedFrame, Life};
+use crate::scenario::Abuse;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// A grid that has not come for this long is counted as a gap without waiting for it.
+const GRID_OVERDUE: Duration = Duration::from_secs(4);
+
+#[derive(Debug)]
+pub struct Witness {
+    pub ledger: Ledger,
+    sight: Sight,
+    last_final: Tick,
+    /// Since the first frame on the present connection.
+    reception: Option<Reception>,
+    /// Since the start of the second that `reception` is counting.
+    bytes: u64,
+    glimpse: Option<Box<Glimpse>>,
+    pub life: Box<Life>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Reception {
+    counted_to: Time,
+    last_grid: Time,
+    cells: usize,
+}
+
+impl Witness {
+    pub fn new(welcome: &Welcome, asked: Time, now: Time, abuses: &[Abuse], watch: &mut Watch) -> Witness {
+        watch.hear_terms(welcome.terms);
+        let life = Life {
+            player: welcome.player,
+            body: welcome.body,
+            since: welcome.since,
+            asked,
+            admitted: now,
+            asked_to_leave: None,
+            left: None,
+            abuses: abuses.to_vec(),
+            accepted: Default::default(),
+            unsettled: Default::default(),
+            bytes_received: 0,
+            time_in: Duration::ZERO,
+        };
+        Witness {
+            ledger: Ledger::new(welcome.body, welcome.last_input, abuses.is_empty()),
+            sight: Sight::default(),
+            last_final: Tick::OPENING,
+            reception: None,
+            bytes: 0,
+            glimpse: None,
+            life: Box::new(life),
+        }
+    }
+
+    pub fn body(&self) -> BodyId {
+        self.ledger.body()
+    }
+
+    /// Where the player believes that it stands.
+    pub fn place(&mut self, now: Time) -> Option<Place> {
+        self.sight.place(now)
+    }
+
+    pub fn last_final(&self) -> Option<Tick> {
+        Some(self.last_final).filter(|&tick| tick > Tick::OPENING)
+    }
+
+    pub fn add_bytes(&mut self, bytes: usize) {
+        self.bytes += bytes as u64;
+    }
+
+    /// The player may steer by it from `known_from`.
+    pub fn frame(&mut self, now: Time, frame: Frame, known_from: Time, watch: &mut Watch) {
+        self.reception.get_or_insert(Reception { counted_to: now, last_grid: now, cells: 0 });
+        for section in frame.sections() {
+            match section {
+                Section::Scene(scene) => self.scene(now, scene, known_from, watch),
+                Section::Grid(grid) => self.grid(now, grid, watch),
+            }
+        }
+    }
+
+    fn scene(&mut self, now: Time, scene: Scene, known_from: Time, watch: &mut Watch) {
+        let own = || scene.views().next().filter(|view| view.body == self.body());
+        match scene.tier {
+            Tier::Own { last_input } => {
+                let Some(own) = own() else { return };
+                self.ledger.show(now, scene.tick, last_input, watch);
+                if self.sight.see(scene.tick, own.place(), known_from) && self.ledger.honest {
+                    watch.counts.own_provisional += 1;
+                    watch.samplers.provisional_age_ms.record(millis_between(watch.start_of(scene.tick), now));
+                }
+            }
+            Tier::Final { digest } => self.final_scene(now, scene, digest, own(), watch),
+            Tier::Others => {}
+        }
+        if self.glimpse.is_some() {
+            self.add_to_glimpse(scene, watch);
+        }
+    }
+
+    fn final_scene(&mut self, now: Time, scene: Scene, digest: Digest, own: Option<View>, watch: &mut Watch) {
+        watch.counts.final_views += scene.views().len() as u64;
+        watch.finals.compare(now, scene.tick, digest, scene.views());
+        let Some(own) = own.filter(|_| scene.tick > self.last_final) else { return };
+        self.last_final = scene.tick;
+        if self.ledger.honest {
+            watch.counts.own_final += 1;
+            watch.samplers.final_age_ms.record(millis_between(watch.start_of(scene.tick), now));
+            if let Some(first) = self.sight.first_place_in(scene.tick) {
+                let moved = Place { x: own.place().x - first.x, y: own.place().y - first.y };
+                watch.samplers.correction_cm.record(f64::from(point(moved).length()) * 100.0);
+            }
+        }
+    }
+
+    fn grid(&mut self, now: Time, grid: Grid, watch: &mut Watch) {
+        let Some(reception) = self.reception.as_mut().filter(|_| self.ledger.honest) else { return };
+        reception.cells += grid.cells().len();
+        if reception.cells >= grid.shape.cells() {
+            watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
+            (reception.last_grid, reception.cells) = (now, reception.cells - grid.shape.cells());
+        }
+    }
+
+    /// Once a tick, while the player is in and connected.
+    pub fn tick(&mut self, now: Time, watch: &mut Watch) {
+        let Some(reception) = &mut self.reception else { return };
+        watch.counts.player_ticks += u64::from(self.ledger.honest);
+        let span = now.since(reception.counted_to);
+        if span < SECOND {
+            return;
+        }
+        if self.ledger.honest {
+            watch.samplers.kbit.record(self.bytes as f64 * 0.008 / span.as_secs_f64());
+            if now.since(reception.last_grid) > GRID_OVERDUE {
+                watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
+            }
+        }
+        reception.counted_to = now;
+        self.life.time_in += span;
+        self.life.bytes_received += std::mem::take(&mut self.bytes);
+    }
+
+    /// Notes everyone who is shown in a few ticks, starting soon.
+    pub fn start_glimpse(&mut self, now: Time, watch: &Watch) {
+        let Some(schedule) = watch.schedule().filter(|_| self.reception.is_some()) else { return };
+        let first = schedule.tick_at(now) + 3;
+        let empty = |tick| GlimpsedFrame { tick, provisional: Vec::new(), fin: Vec::new() };
+        let frames = first.through(first + (Glimpse::TICKS - 1)).map(empty).collect();
+        let glimpse = Glimpse { body: self.body(), frames };
+        self.glimpse.get_or_insert(Box::new(glimpse));
+    }
+
+    fn add_to_glimpse(&mut self, scene: Scene, watch: &Watch) {
+        let Some(glimpse) = &mut self.glimpse else { return };
+        if let Some(frame) = glimpse.frames.iter_mut().find(|frame| frame.tick == scene.tick) {
+            let bodies = if scene.is_final() { &mut frame.fin } else { &mut frame.provisional };
+            bodies.extend(scene.views().map(|view| view.body));
+        } else if scene.tick > glimpse.frames[0].tick + Glimpse::TICKS + if scene.is_final() { 0 } else { 90 }
+        {
+            watch.record().glimpses.extend(self.glimpse.take().map(|glimpse| *glimpse));
+        }
+    }
+
+    /// The connection is gone, or the player has stopped looking.
+    pub fn look_away(&mut self) {
+        (self.reception, self.bytes, self.glimpse) = (None, 0, None);
+        self.ledger.look_away();
+    }
+
+    pub fn close(mut self, watch: &mut Watch) {
+        self.ledger.close(watch);
+        let Ledger { accepted, unsettled, .. } = self.ledger;
+        watch.record().lives.push(Life { accepted, unsettled, ..*self.life });
+    }
+}

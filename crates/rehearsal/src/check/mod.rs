@@ -3,6 +3,7 @@
 //! There are four witnesses: the bots' record, the parts' events, the archived log, and its replay. The log
 //! and the replay are walked once, a few ticks at a time, so memory does not grow with the inputs.
 
+mod clocks;
 mod crowd;
 mod faults;
 mod finality;
@@ -51,6 +52,8 @@ struct Evidence {
     record: Record,
     events: BTreeMap<Address, Vec<Recorded>>,
     history: History,
+    /// What was done to the events' times, if anything.
+    alignment: Option<String>,
 }
 
 impl Evidence {
@@ -61,14 +64,18 @@ impl Evidence {
             manifest.mishaps.push(error.to_string());
             Record { start: manifest.start, ..Record::default() }
         });
+        let mut events =
+            recorder::read_all(&events).with_context(|| misuse!("cannot read {}", events.display()))?;
+        let hosts =
+            config.parts.iter().filter_map(|(&part, post)| Some((part, post.inner.rsplit_once(':')?.0)));
         Ok(Evidence {
+            alignment: clocks::align(&mut events, &hosts.collect()),
             scenario: folder.scenario()?,
             manifest,
             layout: config.layout,
             parts: config.parts.iter().map(|(&part, post)| (part, post.machine)).collect(),
             record,
-            events: recorder::read_all(&events)
-                .with_context(|| misuse!("cannot read {}", events.display()))?,
+            events,
             history: History::of(&config).map_err(|error| misuse!("{error}"))?,
         })
     }

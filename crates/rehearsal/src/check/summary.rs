@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_server::recorder::Recorded;
 use quayside_wire::Time;
 
 use super::faults::{self, Troubles};
@@ -110,7 +111,7 @@ fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
 
 fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
     let offset = |events: &Vec<_>| {
-        let offset = |it: &quayside_server::recorder::Recorded| millis(it.venue_time, it.at);
+        let offset = |it: &Recorded| millis(it.venue_time, it.at);
         Spread::from_iter(events.iter().map(offset)).p50
     };
     let offsets = evidence.events.iter().filter_map(|(part, events)| Some((part, offset(events)?)));
@@ -123,7 +124,10 @@ fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
     let queries = (unanswered > 0).then(|| {
         format!("{unanswered} of {} queries for exact state got no answer", evidence.record.exact.len())
     });
-    [clocks, queries, walk.contacts.first_trespass.clone()].into_iter().flatten().collect()
+    [evidence.alignment.clone(), clocks, queries, walk.contacts.first_trespass.clone()]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// The worst tick of each bad moment, so that one outage does not fill the list.

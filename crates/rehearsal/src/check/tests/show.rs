@@ -145,6 +145,7 @@ impl Show {
             parts: GATES.into_iter().chain(SIMS).map(|part| (part, MachineId(0))).collect(),
             record: Record { parts: vec![0], of: 1, start: time(0.0), lives, ..Record::default() },
             events: Default::default(),
+            alignment: None,
             history: History::in_folder(folder.path()).unwrap(),
         };
         Show { evidence, log, landmark: None, _folder: folder }

@@ -11,8 +11,6 @@ use crate::control::{Cast, CastId, LotId, Role};
 /// An owner runs the provisional lane too, which costs several times the final one.
 const OWNING: u32 = 6;
 const UNDERSTUDYING: u32 = 1;
-/// Ownership moves only to a node that has at least this much less to do.
-const WORTH_MOVING: u32 = OWNING / 2;
 
 pub struct Candidate<'a> {
     pub machine: MachineId,
@@ -24,7 +22,8 @@ pub struct Candidate<'a> {
 
 /// The next cast, if it should change. `nodes` are those alive. Lots from `in_use` on are empty.
 pub fn recast(cast: &Cast, in_use: usize, nodes: &BTreeMap<NodeId, Candidate>) -> Option<Cast> {
-    let mut desk = Desk { nodes, in_use, loads: BTreeMap::new(), machine_loads: BTreeMap::new() };
+    let (owned, loads, machine_loads) = Default::default();
+    let mut desk = Desk { nodes, in_use, owned, loads, machine_loads };
     cast.lots().for_each(|(lot, role)| desk.book(lot, role, 1));
     // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
     let mut may_even_out = cast.lots().all(|(lot, role)| desk.is_settled(lot, role));
@@ -47,7 +46,9 @@ pub fn recast(cast: &Cast, in_use: usize, nodes: &BTreeMap<NodeId, Candidate>) -
 struct Desk<'a> {
     nodes: &'a BTreeMap<NodeId, Candidate<'a>>,
     in_use: usize,
-    /// Without the lot that is being decided.
+    /// All three leave out the lot that is being decided. Owners are evened out first, and understudies
+    /// then fill the gaps.
+    owned: BTreeMap<NodeId, u32>,
     loads: BTreeMap<NodeId, u32>,
     machine_loads: BTreeMap<MachineId, u32>,
 }
@@ -62,7 +63,7 @@ impl Desk<'_> {
         }
 
         let reigning = old.map(|role| role.owner);
-        let burden = |node| self.load(node) + if Some(node) == reigning { 1 } else { WORTH_MOVING };
+        let burden = |node| (self.owned(node), Some(node) != reigning, self.load(node));
         let owner = crew.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
 
         // The best understudy, and beside it one who is on the way to being better.
@@ -94,7 +95,7 @@ impl Desk<'_> {
         }
         let others = self.nodes.iter().filter(|&(&node, other)| other.fit && !role.has(node));
         let helps = |&node: &NodeId| {
-            self.load(node) + WORTH_MOVING <= self.load(role.owner)
+            self.owned(node) < self.owned(role.owner)
                 || self.load(node) < self.load(understudy) && self.machine(node) != self.machine(role.owner)
         };
         self.idlest(others.map(|(&node, _)| node).filter(helps))
@@ -122,6 +123,10 @@ impl Desk<'_> {
         self.nodes[&node].machine
     }
 
+    fn owned(&self, node: NodeId) -> u32 {
+        self.owned.get(&node).copied().unwrap_or(0)
+    }
+
     fn load(&self, node: NodeId) -> u32 {
         self.loads.get(&node).copied().unwrap_or(0)
     }
@@ -129,6 +134,8 @@ impl Desk<'_> {
     fn book(&mut self, lot: LotId, role: &Role, times: i32) {
         for node in role.nodes().filter(|_| lot.index() < self.in_use) {
             let Some(candidate) = self.nodes.get(&node) else { continue };
+            let owned = self.owned.entry(node).or_default();
+            *owned = owned.strict_add_signed(if node == role.owner { times } else { 0 });
             let cost = times * if node == role.owner { OWNING } else { UNDERSTUDYING } as i32;
             for load in [
                 self.loads.entry(node).or_default(),

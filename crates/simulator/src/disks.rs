@@ -1,0 +1,59 @@
+//! What outlasts a process. A job takes effect only when it ends, so a crash drops all that is not synced.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quayside_cluster::archive::{Done, Job, Parcel, Shipping, Snapshot};
+use quayside_cluster::log::MemoryDisk;
+use quayside_world::Tick;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub log: MemoryDisk,
+    snapshots: BTreeMap<Tick, Snapshot>,
+}
+
+/// The object store.
+#[derive(Default)]
+pub struct Store {
+    pub away: bool,
+    /// In the order in which they arrived.
+    pub parcels: Vec<Arc<Parcel>>,
+}
+
+impl Disk {
+    pub fn set_full(&mut self, full: bool) {
+        self.log.full = full;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.log.full
+    }
+
+    /// `on_the_way` is the parcel that this archive has started to send.
+    pub fn archive(&mut self, job: Job, on_the_way: &mut Option<Arc<Parcel>>, store: &mut Store) -> Done {
+        match job {
+            Job::Save(snapshot) => {
+                let (tick, synced) = (snapshot.checkpoint.tick, !self.is_full());
+                self.snapshots.extend(synced.then_some((tick, snapshot)));
+                Done::Saved { tick, synced }
+            }
+            Job::Load(tick) => Done::Loaded(tick, self.snapshots.get(&tick).cloned()),
+            Job::DiscardBefore(tick) => {
+                self.snapshots = self.snapshots.split_off(&tick);
+                Done::Discarded
+            }
+            Job::Ship(parcel) => {
+                *on_the_way = Some(parcel);
+                Done::Shipping(Shipping::UnderWay)
+            }
+            Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
+                Some(parcel) => {
+                    store.parcels.push(parcel);
+                    Shipping::Arrived
+                }
+                None => Shipping::Failed,
+            }),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! One part's place in the cluster, across all the lives of its process. It does what the real shell does.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::address::{MachineId, ReplicaId};
+use quayside_cluster::archive::{Archive, Parcel};
+use quayside_cluster::clock::{Clock, Local};
+use quayside_cluster::director::Director;
+use quayside_cluster::gate::Gate;
+use quayside_cluster::log::{Replica, Settings};
+use quayside_cluster::placement::Planner;
+use quayside_cluster::sim::{Rollback, Sim};
+use quayside_cluster::{Address, Message, Outbox, Part, Worker};
+use quayside_wire::{TicketChecker, Time};
+use rand::RngExt;
+
+use crate::agenda::true_time;
+use crate::disks::{Disk, Store};
+use crate::network::up_to;
+use crate::{Dice, Script};
+
+/// A slow process runs for the last tenth of each of these.
+const DUTY_CYCLE: Duration = Duration::from_millis(100);
+/// Even a turn that does nothing takes time, so that a part that always has more to do cannot stop the clock.
+const TURN: Duration = Duration::from_micros(100);
+const DRAIN_WITHIN: Duration = Duration::from_secs(5);
+
+pub struct Host {
+    pub address: Address,
+    pub machine: MachineId,
+    pub disk: Disk,
+    /// Microseconds by which its wall clock is ahead.
+    pub skew: i64,
+    /// How many faults of each kind now hold.
+    pub paused: u32,
+    pub slow: u32,
+    pub process: Option<Process>,
+    /// The turn that is on the agenda.
+    pub turn_at: Option<Duration>,
+}
+
+pub struct Process {
+    pub inbox: Vec<(Address, Message)>,
+    pub logic: Logic,
+    pub started: Duration,
+    clock: Clock,
+    job_ends: Option<Duration>,
+    asked_to_leave: Option<Duration>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "there are a few dozen, and none is ever moved")]
+pub enum Logic {
+    Log(Driven<Replica>),
+    Sim(Driven<Sim>, Rollback),
+    Director(Driven<Director>, Planner),
+    Gate(Driven<Gate>),
+    Archive(Driven<Archive>, Option<Arc<Parcel>>),
+}
+
+pub struct Driven<P: Part> {
+    pub part: P,
+    jobs: VecDeque<P::Job>,
+}
+
+/// What one turn is given, and what it leaves.
+struct Turn<'a> {
+    now: Time,
+    inbox: Vec<(Address, Message)>,
+    job_ends: bool,
+    drains: bool,
+    out: &'a mut Outbox<()>,
+}
+
+struct Outcome {
+    next_wake: Time,
+    has_job: bool,
+    drained: bool,
+}
+
+impl<P: Part> Driven<P> {
+    fn new(part: P) -> Driven<P> {
+        Driven { part, jobs: VecDeque::new() }
+    }
+
+    fn turn(&mut self, turn: Turn, work: impl FnOnce(P::Job) -> P::Done) -> Outcome {
+        let Turn { now, inbox, job_ends, drains, out: all } = turn;
+        let mut out = Outbox::default();
+        inbox.into_iter().for_each(|(from, message)| self.part.handle(now, from, message, &mut out));
+        if let Some(job) = self.jobs.pop_front_if(|_| job_ends) {
+            self.part.finish(now, work(job), &mut out);
+        }
+        if drains {
+            self.part.drain();
+        }
+        self.part.wake(now, &mut out);
+        self.jobs.extend(out.jobs);
+        all.messages.extend(out.messages);
+        all.events.extend(out.events);
+        let drained = drains && self.part.is_drained();
+        Outcome { next_wake: self.part.next_wake(), has_job: !self.jobs.is_empty(), drained }
+    }
+}
+
+impl Host {
+    pub fn new(address: Address, machine: MachineId) -> Host {
+        let disk = Disk::default();
+        Host { address, machine, disk, skew: 0, paused: 0, slow: 0, process: None, turn_at: None }
+    }
+
+    pub fn start(&mut self, now: Duration, script: &Script, tickets: TicketChecker, dice: &mut Dice) {
+        let layout = script.layout;
+        let logic = match self.address {
+            Address::Log(group, replica) => {
+                let (venue, capacity) = (script.venue.clone(), script.capacity);
+                let settings = Settings { layout, group, replica, favourite: ReplicaId(0), venue, capacity };
+                let replica = Replica::recover(settings, dice.random(), &mut self.disk.log);
+                Logic::Log(Driven::new(replica.expect("a simulated disk can be read")))
+            }
+            Address::Sim(id) => {
+                Logic::Sim(Driven::new(Sim::new(layout, id, self.machine)), Rollback::default())
+            }
+            Address::Director(id) => {
+                let director = Director::new(layout, id).with_sizing(script.sizing);
+                Logic::Director(Driven::new(director), Planner::default())
+            }
+            Address::Gate(id) => Logic::Gate(Driven::new(Gate::new(layout, id, tickets))),
+            Address::Archive(id) => Logic::Archive(Driven::new(Archive::new(layout, id)), None),
+        };
+        let clock = Clock::new(layout, self.address, dice.random());
+        let inbox = Vec::new();
+        self.process =
+            Some(Process { inbox, logic, started: now, clock, job_ends: None, asked_to_leave: None });
+    }
+
+    pub fn ask_to_leave(&mut self, now: Duration) {
+        self.process.iter_mut().for_each(|process| _ = process.asked_to_leave.get_or_insert(now));
+    }
+
+    /// The first moment from `at` on at which the process gets to run, unless it is paused or dead.
+    pub fn runs_at(&self, at: Duration) -> Option<Duration> {
+        let into_cycle = Duration::from_micros((at.as_micros() % DUTY_CYCLE.as_micros()) as u64);
+        let wait =
+            if self.slow > 0 { (DUTY_CYCLE * 9 / 10).saturating_sub(into_cycle) } else { Duration::ZERO };
+        (self.paused == 0 && self.process.is_some()).then_some(at + wait)
+    }
+
+    /// The venue's clock as this process has it, and its gate, if it is one and has started.
+    pub fn gate(&mut self, now: Duration) -> Option<(Time, &mut Gate)> {
+        let Process { logic: Logic::Gate(gate), clock, started, .. } = self.process.as_mut()? else {
+            return None;
+        };
+        Some((clock.now(now - *started)?, &mut gate.part))
+    }
+
+    pub fn is_trusted_replica(&self) -> bool {
+        matches!(&self.process, Some(Process { logic: Logic::Log(replica), .. }) if replica.part.is_trusted())
+    }
+
+    /// Runs the process once, and returns when it next wants to run.
+    pub fn turn(
+        &mut self,
+        now: Duration,
+        longest_job: Duration,
+        (store, dice): (&mut Store, &mut Dice),
+        out: &mut Outbox<()>,
+    ) -> Option<Duration> {
+        let process = self.process.as_mut()?;
+        let wall = Time(true_time(now).0.saturating_add_signed(self.skew));
+        let local = Local { uptime: now - process.started, wall };
+        let mut not_the_time =
+            |(from, message)| Some((from, process.clock.handle(local, from, message, out)?));
+        let inbox = process.inbox.drain(..).filter_map(&mut not_the_time).collect();
+        process.clock.wake(local, out);
+        let clock_due = process.started + process.clock.next_wake();
+        let Some(venue_now) = process.clock.now(local.uptime) else { return Some(clock_due) };
+
+        let job_ends = process.job_ends.take_if(|ends| *ends <= now).is_some();
+        let turn = Turn { now: venue_now, inbox, job_ends, drains: process.asked_to_leave.is_some(), out };
+        let outcome = match &mut process.logic {
+            Logic::Log(replica) => replica.turn(turn, |job| self.disk.log.work(job)),
+            Logic::Sim(sim, rollback) => sim.turn(turn, |job| rollback.work(job)),
+            Logic::Director(director, planner) => director.turn(turn, |job| planner.work(job)),
+            Logic::Gate(gate) => gate.turn(turn, |job| match job {}),
+            Logic::Archive(archive, parcel) => {
+                archive.turn(turn, |job| self.disk.archive(job, parcel, store))
+            }
+        };
+        if outcome.drained || process.asked_to_leave.is_some_and(|asked| now > asked + DRAIN_WITHIN) {
+            self.process = None;
+            return None;
+        }
+        if outcome.has_job && process.job_ends.is_none() {
+            process.job_ends = Some(now + TURN + up_to(longest_job, dice));
+        }
+        let part_due = now + outcome.next_wake.since(venue_now);
+        Some(part_due.min(clock_due).min(process.job_ends.unwrap_or(Duration::MAX)).max(now + TURN))
+    }
+}

@@ -1,0 +1,26 @@
+//! A whole cluster in one thread and in virtual time: the production state machines, Raft and the client
+//! included, on simulated networks, disks and clocks. A seed decides everything, and repeats exactly.
+
+mod agenda;
+mod disks;
+mod faults;
+mod host;
+mod network;
+mod oracle;
+mod players;
+mod script;
+mod show;
+
+pub use faults::{Cue, Fault, Harm, Victim};
+pub use oracle::{Breach, Summary};
+pub use script::{Script, Weather};
+
+type Dice = rand::rngs::Xoshiro256PlusPlus;
+
+/// Plays a script, heals everything, and checks the promises. A panic in any part is a breach too.
+pub fn play(script: &Script) -> Result<Summary, Breach> {
+    std::panic::catch_unwind(|| show::Show::new(script.clone()).run()).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Breach::new(10, format!("a part panicked: {}", text.unwrap_or("(no message)"))))
+    })
+}

@@ -1,0 +1,36 @@
+//! What a network does to a message.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use crate::Dice;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Link {
+    pub delay: Duration,
+    /// Each message draws its own, so messages overtake each other.
+    pub jitter: Duration,
+    pub loss: f64,
+    pub duplicate: f64,
+    /// The share of messages that turn up long after everyone has moved on.
+    pub stray: f64,
+}
+
+const LONGEST_STRAY: Duration = Duration::from_secs(3);
+
+impl Link {
+    /// After how long each copy of a message arrives.
+    pub fn copies(&self, dice: &mut Dice) -> impl Iterator<Item = Duration> + use<> {
+        let arrives = [!dice.random_bool(self.loss), dice.random_bool(self.duplicate)];
+        let delays = arrives.map(|arrives| {
+            let most = if arrives && dice.random_bool(self.stray) { LONGEST_STRAY } else { self.jitter };
+            arrives.then(|| self.delay + up_to(most, dice))
+        });
+        delays.into_iter().flatten()
+    }
+}
+
+pub fn up_to(most: Duration, dice: &mut Dice) -> Duration {
+    Duration::from_micros(dice.random_range(0..=most.as_micros() as u64))
+}

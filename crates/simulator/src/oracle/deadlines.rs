@@ -1,0 +1,111 @@
+//! P4 and P7, in virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_cluster::address::GateId;
+use quayside_cluster::control::Orders;
+use quayside_wire::{FINAL_WITHIN, Schedule, Time};
+use quayside_world::Tick;
+
+use super::{Breach, Summary, promise};
+use crate::agenda::true_time;
+use crate::{Script, Weather};
+
+const RECOVERY: Duration = Duration::from_secs(2);
+/// By now every process has started. Ticks of the empty venue before that are not timed.
+const OPEN: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub struct Deadlines {
+    /// By the tick from which each holds.
+    schedules: BTreeMap<Tick, Schedule>,
+    /// When each gate first heard of each tick.
+    heard: BTreeMap<Address, BTreeMap<Tick, Duration>>,
+    faults: BTreeMap<usize, Outage>,
+}
+
+struct Outage {
+    struck: Duration,
+    undone: Duration,
+    victims: BTreeSet<Address>,
+}
+
+impl Deadlines {
+    pub fn schedule(&mut self, orders: &Orders) {
+        self.schedules.extend(orders.schedule.map(|schedule| (orders.tick, schedule)));
+    }
+
+    pub fn schedule_of(&self, tick: Tick) -> Option<Schedule> {
+        self.schedules.range(..=tick).next_back().map(|(_, &schedule)| schedule)
+    }
+
+    pub fn heard(&mut self, now: Duration, gate: Address, tick: Tick) {
+        self.heard.entry(gate).or_default().entry(tick).or_insert(now);
+    }
+
+    pub fn struck(&mut self, now: Duration, index: usize, victims: BTreeSet<Address>) {
+        self.faults.insert(index, Outage { struck: now, undone: Duration::MAX, victims });
+    }
+
+    pub fn undone(&mut self, now: Duration, index: usize) {
+        self.faults.get_mut(&index).expect("it struck").undone = now;
+    }
+
+    pub fn last_final(&self) -> Tick {
+        self.heard.values().filter_map(|heard| heard.keys().next_back()).max().copied().unwrap_or_default()
+    }
+
+    /// A storm can set the venue's clock wrong, so this goes by pace: a gate that is up to date has heard of
+    /// one tick in each of the last few ticks' time.
+    pub fn lagging_gate(&self, now: Duration, gates: u16) -> Option<Address> {
+        const TICKS: usize = 15;
+        let steady = Duration::from_millis(400)..Duration::from_millis(620);
+        (0..gates).map(|gate| Address::Gate(GateId(gate))).find(|gate| {
+            let earlier = self.heard.get(gate).and_then(|heard| heard.values().nth_back(TICKS));
+            earlier.is_none_or(|&earlier| !steady.contains(&(now - earlier)))
+        })
+    }
+
+    pub fn verdict(&self, script: &Script, summary: &mut Summary) -> Result<(), Breach> {
+        summary.ticks = self.last_final().0;
+        summary.schedule_restarts = self.schedules.len() as u64 - 1;
+        if script.weather == Weather::Storm {
+            return Ok(());
+        }
+        promise!(4, self.schedules.len() == 1, "the schedule restarted, though no majority was lost");
+        let since_start = |time: Time| time.since(true_time(Duration::ZERO));
+        for tick in Tick(1).through(self.last_final() - 3) {
+            let starts = since_start(self.schedule_of(tick).expect("tick 1 has a schedule").start_of(tick));
+            let gates = (0..script.gates).map(|gate| Address::Gate(GateId(gate)));
+            let heard = gates.filter(|gate| !self.is_out(gate, starts)).map(|gate| {
+                let later = self.heard.get(&gate).and_then(|heard| heard.range(tick..).next());
+                later.map_or(Duration::MAX, |(_, &at)| at)
+            });
+            let Some(heard) = heard.max().filter(|_| starts >= OPEN) else { continue };
+            let lag = heard.saturating_sub(starts);
+            summary.worst_lag = summary.worst_lag.max(lag);
+            if lag > FINAL_WITHIN {
+                summary.late_ticks += 1;
+                let excuses = |fault: &Outage| {
+                    fault.struck <= starts + FINAL_WITHIN && heard <= fault.struck + RECOVERY
+                };
+                promise!(
+                    7,
+                    self.faults.values().any(excuses),
+                    "tick {tick}, of {starts:.3?}, took {lag:.3?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A gate that is itself a victim hears nothing in time, and its players go elsewhere.
+    fn is_out(&self, gate: &Address, tick_starts: Duration) -> bool {
+        self.faults.values().any(|fault| {
+            let span = fault.struck.saturating_sub(FINAL_WITHIN)..fault.undone.saturating_add(RECOVERY);
+            fault.victims.contains(gate) && span.contains(&tick_starts)
+        })
+    }
+}

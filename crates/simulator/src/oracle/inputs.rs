@@ -1,0 +1,130 @@
+//! P2 and P3: one stable answer for every input, and the right one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{Answer, Stamped, Up, envelopes};
+use quayside_world::{BodyId, Input, InputNumber, Tick};
+
+use super::deadlines::Deadlines;
+use super::{Breach, Summary, promise};
+use crate::agenda::true_time;
+use crate::{Script, Weather};
+
+const ANSWERS_LAST: Duration = Duration::from_secs(60);
+/// How far a healthy process's idea of the time may be from the truth.
+const CLOCK_ERROR: Duration = Duration::from_millis(3);
+
+/// By tick, each sorted.
+pub type Accepted = BTreeMap<Tick, Vec<Input>>;
+
+#[derive(Default)]
+pub struct Inputs {
+    all: BTreeMap<(BodyId, InputNumber), Life>,
+    last_accepted: Tick,
+}
+
+struct Life {
+    input: Stamped,
+    reached_gate: Option<Duration>,
+    answer: Option<Answer>,
+}
+
+impl Inputs {
+    pub fn acted(&mut self, body: BodyId, input: Stamped) {
+        let again = self.all.insert((body, input.number), Life { input, reached_gate: None, answer: None });
+        assert!(again.is_none(), "a session used a number twice");
+    }
+
+    pub fn reached_gate(&mut self, now: Duration, packet: &[u8]) {
+        for envelope in envelopes(packet).flatten() {
+            let Ok(Up::Inputs { body, inputs }) = Up::decode(envelope) else { continue };
+            for input in inputs {
+                self.all
+                    .get_mut(&(body, input.number))
+                    .expect("it was acted")
+                    .reached_gate
+                    .get_or_insert(now);
+            }
+        }
+    }
+
+    /// By a shard, whether or not the answer ever reaches the player.
+    pub fn answered(
+        &mut self,
+        now: Duration,
+        body: BodyId,
+        number: InputNumber,
+        answer: Answer,
+    ) -> Result<(), Breach> {
+        let Some(life) = self.all.get_mut(&(body, number)) else {
+            return Err(Breach::new(
+                11,
+                format!("body {body} never sent the input {number:?} that was answered"),
+            ));
+        };
+        if answer == Answer::TooOldToTell {
+            let old = life.reached_gate.is_some_and(|reached| now >= reached + ANSWERS_LAST);
+            promise!(2, old, "the answer to {number:?} of body {body} was forgotten within a minute");
+            return Ok(());
+        }
+        let first = *life.answer.get_or_insert(answer);
+        promise!(2, first == answer, "{number:?} of body {body} was answered {first:?}, and then {answer:?}");
+        if let Answer::Accepted(tick) = answer {
+            promise!(2, tick == life.input.tick, "{number:?} of body {body} was moved to tick {tick}");
+            self.last_accepted = self.last_accepted.max(tick);
+        }
+        Ok(())
+    }
+
+    /// To its player. Only the log may answer.
+    pub fn told(
+        &mut self,
+        now: Duration,
+        body: BodyId,
+        input: Stamped,
+        answer: Answer,
+    ) -> Result<(), Breach> {
+        let from_log = answer == Answer::TooOldToTell || self.all[&(body, input.number)].answer.is_some();
+        promise!(3, from_log, "a gate made up the answer {answer:?} to {input:?} of body {body}");
+        self.answered(now, body, input.number, answer)
+    }
+
+    pub fn last_accepted(&self) -> Tick {
+        self.last_accepted
+    }
+
+    pub fn verdict(
+        &self,
+        script: &Script,
+        deadlines: &Deadlines,
+        summary: &mut Summary,
+    ) -> Result<Accepted, Breach> {
+        let mut accepted = Accepted::new();
+        for (&(body, number), life) in &self.all {
+            let Stamped { tick, intent, .. } = life.input;
+            let is_accepted = matches!(life.answer, Some(Answer::Accepted(_)));
+            if is_accepted {
+                accepted.entry(tick).or_default().push(Input { body, number, intent });
+            }
+            *if is_accepted { &mut summary.accepted } else { &mut summary.refused } += 1;
+
+            let (Some(reached), Some(schedule)) = (life.reached_gate, deadlines.schedule_of(tick)) else {
+                continue;
+            };
+            let (reached, closes) = (true_time(reached), schedule.window_closes(tick));
+            if script.weather == Weather::Calm {
+                let right =
+                    if is_accepted { reached < closes + CLOCK_ERROR } else { reached + CLOCK_ERROR > closes };
+                promise!(
+                    3,
+                    right,
+                    "{:?} of body {body} came at {reached:?} and got {:?}",
+                    life.input,
+                    life.answer
+                );
+            }
+        }
+        Ok(accepted)
+    }
+}

@@ -1,0 +1,226 @@
+//! Watches a simulated show from outside, and holds it to the promises. It trusts no part: its own world is
+//! stepped from the inputs that players were told had been accepted.
+
+mod deadlines;
+mod fencing;
+mod inputs;
+mod truth;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_client::Event as Told;
+use quayside_cluster::control::{Cast, Orders};
+use quayside_cluster::{Address, Event, Message};
+use quayside_wire::{Finding, PlayerId, Stamped, Tier};
+use quayside_world::{BodyId, Digest, Tick};
+
+use self::deadlines::Deadlines;
+use self::fencing::Fencing;
+use self::inputs::Inputs;
+use self::truth::Claims;
+use crate::Script;
+use crate::disks::Store;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    pub promise: u8,
+    pub what: String,
+    pub at: Option<Duration>,
+}
+
+impl Breach {
+    pub(crate) fn new(promise: u8, what: String) -> Breach {
+        Breach { promise, what, at: None }
+    }
+
+    pub(crate) fn at(self, now: Duration) -> Breach {
+        Breach { at: Some(now), ..self }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "P{}: {}", self.promise, self.what)?;
+        self.at.map_or(Ok(()), |at| write!(f, " (at {at:.3?})"))
+    }
+}
+
+/// Breaks promise `$promise` unless the condition holds.
+macro_rules! promise {
+    ($promise:literal, $holds:expr, $($what:tt)+) => {
+        if !$holds {
+            return Err($crate::Breach::new($promise, format!($($what)+)));
+        }
+    };
+}
+use promise;
+
+/// What happened in a show that kept its promises: the evidence that the danger really arose.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub ticks: u64,
+    pub late_ticks: u64,
+    pub worst_lag: Duration,
+    pub digest: Digest,
+    pub accepted: u64,
+    pub refused: u64,
+    pub joins: u64,
+    pub leaves: u64,
+    pub handoffs: u64,
+    pub most_lots: usize,
+    pub final_views: u64,
+    pub exact_states: u64,
+    pub faults: u64,
+    pub elections: u64,
+    pub recasts: u64,
+    pub schedule_restarts: u64,
+    pub messages: u64,
+}
+
+pub struct Oracle {
+    script: Script,
+    orders: BTreeMap<Tick, Arc<Orders>>,
+    cast: Cast,
+    inputs: Inputs,
+    claims: Claims,
+    deadlines: Deadlines,
+    fencing: Fencing,
+    summary: Summary,
+}
+
+impl Oracle {
+    pub fn new(script: &Script) -> Oracle {
+        let (orders, cast, inputs, claims, deadlines, fencing, summary) = Default::default();
+        Oracle { script: script.clone(), orders, cast, inputs, claims, deadlines, fencing, summary }
+    }
+
+    pub fn cast(&self) -> &Cast {
+        &self.cast
+    }
+
+    pub fn sent(&mut self, now: Duration, from: Address, message: &Message) -> Result<(), Breach> {
+        self.summary.messages += 1;
+        match message {
+            Message::Bulletin(bulletin) => {
+                for orders in &bulletin.orders {
+                    let first = self.orders.entry(orders.tick).or_insert_with(|| orders.clone());
+                    promise!(10, first == orders, "{from} gave other orders for tick {}", orders.tick);
+                    self.deadlines.schedule(orders);
+                }
+                let casts = bulletin.notice.iter().map(|notice| &notice.cast);
+                if let Some(cast) = casts.into_iter().find(|cast| cast.id > self.cast.id) {
+                    self.cast = cast.clone();
+                }
+            }
+            Message::Answers(answers) => {
+                for &(body, number, answer) in &answers.answers {
+                    self.inputs.answered(now, body, number, answer)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// `to` is a process: its part, and when it started.
+    pub fn delivering(&mut self, from: Address, to: (Address, Duration), message: &mut Message) {
+        self.fencing.delivering(from, to, message);
+    }
+
+    pub fn noted(&mut self, now: Duration, from: Address, event: &Event) -> Result<(), Breach> {
+        match event {
+            Event::Alarm { tick, what } => promise!(6, false, "{from} stopped at tick {tick}: {what}"),
+            &Event::Announced { tick, digest } => self.claims.digest(tick, digest)?,
+            &Event::HeardFinal { tick, digest } => {
+                self.claims.digest(tick, digest)?;
+                self.deadlines.heard(now, from, tick);
+            }
+            &Event::Stepped { tick, plan, .. } => {
+                let logged = self.orders.get(&tick).map(|orders| orders.plan);
+                promise!(
+                    6,
+                    logged == Some(plan),
+                    "{from} stepped tick {tick} under a plan that is not the log's"
+                );
+            }
+            Event::Leads(true) => self.summary.elections += 1,
+            Event::Recast(_) => self.summary.recasts += 1,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn acted(&mut self, body: BodyId, input: Stamped) {
+        self.inputs.acted(body, input);
+    }
+
+    pub fn reached_gate(&mut self, now: Duration, packet: &[u8]) {
+        self.inputs.reached_gate(now, packet);
+    }
+
+    /// `body` is the one that the player had before this.
+    pub fn told(
+        &mut self,
+        now: Duration,
+        player: PlayerId,
+        body: Option<BodyId>,
+        event: &Told,
+    ) -> Result<(), Breach> {
+        match *event {
+            Told::Joined(ref welcome) => self.claims.joined(player, welcome)?,
+            Told::Answered { input, answer } => {
+                self.inputs.told(now, body.expect("only a body has inputs"), input, answer)?;
+            }
+            Told::Frame(frame) => {
+                for scene in frame.scenes() {
+                    let Tier::Final { digest } = scene.tier else {
+                        scene.views().try_for_each(|view| Fencing::check(player, view))?;
+                        continue;
+                    };
+                    self.claims.digest(scene.tick, digest)?;
+                    scene.views().try_for_each(|view| self.claims.view(scene.tick, view))?;
+                }
+            }
+            Told::Exact { tick, body, finding: Finding::Found(digest, state) } => {
+                self.claims.digest(tick, digest)?;
+                self.claims.exact(tick, body, Some(state));
+            }
+            Told::Exact { tick, body, finding: Finding::Absent } => self.claims.exact(tick, body, None),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn struck(&mut self, now: Duration, index: usize, victims: impl Iterator<Item = Address>) {
+        self.summary.faults += 1;
+        self.deadlines.struck(now, index, victims.collect());
+    }
+
+    pub fn undone(&mut self, now: Duration, index: usize) {
+        self.deadlines.undone(now, index);
+    }
+
+    /// What has yet to happen for the show to have got over its faults.
+    pub fn unsettled(&self, now: Duration, store: &Store) -> Option<String> {
+        let (last_final, last_input) = (self.deadlines.last_final(), self.inputs.last_accepted());
+        let archived = store.parcels.iter().filter_map(|parcel| Some(parcel.pages.last()?.orders.tick)).max();
+        if let Some(gate) = self.deadlines.lagging_gate(now, self.script.gates) {
+            Some(format!("{gate} is not hearing final ticks in time; the last final tick is {last_final}"))
+        } else if archived.is_none_or(|archived| archived < last_input) {
+            Some(format!("the archive ends at {archived:?}, before the last input, of tick {last_input}"))
+        } else {
+            None
+        }
+    }
+
+    pub fn verdict(mut self, store: &Store) -> Result<Summary, Breach> {
+        let accepted = self.inputs.verdict(&self.script, &self.deadlines, &mut self.summary)?;
+        self.claims.verdict(&self.script, &self.orders, &accepted, store, &mut self.summary)?;
+        self.deadlines.verdict(&self.script, &mut self.summary)?;
+        Ok(self.summary)
+    }
+}

@@ -1,0 +1,158 @@
+//! P1, P5, P6 and P8: all that anyone was told about final state, against one world stepped in one place.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quayside_cluster::control::{LotId, Orders};
+use quayside_wire::{PlayerId, View, Welcome};
+use quayside_world::{Body, BodyId, Digest, Events, Input, Roster, Tick, World};
+
+use super::inputs::Accepted;
+use super::{Breach, Summary, promise};
+use crate::Script;
+use crate::disks::Store;
+
+#[derive(Default)]
+pub struct Claims {
+    digests: BTreeMap<Tick, Digest>,
+    views: BTreeMap<Tick, BTreeMap<BodyId, View>>,
+    exact: BTreeMap<Tick, Vec<(BodyId, Option<Body>)>>,
+    welcomes: BTreeMap<BodyId, (PlayerId, Tick)>,
+}
+
+impl Claims {
+    pub fn digest(&mut self, tick: Tick, digest: Digest) -> Result<(), Breach> {
+        promise!(5, *self.digests.entry(tick).or_insert(digest) == digest, "final tick {tick} changed");
+        Ok(())
+    }
+
+    pub fn view(&mut self, tick: Tick, view: View) -> Result<(), Breach> {
+        let first = *self.views.entry(tick).or_default().entry(view.body).or_insert(view);
+        promise!(5, first == view, "in final tick {tick} one player saw {first:?} and another {view:?}");
+        Ok(())
+    }
+
+    pub fn exact(&mut self, tick: Tick, body: BodyId, state: Option<Body>) {
+        self.exact.entry(tick).or_default().push((body, state));
+    }
+
+    pub fn joined(&mut self, player: PlayerId, welcome: &Welcome) -> Result<(), Breach> {
+        let claim = (player, welcome.since);
+        let first = *self.welcomes.entry(welcome.body).or_insert(claim);
+        promise!(11, first == claim, "body {} was given to {first:?} and to {claim:?}", welcome.body);
+        Ok(())
+    }
+
+    pub fn verdict(
+        &self,
+        script: &Script,
+        orders: &BTreeMap<Tick, Arc<Orders>>,
+        accepted: &Accepted,
+        store: &Store,
+        summary: &mut Summary,
+    ) -> Result<(), Breach> {
+        let mut world = World::new(script.venue.clone());
+        let mut lots = BTreeMap::new();
+        let inputs_of = |tick| accepted.get(&tick).map_or(&[][..], Vec::as_slice);
+        for tick in Tick(1).through(self.digests.keys().last().copied().unwrap_or_default()) {
+            let Some(orders) = orders.get(&tick) else {
+                return Err(Breach::new(8, format!("tick {tick} is final and has no orders")));
+            };
+            self.follow_ownership(orders, &mut lots)?;
+            let joins: Vec<_> = orders.joins.iter().map(|join| (join.body, join.place)).collect();
+            let leaves: Vec<_> = orders.leaves.iter().map(|&(body, _)| body).collect();
+            world.step(Events {
+                joins: &joins,
+                leaves: &leaves,
+                venue: orders.venue.as_ref(),
+                inputs: inputs_of(tick),
+            });
+            self.compare(&world, inputs_of(tick))?;
+            promise!(9, lots.len() <= script.capacity as usize, "{} bodies are in tick {tick}", lots.len());
+            for &(earlier, digest) in &orders.announced {
+                promise!(
+                    8,
+                    self.digests.get(&earlier) == Some(&digest),
+                    "the log has another digest of {earlier}"
+                );
+            }
+
+            summary.joins += joins.len() as u64;
+            summary.leaves += leaves.len() as u64;
+            summary.handoffs +=
+                orders.handoffs.iter().map(|handoff| handoff.bodies.len() as u64).sum::<u64>();
+            summary.most_lots = summary.most_lots.max(orders.peopled().count());
+        }
+        summary.digest = world.digest();
+        summary.final_views = self.views.values().map(|views| views.len() as u64).sum();
+        summary.exact_states = self.exact.values().map(|states| states.len() as u64).sum();
+
+        let mut archived = BTreeSet::new();
+        for page in store.parcels.iter().flat_map(|parcel| &parcel.pages) {
+            let tick = page.orders.tick;
+            let mut inputs: Vec<Input> = page.inputs.iter().flat_map(|batch| batch.iter().copied()).collect();
+            inputs.sort();
+            promise!(8, inputs == inputs_of(tick), "the archive has other inputs for tick {tick}");
+            promise!(
+                8,
+                orders.get(&tick) == Some(&page.orders),
+                "the archive has other orders for tick {tick}"
+            );
+            archived.insert(tick);
+        }
+        promise!(8, archived.iter().zip(1..).all(|(tick, n)| tick.0 == n), "the archive has a hole");
+        Ok(())
+    }
+
+    /// Every body is in exactly one lot, and changes it only as the orders say.
+    fn follow_ownership(&self, orders: &Orders, lots: &mut BTreeMap<BodyId, LotId>) -> Result<(), Breach> {
+        let tick = orders.tick;
+        for handoff in &orders.handoffs {
+            for &body in &handoff.bodies {
+                let giver = lots.insert(body, handoff.taker);
+                promise!(
+                    6,
+                    giver == Some(handoff.giver),
+                    "body {body} is given in tick {tick} by a stranger"
+                );
+            }
+        }
+        for &(body, lot) in &orders.leaves {
+            promise!(6, lots.remove(&body) == Some(lot), "body {body} leaves the wrong lot in tick {tick}");
+        }
+        for join in &orders.joins {
+            promise!(6, lots.insert(join.body, join.lot).is_none(), "body {} joins twice", join.body);
+            let told = self.welcomes.get(&join.body).is_none_or(|&(_, since)| since == tick);
+            promise!(
+                2,
+                told,
+                "body {} joins in tick {tick}, which is not what its player was told",
+                join.body
+            );
+        }
+        for lot in lots.values().copied().chain(orders.peopled()).collect::<BTreeSet<_>>() {
+            let roster = Roster::of(lots.iter().filter(|&(_, &of)| of == lot).map(|(&body, _)| body));
+            promise!(6, roster == orders.roster(lot), "the roster of {lot:?} is wrong in tick {tick}");
+        }
+        Ok(())
+    }
+
+    fn compare(&self, world: &World, inputs: &[Input]) -> Result<(), Breach> {
+        let tick = world.tick();
+        let absent = inputs.iter().find(|input| world.body(input.body).is_none());
+        promise!(2, absent.is_none(), "{absent:?} was accepted for tick {tick}, in which its body is absent");
+        let announced = self.digests.get(&tick) == Some(&world.digest());
+        promise!(8, announced, "tick {tick} is not what the acknowledged inputs make it");
+        for view in self.views.get(&tick).into_iter().flat_map(BTreeMap::values) {
+            promise!(
+                5,
+                world.body(view.body).map(View::of) == Some(*view),
+                "{view:?} is wrong in tick {tick}"
+            );
+        }
+        for (body, state) in self.exact.get(&tick).into_iter().flatten() {
+            promise!(5, world.body(*body) == state.as_ref(), "body {body} was not {state:?} in tick {tick}");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! Everything about one simulated show that is decided beforehand.
+
+use std::time::Duration;
+
+use quayside_cluster::Layout;
+use quayside_cluster::placement::Sizing;
+use quayside_world::{Block, Bounds, Place, Venue, units};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::network::{Link, up_to};
+use crate::{Dice, Fault};
+
+/// By now the cluster has opened and the players are in. Faults start here, except in a storm.
+pub const SETTLED: Duration = Duration::from_secs(3);
+
+/// What goes wrong, and so which promises apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// Nothing. No tick may be late, and no input that is in time refused.
+    Calm,
+    /// One thing at a time, never a majority. Finality must be back within 2 s of each (P7).
+    Squalls,
+    /// Anything, at any time, on a network that loses, doubles and hoards. It may cost only time (P10).
+    Storm,
+}
+
+#[derive(Clone, Debug)]
+pub struct Script {
+    pub seed: u64,
+    pub weather: Weather,
+    pub layout: Layout,
+    pub machines: u16,
+    pub nodes: u16,
+    pub gates: u16,
+    pub sizing: Sizing,
+    pub venue: Venue,
+    pub capacity: u32,
+    pub players: usize,
+    /// Between parts.
+    pub network: Link,
+    /// A sync, a pass or a plan takes up to this long.
+    pub longest_job: Duration,
+    pub faults: Vec<Fault>,
+    /// Everything is healed at this time, and players stop acting a little later.
+    pub length: Duration,
+    /// Print faults and events as they happen.
+    pub narrate: bool,
+}
+
+impl Script {
+    pub fn from_seed(seed: u64) -> Script {
+        let weather = match seed % 10 {
+            0 => Weather::Calm,
+            1..=3 => Weather::Squalls,
+            _ => Weather::Storm,
+        };
+        Script::in_weather(weather, seed)
+    }
+
+    pub fn in_weather(weather: Weather, seed: u64) -> Script {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let replicas = if dice.random_ratio(1, 6) { 5 } else { 3 };
+        let players = dice.random_range(12..48);
+        let storm = weather == Weather::Storm;
+        let mut rate = |rates: &[f64]| if storm { *rates.choose(dice).expect("some rates") } else { 0.0 };
+        let (loss, duplicate, stray) = (rate(&[0.0, 0.002, 0.05]), rate(&[0.0, 0.02]), rate(&[0.0, 0.003]));
+        let jitter = up_to(Duration::from_millis(if storm { 8 } else { 2 }), dice);
+        // Now and then a show is long enough for answers to expire and logs to be compacted.
+        let length = Duration::from_secs(if storm && dice.random_ratio(1, 50) { 80 } else { 11 });
+        Script {
+            seed,
+            weather,
+            layout: Layout { shards: dice.random_range(1..=2), replicas, directors: 3, archives: 3 },
+            machines: dice.random_range(u16::from(replicas)..=5),
+            nodes: dice.random_range(5..=9),
+            gates: dice.random_range(2..=3),
+            // Lots of a handful, so that a small crowd is all seams.
+            sizing: Sizing { usual_lot: dice.random_range(8..24) },
+            venue: small_venue(dice),
+            capacity: if dice.random_ratio(1, 4) { players as u32 - 3 } else { u32::MAX },
+            players,
+            network: Link { delay: Duration::from_micros(100), jitter, loss, duplicate, stray },
+            longest_job: Duration::from_millis(dice.random_range(1..if storm { 20 } else { 5 })),
+            faults: Fault::draw(weather, length, dice),
+            length,
+            narrate: false,
+        }
+    }
+}
+
+/// From a pen in which every lot touches every other, to a hall in which most are out of each other's reach.
+fn small_venue(dice: &mut Dice) -> Venue {
+    let (length, width) = (*[4.0, 12.0, 40.0].choose(dice).expect("some lengths"), 4.0);
+    let barrier =
+        Block { rect: Bounds::from_metres([length / 2.0, 0.0, length / 2.0 + 0.1, 2.0]), height: units(1.2) };
+    Venue { size: Place::from_metres(length, width), zones: Default::default(), blocks: vec![barrier] }
+}

@@ -1,0 +1,190 @@
+//! Strikes faults, and undoes them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use quayside_cluster::address::Group;
+use quayside_cluster::{Address, Event};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::Show;
+use crate::agenda::Happening;
+use crate::disks::Disk;
+use crate::network::Link;
+use crate::{Cue, Harm, Victim};
+
+/// A rewound disk is up to this many seconds old.
+const BACKUPS: usize = 10;
+
+#[derive(Default)]
+pub struct Havoc {
+    /// Faults that wait for their cue.
+    armed: Vec<usize>,
+    /// Faults that hold, with their victims.
+    struck: BTreeMap<usize, (Harm, BTreeSet<Address>)>,
+    backups: BTreeMap<Address, VecDeque<Disk>>,
+    /// Disks that have lost something and may not have it back. P10 allows for only so many at a time.
+    damaged: BTreeSet<Address>,
+    leaders: BTreeSet<Address>,
+    healed: bool,
+}
+
+impl Havoc {
+    /// None stands for the players, who are on the far side of every cut.
+    pub fn lets_through(&self, from: Option<Address>, to: Option<Address>) -> bool {
+        self.struck.values().all(|(harm, victims)| {
+            let &Harm::Cut { hears, is_heard } = harm else { return true };
+            match [from, to].map(|end| end.is_some_and(|end| victims.contains(&end))) {
+                [true, false] => is_heard,
+                [false, true] => hears,
+                _ => true,
+            }
+        })
+    }
+}
+
+impl Show {
+    pub(super) fn arm(&mut self, fault: usize) {
+        match self.script.faults[fault].cue {
+            Cue::None => self.strike(fault, None),
+            _ => self.havoc.armed.push(fault),
+        }
+    }
+
+    pub(super) fn watch(&mut self, from: Address, event: &Event) {
+        match event {
+            Event::Leads(true) => _ = self.havoc.leaders.insert(from),
+            Event::Leads(false) => _ = self.havoc.leaders.remove(&from),
+            _ => {}
+        }
+        let cued = self.havoc.armed.iter().enumerate().find_map(|(at, &fault)| {
+            Some((at, self.script.faults[fault].cue.names(from, event, &mut self.dice)?))
+        });
+        if let Some((at, named)) = cued {
+            let fault = self.havoc.armed.remove(at);
+            self.strike(fault, Some(named));
+        }
+    }
+
+    fn strike(&mut self, index: usize, named: Option<Address>) {
+        if self.havoc.healed {
+            return;
+        }
+        let (fault, now) = (self.script.faults[index], self.agenda.now);
+        let victims = self.choose(fault.victim, named);
+        self.narrate(format_args!("FAULT {:?} strikes {:?}", fault.harm, names(&victims)));
+        self.oracle.struck(now, index, victims.iter().copied());
+        for &address in &victims {
+            let may_damage = matches!(fault.harm, Harm::Wipe | Harm::Rewind) && self.may_damage(address);
+            let host = self.hosts.get_mut(&address).expect("a known part");
+            match fault.harm {
+                Harm::Kill | Harm::Wipe | Harm::Rewind => {
+                    host.process = None;
+                    self.havoc.leaders.remove(&address);
+                }
+                Harm::Pause => host.paused += 1,
+                Harm::Slow => host.slow += 1,
+                Harm::Skew { ms } => host.skew += ms * 1000,
+                Harm::Full => host.disk.set_full(true),
+                Harm::Drain => host.ask_to_leave(now),
+                Harm::Cut { .. } | Harm::NoStore => {}
+            }
+            if may_damage {
+                let backups = self.havoc.backups.get(&address).filter(|_| fault.harm == Harm::Rewind);
+                let backup = backups.and_then(|backups| backups.iter().choose(&mut self.dice));
+                host.disk = backup.cloned().unwrap_or_default();
+                host.disk.set_full(false);
+                self.havoc.damaged.insert(address);
+            }
+        }
+        self.store.away |= fault.harm == Harm::NoStore;
+        self.havoc.struck.insert(index, (fault.harm, victims));
+        self.agenda.after(fault.lasts, Happening::Undo(index));
+    }
+
+    pub(super) fn undo(&mut self, index: usize) {
+        let Some((harm, victims)) = self.havoc.struck.remove(&index) else { return };
+        self.store.away &= harm != Harm::NoStore;
+        self.narrate(format_args!("FAULT {harm:?} is over for {:?}", names(&victims)));
+        self.oracle.undone(self.agenda.now, index);
+        for address in victims {
+            let host = self.hosts.get_mut(&address).expect("a known part");
+            match harm {
+                Harm::Pause => host.paused -= 1,
+                Harm::Slow => host.slow -= 1,
+                Harm::Skew { ms } => host.skew -= ms * 1000,
+                Harm::Full => host.disk.set_full(false),
+                Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Drain => self.start(address),
+                Harm::Cut { .. } | Harm::NoStore => {}
+            }
+            self.schedule(address, self.agenda.now);
+        }
+    }
+
+    pub(super) fn heal(&mut self) {
+        self.havoc.healed = true;
+        self.havoc.struck.keys().copied().collect::<Vec<_>>().into_iter().for_each(|fault| self.undo(fault));
+        self.script.network = Link { loss: 0.0, stray: 0.0, ..self.script.network };
+    }
+
+    pub(super) fn back_up_disks(&mut self) {
+        for (&address, host) in &self.hosts {
+            let backups = self.havoc.backups.entry(address).or_default();
+            backups.push_front(host.disk.clone());
+            backups.truncate(BACKUPS);
+        }
+    }
+
+    /// A group of 3 survives one old or empty disk at a time, and a group of 5 two. The archives are three.
+    fn may_damage(&mut self, victim: Address) -> bool {
+        self.havoc.damaged.retain(|address| !self.hosts[address].is_trusted_replica());
+        let (team, size): (Vec<_>, _) = match victim {
+            Address::Log(group, _) => {
+                (self.script.layout.replicas_of(group).collect(), self.script.layout.replicas)
+            }
+            Address::Archive(_) => (self.script.layout.archives().collect(), self.script.layout.archives),
+            _ => return false,
+        };
+        let others = team.iter().filter(|&&other| other != victim && self.havoc.damaged.contains(&other));
+        others.count() < usize::from(size / 2)
+    }
+
+    fn choose(&mut self, victim: Victim, named: Option<Address>) -> BTreeSet<Address> {
+        let (dice, layout) = (&mut self.dice, self.script.layout);
+        let all = || self.hosts.keys().copied();
+        let anyone = named.or_else(|| all().choose(dice)).expect("there are parts");
+        let role = self.oracle.cast().roles.choose(dice);
+        let is_replica = |address: &Address| matches!(address, Address::Log(..));
+        let leaders = self.havoc.leaders.iter().copied();
+        match victim {
+            Victim::Any => [anyone].into(),
+            Victim::Owner => role.map(|role| Address::Sim(role.owner)).into_iter().collect(),
+            Victim::WholeRole => role.into_iter().flat_map(|role| role.nodes()).map(Address::Sim).collect(),
+            Victim::Gate => {
+                all().filter(|one| matches!(one, Address::Gate(_))).sample(dice, 1).into_iter().collect()
+            }
+            Victim::Replica => all().filter(is_replica).choose(dice).into_iter().collect(),
+            Victim::Leader => leaders.filter(is_replica).choose(dice).into_iter().collect(),
+            Victim::Director => leaders.filter(|one| !is_replica(one)).choose(dice).into_iter().collect(),
+            Victim::Archive => layout.archives().choose(dice).into_iter().collect(),
+            Victim::Majority => {
+                let group = if let Address::Log(group, _) = anyone { group } else { Group::Control };
+                layout
+                    .replicas_of(group)
+                    .sample(dice, usize::from(layout.replicas / 2 + 1))
+                    .into_iter()
+                    .collect()
+            }
+            Victim::Machine => {
+                all().filter(|one| self.hosts[one].machine == self.hosts[&anyone].machine).collect()
+            }
+            Victim::Many => all().filter(|_| dice.random_ratio(1, 3)).collect(),
+            Victim::AllSims => all().filter(|one| matches!(one, Address::Sim(_))).collect(),
+            Victim::All => all().collect(),
+        }
+    }
+}
+
+fn names(parts: &BTreeSet<Address>) -> Vec<String> {
+    parts.iter().map(Address::to_string).collect()
+}

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use quayside_world::{Bounds, Groups, Place, units};
+use quayside_world::{Axis, Bounds, Groups, Place, metres, units};
 
 use super::census::Person;
 
@@ -14,6 +14,13 @@ use super::census::Person;
 const TICKS_AHEAD: i32 = 15;
 /// How far off a runner can be who arrives within that time.
 const RUN_UP: i32 = units(2.0);
+/// An island and its entourage are at most this many times the island. Without a bound, the entourages of
+/// pairs would chain into one great parcel, of another shape in every survey.
+const PARTY: u32 = 30;
+/// Strangers to the square metre among whom an island is submerged, if they also outnumber it.
+const THICK: f64 = 2.5;
+/// An island of this size costs few handoffs to keep whole, wherever it is.
+const SMALL: u32 = 24;
 /// Bodies are looked up in rows this deep.
 const ROW: i32 = units(2.0);
 
@@ -22,24 +29,35 @@ struct Host {
     root: u32,
     size: u32,
     bounds: Bounds,
-    velocity_sum: [i64; 2],
+    /// The mean, in units a tick.
+    velocity: [i64; 2],
 }
 
-/// Joins each group of two or more with those who may soon touch it, the largest first. No group grows
-/// past `most`.
-pub fn gather(people: &[Person], groups: &mut Groups, most: u32) {
+/// Joins each island with those who may soon touch it, the largest first. No group grows past `most`.
+///
+/// An island that is *submerged*, a chance cluster in a thick crowd, has no edge to keep others from and
+/// will be another by the time that a plan takes effect. It gets no entourage, and is left to the cutter
+/// body by body unless it is small.
+pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
     let rows = Rows::of(people);
-    for host in hosts(people, groups) {
-        let (near, most) = (host.bounds.grown(host.margin()), most.min(host.largest_party()));
-        let velocity = host.velocity_sum.map(|sum| (sum / i64::from(host.size)) as i32);
-        for index in rows.within(near.grown(RUN_UP)) {
-            let person = &people[index as usize];
-            let after = |ticks| seen_from(velocity, person, ticks);
-            if [0, TICKS_AHEAD / 2, TICKS_AHEAD].into_iter().any(|ticks| near.contains(after(ticks))) {
-                groups.join_up_to(most, host.root, index);
+    let (mut groups, mut invitations) = (Groups::new(people.len()), Vec::new());
+    for host in hosts(people, &mut islands) {
+        let near = host.bounds.grown(host.margin());
+        let around = || rows.within(near.grown(RUN_UP)).map(|index| (index, &people[index as usize]));
+        let submerged =
+            host.is_submerged(near, around().filter(|(_, person)| near.contains(person.place)).count());
+        for (index, person) in around() {
+            if islands.root(index) == host.root {
+                if !submerged || host.size <= SMALL {
+                    groups.join(host.root, index);
+                }
+            } else if !submerged && host.expects(person, near) {
+                invitations.push((most.min(PARTY * host.size), host.root, index));
             }
         }
     }
+    invitations.into_iter().for_each(|(most, host, guest)| groups.join_up_to(most, host, guest));
+    groups
 }
 
 fn hosts(people: &[Person], groups: &mut Groups) -> Vec<Host> {
@@ -48,14 +66,15 @@ fn hosts(people: &[Person], groups: &mut Groups) -> Vec<Host> {
         let (root, size, bounds) = (groups.root(index), groups.size(index), Bounds::at(person.place));
         if size > 1 {
             let at = *host_of_root[root as usize].get_or_insert_with(|| {
-                hosts.push(Host { root, size, bounds, velocity_sum: [0; 2] });
+                hosts.push(Host { root, size, bounds, velocity: [0; 2] });
                 hosts.len() as u32 - 1
             });
             let host = &mut hosts[at as usize];
             host.bounds = host.bounds.union(bounds);
-            host.velocity_sum = [0, 1].map(|axis| host.velocity_sum[axis] + i64::from(person.velocity[axis]));
+            host.velocity = [0, 1].map(|axis| host.velocity[axis] + i64::from(person.velocity[axis]));
         }
     }
+    hosts.iter_mut().for_each(|host| host.velocity = host.velocity.map(|sum| sum / i64::from(host.size)));
     hosts.sort_by_key(|host| Reverse(host.size));
     hosts
 }
@@ -66,17 +85,20 @@ impl Host {
         units((0.4 + 0.07 * f64::from(self.size).sqrt()).min(2.5))
     }
 
-    /// Without a bound, the entourages of small islands in a thick crowd would chain into one great
-    /// parcel, of another shape in every survey.
-    fn largest_party(&self) -> u32 {
-        8 * self.size + 200
+    /// `present` are in `near`, its own included.
+    fn is_submerged(&self, near: Bounds, present: usize) -> bool {
+        let square_metres = metres(near.extent(Axis::X) as i32) * metres(near.extent(Axis::Y) as i32);
+        let strangers = present as f64 - f64::from(self.size);
+        strangers > f64::from(self.size).max(THICK * square_metres)
     }
-}
 
-/// Where someone will be after `ticks`, as seen from an island that has this velocity.
-fn seen_from(velocity: [i32; 2], person: &Person, ticks: i32) -> Place {
-    let [east, north] = [0, 1].map(|axis| (i32::from(person.velocity[axis]) - velocity[axis]) * ticks);
-    Place { x: person.place.x.saturating_add(east), y: person.place.y.saturating_add(north) }
+    /// Whether someone is in `near` or will be, if both they and the island keep their velocities.
+    fn expects(&self, person: &Person, near: Bounds) -> bool {
+        let [east, north] = [0, 1].map(|axis| i32::from(person.velocity[axis]) - self.velocity[axis] as i32);
+        let Place { x, y } = person.place;
+        let after = |ticks| Place { x: x.saturating_add(east * ticks), y: y.saturating_add(north * ticks) };
+        [0, TICKS_AHEAD / 2, TICKS_AHEAD].into_iter().any(|ticks| near.contains(after(ticks)))
+    }
 }
 
 /// Everyone's row, x and index, sorted.

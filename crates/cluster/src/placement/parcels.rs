@@ -15,8 +15,8 @@ pub struct Parcels {
 
 impl Parcels {
     pub fn of(census: &mut Census, budget: usize) -> Parcels {
-        let mut groups = islands_that_fit(census, budget as u32);
-        entourage::gather(&census.people, &mut groups, budget as u32 * 3 / 2);
+        let islands = islands_that_fit(census, budget as u32);
+        let mut groups = entourage::gather(&census.people, islands, budget as u32 * 3 / 2);
 
         let mut label_of_root = vec![None; census.people.len()];
         let mut tallies = Vec::with_capacity(census.people.len());

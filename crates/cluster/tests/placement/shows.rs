@@ -13,11 +13,12 @@ pub struct Show {
     crowds: Vec<Crowd>,
 }
 
+#[derive(Clone, Copy)]
 struct Crowd {
     count: usize,
     spawn: [f64; 4],
     /// The role of the crowd's n-th player, who is at this place, in this second of the show.
-    role: fn(usize, Place, u64) -> Role,
+    role: Casting,
 }
 
 impl Show {
@@ -26,9 +27,9 @@ impl Show {
     }
 
     /// What happens before each tick: joins, and new roles once a second.
-    pub fn cues(&self, seed: u64) -> impl FnMut(&mut Scene) {
+    pub fn cues(&self, seed: u64) -> impl FnMut(&mut Scene) + use<> {
         let lattice = |crowd: &Crowd| Lattice::new(&self.venue, Bounds::from_metres(crowd.spawn));
-        let mut doors: Vec<_> = self.crowds.iter().map(|crowd| (crowd, lattice(crowd), 0, 0)).collect();
+        let mut doors: Vec<_> = self.crowds.iter().map(|&crowd| (crowd, lattice(&crowd), 0, 0)).collect();
         let mut players = Vec::new();
         move |scene| {
             let (tick, joining) = (scene.tick.0 as usize, (JOINING_S * TICKS_PER_SECOND) as usize);
@@ -48,19 +49,23 @@ impl Show {
     }
 }
 
+type Casting = fn(usize, Place, u64) -> Role;
+
 pub fn all() -> Vec<Show> {
     let pier =
         Venue { size: Place::from_metres(2000.0, 12.0), zones: Default::default(), blocks: Vec::new() };
-    let show = |name, nodes, crowds: &[(usize, [f64; 4], fn(usize, Place, u64) -> Role)]| {
+    let show = |name, nodes, crowds: &[(usize, [f64; 4], Casting)]| {
         let crowds = crowds.iter().map(|&(count, spawn, role)| Crowd { count, spawn, role }).collect();
         Show { name, nodes, venue: Venue::plaza(), crowds }
     };
-    let house = [(20_000, PIT, pit as fn(_, _, _) -> _), (20_000, PLAZA, plaza)];
+    let house = [(20_000, PIT, pit as Casting), (20_000, PLAZA, plaza)];
     vec![
         show("churn", 12, &[(3000, [60.0, 80.0, 140.0, 130.0], churn)]),
         show("club", 8, &[(1200, [90.0, 10.0, 110.0, 25.0], pit), (800, BACK, back)]),
         show("crush", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], pit)]),
         show("mosh", 8, &[(2500, FLOOR, |_, _, _| mosh(FLOOR))]),
+        show("throng", 16, &[(9000, PIT, |_, _, _| wander(PIT))]),
+        show("standing", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], |n, at, _| sway(n, at))]),
         show("knots", 12, &[(4000, [60.0, 80.0, 120.0, 120.0], |_, at, s| huddle(at, s, 9.0, 10))]),
         show("crossing", 16, &[(3000, WEST, |n, _, _| go(n, EAST)), (3000, EAST, |n, _, _| go(n, WEST))]),
         show("heap", 12, &[(5000, [60.0, 80.0, 140.0, 130.0], |_, _, s| heap(s))]),
@@ -120,6 +125,12 @@ fn huddle(at: Place, second: u64, side_m: f64, period_s: u64) -> Role {
     let (side, shift) = (units(side_m), (scramble(second / period_s) >> 44) as i32);
     let middle = |along: i32| (along + shift) / side * side - shift + side / 2;
     Movement::Walk { to: Place { x: middle(at.x), y: middle(at.y) } }.into()
+}
+
+/// One in five shuffles about.
+fn sway(n: usize, at: Place) -> Role {
+    let area = Bounds::at(at).grown(units(0.2));
+    if n.is_multiple_of(5) { Movement::Wander { area }.into() } else { Role::default() }
 }
 
 fn go(n: usize, [x0, y0, x1, y1]: [f64; 4]) -> Role {

@@ -3,10 +3,12 @@
 //! They are found afresh in every tick, which costs less than the step that found the touches. Nothing in
 //! the step depends on them: they say only what is best stepped together.
 
-use std::cmp::Reverse;
-use std::ops::AddAssign;
+mod wholeness;
 
-use crate::{Body, BodyId, Groups, TICKS_PER_SECOND, Tick, Touch};
+use std::cmp::Reverse;
+
+use crate::{Body, BodyId, Groups, Tick, Touch};
+pub use wholeness::Wholeness;
 
 /// Two or more bodies in contact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,17 +27,6 @@ pub struct Churn {
     pub splits: u32,
 }
 
-/// How well islands are placed. Bodies that touch nobody are left out, as they cannot be placed wrongly.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Wholeness {
-    /// Bodies in islands that fit the budget and have lasted a second.
-    pub counted: u64,
-    /// Those of them whose island has one owner.
-    pub whole: u64,
-    /// The most owners that any one island has.
-    pub most_pieces: usize,
-}
-
 /// The islands of the latest tick. It knows bodies by id, so they may come, go and change order.
 #[derive(Clone, Debug, Default)]
 pub struct Islands {
@@ -52,6 +43,8 @@ struct Member {
     /// Where it was among the bodies that were observed.
     index: u32,
     island: u32,
+    /// Since when it has been in that island without a break.
+    since: Tick,
 }
 
 /// How many bodies went from an island of the tick before to one of this tick.
@@ -74,12 +67,21 @@ impl Islands {
             (std::mem::take(&mut self.islands), std::mem::take(&mut self.members));
         self.tick = tick;
         self.find(bodies, touches);
-        let bequests = bequests(&old_members, &self.members);
-        self.inherit(&old_islands, &bequests);
+        let stayers = stayers(&old_members, &self.members);
+        let bequests =
+            bequests(stayers.iter().map(|&(was, is)| (old_members[was].island, self.members[is].island)));
+        let ancestors = ancestors(self.islands.len(), &bequests);
+        for &(was, is) in &stayers {
+            let (was, is) = (old_members[was], &mut self.members[is]);
+            if ancestors[is.island as usize] == Some(was.island) {
+                is.since = was.since;
+                self.islands[is.island as usize].since = old_islands[was.island as usize].since;
+            }
+        }
 
-        let stayed: usize = bequests.iter().map(|bequest| bequest.bodies).sum();
-        let beyond_one_each =
-            |members: &[Member], islands: &[Island]| bequests.len() + members.len() - stayed - islands.len();
+        let beyond_one_each = |members: &[Member], islands: &[Island]| {
+            bequests.len() + members.len() - stayers.len() - islands.len()
+        };
         Churn {
             merges: beyond_one_each(&self.members, &self.islands) as u32,
             splits: beyond_one_each(&old_members, &old_islands) as u32,
@@ -106,26 +108,16 @@ impl Islands {
         self.islands.iter().map(|island| island.size as usize).max().unwrap_or(0)
     }
 
-    pub fn wholeness<Owner: Ord + Copy>(&self, budget: usize, owner: impl Fn(BodyId) -> Owner) -> Wholeness {
-        let mut pieces: Vec<_> =
-            self.members.iter().map(|member| (member.island, owner(member.id))).collect();
-        pieces.sort_unstable();
-        pieces.dedup();
-        let mut all = Wholeness::default();
-        for (island, pieces) in self.islands.iter().zip(pieces.chunk_by(|a, b| a.0 == b.0)) {
-            let counts = island.size as usize <= budget && self.tick.since(island.since) >= TICKS_PER_SECOND;
-            let counted = if counts { island.size.into() } else { 0 };
-            let whole = if pieces.len() == 1 { counted } else { 0 };
-            all += Wholeness { counted, whole, most_pieces: pieces.len() };
-        }
-        all
-    }
-
     fn find(&mut self, bodies: &[Body], touches: impl IntoIterator<Item = Touch>) {
         let mut groups = Groups::new(bodies.len());
         touches.into_iter().for_each(|touch| groups.join(touch.a, touch.b));
         let touching = (0..).zip(bodies).filter(|&(index, _)| groups.size(index) > 1);
-        self.members.extend(touching.map(|(index, body)| Member { id: body.id, index, island: 0 }));
+        self.members.extend(touching.map(|(index, body)| Member {
+            id: body.id,
+            index,
+            island: 0,
+            since: self.tick,
+        }));
         self.members.sort_by_key(|member| member.id);
 
         let mut island_of_root = vec![None; bodies.len()];
@@ -137,46 +129,36 @@ impl Islands {
             });
         }
     }
+}
 
-    fn inherit(&mut self, old_islands: &[Island], bequests: &[Bequest]) {
-        let mut most_received = vec![1; self.islands.len()];
-        for estate in bequests.chunk_by(|a, b| a.from == b.from) {
-            let largest = estate.iter().min_by_key(|bequest| Reverse(bequest.bodies));
-            let &Bequest { from, to, bodies } = largest.expect("no chunk is empty");
-            if bodies > most_received[to as usize] {
-                most_received[to as usize] = bodies;
-                self.islands[to as usize].since = old_islands[from as usize].since;
-            }
-        }
-    }
+/// Each who is in both: their place in `old`, and in `new`.
+fn stayers(old: &[Member], new: &[Member]) -> Vec<(usize, usize)> {
+    let mut old = old.iter().enumerate().peekable();
+    let stayers = new.iter().enumerate().filter_map(|(at, member)| {
+        while old.next_if(|(_, old)| old.id < member.id).is_some() {}
+        old.next_if(|(_, old)| old.id == member.id).map(|(was_at, _)| (was_at, at))
+    });
+    stayers.collect()
 }
 
 /// Sorted by where they come from.
-fn bequests(old: &[Member], new: &[Member]) -> Vec<Bequest> {
-    let mut old = old.iter().peekable();
-    let moves = new.iter().filter_map(|member| {
-        while old.next_if(|old| old.id < member.id).is_some() {}
-        old.next_if(|old| old.id == member.id)
-            .map(|old| u64::from(old.island) << 32 | u64::from(member.island))
-    });
-    let mut moves: Vec<u64> = moves.collect();
+fn bequests(moves: impl Iterator<Item = (u32, u32)>) -> Vec<Bequest> {
+    let mut moves: Vec<u64> = moves.map(|(from, to)| u64::from(from) << 32 | u64::from(to)).collect();
     moves.sort_unstable();
     let bequest =
         |same: &[u64]| Bequest { from: (same[0] >> 32) as u32, to: same[0] as u32, bodies: same.len() };
     moves.chunk_by(u64::eq).map(bequest).collect()
 }
 
-impl Wholeness {
-    /// None if nobody was counted.
-    pub fn share(self) -> Option<f64> {
-        (self.counted > 0).then(|| self.whole as f64 / self.counted as f64)
+/// For each of `count` new islands, the old one that lives on in it, if any.
+fn ancestors(count: usize, bequests: &[Bequest]) -> Vec<Option<u32>> {
+    let (mut ancestors, mut most_received) = (vec![None; count], vec![1; count]);
+    for estate in bequests.chunk_by(|a, b| a.from == b.from) {
+        let largest = estate.iter().min_by_key(|bequest| Reverse(bequest.bodies));
+        let &Bequest { from, to, bodies } = largest.expect("no chunk is empty");
+        if bodies > most_received[to as usize] {
+            (ancestors[to as usize], most_received[to as usize]) = (Some(from), bodies);
+        }
     }
-}
-
-impl AddAssign for Wholeness {
-    fn add_assign(&mut self, other: Wholeness) {
-        self.counted += other.counted;
-        self.whole += other.whole;
-        self.most_pieces = self.most_pieces.max(other.most_pieces);
-    }
+    ancestors
 }

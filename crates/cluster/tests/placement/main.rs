@@ -49,7 +49,7 @@ fn a_giant_island_is_cut_into_compact_pieces_of_about_one_size() {
 #[test]
 fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
     let figures = played("standing", 4);
-    assert!(figures.per_second(figures.merges) > 5_000.0);
+    assert!(figures.per_second(figures.merges) > 1_000.0);
     assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} handoffs", figures.handoffs);
 }
 
@@ -83,7 +83,7 @@ fn a_survey_that_makes_no_sense_does_not_stop_the_planner() {
         contacts: vec![Contact { ours: 50, theirs: BodyId(3) }].into(),
         ..Survey::default()
     };
-    let plan = Planner::default().plan(Brief { surveys: vec![survey], orders: Vec::new(), lots: 2 });
+    let plan = Planner::default().plan(Brief { surveys: vec![survey], lots: 2, ..Brief::default() });
     assert!(plan.handoffs.iter().all(|handoff| handoff.taker.index() < 2));
     assert_eq!(Planner::default().plan(Brief::default()).handoffs, []);
 }

@@ -91,7 +91,7 @@ fn churn(n: usize, at: Place, second: u64) -> Role {
 fn pit(n: usize, at: Place, second: u64) -> Role {
     let (to, ring) = (Place::from_metres(100.0, 10.0), [80.0, 35.0, 96.0, 51.0]);
     let jumps_a_minute = if (12..22).contains(&second) && n % 10 < 6 { 128 } else { 0 };
-    let shoves_a_minute = if second >= 14 && n / 10 % 10 == 0 { 30 } else { 0 };
+    let shoves_a_minute = if second >= 14 && (n / 10).is_multiple_of(10) { 30 } else { 0 };
     let movement = match second {
         20.. if Bounds::from_metres(ring).contains(at) => mosh(ring).movement,
         16.. if (n / 100).is_multiple_of(200) => Movement::Surf { to },

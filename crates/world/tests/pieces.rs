@@ -5,7 +5,7 @@ use proptest::test_runner::{RngAlgorithm, TestRng};
 use quayside_world::scenes::{Movement, riot};
 use quayside_world::{
     Body, BodyId, Bounds, Events, HALO_DEPTH, Input, InputNumber, Intent, Piece, Place, Solver, Stance,
-    Touch, World, halo, units,
+    Touch, Venue, World, halo, units,
 };
 
 #[derive(Clone, Copy, Debug)]

@@ -1,5 +1,6 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+mod bench;
 mod bots;
 mod check;
 mod init;
@@ -36,6 +37,7 @@ enum Command {
     Init(init::Options),
     Keys(keys::Options),
     Run(run::Options),
+    Bench(bench::Options),
     Bots(bots::Options),
 }
 
@@ -53,6 +55,7 @@ fn main() -> ExitCode {
         Command::Init(options) => options.run(),
         Command::Keys(options) => options.run(),
         Command::Run(options) => options.run(),
+        Command::Bench(options) => options.run(),
         Command::Bots(options) => options.run(),
     };
     outcome.unwrap_or_else(|error| {

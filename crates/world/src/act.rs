@@ -13,7 +13,7 @@ const RESPONSE_SECONDS: f32 = 0.55;
 /// The most that legs gain or lose, in metres a second each second.
 const GRIP: f32 = 3.0;
 /// Newtons of squeeze at which nobody can push any more.
-const PINNED: f32 = 900.0;
+pub(crate) const PINNED: f32 = 900.0;
 /// The squeeze that halves the effort of someone who presses.
 const PRESSER_HALVES: f32 = 110.0;
 /// A walker stops at this squeeze, and as much again for each metre a second of pace. Past it, they give way.
@@ -33,17 +33,22 @@ const JUMP_SPEED: f32 = 2.12;
 const JUMP_WAIT_TICKS: u8 = 4;
 /// Someone who hops steers with each landing. We spread that push over the hop, which lasts this long.
 const HOP_TICKS: u8 = 16;
-const SHOVE_TICKS: u8 = 6;
+/// From the start of one shove until the next can be made.
+pub(crate) const SHOVE_TICKS: u8 = 12;
 const EMOTE_TICKS: u8 = 45;
 
 /// Has every body act. Both slices are sorted. Inputs of bodies that are not there are skipped.
-pub fn act_all(bodies: &mut [Body], mut inputs: &[Input]) {
-    for body in bodies {
-        let others = inputs.iter().take_while(|input| input.body < body.id).count();
-        let own = inputs[others..].iter().take_while(|input| input.body == body.id).count();
-        body.act(&inputs[others..others + own]);
-        inputs = &inputs[others + own..];
+pub fn act_all(bodies: &mut [Body], inputs: &[Input]) {
+    // Each part for everyone in turn: who has inputs cannot be foreseen, and that would stall the strides.
+    bodies.iter_mut().for_each(Body::count_tick);
+    let mut at = 0;
+    for input in inputs {
+        at += bodies[at..].iter().take_while(|body| body.id < input.body).count();
+        if let Some(body) = bodies.get_mut(at).filter(|body| body.id == input.body) {
+            body.take(input);
+        }
     }
+    bodies.iter_mut().for_each(Body::use_legs);
 }
 
 impl Body {
@@ -52,6 +57,11 @@ impl Body {
     pub fn act(&mut self, inputs: &[Input]) {
         self.count_tick();
         inputs.iter().for_each(|input| self.take(input));
+        self.use_legs();
+    }
+
+    #[inline]
+    fn use_legs(&mut self) {
         if self.jump_wait > 0 && self.aloft == 0 {
             self.jump();
         }
@@ -61,6 +71,7 @@ impl Body {
         }
     }
 
+    #[inline]
     fn count_tick(&mut self) {
         self.age = self.age.wrapping_add(1);
         self.jump_wait = self.jump_wait.saturating_sub(1);
@@ -80,7 +91,7 @@ impl Body {
         if intent.jumps() {
             self.jump_wait = JUMP_WAIT_TICKS;
         }
-        if intent.shoves() {
+        if intent.shoves() && self.shove_left == 0 {
             self.shove_left = SHOVE_TICKS;
         }
         if intent.emote() != 0 {
@@ -98,7 +109,12 @@ impl Body {
         let [vx, vy, _] = self.velocity();
         let [wx, wy] = self.wanted_velocity();
         let (ax, ay) = ((wx - vx) * (1.0 / RESPONSE_SECONDS), (wy - vy) * (1.0 / RESPONSE_SECONDS));
-        let seconds = TICK_SECONDS * GRIP / (ax * ax + ay * ay).sqrt().max(GRIP);
+        let wanted_squared = ax * ax + ay * ay;
+        let seconds = if wanted_squared > GRIP * GRIP {
+            TICK_SECONDS * GRIP / wanted_squared.sqrt()
+        } else {
+            TICK_SECONDS
+        };
         self.velocity[0] = si::units_a_tick(vx + ax * seconds);
         self.velocity[1] = si::units_a_tick(vy + ay * seconds);
     }
@@ -126,6 +142,7 @@ impl Body {
     fn whim(&self) -> u8 {
         let own = self.id.0.wrapping_mul(0x9e37_79b9);
         let spell = (u32::from(self.age) + (own >> 24)) / WHIM_TICKS;
-        (mix(u64::from(own) << 32 | u64::from(spell)) >> 56) as u8
+        let hash = (own ^ spell).wrapping_mul(0x85eb_ca6b);
+        ((hash ^ hash >> 15).wrapping_mul(0xc2b2_ae35) >> 24) as u8
     }
 }

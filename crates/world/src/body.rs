@@ -6,7 +6,7 @@ use crate::digest::mix;
 use crate::si;
 use crate::{BodyId, InputNumber, Intent, Place, StateSum, units};
 
-/// The most that a body moves along any axis in a tick, push-out included.
+/// The most that a body moves along either ground axis in a tick, push-out included.
 pub const MAX_MOVE: i32 = units(0.2) & !1;
 
 /// No body is further than this from the origin, or higher. That leaves room to reach past it without overflow.
@@ -39,7 +39,7 @@ pub struct Body {
     pub(crate) aloft: u8,
     /// Ticks for which a jump still waits for the feet to land.
     pub(crate) jump_wait: u8,
-    /// Ticks for which its arms are still out.
+    /// Ticks until its shove is over, and its arms are back.
     pub(crate) shove_left: u8,
     pub(crate) emote: u8,
     pub(crate) emote_left: u8,
@@ -76,7 +76,7 @@ impl Body {
     pub const EMOTE_SHIFT: u8 = 4;
 
     pub(crate) const MIN_RADIUS: i32 = units(0.17);
-    pub(crate) const FLAT: u8 = 16;
+    pub(crate) const FLAT: u8 = 32;
 
     /// A body that stands still on the floor. Its build follows from its id.
     pub fn arrive(id: BodyId, place: Place) -> Body {

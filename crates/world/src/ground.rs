@@ -86,13 +86,14 @@ impl Intrusion {
     /// The ways out through each of a rectangle's faces.
     fn exits(disc: Disc, rect: Bounds) -> [Intrusion; 4] {
         let Place { x, y } = disc.centre;
+        let exit =
+            |a: i32, b: i32, out| Intrusion { depth: a.saturating_sub(b).saturating_add(disc.radius), out };
         [
-            (x, rect.min.x, [-1.0, 0.0]),
-            (rect.max.x, x, [1.0, 0.0]),
-            (y, rect.min.y, [0.0, -1.0]),
-            (rect.max.y, y, [0.0, 1.0]),
+            exit(x, rect.min.x, [-1.0, 0.0]),
+            exit(rect.max.x, x, [1.0, 0.0]),
+            exit(y, rect.min.y, [0.0, -1.0]),
+            exit(rect.max.y, y, [0.0, 1.0]),
         ]
-        .map(|(a, b, out)| Intrusion { depth: a.saturating_sub(b).saturating_add(disc.radius), out })
     }
 
     fn way_out(self) -> [i32; 2] {
@@ -150,11 +151,16 @@ impl Ground {
             || blocks.iter().filter(|b| b.rect.meets(path)).any(in_the_way)
     }
 
-    /// Whether there is nothing but floor within a tick's reach.
-    #[inline]
-    pub(crate) fn is_open(&self, place: Place) -> bool {
-        let inside = Bounds { min: Place::default(), max: self.size }.grown(-BLOCK_MARGIN);
-        inside.contains(place) && self.blocks_near(place).is_empty()
+    /// Whether there is nothing but floor within `reach` of a place.
+    #[inline(always)]
+    pub(crate) fn is_open(&self, place: Place, reach: i32) -> bool {
+        let (min, max) = (
+            place.x.min(place.y),
+            place.x.saturating_sub(self.size.x).max(place.y.saturating_sub(self.size.y)),
+        );
+        min > reach
+            && max < -reach
+            && !self.blocks_near(place).iter().any(|b| b.rect.grown(reach).contains(place))
     }
 
     /// Moves a body by `wanted`, sliding along whatever is within `clearance` of its centre, and by no
@@ -205,8 +211,15 @@ impl Ground {
     }
 
     fn deepest(&self, disc: Disc) -> Option<Intrusion> {
-        let outer = self.outer_walls(disc).into_iter().filter(|wall| wall.depth > 0);
-        self.walls(disc).chain(outer).max_by_key(|wall| wall.depth)
+        let mut deepest: Option<Intrusion> = None;
+        let mut note = |wall: Intrusion| {
+            if wall.depth > deepest.map_or(0, |deepest| deepest.depth) {
+                deepest = Some(wall);
+            }
+        };
+        self.walls(disc).for_each(&mut note);
+        self.outer_walls(disc).into_iter().for_each(note);
+        deepest
     }
 
     /// The blocks that the disc is in, and that are too high to step onto.

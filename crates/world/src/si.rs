@@ -3,7 +3,7 @@
 //! The rules use only + - * / and sqrt on floats. IEEE 754 defines those to the bit, and Rust never
 //! fuses or reorders them, so every processor gives the same answer.
 
-use crate::{MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE};
+use crate::{TICKS_PER_SECOND, UNITS_PER_METRE};
 
 pub const METRES_PER_UNIT: f32 = 1.0 / UNITS_PER_METRE as f32;
 pub const TICK_SECONDS: f32 = 1.0 / TICKS_PER_SECOND as f32;
@@ -17,10 +17,13 @@ pub fn speed(units_a_tick: i16) -> f32 {
     f32::from(units_a_tick) * SPEED_PER_UNIT
 }
 
-/// Units a tick, capped. Rounds toward zero, so that a body that slows does come to rest.
+/// Units a tick, from a speed that is within the cap. Rounds toward zero, so that a body that slows
+/// does come to rest.
 #[inline]
 pub fn units_a_tick(speed: f32) -> i16 {
-    ((speed * (TICK_SECONDS / METRES_PER_UNIT)) as i32).clamp(-MAX_MOVE, MAX_MOVE) as i16
+    // Adding this leaves a whole number in the low bits. A cast would spend longer looking for overflow.
+    const WHOLE: f32 = (3 << 22) as f32;
+    (speed * (1.0 / SPEED_PER_UNIT) - 0.5f32.copysign(speed) + WHOLE).to_bits() as i16
 }
 
 /// The unit vector at an angle in 256ths of a turn.

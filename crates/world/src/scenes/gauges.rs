@@ -34,9 +34,10 @@ impl Scene {
         }
     }
 
-    /// Bodies to the square metre.
+    /// Bodies to the square metre, leaving out those who lie on top.
     pub fn density(&self, area: Bounds) -> f64 {
-        let inside = self.bodies.iter().filter(|body| area.contains(body.place())).count();
+        let inside =
+            self.bodies.iter().filter(|body| area.contains(body.place()) && body.recline == 0).count();
         inside as f64 / (metres(area.max.x - area.min.x) * metres(area.max.y - area.min.y))
     }
 

@@ -7,14 +7,17 @@
 use fearless_simd::{i32x8, prelude::*};
 
 use super::{Load, Mover, Pairs};
+use crate::act::{PINNED, SHOVE_TICKS};
 use crate::si::{self, GRAVITY, METRES_PER_UNIT, SPEED_PER_UNIT};
 use crate::{Body, Intent, Stance, units};
 
 /// How far a shove reaches past the chest.
 const SHOVE_REACH: i32 = units(0.2);
 /// On someone straight ahead. It fades to nothing at this cosine to either side.
-const SHOVE_NEWTONS: f32 = 400.0;
+const SHOVE_NEWTONS: f32 = 550.0;
 const SHOVE_CONE: f32 = 0.5;
+/// Metres a second. Hands cannot keep up with someone who moves away this fast.
+const SHOVE_SPEED: f32 = 2.5;
 /// The part of the recoil that the shover's legs do not take.
 const SHOVE_RECOIL: f32 = 0.5;
 
@@ -33,8 +36,11 @@ const LIFT_SPEED: f32 = 0.9;
 const CARRY_SPEED: f32 = 1.0;
 /// A surfer reclines when it is this high above what its bearers stand on.
 const OVER_THE_SHOULDERS: f32 = 1.5;
-/// Newtons of squeeze at which a surfer is carried no further, and stops stretching out.
+/// Newtons of squeeze at which a surfer is carried no further.
 const CROWDED: f32 = 100.0;
+/// The ballast at which it stops stretching out: that of one contact 3 cm deep. Squeeze would not do, as a
+/// neighbour who gives way exerts none, however deep the feet go in.
+const STRETCHED: i32 = 8 * Load::SCALE as i32;
 const FEWEST_BEARERS: i32 = 2;
 /// 256ths of a turn in a tick.
 const SPINE_TURN: i8 = 2;
@@ -47,7 +53,7 @@ type Flat = [f32; 2];
 pub fn span(body: &Body) -> i32 {
     if surfs(body) {
         half_spine(body) + bearers_within(body) - 2 * Body::MIN_RADIUS
-    } else if body.shove_left > 0 {
+    } else if shoves(body) {
         SHOVE_REACH
     } else {
         0
@@ -62,6 +68,12 @@ pub fn half_spine(body: &Body) -> i32 {
 #[inline(always)]
 fn surfs(body: &Body) -> bool {
     body.recline > 0 || body.intent.stance() == Stance::Surf
+}
+
+/// The arms push for the first half of a shove, and come back in the second.
+#[inline(always)]
+fn shoves(body: &Body) -> bool {
+    body.shove_left > SHOVE_TICKS / 2
 }
 
 fn bearers_within(body: &Body) -> i32 {
@@ -103,12 +115,12 @@ pub fn reach<'a>(pairs: &mut Pairs, first: bool, loads: &mut [Load], party: impl
         for (one, other) in [(a, b), (b, a)] {
             let hands = match (party(one), party(other)) {
                 (surfer, bearer) if surfs(surfer.0) => carry(surfer, bearer),
-                (shover, shoved) if shover.0.shove_left > 0 => shove(shover, shoved),
+                (shover, shoved) if shoves(shover.0) => shove(shover, shoved),
                 _ => None,
             };
             let Some(hands) = hands else { continue };
-            push(&mut loads[one], hands.on_one);
-            push(&mut loads[other], hands.on_other);
+            push(&mut loads[one], hands.on_one, hands.pressure);
+            push(&mut loads[other], hands.on_other, hands.pressure);
             loads[one].bearers += i32::from(hands.overhead);
             if first {
                 pairs.depths[pair] = pairs.depths[pair].max(0);
@@ -121,6 +133,8 @@ pub fn reach<'a>(pairs: &mut Pairs, first: bool, loads: &mut [Load], party: impl
 struct Hands {
     on_one: [f32; 3],
     on_other: [f32; 3],
+    /// What both feel of it as squeeze.
+    pressure: f32,
     /// Whether they hold a surfer high enough to lie down.
     overhead: bool,
 }
@@ -133,8 +147,13 @@ fn shove(shover: Party, shoved: Party) -> Option<Hands> {
     let reach = (shover.0.radius() + shoved.0.radius() + SHOVE_REACH) as f32 * METRES_PER_UNIT;
     let level = shover.1.centre[2].abs_diff(shoved.1.centre[2]) < shover.0.height().unsigned_abs() / 2;
     (aim > 0.0 && distance < reach && level).then(|| {
-        let on_other = [ahead[0], ahead[1], 0.0].map(|part| part * aim * SHOVE_NEWTONS);
-        Hands { on_one: on_other.map(|part| part * -SHOVE_RECOIL), on_other, overhead: false }
+        // Effort fades as with legs, or a pit that shoved as one would crush its front row.
+        let fleeing = dot([0, 1].map(|axis| shoved.1.velocity[axis] as f32 * SPEED_PER_UNIT), ahead);
+        let effort =
+            (1.0 - shover.0.squeeze() / PINNED).max(0.0) * (1.0 - fleeing / SHOVE_SPEED).clamp(0.0, 1.0);
+        let pressure = SHOVE_NEWTONS * aim * effort;
+        let on_other = [ahead[0] * pressure, ahead[1] * pressure, 0.0];
+        Hands { on_one: on_other.map(|part| part * -SHOVE_RECOIL), on_other, pressure, overhead: false }
     })
 }
 
@@ -162,7 +181,12 @@ fn carry(surfer: Party, bearer: Party) -> Option<Hands> {
     let heading = si::direction(intent.heading);
     let [x, y] = [0, 1].map(|axis| (heading[axis] * pace - speed(axis)).clamp(-1.0, 1.0) * 0.25 * lift);
     let on_one = [x, y, lift];
-    Some(Hands { on_one, on_other: on_one.map(|part| -part), overhead: height > OVER_THE_SHOULDERS })
+    Some(Hands {
+        on_one,
+        on_other: on_one.map(|part| -part),
+        pressure: 0.0,
+        overhead: height > OVER_THE_SHOULDERS,
+    })
 }
 
 /// At the end of an advance, a surfer lies further back if it is held, and else comes upright.
@@ -178,13 +202,14 @@ pub fn recline(body: &mut Body, load: &Load) {
     body.spine = body.spine.wrapping_add_signed(turn);
     let held = load.bearers >= FEWEST_BEARERS && body.intent.stance() == Stance::Surf;
     body.recline = if held {
-        (body.recline + u8::from(body.squeeze() < CROWDED)).min(Body::FLAT)
+        (body.recline + u8::from(load.ballast < STRETCHED)).min(Body::FLAT)
     } else {
-        body.recline.saturating_sub(1)
+        body.recline.saturating_sub(2)
     };
 }
 
-fn push(load: &mut Load, force: [f32; 3]) {
+fn push(load: &mut Load, force: [f32; 3], pressure: f32) {
+    load.pressure = load.pressure.wrapping_add((pressure * Load::SCALE) as i32);
     for (sum, part) in load.force.iter_mut().zip(force) {
         *sum = sum.wrapping_add((part * Load::SCALE) as i32);
     }

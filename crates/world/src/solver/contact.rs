@@ -1,7 +1,7 @@
 //! The force between two bodies that touch, for eight pairs at a time.
 
 use bytemuck::{Pod, Zeroable};
-use fearless_simd::{f32x8, i32x8, prelude::*};
+use fearless_simd::{i32x8, prelude::*};
 
 use super::lanes::transpose;
 use super::{Pairs, SUBSTEP_SECONDS};
@@ -57,6 +57,14 @@ impl Load {
     }
 }
 
+/// Eight fields of a block of pairs. A pair's force is a long chain of sums. Only when gathering, that
+/// chain and scattering each have a loop of their own can the processor overlap many chains.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Block([[i32; BLOCK]; 8]);
+
+const BLOCK: usize = 8 * LANES;
+
 /// Adds each pair's force to both its loads, and at the `first` substep notes its overlap.
 /// `gap` is as [`super::Mover::against`].
 #[inline(always)]
@@ -67,46 +75,84 @@ pub fn press<S: Simd>(
     loads: &mut [Load],
     gap: impl Fn(usize, usize) -> i32x8<S>,
 ) {
-    let reverse = i32x8::load_array(simd, [-1, -1, -1, 0, 0, 0, 0, 0]);
-    for start in (0..pairs.len).step_by(LANES) {
-        let batch = start..pairs.len.min(start + LANES);
-        let slots =
-            pairs.a[batch.clone()].iter().zip(&pairs.b[batch]).map(|(&a, &b)| (a as usize, b as usize));
-        let mut gaps = [i32x8::splat(simd, 0); LANES];
-        for (lane, (a, b)) in gaps.iter_mut().zip(slots.clone()) {
-            *lane = gap(a, b);
-        }
-        let (on_a, depths) = forces(simd, transpose(gaps));
+    let mut block = Block([[0; BLOCK]; 8]);
+    for start in (0..pairs.len).step_by(BLOCK) {
+        let count = BLOCK.min(pairs.len - start);
+        let (a, b) = (&pairs.a[start..start + count], &pairs.b[start..start + count]);
+        block.gather(simd, a, b, &gap);
+        block.solve(simd, count);
+        block.scatter(simd, a, b, loads);
         if first {
-            depths.store_slice(&mut pairs.depths[start..start + LANES]);
-        }
-        for (load, (a, b)) in transpose(on_a).into_iter().zip(slots) {
-            loads[a].add(simd, load);
-            loads[b].add(simd, (load ^ reverse) - reverse);
+            pairs.depths[start..start + count].copy_from_slice(&block.0[7][..count]);
         }
     }
 }
 
-/// The fields of the [`Load`] on the first of each pair, and the overlaps in units.
+impl Block {
+    #[inline(always)]
+    fn gather<S: Simd>(&mut self, simd: S, a: &[u32], b: &[u32], gap: impl Fn(usize, usize) -> i32x8<S>) {
+        for start in (0..a.len()).step_by(LANES) {
+            let mut gaps = [i32x8::splat(simd, 0); LANES];
+            for (lane, row) in gaps.iter_mut().enumerate() {
+                let (Some(&a), Some(&b)) = (a.get(start + lane), b.get(start + lane)) else { break };
+                *row = gap(a as usize, b as usize);
+            }
+            for (field, column) in self.0.iter_mut().zip(transpose(gaps)) {
+                column.store_slice(&mut field[start..start + LANES]);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn solve<S: Simd>(&mut self, simd: S, count: usize) {
+        for start in (0..count).step_by(S::i32s::LEN) {
+            let mut fields = [S::i32s::splat(simd, 0); 8];
+            for (vector, field) in fields.iter_mut().zip(&self.0) {
+                *vector = S::i32s::from_slice(simd, &field[start..start + S::i32s::LEN]);
+            }
+            for (vector, field) in forces(simd, fields).into_iter().zip(&mut self.0) {
+                vector.store_slice(&mut field[start..start + S::i32s::LEN]);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn scatter<S: Simd>(&self, simd: S, a: &[u32], b: &[u32], loads: &mut [Load]) {
+        let reverse = i32x8::load_array(simd, [-1, -1, -1, 0, 0, 0, 0, 0]);
+        for start in (0..a.len()).step_by(LANES) {
+            let mut columns = [i32x8::splat(simd, 0); 8];
+            for (column, field) in columns.iter_mut().zip(&self.0[..6]) {
+                *column = i32x8::from_slice(simd, &field[start..start + LANES]);
+            }
+            for (lane, load) in transpose(columns).into_iter().enumerate() {
+                let (Some(&a), Some(&b)) = (a.get(start + lane), b.get(start + lane)) else { break };
+                loads[a as usize].add(simd, load);
+                loads[b as usize].add(simd, (load ^ reverse) - reverse);
+            }
+        }
+    }
+}
+
+/// The fields of the [`Load`] on the first of each pair, and in the last place the overlaps in units.
 ///
 /// Swapping the two gives exactly the reaction, since every rounding here is the same for a number and
 /// its negative. Nothing here is NaN or overflows an `i32`: processors disagree about those.
 #[inline(always)]
-fn forces<S: Simd>(simd: S, gaps: [i32x8<S>; 8]) -> ([i32x8<S>; 8], i32x8<S>) {
+fn forces<S: Simd>(simd: S, gaps: [S::i32s; 8]) -> [S::i32s; 8] {
     let [x, y, z, vx, vy, vz, radii, trunks] = gaps;
     // Between the nearest points of two upright axes.
     let z = z - z.min(trunks).max(-trunks);
-    let apart = Vector::scaled([x, y, z], METRES_PER_UNIT);
+    let apart = Vector::<S>::scaled([x, y, z], METRES_PER_UNIT);
     let distance = apart.dot(apart).sqrt();
-    let normal = apart.times(1.0 / distance.max(METRES_PER_UNIT));
-    let depth = radii.to_float::<f32x8<S>>() * METRES_PER_UNIT - distance;
-    let approach = Vector::scaled([vx, vy, vz], -SPEED_PER_UNIT);
+    let normal = apart.times(distance.max(METRES_PER_UNIT).recip());
+    let depth = radii.to_float::<S::f32s>() * METRES_PER_UNIT - distance;
+    let approach = Vector::<S>::scaled([vx, vy, vz], -SPEED_PER_UNIT);
     let closing = approach.dot(normal);
 
     let d = depth.max(0.0).min(DEEPEST);
     let stiffening = d * d * (d * STIFF);
     let spring = d * (stiffening + SOFT);
-    let allowed = ((BRACE_DEPTH - depth) * (0.5 / SUBSTEP_SECONDS)).max(BRACE_SPEED);
+    let allowed = ((depth - BRACE_DEPTH) * (-0.5 / SUBSTEP_SECONDS)).max(BRACE_SPEED);
     let brace = (closing - allowed).max(0.0) * BRACE;
     let easing = (depth - DEEPEST).max(0.0) * (1.0 / EASING_SECONDS);
     let pressure = spring * ((closing + easing) * (1.0 / REBOUND_SPEED) + 1.0).max(0.0).min(1.0) + brace;
@@ -117,10 +163,11 @@ fn forces<S: Simd>(simd: S, gaps: [i32x8<S>; 8]) -> ([i32x8<S>; 8], i32x8<S>) {
 
     let damping = spring * (1.0 / REBOUND_SPEED) + drag + (brace * 100.0).min(BRACE);
     let ballast = (damping + stiffening * (2.0 * SUBSTEP_SECONDS)) * (0.6 * SUBSTEP_SECONDS);
-    let zero = i32x8::splat(simd, 0);
+    let zero = S::i32s::splat(simd, 0);
     let tangles = depth.simd_gt(TANGLED).select(zero + 1, zero);
-    let load = [sum(force.0), sum(force.1), sum(force.2), sum(pressure), sum(ballast), tangles, zero, zero];
-    (load, (depth * (1.0 / METRES_PER_UNIT)).to_int())
+    let depth = (depth * (1.0 / METRES_PER_UNIT)).to_int();
+    let sum = sum::<S>;
+    [sum(force.0), sum(force.1), sum(force.2), sum(pressure), sum(ballast), tangles, zero, depth]
 }
 
 /// Newtons with which two bodies at rest push each other apart when they overlap by `depth` units.
@@ -130,26 +177,26 @@ pub fn chest_force(depth: i32) -> f32 {
 }
 
 #[inline(always)]
-fn sum<S: Simd>(term: f32x8<S>) -> i32x8<S> {
+fn sum<S: Simd>(term: S::f32s) -> S::i32s {
     (term * Load::SCALE).to_int()
 }
 
 #[derive(Clone, Copy)]
-struct Vector<S: Simd>(f32x8<S>, f32x8<S>, f32x8<S>);
+struct Vector<S: Simd>(S::f32s, S::f32s, S::f32s);
 
 impl<S: Simd> Vector<S> {
     #[inline(always)]
-    fn scaled([x, y, z]: [i32x8<S>; 3], by: f32) -> Self {
-        Vector(x.to_float::<f32x8<S>>() * by, y.to_float::<f32x8<S>>() * by, z.to_float::<f32x8<S>>() * by)
+    fn scaled([x, y, z]: [S::i32s; 3], by: f32) -> Self {
+        Vector(x.to_float::<S::f32s>() * by, y.to_float::<S::f32s>() * by, z.to_float::<S::f32s>() * by)
     }
 
     #[inline(always)]
-    fn dot(self, other: Self) -> f32x8<S> {
+    fn dot(self, other: Self) -> S::f32s {
         self.0 * other.0 + self.1 * other.1 + self.2 * other.2
     }
 
     #[inline(always)]
-    fn times(self, by: f32x8<S>) -> Self {
+    fn times(self, by: S::f32s) -> Self {
         Vector(self.0 * by, self.1 * by, self.2 * by)
     }
 

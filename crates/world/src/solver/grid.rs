@@ -211,3 +211,38 @@ impl Grid {
         row.wrapping_mul(self.row_step).wrapping_add(column) & self.mask
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use crate::{Body, BodyId, Ground, MAX_MOVE, Place, Solver, Venue, may_touch, units};
+
+    /// Clumps far apart, so that they share cells, of bodies at any speed and in any pose.
+    fn crowd() -> impl Strategy<Value = Vec<Body>> {
+        let speed = || prop_oneof![-2000..2000i16, -MAX_MOVE as i16..=MAX_MOVE as i16];
+        let pose = prop_oneof![4 => Just((0, 0)), 1 => (0..=Body::FLAT, 0..2u8)];
+        let body = (0..3, 0..units(6.0), 0..units(4.0), speed(), speed(), pose);
+        (prop::collection::vec(body, 0..400), 0..units(5000.0)).prop_map(|(bodies, apart)| {
+            let build = |(id, (clump, x, y, vx, vy, (recline, shove_left)))| {
+                let place = Place { x: x + clump * apart, y: y + clump % 2 * apart };
+                Body { velocity: [vx, vy, 0], recline, shove_left, ..Body::arrive(BodyId(id), place) }
+            };
+            (1..).zip(bodies).map(build).collect()
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn the_grid_finds_each_pair_that_may_touch_once_and_no_other(crowd in crowd()) {
+            let (mut solver, count) = (Solver::default(), crowd.len() as u32);
+            solver.advance(&Ground::new(&Venue::plaza()), &mut crowd.clone(), crowd.len());
+            let mut found: Vec<_> = solver.near().map(|pair| (pair.a.min(pair.b), pair.a.max(pair.b))).collect();
+            found.sort_unstable();
+
+            let all = (0..count).flat_map(|a| (a + 1..count).map(move |b| (a, b)));
+            let wanted: Vec<_> = all.filter(|&(a, b)| may_touch(&crowd[a as usize], &crowd[b as usize])).collect();
+            prop_assert_eq!(found, wanted);
+        }
+    }
+}

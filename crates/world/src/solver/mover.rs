@@ -39,7 +39,8 @@ pub struct Walker {
 impl Walker {
     #[inline(always)]
     pub fn of(body: &Body, ground: &Ground) -> Walker {
-        let clearance = (!ground.is_open(body.place())).then(|| body.radius() + arms::half_spine(body));
+        let clearance = body.radius() + arms::half_spine(body);
+        let clearance = (!ground.is_open(body.place(), clearance + MAX_MOVE)).then_some(clearance);
         Walker { mass: body.mass_sixteenths(), clearance, landed: false }
     }
 }

@@ -18,9 +18,11 @@ pub struct Sweep {
 impl Sweep {
     #[inline(always)]
     pub fn of(body: &Body) -> Sweep {
-        let [east, north] = [0, 1].map(|axis| i32::from(body.velocity[axis]) / 2);
-        // Never less than the length of (east, north), and at most 12% more.
-        let travel = east.abs().max(north.abs()) + (east.abs().min(north.abs()) + 1) / 2;
+        let (east, north) = (i32::from(body.velocity[0]) >> 1, i32::from(body.velocity[1]) >> 1);
+        // Sizes to within a unit: `abs` became a branch, and which way a body sways cannot be foreseen.
+        let (x, y) = (east ^ east >> 31, north ^ north >> 31);
+        // The length of (x, y), or up to 12% more.
+        let travel = x.max(y) + x.min(y) / 2;
         Sweep {
             centre: Place { x: body.x.wrapping_add(east), y: body.y.wrapping_add(north) },
             radius: body.radius() + SKIN + travel + arms::span(body),

@@ -19,15 +19,19 @@ impl Vicinity {
     /// `bodies[..own]` and a little more than their halo. Works outward, one ring of pairs at a time.
     #[inline(always)]
     pub fn select(&mut self, bodies: &[Body], own: usize) -> &[Member] {
-        let member = |(index, body)| Member { index: index as u32, sweep: Sweep::of(body) };
         self.members.clear();
-        self.members.extend(bodies[..own].iter().enumerate().map(member));
+        for (index, body) in (0..).zip(&bodies[..own]) {
+            self.members.push(Member { index, sweep: Sweep::of(body) });
+        }
         if own == 0 || own == bodies.len() {
             return &self.members;
         }
         let near = Bounds::around(bodies[..own].iter().map(Body::place)).expect("it has bodies").grown(REACH);
-        let others = bodies.iter().enumerate().skip(own);
-        self.members.extend(others.filter(|(_, body)| near.contains(body.place())).map(member));
+        for (index, body) in
+            (own as u32..).zip(&bodies[own..]).filter(|(_, body)| near.contains(body.place()))
+        {
+            self.members.push(Member { index, sweep: Sweep::of(body) });
+        }
 
         let (mut ring, mut kept) = (0, own);
         for _ in 0..HALO_DEPTH {

@@ -15,8 +15,9 @@ pub enum Down<'a> {
     Welcome(Welcome),
     TurnedAway(TurnedAway),
     Pong(Pong),
-    /// An input that is sent again gets its answer again.
-    Answers(Vec<(InputNumber, Answer)>),
+    /// An input that is sent again gets its answer again. Numbers start afresh with each body, so answers name
+    /// theirs: a stray copy must not be taken for the answer to an input of the player's next body.
+    Answers(BodyId, Vec<(InputNumber, Answer)>),
     /// Some of what the player sent was dropped unread. It has no answer, and may be sent again.
     SlowDown {
         retry_ms: u16,
@@ -162,7 +163,7 @@ impl<'a> Down<'a> {
             Down::Welcome(welcome) => enclose(WELCOME, seat, out, |out| welcome.put(out)),
             Down::TurnedAway(refusal) => enclose(TURNED_AWAY, seat, out, |out| refusal.put(out)),
             Down::Pong(pong) => enclose(PONG, seat, out, |out| pong.put(out)),
-            Down::Answers(answers) => Down::encode_answers(seat, answers, out),
+            Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
             Down::Frame(frame) => enclose(FRAME, seat, out, |out| out.extend_from_slice(frame.contents())),
             Down::Left { body } => enclose(LEFT, seat, out, |out| body.put(out)),
@@ -186,8 +187,9 @@ impl<'a> Down<'a> {
 
     /// Appends an `Answers` message of at most [`MAX_ANSWERS`]. Each number and each tick is a step from
     /// the one before, so a far player's many repeats cost three bytes each.
-    pub fn encode_answers(seat: Seat, answers: &[(InputNumber, Answer)], out: &mut Vec<u8>) {
+    pub fn encode_answers(seat: Seat, body: BodyId, answers: &[(InputNumber, Answer)], out: &mut Vec<u8>) {
         enclose(ANSWERS, seat, out, |out| {
+            body.put(out);
             let (mut last_number, mut last_tick) = (0, 0);
             for &(InputNumber(number), answer) in answers {
                 Step(i64::from(number) - i64::from(last_number)).put(out);
@@ -208,7 +210,7 @@ impl<'a> Down<'a> {
             WELCOME => Down::Welcome(from.get()?),
             TURNED_AWAY => Down::TurnedAway(from.get()?),
             PONG => Down::Pong(from.get()?),
-            ANSWERS => Down::Answers(answers(&mut from)?),
+            ANSWERS => Down::Answers(from.get()?, answers(&mut from)?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
             FRAME => Down::Frame(Frame::read(from.rest())?),
             LEFT => Down::Left { body: from.get()? },

@@ -75,7 +75,7 @@ impl Session {
                 }
                 tell(Event::Frame(frame));
             }
-            Down::Answers(answers) => {
+            Down::Answers(body, answers) if self.body() == Some(body) => {
                 answers.into_iter().for_each(|(number, answer)| self.on_answer(now, number, answer, tell));
             }
             Down::Pong(pong) => {

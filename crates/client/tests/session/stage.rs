@@ -175,7 +175,7 @@ impl Stage {
                         terms,
                     })
                 }
-                (Up::Inputs { inputs, .. }, None) if self.seated => {
+                (Up::Inputs { body, inputs }, None) if self.seated => {
                     let answer = |tick| match time <= terms.schedule.window_closes(tick) {
                         true => Answer::Accepted(tick),
                         false => Answer::Refused(Refusal::Late),
@@ -183,7 +183,7 @@ impl Stage {
                     let log = |input: &quayside_wire::Stamped| {
                         (input.number, *self.logged.entry(input.number).or_insert(answer(input.tick)))
                     };
-                    Down::Answers(inputs.iter().map(log).collect())
+                    Down::Answers(body, inputs.iter().map(log).collect())
                 }
                 (Up::Leave { body }, None) => Down::Left { body },
                 _ => continue,

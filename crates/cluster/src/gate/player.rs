@@ -108,7 +108,9 @@ impl Player {
 
     /// Sends what is owed, and returns how many bytes that took.
     pub fn send_answers(&mut self, outgoing: &mut Outgoing) -> usize {
-        let send = |answers| outgoing.write(self.outlet, |out| Down::encode_answers(self.seat, answers, out));
+        let send = |answers| {
+            outgoing.write(self.outlet, |out| Down::encode_answers(self.seat, self.body, answers, out))
+        };
         let bytes = self.owed.chunks(MAX_ANSWERS).map(send).sum();
         self.owed.clear();
         self.owed_by = Time::NEVER;

@@ -13,7 +13,7 @@ pub fn input(body: u32, number: u32, tick: Tick) -> Up<'static> {
 
 fn answers(rig: &Rig, player: u32, number: u32) -> Vec<(Time, Answer)> {
     let all = rig.heard(player).flat_map(|(at, message)| match message {
-        Down::Answers(answers) => answers.into_iter().map(|answer| (at, answer)).collect(),
+        Down::Answers(_, answers) => answers.into_iter().map(|answer| (at, answer)).collect(),
         _ => Vec::new(),
     });
     all.filter(|(_, (of, _))| of.0 == number).map(|(at, (_, answer))| (at, answer)).collect()

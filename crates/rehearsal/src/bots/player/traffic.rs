@@ -103,7 +103,7 @@ impl Player {
 
     fn witness_message(&mut self, now: Time, message: Down, watch: &mut Watch) {
         match (message, &mut self.witness) {
-            (Down::Answers(answers), Some(witness)) => {
+            (Down::Answers(body, answers), Some(witness)) if witness.body() == body => {
                 answers
                     .into_iter()
                     .for_each(|(number, answer)| witness.ledger.answer(now, number, answer, watch));

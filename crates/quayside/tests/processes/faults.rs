@@ -1,0 +1,101 @@
+use std::fmt::Write;
+use std::time::Duration;
+
+use quayside_cluster::Event;
+use quayside_rehearsal::manifest::{Manifest, RunFolder};
+use quayside_server::recorder;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::{processes_in, quayside, take_turn};
+
+/// The promises that hold however slow the computer is.
+const SAFETY: [&str; 7] = ["P1", "P2", "P5", "P6", "P8", "P10", "P11"];
+
+/// Islands of these merge and split all the time, so there are handoffs to strike in.
+const CROWD: &str = r#"
+[[crowd]]
+name = "huddlers"
+count = 150
+spawn = [90, 90, 110, 110]
+join_s = [0, 1]
+inputs_per_s = 10
+link = { delay_ms = [15, 300], median_ms = 60, jitter_ms = 15, loss = 0.01, duplicate = 0.01 }
+cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
+"#;
+
+/// Each fault is `at_s`, `do`, `target`, and any other keys.
+fn rehearse_safely(duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (TempDir, Manifest) {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let mut scenario = format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}");
+    for (at_s, harm, target, rest) in faults {
+        let rest = rest.replace(", ", "\n");
+        writeln!(scenario, "[[fault]]\nat_s = {at_s}\ndo = {harm:?}\ntarget = {target:?}\n{rest}").unwrap();
+    }
+    std::fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
+    let run = RunFolder(folder.path().join("run"));
+    let line =
+        format!("rehearse scenario.toml --nodes 5 --players-per-connection 5 --out {}", run.0.display());
+    let output = quayside(folder.path(), &line);
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(run.0.join("report.json")).expect(&said)).unwrap();
+    let manifest = run.manifest().unwrap();
+    assert_eq!(processes_in(folder.path()), 0);
+    assert!(
+        manifest.mishaps.is_empty() && manifest.strikes.iter().all(|strike| strike.struck.is_some()),
+        "{said}"
+    );
+    assert!(report["inputs"]["acknowledged"].as_u64().unwrap() > 1000, "{said}");
+    for promise in SAFETY {
+        assert_eq!(report["violations"][promise], 0, "{promise} was broken:\n{said}");
+    }
+    (folder, manifest)
+}
+
+#[test]
+fn no_fault_of_any_kind_makes_an_answer_wrong() {
+    rehearse_safely(
+        26,
+        &[
+            (2.0, "kill", "log-leader", "for_s = 1"),
+            (2.5, "kill", "sim", "count = 2, pick = 'busiest', for_s = 1"),
+            (4.5, "pause", "log-leader", "for_s = 1.5"),
+            (5.0, "kill", "gate", "for_s = 1"),
+            (7.0, "cut", "machine", "for_s = 1.5"),
+            (7.5, "kill", "director", "for_s = 1"),
+            (9.5, "wipe", "log", "for_s = 0.5"),
+            (10.0, "slow", "sim", "for_s = 2"),
+            (10.0, "skew", "all", "ms = -800, for_s = 3"),
+            (13.0, "rewind", "log-leader", "for_s = 0.5"),
+            (16.0, "full", "log-leader", "for_s = 1"),
+            (16.0, "cut", "director", "one_way = true, for_s = 1"),
+            (18.5, "drain", "machine", "for_s = 1.5"),
+            (22.0, "kill", "all", "for_s = 0.5"),
+        ],
+    );
+}
+
+/// A fault that did nothing would pass every other test.
+#[test]
+fn a_fault_that_takes_every_replica_stops_finality_until_it_is_undone() {
+    let (folder, manifest) = rehearse_safely(
+        17,
+        &[
+            (2.0, "cut", "log", "count = 99, for_s = 1.5"),
+            (5.5, "cut", "log", "count = 99, one_way = true, for_s = 1.5"),
+            (9.0, "pause", "log", "count = 99, for_s = 1.5"),
+            (12.5, "full", "log", "count = 99, for_s = 1.5"),
+        ],
+    );
+    let records = recorder::read_all(&RunFolder(folder.path().join("run")).events()).unwrap();
+    let announced =
+        records.values().flatten().filter(|recorded| matches!(recorded.event, Event::Announced { .. }));
+    let times = Vec::from_iter(announced.map(|recorded| recorded.at));
+    for strike in manifest.strikes {
+        let (settled, undone) = (strike.struck.unwrap() + Duration::from_secs(1), strike.undone.unwrap());
+        assert!(!times.iter().any(|time| (settled..undone).contains(time)), "{strike:?} did nothing");
+        assert!(times.iter().any(|&time| time > undone));
+    }
+}

@@ -1,0 +1,124 @@
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use quayside_client::{Client, Update};
+use quayside_server::launcher::{Child, Home, Signal};
+use quayside_server::monitor::ask_status;
+use quayside_server::{Config, gate, keys, process};
+use quayside_wire::{Answer, Finding, Tier};
+use quayside_world::{Body, BodyId, Intent, Stance, Tick};
+
+use crate::{PATIENCE, PROGRAM, processes_in, quayside, take_turn, wait_until};
+
+struct Up {
+    process: Child,
+    config: Config,
+}
+
+impl Up {
+    /// Returns once every gate has heard of a final tick.
+    fn start(folder: &Path, nodes: usize) -> Up {
+        let home = Home(folder.join("show"));
+        let mut command = process::child(Path::new(PROGRAM));
+        command.args(["up", "--nodes", &nodes.to_string(), "--data"]).arg(&home.0);
+        let process = Child::spawn(&mut command, &folder.join("up.log")).unwrap();
+        let open = || {
+            let config = Config::load(&home.config()).ok()?;
+            let token = keys::operator_token(&config).ok()?;
+            let tick_of = |gate| ask_status(config.parts[&gate].monitor.as_ref()?, &token).ok()?.tick;
+            let is_open = config.gates().all(|(gate, _)| tick_of(gate).is_some());
+            is_open.then_some(config)
+        };
+        wait_until("ticks are final", || open().is_some());
+        Up { process, config: Config::load(&home.config()).unwrap() }
+    }
+
+    async fn join(&self) -> (Client, BodyId) {
+        let ticket =
+            quayside(self.config.path.parent().unwrap(), "ticket --config cluster.toml --player 7").stdout;
+        let ticket = String::from_utf8(ticket).unwrap();
+        let gates = Vec::from_iter(self.config.gates().map(|(_, address)| address));
+        let mut client =
+            Client::join(&gates, &gate::trust(&self.config).unwrap(), ticket.trim()).await.unwrap();
+        loop {
+            if let Update::Connected { body, .. } = client.next().await.unwrap() {
+                return (client, body);
+            }
+        }
+    }
+
+    fn stop(mut self, signal: Signal) {
+        self.process.signal(signal);
+        wait_until("`up` has ended", || self.process.ended().is_some());
+        wait_until("its parts have ended", || processes_in(self.config.path.parent().unwrap()) == 0);
+    }
+}
+
+async fn act(client: &Client) -> Tick {
+    loop {
+        if let Answer::Accepted(tick) = client.act(Intent::new(Stance::Walk, 0, 65)).await.unwrap() {
+            return tick;
+        }
+    }
+}
+
+async fn final_state(client: &mut Client, body: BodyId, from: Tick) -> Body {
+    loop {
+        if let Update::Scene { tick, tier: Tier::Final { .. }, .. } = client.next().await.unwrap()
+            && tick >= from
+            && let Finding::Found(_, state) = client.exact(tick, body).await.unwrap()
+        {
+            return state;
+        }
+    }
+}
+
+#[test]
+fn the_same_folder_continues_the_same_world_even_after_a_kill_and_with_other_nodes() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let story = async {
+        let mut before: Option<Body> = None;
+        for (nodes, signal) in [(3, Signal::INT), (5, Signal::KILL), (2, Signal::TERM)] {
+            let up = Up::start(folder.path(), nodes);
+            let (mut client, body) = up.join().await;
+            let state = final_state(&mut client, body, Tick::OPENING).await;
+            let acted = act(&client).await;
+            if let Some(before) = before {
+                assert_eq!(body, before.id);
+                assert!(state.last_input() >= before.last_input());
+            }
+            before = Some(final_state(&mut client, body, acted).await);
+            assert!(before.unwrap().last_input() > state.last_input());
+            up.stop(signal);
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, story).await }).unwrap();
+}
+
+#[test]
+fn strangers_get_nothing_from_inner_ports_and_only_health_from_the_monitor() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(folder.path(), 3);
+    let token = keys::operator_token(&up.config).unwrap();
+    let get = |address: &str, path: &str, token: &str| {
+        let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), Vec::new());
+        let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        let _ = stream.read_to_end(&mut reply);
+        String::from_utf8_lossy(&reply).into_owned()
+    };
+    for post in up.config.parts.values() {
+        let monitor = post.monitor.as_deref().unwrap();
+        assert_eq!(get(&post.inner, "/", &token), "");
+        assert!(get(monitor, "/metrics", "guess").starts_with("HTTP/1.1 401"));
+        assert!(get(monitor, "/metrics", &token).contains("quayside_finality_lag_seconds_bucket"));
+        assert!(get(monitor, "/healthz", "").starts_with("HTTP/1.1 200"));
+    }
+
+    let second = quayside(folder.path(), "up --data show");
+    assert_eq!(second.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&second.stderr).contains("a cluster is running"));
+    up.stop(Signal::INT);
+}

@@ -70,20 +70,28 @@ impl Record {
 
     #[inline]
     pub fn new(view: View) -> Record {
-        let ([x0, x1, x2, _], [y0, y1, y2, _]) = (view.x.to_le_bytes(), view.y.to_le_bytes());
-        let [a, b, c, d] = view.body.0.to_le_bytes();
-        Record([view.z, view.facing, view.pose, x0, x1, y0, y1, a, b, c, d, x2, y2, 0, 0, 0])
+        let View { body, x, y, z, facing, pose } = view;
+        let bytes = [(z, 0), (facing, 1), (pose, 2), ((x >> 16) as u8, 11), ((y >> 16) as u8, 12)];
+        let fields = bytes.map(|(byte, at)| (u32::from(byte), at)).into_iter();
+        let fields = fields.chain([(x & 0xffff, 3), (y & 0xffff, 5), (body.0, 7)]);
+        Record(fields.fold(0, |all, (field, at)| all | u128::from(field) << (8 * at)).to_le_bytes())
     }
 
     #[inline]
     pub fn body(&self) -> BodyId {
-        BodyId(u32::from_le_bytes([self.0[7], self.0[8], self.0[9], self.0[10]]))
+        BodyId(self.word(7))
     }
 
     #[inline]
     pub fn at(&self) -> [u32; 2] {
-        let low = |at: usize| u32::from(u16::from_le_bytes([self.0[at], self.0[at + 1]]));
-        [low(3) | u32::from(self.0[11]) << 16, low(5) | u32::from(self.0[12]) << 16]
+        let (low, high) = (self.word(3), self.word(11));
+        [low & 0xffff | (high & 0xff) << 16, low >> 16 | (high & 0xff00) << 8]
+    }
+
+    /// Taken from the record as one number, which stays in registers where single bytes would not.
+    #[inline]
+    fn word(&self, at: u32) -> u32 {
+        (u128::from_le_bytes(self.0) >> (8 * at)) as u32
     }
 
     pub fn view(&self) -> View {

@@ -43,9 +43,9 @@ impl Notes for Record {
     }
 
     #[inline]
-    fn aged(mut self, ticks: u64) -> Record {
-        self.0[15] = self.0[15].saturating_add(ticks.min(255) as u8);
-        self
+    fn aged(self, ticks: u64) -> Record {
+        let more = ticks.min((u8::MAX - self.age()).into());
+        Record((u128::from_le_bytes(self.0) + (u128::from(more) << 120)).to_le_bytes())
     }
 
     fn last_input(&self, near: InputNumber) -> InputNumber {
@@ -54,10 +54,10 @@ impl Notes for Record {
     }
 }
 
-pub fn record_of(body: &Body) -> Record {
-    let mut record = Record::new(View::of(body));
-    record.0[13..15].copy_from_slice(&(body.last_input().0 as u16).to_le_bytes());
-    record
+#[inline]
+fn record_of(body: &Body) -> Record {
+    let view = u128::from_le_bytes(Record::new(View::of(body)).0);
+    Record((view | u128::from(body.last_input().0 as u16) << 104).to_le_bytes())
 }
 
 #[derive(Debug, Default)]

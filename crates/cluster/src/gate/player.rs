@@ -40,7 +40,7 @@ pub struct Player {
     owed: Vec<(InputNumber, Answer)>,
     pub owed_by: Time,
     pub sight: Sight,
-    answered: [Option<(InputNumber, Answer)>; REMEMBERED],
+    answered: Box<[Option<(InputNumber, Answer)>; REMEMBERED]>,
 }
 
 impl Player {
@@ -62,7 +62,7 @@ impl Player {
             owed: Vec::new(),
             owed_by: Time::NEVER,
             sight: Sight::default(),
-            answered: [None; REMEMBERED],
+            answered: Box::new([None; REMEMBERED]),
         }
     }
 
@@ -118,7 +118,7 @@ impl Player {
     }
 }
 
-/// Keeps each player in one slot while they are in, so that their frames come evenly.
+/// In the order in which they get their frames. It changes little, so that their frames come evenly.
 #[derive(Debug, Default)]
 pub struct Players {
     slots: Vec<Option<Player>>,
@@ -153,6 +153,15 @@ impl Players {
         let earlier = self.by_body.insert(player.body, slot);
         assert!(earlier.is_none(), "one body has two seats");
         self.slots[slot].insert(player)
+    }
+
+    /// From south to north, as pictures are laid out: each player's search then finds in the processor's
+    /// cache what the last few players' searches brought there.
+    pub fn sort_by_place(&mut self) {
+        self.slots.retain(Option::is_some);
+        self.slots.sort_by_cached_key(|player| player.as_ref()?.sight.near.at.map(|[_, y]| y));
+        self.free.clear();
+        self.by_body.extend(self.slots.iter().flatten().map(|player| player.body).zip(0..));
     }
 
     pub fn remove(&mut self, body: BodyId) {

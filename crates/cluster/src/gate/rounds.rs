@@ -21,6 +21,7 @@ const LEAST_SLICE: usize = 32;
 const MOST_SLICE: usize = 128;
 /// A scene that comes late is drawn into the round that is under way, but not more often than this.
 const REDRAW_AFTER: Duration = Duration::from_millis(8);
+const SORT_PLAYERS_EVERY: u64 = 30;
 const ADD_UP_GRID_EVERY: u64 = 15;
 
 /// So many more slow rounds than timely ones are overload, and not a hiccup.
@@ -121,6 +122,9 @@ impl Gate {
 
     fn start_round(&mut self, now: Time, tick: Tick) {
         let rounds = &mut self.rounds;
+        if rounds.count.is_multiple_of(SORT_PLAYERS_EVERY) {
+ self.players.sort_by_place();
+}
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
         rounds.under_way = Some(Round { started: now, slots: self.players.slots().len(), next_slot: 0 });
         if self.provisional.has_news && rounds.count.is_multiple_of((rounds.strain.thinning + 1).into()) {

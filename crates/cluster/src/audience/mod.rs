@@ -177,7 +177,7 @@ impl<T> Tiled<T> {
     }
 }
 
-/// The records in the wanted cells, and those that are sought. Or all, if that is hardly more.
+/// The records in the wanted cells, and those that are sought, by id. Or all, if that is hardly more.
 fn select(records: &Packed<Record>, cells: &[usize], wanted: &Cells, seeking: &[BodyId]) -> Packed<Record> {
     let count = cells.iter().filter(|&&cell| wanted.has(cell)).count();
     if count * 8 >= records.len() * 7 {
@@ -195,6 +195,9 @@ fn select(records: &Packed<Record>, cells: &[usize], wanted: &Cells, seeking: &[
     }
     let sought = seeking.iter().filter_map(|id| records.binary_search_by_key(id, Record::body).ok());
     selected.extend(sought.filter(|&at| !wanted.has(cells[at])).map(|at| records[at]));
+    if selected.len() > count {
+        selected.sort_by_key(Record::body);
+    }
     selected.into()
 }
 

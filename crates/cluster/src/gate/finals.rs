@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Record, Time};
 use quayside_world::{Digest, Tick};
 
-use super::picture::{Picture, Roll};
+use super::tableau::Tableau;
 use crate::control::LotId;
 use crate::finality::{Announcement, HORIZON};
 use crate::message::Scene;
@@ -30,8 +30,7 @@ pub struct Final {
     pub digest: Digest,
     /// No lot's scene was missing.
     pub complete: bool,
-    pub roll: Roll,
-    pub picture: Picture,
+    pub everyone: Tableau,
 }
 
 #[derive(Debug, Default)]
@@ -115,9 +114,7 @@ impl Finals {
 
         self.forget_drawn_before(tick - MOST_PICTURES as u64);
         let mut drawn = Final { tick, digest, complete, ..self.spare.pop().unwrap_or_default() };
-        let most = scenes.values().map(|records| records.len()).sum();
-        drawn.roll.gather(most, scenes.values().flat_map(|records| records.iter().copied()));
-        drawn.picture.draw(drawn.roll.records(), row_steps);
+        drawn.everyone.draw(scenes.into_values(), row_steps);
         self.drawn.push_back(drawn);
         true
     }

@@ -34,7 +34,8 @@ impl Gate {
                 // A shard does not know when a body joined, and would accept an input that nobody applies.
                 let absent = (tick < player.since).then_some(Refusal::Absent);
                 let objection = objection(posted.terms.schedule, tick, arrived).or(absent);
-                relay.submit(arrived, Submitted { tick, input: Input { body, number, intent }, objection });
+                let submitted = Submitted { tick, input: Input { body, number, intent }, objection };
+                relay.submit(arrived, posted.terms.schedule.window_closes(tick), submitted);
             } else {
                 player.slow_down(arrived, &mut self.outgoing);
             }

@@ -2,7 +2,7 @@
 //!
 //! Inwards: `seats` reads each message, `door` lets players in, `inputs` and `relay` take their inputs to
 //! the log. Outwards: `lookout` asks sim nodes for scenes, `provisional` and `finals` draw them into
-//! `picture`s, and `rounds` sends each player the frame that `sight` chooses and `draft` packs.
+//! a `tableau` each, and `rounds` sends each player the frame that `sight` chooses and `draft` packs.
 
 mod allowance;
 mod coarse;
@@ -20,6 +20,7 @@ mod relay;
 mod rounds;
 mod seats;
 mod sight;
+mod tableau;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};

@@ -4,14 +4,10 @@
 //! span only the ground that it has bodies on, so neither a long venue nor an empty one costs anything.
 
 use quayside_wire::Record;
-use quayside_world::BodyId;
-
-use crate::audience::Notes;
 
 /// Farther than any two places are apart, in a view's steps.
 pub const EVERYWHERE: f32 = (1 << 25) as f32;
 const BODIES_PER_BUCKET: u32 = 2;
-const NOBODY: u32 = u32::MAX;
 
 /// A body that a search has found. They sort by distance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,43 +48,51 @@ pub struct Picture {
     starts: Vec<u32>,
     records: Vec<Record>,
     places: Vec<[f32; 2]>,
+    /// Room to work in: each body's bucket, in the order in which they came.
+    buckets: Vec<u32>,
 }
 
 impl Picture {
     /// Searches are quickest if a row is about half as deep as they reach.
-    pub fn draw(&mut self, records: &[Record], row_steps: u32) {
-        self.lay_rows(records, row_steps);
+    pub fn draw<'a>(&mut self, records: impl Iterator<Item = &'a Record> + Clone, row_steps: u32) {
+        let count = self.lay_rows(records.clone().map(Record::at), row_steps);
         // Counted two places on, so that filling each bucket leaves its start in its own place.
-        for record in records {
-            let bucket = self.bucket(record.at());
+        self.buckets.clear();
+        records.clone().for_each(|record| {
+            let [x, y] = record.at();
+            let bucket = self.rows[((y - self.south) >> self.shift) as usize].bucket(x);
             self.starts[bucket + 2] += 1;
-        }
+            self.buckets.push(bucket as u32);
+        });
         self.starts.iter_mut().fold(0, |before, start| {
             *start += before;
             *start
         });
-        self.records.resize(records.len(), Record::default());
-        self.places.resize(records.len(), [0.0; 2]);
-        for record in records {
-            let (at, bucket) = (record.at(), self.bucket(record.at()));
-            let index = self.starts[bucket + 1] as usize;
-            self.starts[bucket + 1] += 1;
-            (self.records[index], self.places[index]) = (*record, at.map(|steps| steps as f32));
-        }
+        self.records.resize(count, Record::default());
+        records.enumerate().for_each(|(nth, record)| {
+            let next = &mut self.starts[self.buckets[nth] as usize + 1];
+            self.records[*next as usize] = *record;
+            *next += 1;
+        });
+        self.places.clear();
+        self.places.extend(self.records.iter().map(|record| record.at().map(|steps| steps as f32)));
     }
 
-    fn lay_rows(&mut self, records: &[Record], row_steps: u32) {
-        let ys = records.iter().map(|record| record.at()[1]);
-        let (south, north) = ys.fold((u32::MAX, 0), |(south, north), y| (south.min(y), north.max(y)));
+    /// Returns how many places there are.
+    fn lay_rows(&mut self, places: impl Iterator<Item = [u32; 2]> + Clone, row_steps: u32) -> usize {
+        let widen = |(count, south, north): (u32, u32, u32), [_, y]: [u32; 2]| {
+            (count + 1, south.min(y), north.max(y))
+        };
+        let (count, south, north) = places.clone().fold((0, u32::MAX, 0), widen);
         let depth = north.saturating_sub(south);
         self.south = south;
-        self.shift = row_steps.max(2 * depth / (records.len() as u32 + 1)).max(1).ilog2();
+        self.shift = row_steps.max(2 * depth / (count + 1)).max(1).ilog2();
         self.rows.clear();
         self.rows.resize((depth >> self.shift) as usize + 1, Row::EMPTY);
-        for [x, y] in records.iter().map(Record::at) {
+        places.for_each(|[x, y]| {
             let row = &mut self.rows[((y - south) >> self.shift) as usize];
             (row.west, row.east, row.bodies) = (row.west.min(x), row.east.max(x), row.bodies + 1);
-        }
+        });
         let mut buckets = 0;
         for row in self.rows.iter_mut().filter(|row| row.bodies > 0) {
             row.shift = ((row.east - row.west) * BODIES_PER_BUCKET / row.bodies).max(1).ilog2();
@@ -97,11 +101,7 @@ impl Picture {
         }
         self.starts.clear();
         self.starts.resize(buckets as usize + 2, 0);
-    }
-
-    #[inline]
-    fn bucket(&self, [x, y]: [u32; 2]) -> usize {
-        self.rows[((y - self.south) >> self.shift) as usize].bucket(x)
+        count as usize
     }
 
     #[inline]
@@ -159,60 +159,4 @@ impl Picture {
         *reach = last.distance_squared().sqrt();
         &found[..count]
     }
-}
-
-/// The bodies of several lots' scenes, each once, and a way to find one by its id.
-#[derive(Debug, Default)]
-pub struct Roll {
-    records: Vec<Record>,
-    /// Open addressing, at most half full.
-    table: Vec<u32>,
-}
-
-impl Roll {
-    /// Of two copies of a body, which a handoff can make in the provisional lane, the newer is kept.
-    pub fn gather(&mut self, most: usize, records: impl Iterator<Item = Record>) {
-        self.records.clear();
-        self.table.clear();
-        self.table.resize((2 * most + 1).next_power_of_two(), NOBODY);
-        records.for_each(|record| {
-            let slot = self.slot(record.body());
-            match self.records.get_mut(self.table[slot] as usize) {
-                Some(held) if record.age() < held.age() => *held = record,
-                Some(_) => {}
-                None => {
-                    self.table[slot] = self.records.len() as u32;
-                    self.records.push(record);
-                }
-            }
-        });
-    }
-
-    pub fn records(&self) -> &[Record] {
-        &self.records
-    }
-
-    #[inline]
-    pub fn find(&self, body: BodyId) -> Option<Record> {
-        if self.records.is_empty() {
-            return None;
-        }
-        self.records.get(self.table[self.slot(body)] as usize).copied()
-    }
-
-    #[inline]
-    fn slot(&self, body: BodyId) -> usize {
-        let mask = self.table.len() - 1;
-        let mut slot = share_of(body, self.table.len());
-        while self.records.get(self.table[slot] as usize).is_some_and(|held| held.body() != body) {
-            slot = (slot + 1) & mask;
-        }
-        slot
-    }
-}
-
-/// Deals bodies evenly into `shares`, whatever pattern their ids have.
-#[inline]
-pub fn share_of(body: BodyId, shares: usize) -> usize {
-    ((u64::from(body.0.wrapping_mul(0x9e37_79b1)) * shares as u64) >> 32) as usize
 }

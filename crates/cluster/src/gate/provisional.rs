@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::{FAR_EVERY, Record, Time};
-use quayside_world::Tick;
+use quayside_world::{BodyId, Tick};
 
-use super::picture::{Picture, Roll, share_of};
+use super::picture::Picture;
+use super::tableau::{Sieve, Tableau};
 use crate::address::NodeId;
-use crate::audience::Notes;
 use crate::control::{Cast, LotId};
 use crate::message::Scene;
 
@@ -16,6 +16,8 @@ use crate::message::Scene;
 const AWAITED_FOR: Duration = Duration::from_millis(120);
 /// After this long its bodies are taken out of the picture, rather than shown standing still.
 const SHOWN_FOR: Duration = Duration::from_secs(2);
+/// So that a record's age fits its byte.
+const MOST_TICKS_BEHIND: u64 = 200;
 
 #[derive(Debug)]
 struct Held {
@@ -33,11 +35,11 @@ pub struct Provisional {
     pub serial: u64,
     /// The newest lot's. Each record's age counts back from it.
     pub tick: Tick,
-    pub roll: Roll,
-    pub everyone: Picture,
+    pub everyone: Tableau,
     /// The share of the crowd whose turn it is to be shown to those who are far from it.
     pub in_turn: Picture,
     turn: usize,
+    sieve: Sieve,
     scratch: Vec<Record>,
 }
 
@@ -72,18 +74,24 @@ impl Provisional {
         self.lots.retain(|_, held| now < held.heard + SHOWN_FOR);
         let scenes = self.lots.values().map(|held| &held.scene);
         let tick = scenes.clone().map(|scene| scene.tick).max().unwrap_or_default();
-        let most = scenes.clone().map(|scene| scene.records.len()).sum();
-        let records = scenes
-            .flat_map(|scene| scene.records.iter().map(move |record| record.aged(tick.since(scene.tick))));
-        // An age that has saturated no longer says which tick the record is of.
-        self.roll.gather(most, records.filter(|record| record.age() < u8::MAX));
-        self.everyone.draw(self.roll.records(), row_steps);
+        let scenes = scenes.map(|scene| (tick.since(scene.tick), scene.records.clone()));
+        let scenes = scenes.filter(|&(behind, _)| behind <= MOST_TICKS_BEHIND).collect();
+        self.everyone.draw_sifted(scenes, &mut self.sieve, row_steps);
 
-        self.scratch.clear();
-        self.scratch.extend(
-            self.roll.records().iter().filter(|record| share_of(record.body(), FAR_EVERY) == self.turn),
-        );
-        self.in_turn.draw(&self.scratch, row_steps * 2);
+        // Every record is written, and kept or not by a sum: a branch here would often be guessed wrong.
+        let mut count = 0;
+        self.scratch.resize(self.sieve.records().len(), Record::default());
+        for record in self.sieve.records() {
+            self.scratch[count] = *record;
+            count += usize::from(turn_of(record.body()) == self.turn);
+        }
+        self.in_turn.draw(self.scratch[..count].iter(), row_steps * 2);
         (self.tick, self.serial, self.has_news) = (tick, self.serial + 1, false);
     }
+}
+
+/// Hashed, because neighbours' ids are often in step with their places.
+#[inline]
+fn turn_of(body: BodyId) -> usize {
+    ((u64::from(body.0.wrapping_mul(0x9e37_79b1)) * FAR_EVERY as u64) >> 32) as usize
 }

@@ -11,7 +11,7 @@ use crate::address::{Group, ReplicaId, ShardId};
 use crate::message::{Submit, Submitted};
 use crate::{Address, Layout};
 
-/// A batch waits this long after the last one. It comes out of the grace between a window and its seal.
+/// A batch waits this long after the last one.
 const BATCH_EVERY: Duration = Duration::from_millis(2);
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
@@ -19,6 +19,9 @@ const CHECK_EVERY: Duration = Duration::from_millis(10);
 const RESEND_AFTER: Duration = Duration::from_millis(50);
 /// So that a log that struggles is not buried in repeats.
 const MOST_RESENT: usize = 4096;
+/// The log leaves some inputs of a hostile player unanswered, and those must not fill the room that others
+/// need. An honest player is still repeating theirs, and this far past its window nothing is lost with it.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// Beyond this many unanswered, players are told to slow down. They keep their inputs and repeat them.
 const MOST_UNANSWERED: usize = 32_768;
 
@@ -71,7 +74,11 @@ impl Relay {
         self.unanswered.is_empty()
     }
 
-    pub fn submit(&mut self, arrived: Time, submitted: Submitted) {
+    /// An input whose window is about to close does not wait for others to make up a batch.
+    pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
+        if submitted.objection.is_none() {
+            self.next_batch = self.next_batch.min(window_closes - BATCH_EVERY);
+        }
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
         }
@@ -105,8 +112,9 @@ impl Relay {
         }
         if now >= self.next_check && !self.is_idle() {
             self.next_check = now + CHECK_EVERY;
+            self.unanswered.retain(|_, input| now < input.arrived + GIVE_UP_AFTER);
             self.resend(now, RESEND_AFTER, out);
-            if now >= self.waiting_since + SUSPECT_AFTER {
+            if now >= self.waiting_since + SUSPECT_AFTER && !self.is_idle() {
                 self.probe(out);
             }
         }

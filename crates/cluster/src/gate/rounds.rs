@@ -123,8 +123,8 @@ impl Gate {
     fn start_round(&mut self, now: Time, tick: Tick) {
         let rounds = &mut self.rounds;
         if rounds.count.is_multiple_of(SORT_PLAYERS_EVERY) {
- self.players.sort_by_place();
-}
+            self.players.sort_by_place();
+        }
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
         rounds.under_way = Some(Round { started: now, slots: self.players.slots().len(), next_slot: 0 });
         if self.provisional.has_news && rounds.count.is_multiple_of((rounds.strain.thinning + 1).into()) {

@@ -96,10 +96,9 @@ impl Show<'_> {
         if std::mem::replace(&mut sight.shown, provisional.serial) == provisional.serial {
             return None;
         }
-        sight.near.at = None;
-        let own = provisional.roll.find(player.body)?;
+        let own = provisional.everyone.find(player.body, sight.near.at.take(), found)?;
         let tier = Tier::Own { last_input: own.last_input(player.last_input) };
-        draft.add(provisional.tick, tier, around(own, &provisional.everyone, &mut sight.near, found));
+        draft.add(provisional.tick, tier, around(own, &provisional.everyone.picture, &mut sight.near, found));
         sight.near.at
     }
 
@@ -107,7 +106,7 @@ impl Show<'_> {
         let Provisional { everyone, in_turn, tick, .. } = self.provisional;
         let moved = sight.far.at.map_or(0, |[x, y]| x.abs_diff(at[0]).max(y.abs_diff(at[1])));
         if sight.far_in == 0 || moved as f32 > sight.far.reach * FAR_HOLDS_FOR {
-            everyone.nearest(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
+            everyone.picture.nearest(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
             (sight.far.at, sight.far_in) = (Some(at), FAR_EVERY as u8);
         }
         sight.far_in -= 1;
@@ -135,12 +134,11 @@ impl Show<'_> {
         for (_, drawn) in self.finals.from(sight.next_final).take(MOST_FINALS).enumerate().take_while(is_due)
         {
             sight.next_final = Some(drawn.tick.next());
-            if let Some(own) = drawn.roll.find(player.body) {
+            if let Some(own) = drawn.everyone.find(player.body, sight.finals.at.take(), found) {
                 sight.missing = 0;
                 let tier = Tier::Final { digest: drawn.digest };
-                draft.add(drawn.tick, tier, around(own, &drawn.picture, &mut sight.finals, found));
+                draft.add(drawn.tick, tier, around(own, &drawn.everyone.picture, &mut sight.finals, found));
             } else {
-                sight.finals.at = None;
                 sight.missing =
                     sight.missing.saturating_add((drawn.complete && drawn.tick >= player.since).into());
             }

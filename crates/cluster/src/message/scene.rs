@@ -37,7 +37,7 @@ pub struct Scene {
     pub cast: CastId,
     pub tick: Tick,
     pub lane: Lane,
-    /// Each has its [`Notes`](crate::audience::Notes).
+    /// By id. Each has its [`Notes`](crate::audience::Notes).
     pub records: Packed<Record>,
 }
 

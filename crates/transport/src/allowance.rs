@@ -104,18 +104,32 @@ impl Strangers {
     }
 }
 
-/// A slice of the loop's time. Whatever does not fit waits for the next turn.
+/// Shares out the loop's time. Whatever does not fit its slice waits for the next turn.
+///
+/// A slice grows with the rest of the turn. Fixed ones would leave a loop that is busy sending, and so
+/// turns seldom, almost no time to read inputs or to let anyone back in.
+#[derive(Clone, Copy, Debug)]
+pub struct Turn {
+    pub elsewhere: Duration,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Slice(Instant);
 
-impl Slice {
-    pub fn for_reading() -> Slice {
-        Slice(Instant::now() + Duration::from_millis(2))
+impl Turn {
+    pub fn for_reading(self) -> Slice {
+        Slice::of(self.elsewhere, 2, 15)
     }
 
-    /// A handshake costs as much as a hundred packets, and a crowd may want one each at the same moment.
-    pub fn for_handshakes() -> Slice {
-        Slice(Instant::now() + Duration::from_millis(1))
+    /// A handshake costs as much as fifty packets, and a crowd may want one each at the same moment.
+    pub fn for_handshakes(self) -> Slice {
+        Slice::of(self.elsewhere / 2, 1, 5)
+    }
+}
+
+impl Slice {
+    fn of(span: Duration, least_ms: u64, most_ms: u64) -> Slice {
+        Slice(Instant::now() + span.clamp(Duration::from_millis(least_ms), Duration::from_millis(most_ms)))
     }
 
     /// The time, if the slice has some left.

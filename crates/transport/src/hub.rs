@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll, Token, Waker};
 use slotmap::{DefaultKey, Key, KeyData};
 
+use crate::allowance::Turn;
 use crate::websocket::{self, WebSockets};
 use crate::webtransport::WebTransports;
 use crate::{Ending, Event, Identity, Pages, Route, Transport, Trust};
@@ -49,6 +50,7 @@ pub struct Hub {
     events: Events,
     webtransports: WebTransports,
     websockets: WebSockets,
+    last_received: Instant,
     next_sweep: Instant,
 }
 
@@ -78,7 +80,7 @@ impl Hub {
             events: Events::with_capacity(1024),
             webtransports,
             websockets,
-            next_sweep: Instant::now(),
+            last_received: Instant::now(), next_sweep: Instant::now(),
         }
     }
 
@@ -166,9 +168,11 @@ impl Hub {
 
     /// Tells `listener` of what has arrived.
     pub fn receive(&mut self, mut listener: impl FnMut(ConnectionId, Event<'_>)) {
-        self.webtransports.receive(&mut listener);
-        self.websockets.receive(self.poll.registry(), &mut listener);
+        let turn = Turn { elsewhere: self.last_received.elapsed() };
+        self.webtransports.receive(turn, &mut listener);
+        self.websockets.receive(turn, self.poll.registry(), &mut listener);
         let now = Instant::now();
+        self.last_received = now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.webtransports.sweep(now, &mut listener);

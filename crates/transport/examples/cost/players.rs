@@ -22,7 +22,7 @@ pub fn run(options: &Options, gate: SocketAddr, hash: CertificateHash) -> std::i
     // It ends a little before the gate does.
     let (midway, measured) =
         (WARM_UP + options.measured() / 2, options.measured() - Duration::from_millis(500));
-    let mut stampede = options.stampede;
+    let mut stampede = (0..if options.stampede { ids.len() } else { 0 }).step_by(2);
     while started.elapsed() < WARM_UP + measured {
         std::thread::sleep(hub.patience().min(Duration::from_millis(1)));
         hub.wait(Duration::ZERO)?;
@@ -43,11 +43,10 @@ pub fn run(options: &Options, gate: SocketAddr, hash: CertificateHash) -> std::i
         {
             hub.send(*together[0], &[0; MAX_DATAGRAM_BYTES][..together.len() * INPUT_BYTES]);
         }
-        if started.elapsed() > midway && std::mem::take(&mut stampede) {
-            for id in ids.iter_mut().step_by(2) {
-                hub.close(*id, "coming back");
-                *id = dial(&mut hub)?;
-            }
+        // A few in each turn, or this process would be the one to keep frames waiting.
+        for place in stampede.by_ref().take(if started.elapsed() > midway { 10 } else { 0 }) {
+            hub.close(ids[place], "coming back");
+            ids[place] = dial(&mut hub)?;
         }
         hub.flush();
         warm = warm.or((started.elapsed() > WARM_UP).then(cpu_time));

@@ -102,8 +102,9 @@ impl Connection {
             socket2::SockRef::from(&self.pipe.socket).set_tcp_notsent_lowat(self.allowance.backlog() as u32);
     }
 
-    pub fn is_shaking_hands(&self) -> bool {
-        matches!(self.phase, Phase::Unheard | Phase::Head(_))
+    /// Whether the costly part of its handshake is still to come.
+    pub fn is_unheard(&self) -> bool {
+        matches!(self.phase, Phase::Unheard)
     }
 
     pub fn is_lingering(&self) -> bool {

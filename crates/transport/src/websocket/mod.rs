@@ -17,7 +17,7 @@ use socket2::{Domain, Socket, Type};
 
 use self::connection::{Connection, Host};
 pub use self::http::{Page, Pages};
-use crate::allowance::{Slice, Strangers};
+use crate::allowance::{Strangers, Turn};
 use crate::hub::TCP_LISTENER;
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
@@ -117,21 +117,21 @@ impl WebSockets {
         if let Some(connection) = self.connections.get_mut(key)
             && !mem::replace(&mut connection.ready, true)
         {
-            if connection.is_shaking_hands() { &mut self.to_greet } else { &mut self.to_read }.push_back(key);
+            if connection.is_unheard() { &mut self.to_greet } else { &mut self.to_read }.push_back(key);
         }
     }
 
-    pub fn receive(&mut self, registry: &Registry, listener: Listener<'_>) {
+    pub fn receive(&mut self, turn: Turn, registry: &Registry, listener: Listener<'_>) {
         for (key, ending) in mem::take(&mut self.broken) {
             self.remove(key, ending, listener);
         }
-        let slice = Slice::for_reading();
+        let slice = turn.for_reading();
         while let Some(now) = slice.now()
             && let Some(key) = self.to_read.pop_front()
         {
             self.read(now, key, listener);
         }
-        let slice = Slice::for_handshakes();
+        let slice = turn.for_handshakes();
         while let Some(now) = slice.now() {
             match self.to_greet.pop_front() {
                 Some(key) => self.read(now, key, listener),

@@ -20,7 +20,7 @@ use slotmap::{DefaultKey, SecondaryMap, SlotMap};
 use self::connection::Connection;
 use self::http3::Http3;
 use self::udp::{Packet, Udp};
-use crate::allowance::{Slice, Strangers};
+use crate::allowance::{Strangers, Turn};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
 /// With more strangers than this, a newcomer must first show that its address is its own. That costs it
@@ -127,8 +127,8 @@ impl WebTransports {
         self.sockets.iter_mut().flatten().for_each(|socket| socket.readable = true);
     }
 
-    pub fn receive(&mut self, listener: Listener<'_>) {
-        let slice = Slice::for_reading();
+    pub fn receive(&mut self, turn: Turn, listener: Listener<'_>) {
+        let slice = turn.for_reading();
         let mut packets = mem::take(&mut self.packets);
         while let Some(socket) = self.sockets.iter_mut().flatten().find(|socket| socket.readable)
             && let Some(now) = slice.now()
@@ -138,7 +138,7 @@ impl WebTransports {
         }
         self.packets = packets;
         if !self.waiting.is_empty() {
-            self.shake_hands();
+            self.shake_hands(turn);
         }
     }
 
@@ -214,8 +214,8 @@ impl WebTransports {
         }
     }
 
-    fn shake_hands(&mut self) {
-        let slice = Slice::for_handshakes();
+    fn shake_hands(&mut self, turn: Turn) {
+        let slice = turn.for_handshakes();
         while !self.strangers.is_full()
             && let Some(now) = slice.now()
             && let Some((since, incoming)) = self.waiting.pop_front()

@@ -80,7 +80,8 @@ impl Hub {
             events: Events::with_capacity(1024),
             webtransports,
             websockets,
-            last_received: Instant::now(), next_sweep: Instant::now(),
+            last_received: Instant::now(),
+            next_sweep: Instant::now(),
         }
     }
 

@@ -4,6 +4,7 @@
 //! other processes. Cores are CPU time, so the figures hold up fairly well on a busy computer.
 
 mod gate;
+mod library;
 mod players;
 mod relay;
 
@@ -38,6 +39,9 @@ struct Options {
     /// Half of the connections are dropped and dialled again at once, in the middle of the run.
     #[arg(long)]
     stampede: bool,
+    /// The gate stands on `web-transport-quinn`.
+    #[arg(long)]
+    library: bool,
     #[command(flatten)]
     path: relay::Path,
     /// Given to the players' processes.
@@ -72,6 +76,7 @@ fn main() -> std::io::Result<()> {
     let options = Options::parse();
     match options.gate.zip(options.hash) {
         Some((gate, hash)) => players::run(&options, options.path.relay_to(gate)?, hash),
+        None if options.library => library::run(&options),
         None => gate::run(&options),
     }
 }

@@ -4,7 +4,6 @@
 //! other processes. Cores are CPU time, so the figures hold up fairly well on a busy computer.
 
 mod gate;
-mod library;
 mod players;
 mod relay;
 
@@ -39,9 +38,6 @@ struct Options {
     /// Half of the connections are dropped and dialled again at once, in the middle of the run.
     #[arg(long)]
     stampede: bool,
-    /// The gate stands on `web-transport-quinn`.
-    #[arg(long)]
-    library: bool,
     #[command(flatten)]
     path: relay::Path,
     /// Given to the players' processes.
@@ -76,7 +72,6 @@ fn main() -> std::io::Result<()> {
     let options = Options::parse();
     match options.gate.zip(options.hash) {
         Some((gate, hash)) => players::run(&options, options.path.relay_to(gate)?, hash),
-        None if options.library => library::run(&options),
         None => gate::run(&options),
     }
 }

@@ -1,0 +1,39 @@
+//! Whole shows from seeds. `hunt <seed>` tells the story of any that fails.
+
+use quayside_simulator::{Script, Summary, play};
+use rayon::prelude::*;
+
+/// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
+/// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
+const ONCE_FAILED: &[u64] = &[121, 394, 557, 654, 839, 1011, 1038];
+
+fn keep_their_promises(seeds: impl Iterator<Item = u64> + Send) -> Vec<Summary> {
+    let play = |seed| play(&Script::from_seed(seed)).map_err(|breach| format!("seed {seed}: {breach}"));
+    let outcomes: Vec<_> = seeds.par_bridge().map(play).collect();
+    let breaches: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    assert!(breaches.is_empty(), "{breaches:#?}");
+    outcomes.into_iter().flatten().collect()
+}
+
+#[test]
+fn a_thousand_shows_keep_every_promise() {
+    let shows = keep_their_promises(0..1000);
+    let most =
+        |arose: fn(&Summary) -> bool| shows.iter().filter(|show| arose(show)).count() > shows.len() / 2;
+    assert!(most(|show| show.handoffs > 20 && show.most_lots > 1), "the crowds were not cut");
+    assert!(most(|show| show.faults > 0 && show.accepted > 500), "the faults did not strike under load");
+    assert!(most(|show| show.final_views > 1000 && show.exact_states > 0 && show.leaves > 0));
+    assert!(shows.iter().any(|show| show.schedule_restarts > 0));
+}
+
+#[test]
+fn seeds_that_once_failed_no_longer_do() {
+    keep_their_promises(ONCE_FAILED.iter().copied());
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for seed in 2000..2010 {
+        assert_eq!(play(&Script::from_seed(seed)), play(&Script::from_seed(seed)), "seed {seed}");
+    }
+}

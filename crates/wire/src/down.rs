@@ -111,7 +111,7 @@ pub struct Close<'a> {
     pub why: &'a str,
 }
 
-/// Why a seat or a connection was closed. Its code is also the transport's.
+/// Why a seat or a connection was closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reason {
     Malformed,

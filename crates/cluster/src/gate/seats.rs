@@ -79,7 +79,7 @@ impl Gate {
         for envelope in envelopes(packet) {
             match envelope {
                 Ok(envelope) => self.read(arrived, connection, envelope),
-                Err(fault) => self.hang_up(connection, Reason::Malformed, &fault.to_string()),
+                Err(fault) => self.refuse_packet(connection, &fault.to_string()),
             }
         }
     }
@@ -130,6 +130,15 @@ impl Gate {
             (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
             (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
         }
+    }
+
+    /// Nothing says whose fault it is, so it is the connection's.
+    fn refuse_packet(&mut self, connection: ConnectionId, why: &str) {
+        if let Some(line) = self.lines.get(&connection).filter(|line| line.seats.len() <= 1) {
+            let seat = line.seats.keys().next().copied().unwrap_or_default();
+            self.close_seat(connection, seat, Reason::Malformed, why);
+        }
+        self.hang_up(connection, Reason::Malformed, why);
     }
 
     fn pong(&mut self, received: Time, outlet: Outlet, seat: Seat, echo: u64) {
@@ -198,10 +207,8 @@ impl Gate {
         if matches!(line.seats.get(&seat), Some(Sitting { state: State::Ended(Ending::Closed(..)), .. })) {
             return;
         }
-        // Until a ticket has been shown, nothing tells a shared connection from a stranger's.
-        let trusted =
-            || line.seats.iter().any(|(&at, other)| at != seat && matches!(other.state, State::In(_)));
-        if reason != Reason::BadTicket && !trusted() {
+        // Only tickets tell a shared connection from a stranger's, whose garbage names seats at random.
+        if reason != Reason::BadTicket && line.tickets <= 1 {
             self.close_seat(connection, seat, reason, why);
             self.hang_up(connection, reason, why);
         } else if line.faults.take(self.now) {

@@ -1,0 +1,206 @@
+//! Just enough of a gate, a lane and an archive to load the log as the real ones do.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use quayside_cluster::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::control::Proposal;
+use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::follower::Follower;
+use quayside_cluster::message::{LogIndex, PullInputs, Submit, Submitted, Whose};
+use quayside_cluster::{Address, Layout, Message, Outbox};
+use quayside_server::Shell;
+use quayside_wire::{Answer, Schedule, Time};
+use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
+use rustc_hash::FxHashMap;
+
+pub const GATES: u16 = 8;
+pub const LANES: u16 = 100;
+const BODIES: u32 = 40_000;
+/// With its halo. A twentieth of them are new to it in each tick.
+const BODIES_IN_A_LANE: u32 = 2500;
+const TURN: Duration = Duration::from_millis(2);
+const PATIENCE: Duration = Duration::from_millis(30);
+
+#[derive(Default)]
+pub struct Figures {
+    pub sent: u64,
+    pub accepted: u64,
+    /// Of one input in a hundred.
+    pub answer_times: Vec<Duration>,
+    pub deliveries: BTreeMap<Tick, Duration>,
+}
+
+pub struct Load {
+    pub from: Instant,
+    pub until: Instant,
+    pub inputs_a_second: u64,
+    pub figures: Mutex<Figures>,
+}
+
+struct Turn<'a> {
+    now: Time,
+    layout: Layout,
+    schedule: Schedule,
+    follower: &'a Follower,
+    arrivals: Vec<(Address, Message)>,
+    out: &'a mut Outbox<()>,
+    figures: &'a mut Figures,
+}
+
+impl Load {
+    pub fn stand_in(&self, mut shell: Shell) {
+        let layout = shell.launch.config.layout;
+        let mut act: Box<dyn FnMut(Turn) -> Time> = match shell.launch.me {
+            Address::Gate(gate) => Box::new(submit(gate.0.into(), self.inputs_a_second / u64::from(GATES))),
+            Address::Sim(lane) => Box::new(pull(Some(lane.0.into()))),
+            _ => Box::new(pull(None)),
+        };
+        let (mut follower, mut out) = (Follower::new(layout, fastrand::usize(..)), Outbox::default());
+        let (mut figures, mut warming) = (Figures::default(), Figures::default());
+        while Instant::now() < self.until {
+            let (now, mut arrivals) = (shell.now(), Vec::new());
+            for (from, message) in shell.arrivals() {
+                match message {
+                    Message::Bulletin(bulletin) => follower.hear(bulletin),
+                    message => arrivals.push((from, message)),
+                }
+            }
+            follower.wake(now, &mut out);
+            let figures = if Instant::now() < self.from { &mut warming } else { &mut figures };
+            let due = follower.notice().map_or(Time::NEVER, |notice| {
+                act(Turn {
+                    now,
+                    layout,
+                    schedule: notice.schedule,
+                    follower: &follower,
+                    arrivals,
+                    out: &mut out,
+                    figures,
+                })
+            });
+            shell.dispatch(&mut out);
+            shell.wait(due.min(follower.next_wake())).unwrap();
+        }
+        let mut all = self.figures.lock().unwrap();
+        (all.sent, all.accepted) = (all.sent + figures.sent, all.accepted + figures.accepted);
+        all.answer_times.extend(figures.answer_times);
+        for (tick, after) in figures.deliveries {
+            all.deliveries.entry(tick).and_modify(|worst| *worst = after.max(*worst)).or_insert(after);
+        }
+    }
+}
+
+/// Each input is stamped up to seven ticks before the present.
+fn submit(gate: u32, rate: u64) -> impl FnMut(Turn) -> Time {
+    let players = BODIES / u32::from(GATES);
+    let (mut began, mut made, mut next_turn, mut next_resend) = (None, 0, Time(0), Time(0));
+    let mut leaders = FxHashMap::default();
+    let mut unanswered = FxHashMap::<_, (Time, Submitted)>::default();
+    move |Turn { now, layout, schedule, arrivals, out, figures, .. }| {
+        for (from, message) in arrivals {
+            let (Address::Log(group, replica), Message::Answers(answers)) = (from, message) else { continue };
+            leaders.insert(group, replica);
+            for (body, number, answer) in answers.answers {
+                let Some((sent, _)) = unanswered.remove(&(body, number)) else { continue };
+                figures.sent += 1;
+                figures.accepted += u64::from(matches!(answer, Answer::Accepted(_)));
+                figures.answer_times.extend((figures.sent % 100 == 0).then(|| now.since(sent)));
+            }
+        }
+        if now < next_turn {
+            return next_turn;
+        }
+        next_turn = now + TURN;
+        let mut batches = BTreeMap::<Address, Vec<Submitted>>::new();
+        if now >= next_resend {
+            next_resend = now + PATIENCE / 2;
+            for &(_, overdue) in
+                unanswered.values().filter(|(sent, _)| now.since(*sent) > PATIENCE).take(4096)
+            {
+                let replicas = layout.replicas_of(Group::Shard(layout.shard_of(overdue.input.body)));
+                replicas.for_each(|replica| batches.entry(replica).or_default().push(overdue));
+            }
+        }
+        let due = now.since(*began.get_or_insert(now)).as_micros() as u64 * rate / 1_000_000;
+        for count in std::mem::replace(&mut made, due)..due {
+            // A prime step visits the gate's players in a scattered order.
+            let body = BodyId(1 + gate * players + (count * 7919 % u64::from(players)) as u32);
+            let number = InputNumber(1 + (count / u64::from(players)) as u32);
+            let input =
+                Input { body, number, intent: Intent { heading: fastrand::u8(..), ..Intent::default() } };
+            let submitted =
+                Submitted { tick: schedule.tick_at(now) - fastrand::u64(..8), input, objection: None };
+            let group = Group::Shard(layout.shard_of(body));
+            unanswered.insert((body, number), (now, submitted));
+            let leader = Address::Log(group, leaders.get(&group).copied().unwrap_or_default());
+            batches.entry(leader).or_default().push(submitted);
+        }
+        batches.into_iter().for_each(|(to, inputs)| out.send(to, Submit { inputs }));
+        next_turn
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tap {
+    from: Tick,
+    since: LogIndex,
+    replica: ReplicaId,
+    overdue: Option<Time>,
+}
+
+/// A lane's pulls, or with no lane an archive's.
+fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
+    let mut taps = BTreeMap::<ShardId, Tap>::new();
+    let mut kept = Tick::OPENING;
+    move |Turn { now, layout, schedule, follower, arrivals, out, figures }| {
+        for (from, message) in arrivals {
+            let (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) = (from, message)
+            else {
+                continue;
+            };
+            let Some(tap) = taps.get_mut(&shard).filter(|tap| tap.from.0 == inputs.tag) else { continue };
+            for tick in tap.from.through(inputs.sealed).filter(|_| lane.is_some()) {
+                figures.deliveries.insert(tick, now.since(schedule.window_closes(tick)));
+            }
+            *tap = Tap { from: inputs.sealed.next(), since: inputs.index, replica, overdue: None };
+        }
+        let mut next = Time::NEVER;
+        for shard in layout.shards() {
+            let replica = ReplicaId((lane.unwrap_or(0) % u32::from(layout.replicas)) as u8);
+            let tap =
+                taps.entry(shard).or_insert(Tap { from: schedule.tick_at(now), replica, ..Tap::default() });
+            let due =
+                tap.overdue.unwrap_or(if lane.is_some() { now } else { schedule.start_of(tap.from + 16) });
+            if now >= due {
+                tap.replica = tap.overdue.map_or(tap.replica, |_| layout.replica_after(tap.replica));
+                tap.overdue = Some(now.max(schedule.window_closes(tap.from)) + PATIENCE);
+                let bodies = match lane {
+                    Some(lane) => bodies_of(lane, layout, shard, tap.since),
+                    None => Whose::Sealed { through: tap.from + 2, only: None },
+                };
+                out.send(
+                    Address::Log(Group::Shard(shard), tap.replica),
+                    PullInputs { tag: tap.from.0, from: tap.from, bodies },
+                );
+            }
+            next = next.min(tap.overdue.unwrap_or(due));
+        }
+        let tick = taps.values().map(|tap| tap.from - 30).min().unwrap_or_default();
+        if let (None, Some(notice)) = (lane, follower.notice().filter(|_| tick > kept + 30)) {
+            kept = tick;
+            let checkpoint = Checkpoint { tick, ..(*notice.kept).clone() }.into();
+            follower.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);
+            follower.propose(Proposal::Archived(tick), out);
+        }
+        next
+    }
+}
+
+fn bodies_of(lane: u32, layout: Layout, shard: ShardId, since: LogIndex) -> Whose {
+    let bodies = (0..BODIES_IN_A_LANE).map(|nth| BodyId(1 + (lane * 400 + nth * 13) % BODIES));
+    let ours = bodies.filter(|&body| layout.shard_of(body) == shard);
+    let (fresh, known): (Vec<_>, Vec<_>) = ours.partition(|_| fastrand::u8(..20) == 0);
+    Whose::These { known: known.into(), since, fresh: fresh.into() }
+}

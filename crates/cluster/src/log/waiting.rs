@@ -22,15 +22,19 @@ impl<Pull> Default for Waiting<Pull> {
 }
 
 impl<Pull> Waiting<Pull> {
-    pub fn add(&mut self, now: Time, asker: Address, pull: Pull) {
-        if self.0.len() == MOST {
+    /// A pull that `replaces` an earlier one of its asker's takes its place in the queue. Otherwise a
+    /// replica that is slower than its askers' patience would never get to anyone.
+    pub fn add(&mut self, now: Time, asker: Address, pull: Pull, replaces: impl Fn(&Pull, &Pull) -> bool) {
+        let earlier =
+            self.0.iter().position(|(_, other, earlier)| *other == asker && replaces(&pull, earlier));
+        let waiter = (now + KEPT_FOR, asker, pull);
+        match earlier {
+            Some(at) => self.0[at] = waiter,
+            None => self.0.push_back(waiter),
+        }
+        if self.0.len() > MOST {
             self.0.pop_front();
         }
-        self.0.push_back((now + KEPT_FOR, asker, pull));
-    }
-
-    pub fn forget(&mut self, asker: Address) {
-        self.0.retain(|&(_, other, _)| other != asker);
     }
 
     /// Offers each pull that has not run out to `answer`, which says whether it is done with it.

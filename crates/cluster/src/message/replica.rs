@@ -51,7 +51,7 @@ pub struct LogEnd {
 /// The fields of the `raft` crate's message that we use, so that no protobuf is parsed from a socket.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RaftWord {
-    pub kind: u8,
+    pub kind: RaftKind,
     pub term: u64,
     pub log_term: u64,
     pub index: u64,
@@ -62,6 +62,21 @@ pub struct RaftWord {
     pub context: Bytes,
     pub entries: Vec<Entry>,
     pub base: Option<Base>,
+}
+
+/// Proposals are never forwarded, and reads do not go through Raft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    Snapshot,
+    TimeoutNow,
 }
 
 /// A shard's leader to every control replica, a few times a second.

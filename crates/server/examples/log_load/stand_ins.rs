@@ -148,6 +148,7 @@ struct Tap {
     since: LogIndex,
     replica: ReplicaId,
     overdue: Option<Time>,
+    tries: u32,
 }
 
 /// A lane's pulls, or with no lane an archive's.
@@ -164,7 +165,7 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
             for tick in tap.from.through(inputs.sealed).filter(|_| lane.is_some()) {
                 figures.deliveries.insert(tick, now.since(schedule.window_closes(tick)));
             }
-            *tap = Tap { from: inputs.sealed.next(), since: inputs.index, replica, overdue: None };
+            *tap = Tap { from: inputs.sealed.next(), since: inputs.index, replica, overdue: None, tries: 0 };
         }
         let mut next = Time::NEVER;
         for shard in layout.shards() {
@@ -175,9 +176,10 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
                 tap.overdue.unwrap_or(if lane.is_some() { now } else { schedule.start_of(tap.from + 16) });
             if now >= due {
                 tap.replica = tap.overdue.map_or(tap.replica, |_| layout.replica_after(tap.replica));
-                tap.overdue = Some(now.max(schedule.window_closes(tap.from)) + PATIENCE);
+                tap.tries += 1;
+                tap.overdue = Some(now.max(schedule.window_closes(tap.from)) + PATIENCE * tap.tries.min(8));
                 let bodies = match lane {
-                    Some(lane) => bodies_of(lane, layout, shard, tap.since),
+                    Some(lane) => bodies_of(lane, layout, shard, tap),
                     None => Whose::Sealed { through: tap.from + 2, only: None },
                 };
                 out.send(
@@ -198,9 +200,10 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
     }
 }
 
-fn bodies_of(lane: u32, layout: Layout, shard: ShardId, since: LogIndex) -> Whose {
+fn bodies_of(lane: u32, layout: Layout, shard: ShardId, tap: &Tap) -> Whose {
     let bodies = (0..BODIES_IN_A_LANE).map(|nth| BodyId(1 + (lane * 400 + nth * 13) % BODIES));
     let ours = bodies.filter(|&body| layout.shard_of(body) == shard);
-    let (fresh, known): (Vec<_>, Vec<_>) = ours.partition(|_| fastrand::u8(..20) == 0);
-    Whose::These { known: known.into(), since, fresh: fresh.into() }
+    let (fresh, known): (Vec<_>, Vec<_>) =
+        ours.partition(|body| (u64::from(body.0 / 4) + tap.from.0).is_multiple_of(20));
+    Whose::These { known: known.into(), since: tap.since, fresh: fresh.into() }
 }

@@ -4,20 +4,20 @@ use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 
 use crate::address::ReplicaId;
 use crate::log::{Base, Entry};
-use crate::message::RaftWord;
+use crate::message::{RaftKind, RaftWord};
 
-/// All that replicas send each other. Proposals are never forwarded, and reads do not go through Raft.
-const KINDS: [MessageType; 10] = [
-    MessageType::MsgAppend,
-    MessageType::MsgAppendResponse,
-    MessageType::MsgHeartbeat,
-    MessageType::MsgHeartbeatResponse,
-    MessageType::MsgRequestPreVote,
-    MessageType::MsgRequestPreVoteResponse,
-    MessageType::MsgRequestVote,
-    MessageType::MsgRequestVoteResponse,
-    MessageType::MsgSnapshot,
-    MessageType::MsgTimeoutNow,
+/// In the order of [`RaftKind`].
+const KINDS: [(RaftKind, MessageType); 10] = [
+    (RaftKind::Append, MessageType::MsgAppend),
+    (RaftKind::AppendResponse, MessageType::MsgAppendResponse),
+    (RaftKind::Heartbeat, MessageType::MsgHeartbeat),
+    (RaftKind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (RaftKind::PreVote, MessageType::MsgRequestPreVote),
+    (RaftKind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (RaftKind::Vote, MessageType::MsgRequestVote),
+    (RaftKind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (RaftKind::Snapshot, MessageType::MsgSnapshot),
+    (RaftKind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
 /// Raft keeps 0 for nobody.
@@ -55,9 +55,10 @@ pub fn base_from_raft(snapshot: &Snapshot) -> Option<Base> {
 }
 
 pub fn word_from_raft(message: eraftpb::Message) -> RaftWord {
-    let kind = KINDS.iter().position(|&kind| kind == message.msg_type).expect("no other kind is ever sent");
+    let &(kind, _) =
+        KINDS.iter().find(|(_, kind)| *kind == message.msg_type).expect("no other kind is ever sent");
     RaftWord {
-        kind: kind as u8,
+        kind,
         term: message.term,
         log_term: message.log_term,
         index: message.index,
@@ -71,14 +72,9 @@ pub fn word_from_raft(message: eraftpb::Message) -> RaftWord {
     }
 }
 
-pub fn word_to_raft(
-    word: RaftWord,
-    from: ReplicaId,
-    to: ReplicaId,
-    members: &ConfState,
-) -> Option<eraftpb::Message> {
-    Some(eraftpb::Message {
-        msg_type: *KINDS.get(usize::from(word.kind))?,
+pub fn word_to_raft(word: RaftWord, from: ReplicaId, to: ReplicaId, members: &ConfState) -> eraftpb::Message {
+    eraftpb::Message {
+        msg_type: KINDS[word.kind as usize].1,
         from: raft_id(from),
         to: raft_id(to),
         term: word.term,
@@ -92,5 +88,5 @@ pub fn word_to_raft(
         entries: word.entries.into_iter().map(entry_to_raft).collect(),
         snapshot: word.base.map(|base| base_to_raft(base, members)).into(),
         ..eraftpb::Message::default()
-    })
+    }
 }

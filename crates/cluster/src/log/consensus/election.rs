@@ -14,7 +14,7 @@ use crate::address::ReplicaId;
 use crate::log::Job;
 
 /// A follower that has heard its leader this lately helps nobody to replace it.
-pub const LEASE: Duration = Duration::from_millis(30);
+const LEASE: Duration = Duration::from_millis(30);
 /// The first in line stands after this much silence, and each of the others one step later.
 const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
 const STEP: Duration = Duration::from_millis(15);
@@ -29,10 +29,15 @@ const HANDOVER_PATIENCE: Duration = Duration::from_millis(40);
 const BETWEEN_HANDOVERS: Duration = Duration::from_millis(200);
 /// A leader that lags by this much hands over to a follower that lags by a third as much.
 const SLOW: Duration = Duration::from_millis(8);
-/// One write that takes this long counts as a failing disk.
-pub const STUCK: Duration = Duration::from_millis(300);
+/// A replica whose one write has taken this long is unfit to lead.
+const STUCK: Duration = Duration::from_millis(300);
 /// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
 const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
+/// Elections that follow each other show that everyone is slow, and that a new leader is no cure. Each but
+/// the first makes replicas this much more patient, and is forgotten after so long.
+const WARINESS: Duration = Duration::from_millis(50);
+const ELECTION_REMEMBERED: Duration = Duration::from_secs(3);
+const MOST_ELECTIONS_REMEMBERED: u32 = 8;
 const BASE_PATIENCE: Duration = Duration::from_millis(500);
 const BEATS_BETWEEN_STANDINGS: u64 = 5;
 
@@ -49,7 +54,8 @@ pub struct Peer {
 pub struct Election {
     /// The replica that leads when all are well.
     pub favourite: ReplicaId,
-    pub last_leader: Option<ReplicaId>,
+    last_leader: Option<ReplicaId>,
+    last_term: u64,
     pub heard_leader: Time,
     /// Silence is counted from here.
     pub quiet_since: Option<Time>,
@@ -60,6 +66,9 @@ pub struct Election {
     handover_began: Time,
     favourite_ailed: Time,
     beats: u64,
+    /// When every election so far will have been forgotten.
+    unsettled_until: Time,
+    wariness: Duration,
 }
 
 impl Election {
@@ -67,6 +76,7 @@ impl Election {
         Election {
             favourite,
             last_leader: None,
+            last_term: 0,
             heard_leader: Time::default(),
             quiet_since: None,
             ballots: 0,
@@ -75,7 +85,21 @@ impl Election {
             handover_began: Time::default(),
             favourite_ailed: Time::default(),
             beats: 0,
+            unsettled_until: Time::default(),
+            wariness: Duration::ZERO,
         }
+    }
+
+    pub fn note_leader(&mut self, now: Time, leader: ReplicaId, term: u64) {
+        if self.last_leader.is_some() && self.last_term != term {
+            let until = self.unsettled_until.max(now) + ELECTION_REMEMBERED;
+            self.unsettled_until = until.min(now + ELECTION_REMEMBERED * MOST_ELECTIONS_REMEMBERED);
+        }
+        (self.last_leader, self.last_term, self.ballots) = (Some(leader), term, 0);
+    }
+
+    pub fn lease(&self) -> Duration {
+        LEASE + self.wariness
     }
 
     /// Time in which this process did not run, or that its clock jumped, says nothing about the others.
@@ -91,6 +115,8 @@ impl Consensus {
             if late > BEAT {
                 self.election.excuse(late);
             }
+            let unsettled = self.election.unsettled_until.since(now).saturating_sub(ELECTION_REMEMBERED);
+            self.election.wariness = WARINESS.mul_f64(unsettled.div_duration_f64(ELECTION_REMEMBERED));
             self.election.beats += 1;
             if self.election.beats.is_multiple_of(BEATS_BETWEEN_STANDINGS) || self.trust.is_suspect() {
                 self.others().for_each(|other| self.tell_standing(now, other, out));
@@ -99,7 +125,9 @@ impl Consensus {
         }
         if self.term_led().is_some() || !self.trust.is_trusted() {
             self.election.quiet_since = Some(now);
-            self.election.favourite_ailed = self.election.favourite_ailed.max(self.election.heard_leader);
+        }
+        if self.term_led().is_none() {
+            self.election.favourite_ailed = now;
         }
         let since = self.election.quiet_since.get_or_insert(now);
         *since = now.min(*since);
@@ -119,7 +147,10 @@ impl Consensus {
         };
         let reluctance =
             if election.draining || self.is_slower_than_another() { RELUCTANCE } else { Duration::ZERO };
-        election.quiet_since.filter(|_| self.may_stand()).map(|since| since + wait + reluctance)
+        election
+            .quiet_since
+            .filter(|_| self.may_stand())
+            .map(|since| since + wait + reluctance + election.wariness)
     }
 
     pub(super) fn may_stand(&self) -> bool {
@@ -135,12 +166,8 @@ impl Consensus {
 
     /// How well this replica would lead, if it would.
     pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
-        let able = self.trust.is_trusted() && !self.disk_is_failing(now) && !self.election.draining;
-        able.then(|| self.pulse.lag_at_worst())
-    }
-
-    pub(super) fn disk_is_failing(&self, now: Time) -> bool {
-        self.scribe.is_failing() || self.scribe.busy_for(now) > STUCK
+        let writes = !self.scribe.is_failing() && self.scribe.busy_for(now) < STUCK;
+        (self.trust.is_trusted() && writes && !self.election.draining).then(|| self.pulse.lag_at_worst())
     }
 
     fn lag_of(&self, other: ReplicaId) -> Option<Duration> {
@@ -160,7 +187,8 @@ impl Consensus {
     /// A leader's work in one beat.
     fn lead(&mut self, now: Time) {
         let Some(term) = self.term_led() else { return };
-        let following = self.others().filter(|other| self.has_followed(now, *other, QUORUM_PATIENCE)).count();
+        let patience = QUORUM_PATIENCE + self.election.wariness;
+        let following = self.others().filter(|&other| self.has_followed(now, other, patience)).count();
         if following < usize::from(self.layout.replicas / 2) {
             return self.node.raft.become_follower(term, raft::INVALID_ID);
         }

@@ -8,11 +8,14 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Consensus;
 use super::convert::{self, raft_id};
-use super::election::LEASE;
+
 use crate::address::ReplicaId;
 use crate::log::Job;
 use crate::message::{Caucus, LogEnd, Standing, Word};
 use crate::{Address, Outbox};
+
+/// A follower whose one write has taken this long takes no more entries.
+const HUNG: Duration = Duration::from_secs(5);
 
 impl Consensus {
     pub fn hear(&mut self, now: Time, from: Address, caucus: Caucus, out: &mut Outbox<Job>) {
@@ -30,7 +33,7 @@ impl Consensus {
             Word::Standing(standing) => self.hear_standing(from, standing),
             Word::Raft(word) => {
                 let message = convert::word_to_raft(word, from, self.me, self.node.store().members());
-                if let Some(message) = message.filter(|message| self.admits(now, message)) {
+                if self.admits(now, &message) {
                     self.step(now, from, message);
                 }
             }
@@ -77,13 +80,15 @@ impl Consensus {
             MessageType::MsgRequestVote => self.trust.may_vote_for(their_log),
             MessageType::MsgTimeoutNow => self.may_stand(),
             // They would pile up in memory.
-            MessageType::MsgAppend | MessageType::MsgSnapshot => !self.disk_is_failing(now),
+            MessageType::MsgAppend | MessageType::MsgSnapshot => {
+                !self.scribe.is_failing() && self.scribe.busy_for(now) < HUNG
+            }
             _ => true,
         }
     }
 
     fn has_leader(&self, now: Time) -> bool {
-        self.term_led().is_some() || now.since(self.election.heard_leader) < LEASE
+        self.term_led().is_some() || now.since(self.election.heard_leader) < self.election.lease()
     }
 
     fn step(&mut self, now: Time, from: ReplicaId, message: eraftpb::Message) {
@@ -97,9 +102,9 @@ impl Consensus {
         let election = &mut self.election;
         if raft.leader_id == raft_id(from) && term == raft.term {
             (election.heard_leader, election.quiet_since) = (now, Some(now));
-            (election.last_leader, election.ballots) = (Some(from), 0);
+            election.note_leader(now, from, term);
         } else if raft.state == StateRole::Leader && led.is_none() {
-            (election.last_leader, election.ballots) = (Some(self.me), 0);
+            election.note_leader(now, self.me, raft.term);
             election.peers.iter_mut().for_each(|peer| peer.followed = now);
         } else if raft.state == StateRole::Leader && term == raft.term {
             election.peers[from.index()].followed = now;
@@ -110,7 +115,7 @@ impl Consensus {
         let outdone =
             kind == MessageType::MsgRequestPreVote && their_log < self.log_end(raft.raft_log.last_index());
         let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
-        if outdone && self.election.ballots == 0 && quiet >= LEASE && self.may_stand() {
+        if outdone && self.election.ballots == 0 && quiet >= self.election.lease() && self.may_stand() {
             self.stand(now);
         }
     }

@@ -147,8 +147,7 @@ impl Machine for Control {
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
         match (message, &mut self.chair) {
             (Message::PullOrders(pull), _) => {
-                self.pulls.forget(from);
-                self.pulls.add(now, from, pull);
+                self.pulls.add(now, from, pull, |_, _| true);
                 self.pulls_stirred = true;
             }
             (Message::Progress(progress), _) => {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quayside_wire::Refusal;
 use quayside_world::{BodyId, Input, InputNumber, Tick};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Entry, decode};
@@ -36,18 +37,20 @@ impl Batch {
 pub struct Gathering {
     from: Tick,
     through: Tick,
-    /// Sorted.
-    only: Option<Vec<BodyId>>,
+    only: Option<FxHashSet<BodyId>>,
     inputs: BTreeMap<Tick, Vec<Input>>,
 }
 
 impl Gathering {
     pub fn new(pull: &PullInputs) -> Gathering {
-        let (through, mut only) = match &pull.bodies {
-            Whose::Sealed { through, only } => (*through, only.as_ref().map(|only| only.to_vec())),
-            Whose::These { known, fresh, .. } => (Tick(u64::MAX), Some([&**known, &**fresh].concat())),
+        let (through, only) = match &pull.bodies {
+            Whose::Sealed { through, only } => {
+                (*through, only.as_ref().map(|only| only.iter().copied().collect()))
+            }
+            Whose::These { known, fresh, .. } => {
+                (Tick(u64::MAX), Some(known.iter().chain(&**fresh).copied().collect()))
+            }
         };
-        only.iter_mut().for_each(|only| only.sort_unstable());
         let through = through.clamp(pull.from, pull.from + (MOST_TICKS_IN_AN_ANSWER - 1));
         Gathering { from: pull.from, through, only, inputs: BTreeMap::new() }
     }
@@ -58,7 +61,7 @@ impl Gathering {
 
     pub fn offer(&mut self, tick: Tick, input: Input) {
         if (self.from..=self.through).contains(&tick)
-            && self.only.as_ref().is_none_or(|only| only.binary_search(&input.body).is_ok())
+            && self.only.as_ref().is_none_or(|only| only.contains(&input.body))
         {
             self.inputs.entry(tick).or_default().push(input);
         }

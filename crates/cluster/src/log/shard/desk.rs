@@ -27,11 +27,11 @@ struct Replies {
 pub struct Desk {
     /// The last seal that was proposed.
     pub sealed: Tick,
-    /// Never iterated. Players choose these keys, so they are hashed with a secret.
-    decided: HashMap<(BodyId, InputNumber), Answer>,
+    /// Each with the gate that sent it. Never iterated. Players choose these keys, so they are hashed with a secret.
+    decided: HashMap<(BodyId, InputNumber), (Address, Answer)>,
     /// How many of those may each need a new page of their body's ledger.
     new_pages: FxHashMap<BodyId, usize>,
-    /// Answers that wait for a commit. A resend counts again.
+    /// Answers that wait for a commit. A resend through another gate counts again.
     owed: usize,
     closing: BTreeSet<BodyId>,
     accepted: BTreeMap<Tick, Vec<Input>>,
@@ -61,7 +61,8 @@ impl Desk {
         let key = (input.body, input.number);
         let answer = match self.decided.get(&key).copied() {
             _ if self.owed >= MOST_UNCOMMITTED => return,
-            Some(answer) => answer,
+            Some((first, _)) if first == gate => return,
+            Some((_, answer)) => answer,
             None if !self.make_room(input, state) => return,
             None => {
                 let answer = match self.refusal(tick, input.body, objection, state) {
@@ -74,7 +75,7 @@ impl Desk {
                         Answer::Accepted(tick)
                     }
                 };
-                self.decided.insert(key, answer);
+                self.decided.insert(key, (gate, answer));
                 answer
             }
         };

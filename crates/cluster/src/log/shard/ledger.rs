@@ -82,7 +82,11 @@ impl Ledger {
     /// that had been answered by then.
     pub fn forget(&mut self, sealed: Tick, floor: InputNumber) {
         self.floor = self.floor.max(floor);
-        self.pages.retain(|page| page.written >= sealed);
+        // Those who count up have their oldest pages first. Looking at all of everyone's would cost a tick.
+        while self.pages.pop_front_if(|page| page.written < sealed).is_some() {}
+        if self.pages.len() > MOST_PAGES / 2 {
+            self.pages.retain(|page| page.written >= sealed);
+        }
         if self.pages.capacity() > 4 * self.pages.len() {
             self.pages.shrink_to(2 * self.pages.len());
         }
@@ -90,6 +94,9 @@ impl Ledger {
 
     fn write(&mut self, number: InputNumber, code: u16, sealed: Tick) {
         let at = self.find(number).unwrap_or_else(|at| {
+            if self.pages.len() == self.pages.capacity() {
+                self.pages.reserve_exact(1 + self.pages.len() / 4);
+            }
             let codes = [UNANSWERED; PAGE_NUMBERS as usize];
             self.pages.insert(at, Page { key: number.0 / PAGE_NUMBERS, written: sealed, codes });
             at

@@ -2,6 +2,7 @@
 
 mod batch;
 mod closed;
+mod counter;
 mod desk;
 mod ledger;
 mod recent;
@@ -13,16 +14,16 @@ use quayside_wire::{Schedule, TICK, Time};
 use quayside_world::{RULES_VERSION, TICKS_PER_SECOND, Tick};
 
 use super::consensus::Consensus;
-use super::disk::Recall;
-use super::waiting::Waiting;
+
 use super::{Base, Entry, Job, Machine, encode};
 use crate::address::{Group, ReplicaId, ShardId};
 use crate::follower::Follower;
-use crate::message::{Answers, NotLeader, Progress, PullInputs, Submit, Whose};
+use crate::message::{Answers, NotLeader, Progress, Submit};
 use crate::{Address, Event, Layout, Message, Outbox};
 #[cfg(test)]
 pub use batch::Batch;
 pub use batch::recall;
+use counter::Counter;
 use desk::Desk;
 use state::State;
 
@@ -48,9 +49,7 @@ pub struct Shard {
     state: State,
     desk: Option<Desk>,
     early: Vec<(Address, Submit)>,
-    pulls: Waiting<PullInputs>,
-    /// A pull has come, or a tick has been sealed, since the pulls were last looked at.
-    pulls_stirred: bool,
+    counter: Counter,
     control: Follower,
     control_sealed: Tick,
     last_batch: Time,
@@ -65,8 +64,7 @@ impl Shard {
             state: State::new(layout.shards),
             desk: None,
             early: Vec::new(),
-            pulls: Waiting::default(),
-            pulls_stirred: false,
+            counter: Counter::default(),
             control: Follower::new(layout, id.index() + replica.index()),
             control_sealed: Tick::OPENING,
             last_batch: Time::default(),
@@ -125,33 +123,6 @@ impl Shard {
         seal_at(due.next()).min(if may_batch(desk) { batch_at(self.last_batch) } else { Time::NEVER })
     }
 
-    fn serve_pulls(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) {
-        let state = &self.state;
-        let mut put_off = false;
-        // The lanes that a tick waits for come first.
-        for bulk in [false, true] {
-            self.pulls.serve(now, |asker, pull| {
-                let (is_bulk, since) = match pull.bodies {
-                    Whose::These { since, .. } => (false, since),
-                    Whose::Sealed { .. } => (true, state.applied),
-                };
-                if is_bulk != bulk || pull.from > state.sealed || since > state.applied {
-                    put_off |= pull.from <= state.sealed && is_bulk == bulk;
-                    return false;
-                } else if state.has_in_memory(pull.from) {
-                    out.send(asker, state.answer(pull));
-                    return true;
-                }
-                let first = state.bookmarks.first_entry(pull.from);
-                let done =
-                    first.is_none_or(|first| log.recall(asker, first, Recall::Inputs(pull.clone()), out));
-                put_off |= !done;
-                done
-            });
-        }
-        self.pulls_stirred = put_off;
-    }
-
     fn tell_progress(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.next_progress = now + PROGRESS_EVERY;
         for replica in self.layout.replicas_of(Group::Control) {
@@ -173,12 +144,15 @@ fn next_batch(last: Time, seal: Time) -> Time {
 impl Machine for Shard {
     fn restore(&mut self, base: &Base) {
         self.state = State::restore(base);
+        self.counter.stir();
     }
 
     fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>) {
         let before = self.state.sealed;
         self.state.apply(entry);
-        self.pulls_stirred |= self.state.sealed > before;
+        if self.state.sealed > before {
+            self.counter.stir();
+        }
         if let Some(desk) = &mut self.desk {
             before.next().through(self.state.sealed).for_each(|tick| out.note(Event::Sealed { tick }));
             desk.committed(&self.state, out);
@@ -196,10 +170,7 @@ impl Machine for Shard {
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
         match message {
             Message::Submit(submit) => self.submit(from, submit, log, out),
-            Message::PullInputs(pull) => {
-                self.pulls.add(now, from, pull);
-                self.pulls_stirred = true;
-            }
+            Message::PullInputs(pull) => self.counter.take(now, from, pull, &self.state),
             Message::Inquiry(inquiry) => {
                 if let Some(desk) = &mut self.desk {
                     desk.inquire(from, inquiry);
@@ -219,8 +190,8 @@ impl Machine for Shard {
             self.submit(gate, submit, log, out);
         }
         let mut due = self.propose(now, log);
-        if self.pulls_stirred && log.is_trusted() {
-            self.serve_pulls(now, log, out);
+        if log.is_trusted() {
+            due = due.min(self.counter.serve(now, &self.state, log, out));
         }
         if self.desk.is_some() {
             if now >= self.next_progress {

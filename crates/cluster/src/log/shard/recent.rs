@@ -68,14 +68,18 @@ impl Recent {
         later.map_or(Position(self.last.0 + 1), |&(_, start)| start)
     }
 
-    /// One body's inputs, from its `latest` back to `start`.
-    pub fn chain(&self, latest: Position, start: Position) -> impl Iterator<Item = (Tick, Input)> {
-        let mut at = latest;
-        std::iter::from_fn(move || {
-            let record = (at >= start).then(|| self.get(at))?;
-            at.0 = at.0.saturating_sub(record.back.into());
-            Some((record.tick, record.input))
-        })
+    /// Visits the inputs of some bodies, from each one's latest back to `start`. It takes one step for all
+    /// of them at a time, so that the memory fetches their records side by side.
+    pub fn trace(&self, mut latest: Vec<Position>, start: Position, mut visit: impl FnMut(Tick, Input)) {
+        let mut records = Vec::with_capacity(latest.len());
+        while !latest.is_empty() {
+            latest.retain(|&at| at >= start);
+            records.extend(latest.iter().map(|&at| *self.get(at)));
+            for (at, record) in latest.iter_mut().zip(records.drain(..)) {
+                at.0 = at.0.saturating_sub(record.back.into());
+                visit(record.tick, record.input);
+            }
+        }
     }
 
     /// The last tick of the longest run from `from` up to `through` that has about `most` inputs at most.

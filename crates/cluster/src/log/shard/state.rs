@@ -1,6 +1,6 @@
 //! What a shard's committed entries add up to.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use quayside_wire::Answer;
 use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
@@ -54,6 +54,8 @@ pub struct State {
     pub bookmarks: Bookmarks,
     /// Of the seals whose answers are still remembered, oldest first.
     summaries: VecDeque<(Tick, Base)>,
+    /// It is made in the entry after the seal that calls for it, since a tick is waiting for that one.
+    summary_is_due: bool,
 }
 
 impl State {
@@ -68,6 +70,7 @@ impl State {
             in_memory_from: Tick::OPENING,
             bookmarks: Bookmarks::default(),
             summaries: VecDeque::new(),
+            summary_is_due: false,
         }
     }
 
@@ -88,6 +91,7 @@ impl State {
             in_memory_from: reach.next(),
             bookmarks: Bookmarks::after(reach),
             summaries: [(sealed, base.clone())].into(),
+            summary_is_due: false,
         }
     }
 
@@ -122,8 +126,15 @@ impl State {
                 self.closed.insert(body);
             }
         }
+        let summarise = self.summary_is_due;
         if batch.sealed > self.sealed {
-            self.seal(batch.sealed, entry);
+            self.seal(batch.sealed);
+        }
+        if summarise {
+            self.summary_is_due = false;
+            self.forget_old_answers();
+            let summary = encode(&self.summary()).into();
+            self.summaries.push_back((self.sealed, Base { index: entry.index, term: entry.term, summary }));
         }
     }
 
@@ -142,16 +153,11 @@ impl State {
         }
     }
 
-    fn seal(&mut self, tick: Tick, entry: &Entry) {
-        let before = std::mem::replace(&mut self.sealed, tick);
-        self.reach = self.reach.max(tick);
-        self.bookmarks.note(tick, entry.index);
+    fn seal(&mut self, tick: Tick) {
+        self.summary_is_due = self.sealed.0 / SUMMARY_EVERY != tick.0 / SUMMARY_EVERY;
+        (self.sealed, self.reach) = (tick, self.reach.max(tick));
+        self.bookmarks.note(tick, self.applied.0);
         self.release_before(tick - MOST_TICKS_IN_MEMORY);
-        if before.0 / SUMMARY_EVERY != tick.0 / SUMMARY_EVERY {
-            self.forget_old_answers();
-            let summary = encode(&self.summary()).into();
-            self.summaries.push_back((tick, Base { index: entry.index, term: entry.term, summary }));
-        }
     }
 
     fn summary(&self) -> Summary {
@@ -196,15 +202,18 @@ impl State {
             Whose::These { known, since, fresh } => {
                 let all = self.recent.start_of_ticks(pull.from);
                 let new = all.max(self.recent.start_after(*since));
-                let mut inputs = BTreeMap::<Tick, Vec<Input>>::new();
+                let mut by_tick = vec![Vec::new(); self.reach.since(pull.from) as usize + 1];
                 for (bodies, start) in [(known, new), (fresh, all)] {
-                    let accounts = bodies.iter().filter_map(|body| self.accounts.get(body));
-                    let logged = accounts.flat_map(|account| self.recent.chain(account.latest, start));
-                    for (tick, input) in logged.filter(|&(tick, _)| tick >= pull.from) {
-                        inputs.entry(tick).or_default().push(input);
-                    }
+                    let latest = bodies.iter().filter_map(|body| Some(self.accounts.get(body)?.latest));
+                    self.recent.trace(latest.collect(), start, |tick, input| {
+                        if tick >= pull.from {
+                            by_tick[tick.since(pull.from) as usize].push(input);
+                        }
+                    });
                 }
-                let inputs = inputs.into_iter().map(|(tick, inputs)| (tick, inputs.into())).collect();
+                let inputs =
+                    pull.from.through(self.reach).zip(by_tick).filter(|(_, inputs)| !inputs.is_empty());
+                let inputs = inputs.map(|(tick, inputs)| (tick, inputs.into())).collect();
                 Inputs { tag: pull.tag, index: self.applied, sealed: self.sealed, inputs }
             }
             Whose::Sealed { .. } => {

@@ -33,9 +33,7 @@ fn a_rush_fills_the_venue_to_its_capacity_and_no_further_though_its_leader_dies(
     let mut rig = Rig::new(1, 2, 3, 3000);
     rig.witness.chatter = 0.0;
     rig.witness.players.extend((0..4000).map(|player| (PlayerId(player), Player::Joining)));
-    while rig.witness.history.joined.is_empty() {
-        rig.run_for(ms(1));
-    }
+    rig.run_until("someone joined", |rig| !rig.witness.history.joined.is_empty());
     rig.kill(rig.leader(Group::Control).unwrap());
     rig.run_for(seconds(1));
 

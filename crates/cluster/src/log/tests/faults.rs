@@ -1,7 +1,5 @@
 //! One fault at a time, each with its deadline (P7, P10).
 
-use quayside_wire::Answer;
-
 use super::rig::Rig;
 use super::{SHARD, for_each_seed, ms, seconds};
 use crate::address::Group;
@@ -22,14 +20,6 @@ fn strike_leader(seed: u64, group: Group, strike: impl Fn(&mut Rig, Address)) ->
     assert_eq!(rig.elections.len(), elections, "the lead went on moving");
     let worst = rig.worst_seal(struck - ms(400));
     (rig, worst)
-}
-
-fn accepted(rig: &Rig) -> usize {
-    rig.witness
-        .sendings
-        .values()
-        .filter(|sending| matches!(sending.answer, Some((_, Answer::Accepted(_)))))
-        .count()
 }
 
 #[test]
@@ -78,9 +68,7 @@ fn a_leader_that_is_asked_to_leave_hands_over_first() {
     for_each_seed(6, |seed| {
         let (_, worst) = strike_leader(seed, SHARD, |rig, leader| {
             rig.node(leader).replica.as_mut().unwrap().drain();
-            while !rig.nodes[&leader].replica.as_ref().unwrap().is_drained() {
-                rig.run_for(ms(1));
-            }
+            rig.run_until("it drained", |rig| rig.nodes[&leader].replica.as_ref().unwrap().is_drained());
             rig.kill(leader);
         });
         assert!(worst < ms(335), "{worst:?}");
@@ -98,26 +86,6 @@ fn the_lead_goes_back_to_its_favourite_once_that_has_been_well_for_a_while() {
     rig.run_for(seconds(15));
     assert_eq!(rig.leader(SHARD), Some(favourite));
     assert!(rig.worst_seal(back) < ms(335));
-}
-
-#[test]
-fn a_rewound_follower_does_not_help_elect_a_leader_that_lacks_acknowledged_inputs() {
-    for_each_seed(4, |seed| {
-        let mut rig = Rig::small(seed).with_players(8);
-        let (leader, followers) = (rig.leader(SHARD).unwrap(), rig.followers(SHARD));
-        let (backup, before) = (rig.nodes[&followers[0]].disk.clone(), accepted(&rig));
-        rig.node(followers[1]).deaf = true;
-        rig.run_for(ms(500));
-        assert!(accepted(&rig) > before, "nothing is held by just these two");
-
-        rig.kill(leader);
-        rig.swap_disk(followers[0], backup);
-        followers.iter().for_each(|&follower| rig.heal(follower));
-        rig.run_for(seconds(1));
-
-        assert_eq!(rig.leader(SHARD), None);
-        rig.assert_all_ends_well();
-    });
 }
 
 #[test]

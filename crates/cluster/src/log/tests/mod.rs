@@ -5,6 +5,7 @@ mod crowd;
 mod faults;
 mod history;
 mod lane;
+mod old_disks;
 mod rig;
 mod storms;
 mod witness;
@@ -60,6 +61,7 @@ impl Rig {
     /// Ends every fault, lets the show wind down, and checks the whole of it.
     fn assert_all_ends_well(&mut self) {
         self.weather = rig::Weather::FAIR;
+        self.censor(|_, _, _| rig::Fate::Sent);
         self.addresses().into_iter().for_each(|address| self.heal(address));
         self.run_for(seconds(2));
         let healed = self.now;

@@ -13,6 +13,7 @@ use super::witness::Witness;
 use crate::address::{Group, ReplicaId};
 use crate::log::shard::Batch;
 use crate::log::{Job, MemoryDisk, Replica, Settings};
+use crate::message::{Caucus, RaftKind, Word};
 use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
 
 const WITNESS_EVERY: Duration = Duration::from_millis(5);
@@ -29,6 +30,18 @@ pub struct Weather {
 impl Weather {
     pub const FAIR: Weather = Weather { delay: 300..301, sync: 1000..3000, mischief: 0.0 };
 }
+
+/// What becomes of a word from one replica to another.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    Sent,
+    Lost,
+    /// Until the censor changes.
+    Held,
+}
+
+/// From, to, and the kind of Raft's word, or none for a standing.
+type Censor = Box<dyn Fn(Address, Address, Option<RaftKind>) -> Fate>;
 
 #[derive(Default)]
 pub struct Node {
@@ -85,6 +98,9 @@ pub struct Rig {
     /// To, from, and what.
     mail: BTreeMap<(Time, u64), (Address, Address, Message)>,
     sent: u64,
+    censor: Censor,
+    held: Vec<(Address, Address, Message)>,
+    leaders: BTreeMap<(Group, u64), Address>,
     witness_due: Time,
 }
 
@@ -106,6 +122,9 @@ impl Rig {
             elections: Vec::new(),
             mail: BTreeMap::new(),
             sent: 0,
+            censor: Box::new(|_, _, _| Fate::Sent),
+            held: Vec::new(),
+            leaders: BTreeMap::new(),
             witness_due: now,
         };
         addresses.into_iter().for_each(|address| rig.start(address));
@@ -171,6 +190,21 @@ impl Rig {
         self.start(address);
     }
 
+    pub fn censor(&mut self, censor: impl Fn(Address, Address, Option<RaftKind>) -> Fate + 'static) {
+        self.censor = Box::new(censor);
+        std::mem::take(&mut self.held)
+            .into_iter()
+            .for_each(|(from, to, message)| self.post(from, to, message));
+    }
+
+    pub fn run_until(&mut self, what: &str, done: impl Fn(&Rig) -> bool) {
+        let deadline = self.now + Duration::from_secs(2);
+        while !done(self) {
+            assert!(self.now < deadline, "it never happened that {what}");
+            self.run_for(Duration::from_micros(500));
+        }
+    }
+
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         loop {
@@ -217,6 +251,10 @@ impl Rig {
         replica.wake(now, &mut out);
         assert!(replica.next_wake() > now, "{address} would spin");
         node.due = replica.next_wake() - node.clock_ahead;
+        if let Some(term) = replica.log.term_led() {
+            let first = *self.leaders.entry((group_of(address), term)).or_insert(address);
+            assert_eq!(first, address, "term {term} has two leaders");
+        }
         node.disk_is_old &= !replica.is_trusted();
         node.replica = Some(replica);
         for job in out.jobs {
@@ -251,6 +289,16 @@ impl Rig {
     }
 
     fn post(&mut self, from: Address, to: Address, message: Message) {
+        let fate = match &message {
+            Message::Caucus(Caucus { word: Word::Raft(word), .. }) => {
+                (self.censor)(from, to, Some(word.kind))
+            }
+            Message::Caucus(_) => (self.censor)(from, to, None),
+            _ => Fate::Sent,
+        };
+        if fate != Fate::Sent {
+            return self.held.extend((fate == Fate::Held).then_some((from, to, message)));
+        }
         let mut strikes = || self.rng.f64() < self.weather.mischief;
         let (lost, doubled, held) = (strikes(), strikes(), strikes());
         for message in std::iter::repeat_n(message, usize::from(!lost) + usize::from(doubled)) {
@@ -270,6 +318,11 @@ impl Rig {
             later.map_or(self.now, |(_, &at)| at).since(schedule.start_of(seal.1))
         };
         seals.map(lag).max().unwrap_or_default()
+    }
+
+    pub fn accepted(&self) -> usize {
+        let answers = self.witness.sendings.values().filter_map(|sending| sending.answer);
+        answers.filter(|(_, answer)| matches!(answer, Answer::Accepted(_))).count()
     }
 
     pub fn messages_sent(&self) -> u64 {

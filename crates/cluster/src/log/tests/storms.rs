@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quayside_wire::Answer;
-
-use super::rig::{Rig, Weather, group_of};
+use super::rig::{Fate, Rig, Weather, group_of};
 use super::{for_each_seed, ms};
 use crate::Address;
 use crate::log::MemoryDisk;
@@ -24,7 +22,7 @@ fn storm(seed: u64, replicas: u8) -> Rig {
         let others = rig.layout.replicas_of(group).filter(|&other| other != victim);
         let may_be_old =
             others.filter(|other| rig.nodes[other].disk_is_old).count() < usize::from(replicas / 2);
-        match rig.rng.u8(..14) {
+        match rig.rng.u8(..17) {
             0 | 1 => rig.kill(victim),
             2 => rig.node(victim).paused = true,
             3 => rig.node(victim).mute = true,
@@ -39,6 +37,8 @@ fn storm(seed: u64, replicas: u8) -> Rig {
                     ends.insert(address, rig.now + ms(rig.rng.u64(..200)));
                 }
             }
+            12 => cut_links(&mut rig),
+            13 | 14 => rig.censor(|_, _, _| Fate::Sent),
             _ => _ = backups.insert(victim, rig.nodes[&victim].disk.clone()),
         }
         let longest = rig.rng.choice([5, 100, 600]).unwrap();
@@ -52,9 +52,19 @@ fn storm(seed: u64, replicas: u8) -> Rig {
         }
     }
     rig.assert_all_ends_well();
-    let answers = rig.witness.sendings.values().filter_map(|sending| sending.answer);
-    assert!(answers.filter(|(_, answer)| matches!(answer, Answer::Accepted(_))).count() > 50);
+    assert!(rig.accepted() > 50);
     rig
+}
+
+/// Each link, each way, may lose or hold back Raft's words, or standings, or both.
+fn cut_links(rig: &mut Rig) {
+    let (addresses, mut fates) = (rig.addresses(), BTreeMap::new());
+    for link in addresses.iter().flat_map(|&from| addresses.iter().map(move |&to| (from, to))) {
+        let mut draw =
+            || rig.rng.choice([Fate::Sent, Fate::Sent, Fate::Sent, Fate::Lost, Fate::Held]).unwrap();
+        fates.insert(link, [draw(), draw()]);
+    }
+    rig.censor(move |from, to, kind| fates[&(from, to)][usize::from(kind.is_some())]);
 }
 
 #[test]

@@ -1,0 +1,78 @@
+//! Serves pulls, those that a tick is waiting for first.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use super::state::State;
+use crate::log::Job;
+use crate::log::consensus::Consensus;
+use crate::log::disk::Recall;
+use crate::log::waiting::Waiting;
+use crate::message::{PullInputs, Whose};
+use crate::{Address, Outbox};
+
+/// Nothing that a wake says leaves until it ends. So a wake answers with about this many inputs at most,
+/// a fraction of a millisecond's work, and the first lanes are stepping while the last are served.
+const INPUTS_IN_A_WAKE: usize = 8192;
+/// Just long enough to end the wake.
+const AT_ONCE: Duration = Duration::from_micros(1);
+
+#[derive(Debug, Default)]
+pub struct Counter {
+    /// For the next tick to be sealed, or the last.
+    prompt: Waiting<PullInputs>,
+    /// For archives, and lanes that are catching up.
+    bulk: Waiting<PullInputs>,
+    /// Some pull may have become answerable since they were last looked at.
+    stirred: bool,
+}
+
+impl Counter {
+    pub fn take(&mut self, now: Time, asker: Address, pull: PullInputs, state: &State) {
+        let is_prompt = matches!(pull.bodies, Whose::These { .. }) && pull.from + 3 > state.sealed;
+        let queue = if is_prompt { &mut self.prompt } else { &mut self.bulk };
+
+        self.stirred |= pull.from <= state.sealed;
+        queue.add(now, asker, pull, |pull, earlier| pull == earlier);
+    }
+
+    pub fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    /// Returns when it should be called again, if nothing happens meanwhile.
+    pub fn serve(&mut self, now: Time, state: &State, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
+        if !std::mem::take(&mut self.stirred) {
+            return Time::NEVER;
+        }
+        let (mut spent, mut more) = (0, false);
+        for (queue, budget) in [(&mut self.prompt, INPUTS_IN_A_WAKE), (&mut self.bulk, 1)] {
+            queue.serve(now, |asker, pull| {
+                if pull.from > state.sealed {
+                    return false;
+                }
+                let done = match pull.bodies {
+                    Whose::These { since, .. } if since > state.applied => false,
+                    _ if !state.has_in_memory(pull.from) => {
+                        let first = state.bookmarks.first_entry(pull.from);
+                        first.is_none_or(|first| log.recall(asker, first, Recall::Inputs(pull.clone()), out))
+                    }
+                    _ if spent >= budget => {
+                        more = true;
+                        false
+                    }
+                    _ => {
+                        let answer = state.answer(pull);
+                        spent += 1 + answer.inputs.iter().map(|(_, inputs)| inputs.len()).sum::<usize>();
+                        out.send(asker, answer);
+                        true
+                    }
+                };
+                self.stirred |= !done;
+                done
+            });
+        }
+        if more { now + AT_ONCE } else { Time::NEVER }
+    }
+}

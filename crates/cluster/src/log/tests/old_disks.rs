@@ -1,0 +1,166 @@
+//! Each rule for old disks has a story here that goes wrong without it (P10).
+
+use super::rig::{Fate, Rig, group_of};
+use super::{SHARD, ms, seconds};
+use crate::Address;
+use crate::log::{Disk, MemoryDisk};
+use crate::message::RaftKind;
+
+/// With the shard's leader, and then its followers.
+fn show<const REPLICAS: usize>() -> (Rig, [Address; REPLICAS]) {
+    let mut rig = Rig::new(1, 1, REPLICAS as u8, u32::MAX).with_players(8);
+    rig.witness.chatter = 0.3;
+    let cast = [rig.leader(SHARD).into_iter().collect(), rig.followers(SHARD)].concat();
+    (rig, cast.try_into().unwrap())
+}
+
+impl Rig {
+    /// Only such words pass within the shard.
+    fn allow(&mut self, passes: impl Fn(Address, Address, Option<RaftKind>) -> bool + 'static) {
+        self.censor(move |from, to, kind| match group_of(from) != SHARD || passes(from, to, kind) {
+            true => Fate::Sent,
+            false => Fate::Lost,
+        });
+    }
+
+    fn restart_with(&mut self, address: Address, disk: MemoryDisk) {
+        self.swap_disk(address, disk);
+        self.start(address);
+    }
+
+    fn run_until_more_are_accepted(&mut self) {
+        self.run_for(ms(15));
+        let before = self.accepted();
+        self.run_until("more inputs were accepted", |rig| rig.accepted() > before + 5);
+    }
+
+    fn has_voted_in(&self, address: Address, term: u64) -> bool {
+        let pledge = self.nodes[&address].disk.clone().shelf().unwrap().pledge;
+        pledge.term == term && pledge.vote != 0
+    }
+}
+
+fn between(ends: &[Address], from: Address, to: Address) -> bool {
+    ends.contains(&from) && ends.contains(&to)
+}
+
+#[test]
+fn a_rewound_follower_does_not_help_elect_a_leader_that_lacks_acknowledged_inputs() {
+    let (mut rig, [leader, rewound, behind]) = show();
+    let backup = rig.nodes[&rewound].disk.clone();
+    rig.node(behind).deaf = true;
+    rig.run_until_more_are_accepted();
+
+    rig.kill(leader);
+    rig.restart_with(rewound, backup);
+    rig.heal(behind);
+    rig.run_for(seconds(1));
+    assert_eq!(rig.leader(SHARD), None);
+    rig.assert_all_ends_well();
+}
+
+#[test]
+fn two_wiped_replicas_of_five_do_not_vouch_for_each_other() {
+    let (mut rig, [leader, first, second, ..]) = show::<5>();
+    rig.allow(move |from, to, _| between(&[leader, first, second], from, to));
+    rig.run_until_more_are_accepted();
+
+    rig.kill(leader);
+    rig.allow(|_, _, _| true);
+    rig.restart_with(first, MemoryDisk::default());
+    rig.restart_with(second, MemoryDisk::default());
+    rig.run_for(seconds(1));
+    assert_eq!(rig.leader(SHARD), None);
+    rig.assert_all_ends_well();
+}
+
+#[test]
+fn a_rewound_follower_does_not_go_back_to_a_deposed_leader() {
+    let (mut rig, [deposed, heir, rewound]) = show();
+    let backup = rig.nodes[&rewound].disk.clone();
+    rig.node(deposed).paused = true;
+    rig.allow(move |from, to, _| between(&[heir, rewound], from, to));
+    rig.run_until_more_are_accepted();
+    assert_eq!(rig.leader(SHARD), Some(heir));
+
+    rig.allow(move |from, to, kind| kind.is_none() || between(&[deposed, rewound], from, to));
+    rig.restart_with(rewound, backup);
+    rig.node(deposed).paused = false;
+    rig.run_for(ms(500));
+    rig.assert_all_ends_well();
+}
+
+#[test]
+fn a_wiped_replica_does_not_vote_twice_in_one_term() {
+    let (mut rig, [old, first, wiped, bystander, second]) = show();
+    rig.node(old).paused = true;
+    let is_ballot = |kind| !matches!(kind, Some(RaftKind::Append | RaftKind::Heartbeat));
+    rig.allow(move |from, to, kind| between(&[first, wiped, bystander], from, to) && is_ballot(kind));
+    rig.run_until("it won", |rig| rig.nodes[&first].replica.as_ref().unwrap().log.term_led() == Some(2));
+
+    rig.node(first).paused = true;
+    rig.allow(move |from, to, kind| match kind {
+        None => from != first,
+        Some(RaftKind::PreVote | RaftKind::Vote) => from == old && [wiped, second].contains(&to),
+        Some(_) => [wiped, second].contains(&from) && to == old,
+    });
+    rig.restart_with(wiped, MemoryDisk::default());
+    rig.node(old).paused = false;
+    rig.run_for(seconds(1));
+    rig.assert_all_ends_well();
+}
+
+#[test]
+fn a_vote_does_not_outlive_the_disk_that_recorded_it() {
+    let (mut rig, [leader, candidate, rewound, slow, loyal]) = show();
+    let backup = rig.nodes[&rewound].disk.clone();
+    rig.node(leader).paused = true;
+    let canvass = move |from, to, kind| match kind {
+        _ if group_of(from) != SHARD => Fate::Sent,
+        Some(RaftKind::Vote) if to == slow => Fate::Held,
+        Some(RaftKind::PreVote | RaftKind::Vote) if from == candidate && [rewound, slow].contains(&to) => {
+            Fate::Sent
+        }
+        Some(RaftKind::PreVoteResponse | RaftKind::VoteResponse) if to == candidate => Fate::Sent,
+        _ => Fate::Lost,
+    };
+    rig.censor(canvass);
+    rig.run_until("one vote was given", |rig| rig.has_voted_in(rewound, 2));
+    rig.run_for(ms(1));
+    rig.node(candidate).paused = true;
+
+    // The voter forgets, and helps the old leader to commit more.
+    rig.censor(move |from, to, kind| match kind {
+        None if from != candidate && to != candidate => Fate::Sent,
+        Some(kind) if kind != RaftKind::PreVote && between(&[leader, rewound, loyal], from, to) => Fate::Sent,
+        _ => canvass(from, to, kind),
+    });
+    rig.restart_with(rewound, backup);
+    rig.node(leader).paused = false;
+    rig.run_until_more_are_accepted();
+
+    rig.node(leader).paused = true;
+    rig.allow(move |from, to, kind| kind.is_some() && (from == candidate || to == candidate));
+    rig.run_until("the other vote was given", |rig| rig.has_voted_in(slow, 2));
+    rig.run_for(ms(1));
+    rig.node(candidate).paused = false;
+    rig.run_for(ms(500));
+    rig.assert_all_ends_well();
+}
+
+#[test]
+fn replicas_do_not_wait_for_ever_for_entries_that_a_crash_took_from_their_only_holder() {
+    let (mut rig, [leader, first, second]) = show();
+    rig.allow(|_, _, kind| kind.is_none());
+    let backup = rig.nodes[&leader].disk.clone();
+    rig.run_for(ms(30));
+    for follower in [first, second] {
+        rig.kill(follower);
+        rig.start(follower);
+    }
+    rig.run_for(ms(100));
+    assert!(!rig.is_trusted(first) && !rig.is_trusted(second));
+
+    rig.restart_with(leader, backup);
+    rig.assert_all_ends_well();
+}

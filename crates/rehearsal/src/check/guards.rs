@@ -1,6 +1,8 @@
 //! The guards of `docs/promises.md`, each with its figure and its limit.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use quayside_wire::Time;
 
@@ -54,7 +56,13 @@ pub fn after_warmup(evidence: &Evidence) -> Second {
     Period::new(evidence, Vec::new()).bots
 }
 
-pub fn guards(evidence: &Evidence, walk: &Walk, troubles: &Troubles, rollback: &Rollback) -> Vec<Guard> {
+/// Also for how many whole seconds every guard was judged.
+pub fn guards(
+    evidence: &Evidence,
+    walk: &Walk,
+    troubles: &Troubles,
+    rollback: &Rollback,
+) -> (Vec<Guard>, usize) {
     let disturbed = troubles.disturbed();
     // The venue takes a moment to be sure that it is overloaded.
     let overloads = troubles.overloads.iter().map(|span| span.start - super::RECOVERY..span.end);
@@ -84,7 +92,17 @@ pub fn guards(evidence: &Evidence, walk: &Walk, troubles: &Troubles, rollback: &
         AtMost(2000.0),
         Spread::from_iter(outages).p99,
     );
-    judge.guards
+    let record = &evidence.record;
+    let answered =
+        record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
+    let joins = [BTreeSet::from_iter(answered).len() as u64, evidence.scenario.players().into()];
+    judge.always("players let in or turned away", "%", AtLeast(99.0), percent(joins));
+
+    let second = |index| record.start + Duration::from_secs(index);
+    let seconds =
+        (0..evidence.scenario.duration.as_secs()).filter(|&it| judge.calm.has(second(it)..second(it + 1)));
+    let judged_s = seconds.count();
+    (judge.guards, judged_s)
 }
 
 impl Judge {
@@ -92,7 +110,7 @@ impl Judge {
         let accepted = |counts: InputCounts| percent([counts.in_window_accepted, counts.in_window]);
         self.when_sound("in-window inputs accepted", "%", AtLeast(99.9), |it| accepted(it.bots.all_inputs()));
         for band in Band::all() {
-            let to = band.below_ms().map_or("and more".to_owned(), |ms| format!("to {ms} ms"));
+            let to = band.below_ms().map_or("ms and more".to_owned(), |ms| format!("to {ms} ms"));
             let counts = |period: &Period| period.bots.inputs[usize::from(band.0)];
             let judged = Some(counts(&self.sound)).filter(|counts| counts.in_window >= ENOUGH_INPUTS);
             let name = format!("accepted at a delay of {} {to}", band.from_ms());

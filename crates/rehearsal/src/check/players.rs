@@ -57,7 +57,8 @@ pub fn verdict(evidence: &Evidence, ownership: &Ownership, troubles: &Troubles) 
     for death in evidence.manifest.deaths.iter().filter(|death| !death.excused) {
         let (part, at_s) = (death.part, evidence.seconds(death.at));
         violations.note(10, 1, || {
-            format!("{part} died by itself at {at_s:.1} s ({}): {}", death.status, death.last_words.trim())
+            let words = Vec::from_iter(death.last_words.lines().filter(|line| !line.contains(" INFO ")));
+            format!("{part} died by itself at {at_s:.1} s ({}): {}", death.status, words.join(" "))
         });
     }
     answers(evidence, troubles, &mut violations);

@@ -11,6 +11,7 @@ use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
 use super::{Evidence, guards, millis, overlap, players, rollback, share};
+use crate::record::Exact;
 use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
@@ -28,6 +29,7 @@ pub fn report(evidence: &Evidence) -> Report {
     let (bots, rollback) = (guards::after_warmup(evidence), rollback::figures(evidence, measured));
     let stages_ms = finality::stage_spreads(measured);
     let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
+    let (guards, guards_judged_s) = guards::guards(evidence, &walk, &troubles, &rollback);
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
@@ -44,7 +46,8 @@ pub fn report(evidence: &Evidence) -> Report {
         rollback,
         islands: walk.islands.figures(),
         faults: troubles.faults(&mut violations),
-        guards: guards::guards(evidence, &walk, &troubles, &rollback),
+        guards,
+        guards_judged_s,
         reasons: Vec::new(),
         notes: notes(evidence, &walk),
         run: run(evidence),
@@ -95,9 +98,6 @@ fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
     for (promise, count, examples) in report.violations.broken() {
         reasons.extend(examples.iter().map(|example| format!("P{promise} ({count}): {example}")));
     }
-    if report.players.wanted > 0 && report.players.joined == 0 && evidence.scenario.capacity != Some(0) {
-        reasons.push("no player got in".into());
-    }
     let missed = report.guards.iter().filter(|guard| guard.verdict == Some(Verdict::Fail));
     reasons.extend(missed.map(|guard| format!("guard missed: {guard}")));
     let is_wrong = report.violations.broken().any(|(promise, ..)| ![3, 4, 7].contains(&promise));
@@ -120,14 +120,22 @@ fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
     let clocks = worst.map(|(part, ms)| {
         format!("the wall clock of {part} was {ms:+.1} ms from the venue's; lags are by wall clocks")
     });
-    let unanswered = evidence.record.exact.iter().filter(|exact| !exact.answered).count();
-    let queries = (unanswered > 0).then(|| {
-        format!("{unanswered} of {} queries for exact state got no answer", evidence.record.exact.len())
-    });
-    [evidence.alignment.clone(), clocks, queries, walk.contacts.first_trespass.clone()]
+    [evidence.alignment.clone(), clocks, queries(evidence, walk), walk.contacts.first_trespass.clone()]
         .into_iter()
         .flatten()
         .collect()
+}
+
+/// A query may find that its tick is no longer kept. This shows how far back that begins.
+fn queries(evidence: &Evidence, walk: &Walk) -> Option<String> {
+    let asked = &evidence.record.exact;
+    let age = |exact: &Exact| millis(walk.calendar.start_of(exact.tick), exact.asked) / 1000.0;
+    let ages = Vec::from_iter(asked.iter().filter(|exact| !exact.answered).map(age));
+    let (failed, youngest) = (ages.len(), ages.into_iter().reduce(f64::min)?);
+    Some(format!(
+        "{failed} of {} queries for exact state did not get it; the youngest of their ticks was {youngest:.1} s old",
+        asked.len()
+    ))
 }
 
 /// The worst tick of each bad moment, so that one outage does not fill the list.

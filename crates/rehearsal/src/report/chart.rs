@@ -57,13 +57,16 @@ impl<'a> Chart<'a> {
         TOP + (self.height - TOP - BELOW) * ((high - value) / (high - low)).clamp(0.0, 1.0)
     }
 
-    /// Keeps the highest value in each column of pixels, so that no spike is lost however long the run.
+    /// Keeps the highest value in each column of pixels, so that no spike is lost however long the run. The
+    /// line breaks where nothing was measured for more than a second.
     fn line(&self, line: &Line) -> String {
-        let columns = line.points.chunk_by(|a, b| self.x(a.0) as u32 == self.x(b.0) as u32);
-        let peaks = columns.filter_map(|column| column.iter().max_by(|a, b| a.1.total_cmp(&b.1)));
-        let points =
-            String::from_iter(peaks.map(|&(at, value)| format!("{:.1},{:.1} ", self.x(at), self.y(value))));
-        format!(r#"<polyline stroke="{}" points="{points}"/>"#, line.colour)
+        let stretch = |points: &[(f64, f64)]| {
+            let columns = points.chunk_by(|a, b| self.x(a.0) as u32 == self.x(b.0) as u32);
+            let peaks = columns.filter_map(|column| column.iter().max_by(|a, b| a.1.total_cmp(&b.1)));
+            let points = peaks.map(|&(at, value)| format!("{:.1},{:.1} ", self.x(at), self.y(value)));
+            format!(r#"<polyline stroke="{}" points="{}"/>"#, line.colour, String::from_iter(points))
+        };
+        line.points.chunk_by(|a, b| b.0 - a.0 < 1.5).map(stretch).collect()
     }
 
     fn grid(&self) -> String {

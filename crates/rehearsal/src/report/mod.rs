@@ -35,6 +35,8 @@ pub struct Report {
     pub islands: Islands,
     pub faults: Vec<Fault>,
     pub guards: Vec<Guard>,
+    /// The seconds that neither warm-up, a fault nor overload excused.
+    pub guards_judged_s: usize,
 
     /// Why the verdict is not "pass".
     pub reasons: Vec<String>,

@@ -17,7 +17,7 @@ pub fn finality(report: &Report) -> String {
     let (lines, limit) = (Stage::ALL.map(line).into(), Some((400.0, "400 ms")));
     let close_up = Chart { report, height: 330.0, range: [295.0, 425.0], lines, limit };
     let whole = Chart { limit, ..Chart::fitted(report, vec![line(Stage::Heard)]) };
-    close_up.draw() + &if whole.range[1] > 1.08 * close_up.range[1] { whole.draw() } else { String::new() }
+    close_up.draw() + &if whole.range[1] > 1.5 * close_up.range[1] { whole.draw() } else { String::new() }
 }
 
 pub fn players(report: &Report) -> String {

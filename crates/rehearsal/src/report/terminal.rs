@@ -151,9 +151,10 @@ impl Display for Report {
         let judged = self.guards.iter().filter(|guard| guard.verdict.is_some()).count();
         writeln!(
             f,
-            "\n{}: {}. {held} of {judged} measured guards held.",
+            "\n{}: {}. {held} of {judged} measured guards held, over {} s.",
             self.run.name,
-            self.verdict.to_string().to_uppercase()
+            self.verdict.to_string().to_uppercase(),
+            self.guards_judged_s
         )?;
         self.reasons.iter().try_for_each(|reason| writeln!(f, "  {reason}"))
     }

@@ -11,22 +11,23 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 
-use anyhow::Context;
 use quayside_cluster::Worker;
 use quayside_cluster::address::ArchiveId;
 use quayside_cluster::archive::{Archive, Done, Job, Parcel, Shipping, Snapshot};
 use quayside_world::Tick;
 
 use crate::process::Precedence;
-use crate::{Launch, Shell, drive, misuse};
+use crate::{Launch, Shell, drive};
 pub use format::{Damaged, Entry, Segment, decode_snapshot};
 pub use history::{History, HistoryError};
 
+const STORE_IS_AWAY: &str =
+    "history stays in the live log until the object store takes it; check `store` in the cluster's file";
+
 pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, .. } = &shell.launch;
-    let history =
-        History::of(config).with_context(|| misuse!("mend `store` in {}", config.path.display()))?;
-    let (archive, keeper) = (Archive::new(config.layout, id), Keeper::open(data, history)?);
+    let (archive, config) = (Archive::new(config.layout, id), config.clone());
+    let keeper = Keeper::open(data, move || History::of(&config))?;
     // The whole process already gives way to finality, so its worker need not give way any further.
     drive(shell, archive, keeper, Precedence::Finality)
 }
@@ -39,12 +40,25 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    /// Keeps checkpoints in `folder`, which is this archive's alone.
-    pub fn open(folder: &Path, history: History) -> io::Result<Keeper> {
+    /// Keeps checkpoints in `folder`, which is this archive's alone. The store is reached only when there is
+    /// something to ship: the lanes need their checkpoints after a restart even if it is away.
+    pub fn open(
+        folder: &Path,
+        mut reach_store: impl FnMut() -> Result<History, HistoryError> + Send + 'static,
+    ) -> io::Result<Keeper> {
         fs::create_dir_all(folder)?;
         let (parcels, outbound) = mpsc::sync_channel::<Arc<Parcel>>(1);
         let (inbound, receipts) = mpsc::sync_channel(1);
-        let courier = move || outbound.iter().try_for_each(|parcel| inbound.send(ship(&history, &parcel)));
+        let courier = move || {
+            let mut history = None;
+            for parcel in outbound {
+                let shipped =
+                    history.take().map_or_else(&mut reach_store, Ok).and_then(|it| ship(it, &parcel));
+                history = shipped.inspect_err(|error| tracing::warn!(%error, "{STORE_IS_AWAY}")).ok();
+                // If nobody is listening the keeper has gone, and the loop is about to end.
+                let _ = inbound.send(if history.is_some() { Shipping::Arrived } else { Shipping::Failed });
+            }
+        };
         std::thread::Builder::new().name("courier".into()).spawn(courier)?;
         Ok(Keeper { folder: folder.to_owned(), parcels, receipts })
     }
@@ -107,13 +121,8 @@ impl Worker<Archive> for Keeper {
     }
 }
 
-fn ship(history: &History, parcel: &Parcel) -> Shipping {
-    let landmark = parcel.landmark.as_ref().map_or(Ok(()), |snapshot| history.put_checkpoint(snapshot));
-    match landmark.and_then(|()| history.put_segment(&Segment::of(&parcel.pages))) {
-        Ok(()) => Shipping::Arrived,
-        Err(error) => {
-            tracing::warn!(%error, "history stays in the live log until the object store takes it");
-            Shipping::Failed
-        }
-    }
+fn ship(history: History, parcel: &Parcel) -> Result<History, HistoryError> {
+    parcel.landmark.iter().try_for_each(|snapshot| history.put_checkpoint(snapshot))?;
+    history.put_segment(&Segment::of(&parcel.pages))?;
+    Ok(history)
 }

@@ -89,8 +89,8 @@ fn checkpoints_are_saved_while_the_store_hangs_and_outlive_a_restart() {
     let folder = tempfile::tempdir().unwrap();
     let open = || {
         let hangs = ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
-        let history = History::over(Arc::new(ThrottledStore::new(InMemory::new(), hangs))).unwrap();
-        Keeper::open(folder.path(), history).unwrap()
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), hangs));
+        Keeper::open(folder.path(), move || History::over(store.clone())).unwrap()
     };
     let mut keeper = open();
     keeper.work(Job::Ship(Parcel { pages: noisy_pages(1, 10, 5), landmark: None }.into()));
@@ -103,6 +103,21 @@ fn checkpoints_are_saved_while_the_store_hangs_and_outlive_a_restart() {
     let mut keeper = open();
     assert_eq!(keeper.work(Job::Load(Tick(30))), Done::Loaded(Tick(30), None));
     assert_eq!(keeper.work(Job::Load(Tick(60))), Done::Loaded(Tick(60), Some(snapshot(60))));
+}
+
+#[test]
+fn an_archive_starts_while_the_store_is_away_and_ships_once_it_is_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, way_in) = (folder.path().join("store"), folder.path().join("store"));
+    fs::write(&store, "not a folder").unwrap();
+    let mut keeper = Keeper::open(folder.path(), move || History::in_folder(&way_in)).unwrap();
+    let mut ship = || {
+        keeper.work(Job::Ship(Parcel { pages: noisy_pages(1, 10, 6), landmark: None }.into()));
+        keeper.receipts.recv().unwrap()
+    };
+    assert_eq!(ship(), Shipping::Failed);
+    fs::remove_file(&store).unwrap();
+    assert_eq!(ship(), Shipping::Arrived);
 }
 
 proptest! {

@@ -116,6 +116,11 @@ impl Body {
             | self.emote << Body::EMOTE_SHIFT
     }
 
+    /// How far a surfer lies back, from 0 (upright) to 1 (flat), and where its feet point, in 256ths of a turn.
+    pub fn lean(&self) -> (f32, u8) {
+        (f32::from(self.recline) / f32::from(Body::FLAT), self.spine)
+    }
+
     /// The highest number applied so far.
     pub fn last_input(&self) -> InputNumber {
         self.last_input

@@ -75,7 +75,8 @@ fn push(body: &Body, goal: Vector) -> f32 {
     after.act(&[]);
     let ([east, north, _], [was_east, was_north, _]) = (after.velocity(), body.velocity());
     let way = goal - Vector::new(length(body.place().x), 0.0, length(body.place().y));
-    Vector::new(east - was_east, 0.0, north - was_north).dot(way.normalize_or_zero()) * TICKS_PER_SECOND as f32
+    Vector::new(east - was_east, 0.0, north - was_north).dot(way.normalize_or_zero())
+        * TICKS_PER_SECOND as f32
 }
 
 /// It has no friction, as what feet do is in the push.

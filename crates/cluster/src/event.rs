@@ -44,6 +44,8 @@ pub enum Event {
     /// Two results that must be equal are not. Finality stops here.
     Alarm { tick: Tick, what: String },
 
+    /// A gate has begun to thin its frames and refuse joins, because it cannot keep up; or has stopped.
+    Strained(bool),
     /// A gate has heard, for the first time, that a tick is final.
     HeardFinal { tick: Tick, digest: Digest },
 }

@@ -22,7 +22,7 @@ pub use frame::{
 };
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use ticket::{Area, BadKey, BadTicket, MAX_TICKET_BYTES, Ticket, TicketChecker, TicketIssuer};
-pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, MAX_LEAD_TICKS, Schedule, TICK, Time};
+pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, Stamped, Up};
 pub use venue::{VENUE_PART_BYTES, describe_venue, read_venue, venue_tag};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};

@@ -14,6 +14,8 @@ pub const FINAL_WITHIN: Duration = Duration::from_millis(400);
 pub const TICK: Duration = Duration::from_micros(MICROS_PER_SECOND / TICKS_PER_SECOND);
 /// How far ahead of the present an input may be stamped when it reaches a gate.
 pub const MAX_LEAD_TICKS: u64 = 30;
+/// For how many final ticks back a player can ask for exact state. Lanes keep a little more.
+pub const KEPT_TICKS: u64 = 4 * TICKS_PER_SECOND;
 /// A seat that has sent nothing for this long is closed. A ping every second or two keeps it.
 pub const IDLE_AFTER: Duration = Duration::from_secs(30);
 

@@ -14,7 +14,7 @@ use quayside_world::{Body, BodyId, InputNumber, Tick};
 pub use self::cells::{Cells, Tiling};
 use crate::address::GateId;
 use crate::control::{CastId, LotId};
-use crate::message::{Census, ExactQuery, ExactReply, Interest, Lane, Scene, Tally};
+use crate::message::{Census, Encore, ExactQuery, ExactReply, Interest, Lane, Scene, Tally};
 use crate::packed::Packed;
 use crate::{Address, Outbox};
 
@@ -102,15 +102,30 @@ impl Audience {
         let mut cells = Tiled::default();
         for (&gate, (_, interest)) in &self.gates {
             let wanted = if lane == Lane::Final { &interest.finals } else { &interest.provisional };
-            let cells = cells.get(wanted.tiling, |tiling| {
-                records.iter().map(|record| tiling.cell(record.at())).collect::<Vec<_>>()
-            });
+            let cells = cells.get(wanted.tiling, |tiling| cells_of(&records, tiling));
             let records = select(&records, cells, wanted, &interest.seeking);
             out.send(Address::Gate(gate), Scene { lot, cast, tick, lane, records });
         }
         if lane == Lane::Final && (tick + u64::from(lot.0)).0.is_multiple_of(CENSUS_EVERY_TICKS) {
             self.send_census(lot, tick, bodies, out);
         }
+    }
+
+    /// Shows one gate a final tick that it has missed. An understudy may do this too.
+    pub fn encore<Job>(
+        &self,
+        gate: GateId,
+        Encore { lot, tick }: Encore,
+        bodies: &[Body],
+        out: &mut Outbox<Job>,
+    ) {
+        let Some((_, Interest { finals, seeking, .. })) = self.gates.get(&gate) else { return };
+        let records: Packed<_> = bodies.iter().map(record_of).collect();
+        let records = select(&records, &cells_of(&records, finals.tiling), finals, seeking);
+        out.send(
+            Address::Gate(gate),
+            Scene { lot, cast: CastId::default(), tick, lane: Lane::Final, records },
+        );
     }
 
     /// Answers a gate's query. `history` gives a lot's own bodies in a final tick, by id, if this node has
@@ -175,6 +190,10 @@ impl<T> Tiled<T> {
         }
         &self.1
     }
+}
+
+fn cells_of(records: &[Record], tiling: Tiling) -> Vec<usize> {
+    records.iter().map(|record| tiling.cell(record.at())).collect()
 }
 
 /// The records in the wanted cells, and those that are sought, by id. Or all, if that is hardly more.

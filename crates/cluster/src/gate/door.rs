@@ -214,7 +214,8 @@ impl Gate {
         }
         let Some(sitting) = self.sitting(caller.outlet.connection, caller.seat) else { return };
         sitting.state = State::In(admitted.body);
-        self.players.insert(Player::new(admitted, caller.outlet, caller.seat, caller.attempt));
+        let player = self.players.insert(Player::new(admitted, caller.outlet, caller.seat, caller.attempt));
+        player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;
         self.lookout.hurry();
         self.welcome(admitted.body);
     }

@@ -4,10 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_wire::{Down, Finding, Time};
+use quayside_wire::{Down, Finding, KEPT_TICKS, Time};
 use quayside_world::{BodyId, Tick};
 
-use super::finals::KEPT_TICKS;
 use super::{Gate, Out};
 use crate::Address;
 use crate::control::{Cast, LotId};

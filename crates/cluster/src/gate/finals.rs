@@ -3,18 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use quayside_wire::{Record, Time};
+use quayside_wire::{KEPT_TICKS, Record, Time};
 use quayside_world::{Digest, Tick};
 
+use super::Out;
 use super::tableau::Tableau;
-use crate::control::LotId;
+use crate::Address;
+use crate::control::{Cast, LotId, Role};
 use crate::finality::{Announcement, HORIZON};
-use crate::message::Scene;
+use crate::message::{Encore, Scene};
 use crate::packed::Packed;
 
-/// How many ticks back a player can ask for exact state. Lanes keep a little more.
-pub const KEPT_TICKS: u64 = 120;
-/// How long an announced tick waits for a lot's scene, which may never come if its owner has died.
+/// A scene usually comes before its announcement. If it has not this long after, it is asked for.
+const ENCORE_AFTER: Duration = Duration::from_millis(10);
+/// How long an announced tick waits for a lot's scene, which may never come if all its nodes have died.
 const SCENE_PATIENCE: Duration = Duration::from_millis(60);
 /// How long a tick waits for an announcement that has been overtaken by a later one.
 const GAP_PATIENCE: Duration = Duration::from_millis(100);
@@ -40,6 +42,8 @@ pub struct Finals {
     /// The lots that may have bodies in each tick.
     peopled: BTreeMap<Tick, Vec<LotId>>,
     scenes: BTreeMap<Tick, BTreeMap<LotId, Packed<Record>>>,
+    /// Ticks whose scenes are still to be checked for, and when.
+    unchecked: VecDeque<(Time, Tick)>,
     /// The first tick that has been neither drawn nor passed over.
     next: Tick,
     /// By tick.
@@ -58,6 +62,7 @@ impl Finals {
             self.next = *tick;
         }
         self.announced.insert(*tick, (*digest, now));
+        self.unchecked.push_back((now + ENCORE_AFTER, *tick));
         self.peopled.insert(*tick + HORIZON, chart.footprints.iter().map(|&(lot, _)| lot).collect());
         let oldest = self.latest() - KEPT_TICKS;
         forget_before(&mut self.announced, oldest);
@@ -73,6 +78,31 @@ impl Finals {
         if self.scenes.len() > MOST_UNSHOWN {
             self.scenes.pop_first();
         }
+    }
+
+    /// Asks for the scenes that are overdue, if anyone is `watching`.
+    pub fn wake(&mut self, now: Time, watching: Option<&Cast>, out: &mut Out) {
+        while let Some((_, tick)) = self.unchecked.pop_front_if(|(due, _)| *due <= now) {
+            let Some(cast) = watching.filter(|_| tick >= self.next.max(self.latest() - MOST_PICTURES as u64))
+            else {
+                continue;
+            };
+            for lot in self.missing(tick).into_iter().flatten() {
+                let nodes = cast.role(lot).into_iter().flat_map(Role::nodes);
+                nodes.for_each(|node| out.send(Address::Sim(node), Encore { lot, tick }));
+            }
+        }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.unchecked.front().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    /// The lots whose scenes of a tick have not come, if it is known which there are.
+    fn missing(&self, tick: Tick) -> Option<impl Iterator<Item = LotId>> {
+        let scenes = self.scenes.get(&tick);
+        let is_missing = move |lot: &LotId| scenes.is_none_or(|scenes| !scenes.contains_key(lot));
+        Some(self.peopled(tick)?.iter().copied().filter(is_missing))
     }
 
     pub fn latest(&self) -> Tick {
@@ -102,9 +132,7 @@ impl Finals {
     pub fn draw_next(&mut self, now: Time, row_steps: u32) -> bool {
         self.next = self.next.max(self.latest() - MOST_PICTURES as u64);
         let Some((&tick, &(digest, heard))) = self.announced.range(self.next..).next() else { return false };
-        let scenes = self.scenes.get(&tick);
-        let has = |lot| scenes.is_some_and(|scenes| scenes.contains_key(lot));
-        let complete = self.peopled(tick).is_some_and(|lots| lots.iter().all(has));
+        let complete = self.missing(tick).is_some_and(|mut lots| lots.next().is_none());
         if (tick > self.next && now < heard + GAP_PATIENCE) || (!complete && now < heard + SCENE_PATIENCE) {
             return false;
         }

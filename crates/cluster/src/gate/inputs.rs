@@ -13,7 +13,9 @@ use crate::message::Submitted;
 
 /// A packet costs far more than its bytes, so an answer waits for the player's next frame if that is due
 /// within this long of the input's arrival. The guard is 50 ms.
-const ANSWER_WITHIN: Duration = Duration::from_millis(35);
+const ANSWER_WITHIN: Duration = Duration::from_millis(30);
+/// On a shared connection the packet's cost is shared too, and there is less to gain by waiting.
+const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(15);
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
 
@@ -54,7 +56,7 @@ impl Gate {
             let Some(arrived) = relay.settle(now, body, number) else { continue };
             let Some(player) = self.players.get(body) else { continue };
             player.remember(number, answer);
-            let latest = arrived + ANSWER_WITHIN;
+            let latest = arrived + if player.shares { ANSWER_SHARED_WITHIN } else { ANSWER_WITHIN };
             let frame_in_time = (now - TICK..=latest).contains(&player.sight.next_frame);
             if player.owe(number, answer, if frame_in_time { latest } else { now }) {
                 self.answers_due.push(Reverse((player.owed_by, body)));

@@ -258,10 +258,16 @@ impl Part for Gate {
             self.sweep(now, out);
         }
         self.nudge(now);
+        let cast = self.posted.as_ref().map(|posted| &posted.notice.cast);
+        self.finals.wake(now, cast.filter(|_| self.players.count() > 0), out);
 
         let Some(notice) = self.posted.as_ref().map(|posted| Arc::clone(&posted.notice)) else { return };
         self.wake_door(now, out);
+        let was_overloaded = self.is_overloaded();
         self.wake_rounds(now, notice.schedule);
+        if self.is_overloaded() != was_overloaded {
+            out.note(Event::Strained(!was_overloaded));
+        }
         self.send_due_answers(now);
         self.wake_queries(now, &notice.cast, out);
         self.lookout.wake(now, &self.players, &notice.cast, self.coarse.tiling, out);
@@ -274,6 +280,7 @@ impl Part for Gate {
         let rounds = self.rounds.next_wake(posted.terms.schedule);
         [
             rounds,
+            self.finals.next_wake(),
             self.door.next_wake(),
             self.next_answer_due(),
             self.queries.next_wake(),

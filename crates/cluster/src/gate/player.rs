@@ -26,6 +26,8 @@ pub struct Player {
     pub outlet: Outlet,
     pub seat: Seat,
     pub attempt: u32,
+    /// Others sat on its connection when it came in.
+    pub shares: bool,
     /// The highest number that is known to have an answer.
     pub last_input: InputNumber,
     /// For how many seconds it has said nothing.
@@ -52,6 +54,7 @@ impl Player {
             outlet,
             seat,
             attempt,
+            shares: false,
             last_input: admitted.last_input,
             silent: 0,
             traffic: Allowance::default(),

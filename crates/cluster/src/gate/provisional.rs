@@ -22,15 +22,24 @@ const MOST_TICKS_BEHIND: u64 = 200;
 #[derive(Debug)]
 struct Held {
     scene: Scene,
+    /// The one before, from the same node.
+    earlier: Option<Scene>,
     from: NodeId,
     heard: Time,
+}
+
+impl Held {
+    /// The next tick's scenes come while a round is still under way. Its last players must not skip a tick.
+    fn for_round(&self, round: Tick) -> &Scene {
+        self.earlier.as_ref().filter(|_| self.scene.tick > round).unwrap_or(&self.scene)
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Provisional {
     lots: BTreeMap<LotId, Held>,
-    /// A scene has come since the picture was drawn.
-    pub has_news: bool,
+    /// The tick of each lot's scene in the picture.
+    drawn: BTreeMap<LotId, Tick>,
     /// Counts the pictures, from 1.
     pub serial: u64,
     /// The newest lot's. Each record's age counts back from it.
@@ -55,8 +64,10 @@ impl Provisional {
             }
         };
         if owns && !self.lots.get(&scene.lot).is_some_and(overtaken) {
-            self.lots.insert(scene.lot, Held { scene, from, heard: now });
-            self.has_news = true;
+            let earlier = self.lots.remove(&scene.lot).filter(|held| held.from == from);
+            let earlier = earlier
+                .and_then(|held| if held.scene.tick < scene.tick { Some(held.scene) } else { held.earlier });
+            self.lots.insert(scene.lot, Held { scene, earlier, from, heard: now });
         }
     }
 
@@ -66,13 +77,19 @@ impl Provisional {
         awaited.map(|held| held.scene.tick).min().is_some_and(|slowest| slowest >= tick)
     }
 
+    /// Whether there is a scene for this round that is not in the picture.
+    pub fn has_news(&self, round: Tick) -> bool {
+        self.lots.iter().any(|(lot, held)| self.drawn.get(lot) != Some(&held.for_round(round).tick))
+    }
+
     pub fn pass_the_turn(&mut self) {
         self.turn = (self.turn + 1) % FAR_EVERY;
     }
 
-    pub fn draw(&mut self, now: Time, row_steps: u32) {
+    pub fn draw(&mut self, now: Time, round: Tick, row_steps: u32) {
         self.lots.retain(|_, held| now < held.heard + SHOWN_FOR);
-        let scenes = self.lots.values().map(|held| &held.scene);
+        let scenes = self.lots.values().map(|held| held.for_round(round));
+        self.drawn = scenes.clone().map(|scene| (scene.lot, scene.tick)).collect();
         let tick = scenes.clone().map(|scene| scene.tick).max().unwrap_or_default();
         let scenes = scenes.map(|scene| (tick.since(scene.tick), scene.records.clone()));
         let scenes = scenes.filter(|&(behind, _)| behind <= MOST_TICKS_BEHIND).collect();
@@ -86,7 +103,7 @@ impl Provisional {
             count += usize::from(turn_of(record.body()) == self.turn);
         }
         self.in_turn.draw(self.scratch[..count].iter(), row_steps * 2);
-        (self.tick, self.serial, self.has_news) = (tick, self.serial + 1, false);
+        (self.tick, self.serial) = (tick, self.serial + 1);
     }
 }
 

@@ -127,7 +127,8 @@ impl Gate {
         }
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
         rounds.under_way = Some(Round { started: now, slots: self.players.slots().len(), next_slot: 0 });
-        if self.provisional.has_news && rounds.count.is_multiple_of((rounds.strain.thinning + 1).into()) {
+        if self.provisional.has_news(tick) && rounds.count.is_multiple_of((rounds.strain.thinning + 1).into())
+        {
             self.provisional.pass_the_turn();
         }
         if rounds.count % ADD_UP_GRID_EVERY == 1 {
@@ -141,8 +142,8 @@ impl Gate {
 
     fn send_slice(&mut self, now: Time, schedule: Schedule, round: Round) {
         let rounds = &mut self.rounds;
-        if self.provisional.has_news && now >= rounds.drawn + REDRAW_AFTER {
-            self.provisional.draw(now, rounds.row_steps);
+        if now >= rounds.drawn + REDRAW_AFTER && self.provisional.has_news(rounds.tick) {
+            self.provisional.draw(now, rounds.tick, rounds.row_steps);
             rounds.drawn = now;
         }
         while self.finals.draw_next(now, rounds.row_steps) {}

@@ -71,6 +71,7 @@ messages! {
     // Between sim nodes and gates.
     Interest,
     Scene,
+    Encore,
     Census,
     ExactQuery,
     ExactReply,

@@ -33,12 +33,20 @@ pub struct Interest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scene {
     pub lot: LotId,
-    /// The cast under which the sender believes that it owns the lot.
+    /// The cast under which the sender believes that it owns the lot. Only provisional scenes are judged by it.
     pub cast: CastId,
     pub tick: Tick,
     pub lane: Lane,
     /// By id. Each has its [`Notes`](crate::audience::Notes).
     pub records: Packed<Record>,
+}
+
+/// A gate to every node that steps `lot`: this tick has been announced, and its final [`Scene`] has not come.
+/// So an understudy shows what a dead or slow owner does not.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Encore {
+    pub lot: LotId,
+    pub tick: Tick,
 }
 
 /// A lot's owner to each gate, twice a second: the lot's share of the coarse grid, in a final tick.

@@ -236,6 +236,13 @@ impl Part for Sim {
                 }
             }
             (Address::Gate(gate), Message::Interest(interest)) => self.audience.hear(now, gate, interest),
+            (Address::Gate(gate), Message::Encore(encore)) => {
+                if let Some(bodies) =
+                    self.lanes.get(&encore.lot).and_then(|lane| lane.history.bodies(encore.tick))
+                {
+                    self.audience.encore(gate, encore, bodies, out);
+                }
+            }
             (Address::Gate(gate), Message::ExactQuery(query)) => {
                 let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
                 Audience::answer(gate, query, history, out);

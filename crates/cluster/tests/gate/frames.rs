@@ -291,3 +291,36 @@ fn any_bodys_exact_state_can_be_asked_for_at_a_limited_rate() {
         .filter(|(_, message)| matches!(message, Down::Exact { finding: Finding::Found(..), .. }));
     assert!((1..=10).contains(&found.count()));
 }
+
+#[test]
+fn an_understudy_shows_the_final_ticks_of_an_owner_that_has_died() {
+    let mut rig = small_venue();
+    rig.admit(1..=20);
+    rig.notice.version += 1;
+    rig.notice.cast.roles[1].understudies.push(NodeId(7));
+    rig.run(ms(200));
+    rig.lose = Box::new(|from, _| from == Address::Sim(NodeId(1)));
+    rig.packets.clear();
+    rig.run(ms(1000));
+
+    assert!((0..20).any(|index| rig.crowd.lot_of(index, 2) == 1));
+    (1..=20).for_each(|player| assert_consecutive(&final_ticks(&rig, player), 29));
+}
+
+#[test]
+fn the_last_players_of_a_round_do_not_skip_to_the_next_ticks_scenes() {
+    let mut rig = Rig::new(Crowd::scattered(7, 1, &[(800, [2.0, 2.0, 30.0, 30.0])]), 2);
+    rig.admit(1..=800);
+    // One lot shows every other tick, so every other round starts late and runs into the next tick's scenes.
+    rig.lose = Box::new(|from, message| {
+        let skipped = |lane, tick: Tick| lane == Lane::Provisional && tick.0.is_multiple_of(2);
+        from == Address::Sim(NodeId(1)) && matches!(message, Message::Scene(it) if skipped(it.lane, it.tick))
+    });
+    rig.packets.clear();
+    rig.run(ms(1000));
+
+    for player in (1..=800).filter(|&player| rig.crowd.lot_of(player as usize - 1, 2) == 0).step_by(10) {
+        let own = rig.scenes(player).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
+        assert_consecutive(&own.map(|(_, scene)| scene.tick).collect::<Vec<_>>(), 28);
+    }
+}

@@ -251,6 +251,11 @@ impl Rig {
                     audience.hear(self.now, GATE, interest);
                 }
             }
+            (_, Message::Encore(encore)) => {
+                let (lot, mut out) = (encore.lot.index(), Outbox::<()>::default());
+                self.audiences[lot].encore(GATE, encore, &self.lots_at(encore.tick)[lot], &mut out);
+                out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
+            }
             (_, Message::ExactQuery(query)) => {
                 let history: BTreeMap<_, _> =
                     query.wanted.iter().map(|&(tick, _)| (tick, self.lots_at(tick))).collect();

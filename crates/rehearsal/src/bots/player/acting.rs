@@ -102,7 +102,7 @@ impl Player {
         witness.start_glimpse(now, &backstage.watch);
 
         let Some(last_final) = witness.last_final().filter(|_| self.question.is_none()) else { return };
-        let tick = last_final - (self.rng.u64(..256) >> self.rng.u32(..8));
+        let tick = last_final - (self.rng.u64(..quayside_wire::KEPT_TICKS * 3 / 4) >> self.rng.u32(..7));
         let anyone = BodyId(self.rng.u32(1..=backstage.performance.scenario.players()));
         let body = if self.rng.bool() { witness.body() } else { anyone };
         let question = Exact { asked: now, tick, body, answered: false, state: None };

@@ -40,6 +40,8 @@ pub enum CannotAct {
 struct Unanswered {
     input: Stamped,
     acted: Duration,
+    /// When it may next be sent. Zero until the present gate has been sent it.
+    again: Duration,
 }
 
 #[derive(Debug)]
@@ -49,8 +51,6 @@ pub struct Inputs {
     last: Stamped,
     /// By number.
     unanswered: VecDeque<Unanswered>,
-    /// Up to here, all have been sent at least once.
-    sent: InputNumber,
     /// The last moment at which a repeat of the unsent ones would still be in time.
     last_chance: Duration,
     due: Duration,
@@ -63,7 +63,6 @@ impl Inputs {
             since: welcome.since,
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             unanswered: VecDeque::new(),
-            sent: welcome.last_input,
             last_chance: NEVER,
             due: NEVER,
         }
@@ -72,7 +71,7 @@ impl Inputs {
     /// A new gate has none of what was sent before.
     pub fn resume(&mut self, now: Duration, welcome: &Welcome) {
         self.last.number = self.last.number.max(welcome.last_input);
-        self.sent = InputNumber(0);
+        self.unanswered.iter_mut().for_each(|it| it.again = Duration::ZERO);
         self.due = now;
     }
 
@@ -109,7 +108,7 @@ impl Inputs {
             tick = tick.max(self.last.tick);
         }
         self.last = Stamped { number, tick, intent };
-        self.unanswered.push_back(Unanswered { input: self.last, acted: now });
+        self.unanswered.push_back(Unanswered { input: self.last, acted: now, again: Duration::ZERO });
 
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + SLOTH);
         self.last_chance = self.last_chance.min(now + spare);
@@ -119,35 +118,46 @@ impl Inputs {
 
     /// Gives the input, unless it has been answered before.
     pub fn answer(&mut self, number: InputNumber) -> Option<Stamped> {
-        let at = self.unanswered.binary_search_by_key(&number, |it| it.input.number).ok()?;
+        // Answers mostly come in order, so this seldom looks past the first.
+        let at = self.unanswered.iter().position(|it| it.input.number >= number)?;
+        let at = Some(at).filter(|&at| self.unanswered[at].input.number == number)?;
         self.unanswered.remove(at).map(|it| it.input)
     }
 
     /// Repeats nothing of its own accord before `until`.
     pub fn hold_repeats(&mut self, until: Duration) {
-        if self.last.number <= self.sent {
+        if self.unanswered.back().is_none_or(|it| !it.again.is_zero()) {
             self.due = self.due.max(until);
         }
     }
 
-    /// Appends all the unanswered inputs. If they are too many: the oldest, and those not yet sent.
+    /// Appends the unanswered inputs that are worth sending, or the oldest of them if they are too many.
+    ///
+    /// While a copy could still be in time, an input rides in every packet. After that only its answer is at
+    /// stake, and it is asked for once in a round trip. A gate remembers only the latest answers, so each
+    /// repeat of an older one counts against the player's rate: after a stall, repeating the backlog in
+    /// every packet would crowd out the new inputs, and so keep the backlog for ever.
     pub fn write(&mut self, now: Duration, round_trip: Duration, seat: Seat, out: &mut Vec<u8>) {
-        const HALF: usize = MAX_INPUTS / 2;
         let Some(oldest) = self.waiting_since() else { return };
-        let count = self.unanswered.len();
-        let first_unsent = self.unanswered.partition_point(|it| it.input.number <= self.sent);
-        let old = 0..count.min(HALF);
-        let new = first_unsent.min(count.saturating_sub(HALF)).max(old.end);
-        let new = new..count.min(new + HALF);
-        self.sent = self.unanswered[new.end - 1].input.number;
-        let inputs = self.unanswered.range(old).chain(self.unanswered.range(new.clone()));
-        Up::encode_inputs(seat, self.body, inputs.map(|it| it.input), out);
+        let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
+        let send = |it: &mut Unanswered| {
+            let in_time = now < it.acted + INPUT_WINDOW;
+            it.again = now + if in_time { REPEAT_GAP } else { round_trip + backoff };
+            it.input
+        };
+        let mut wanted = self.unanswered.iter_mut().filter(|it| it.again <= now).peekable();
+        if wanted.peek().is_some() {
+            Up::encode_inputs(seat, self.body, wanted.take(MAX_INPUTS).map(send), out);
+        }
 
         // The next input usually comes first and carries these along, so most repeats cost no packet.
-        let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
-        let overdue = (oldest + round_trip + OVERDUE_AFTER).max(now + backoff);
-        let rescue = std::mem::replace(&mut self.last_chance, NEVER).max(now + REPEAT_GAP);
-        self.due = if new.end < count { now } else { overdue.min(rescue) };
+        let soonest = self.unanswered.iter().map(|it| it.again).min().unwrap_or(NEVER);
+        if soonest <= now {
+            self.due = now;
+        } else {
+            let overdue = (oldest + round_trip + OVERDUE_AFTER).max(now + backoff);
+            self.due = overdue.min(std::mem::replace(&mut self.last_chance, NEVER)).max(soonest);
+        }
     }
 }
 

@@ -207,6 +207,7 @@ impl Session {
         if now < self.next_packet() {
             return false;
         }
+        let start = out.len();
         match &mut self.line {
             Line::Greeting { hello_due, .. } if *hello_due <= now => {
                 *hello_due = now + HELLO_EVERY;
@@ -216,7 +217,7 @@ impl Session {
             _ => {}
         }
         self.write_ping(now, seat, out);
-        true
+        out.len() > start
     }
 
     /// While a new gate has not yet welcomed the player, appends the inputs that are due for the old one.
@@ -224,7 +225,9 @@ impl Session {
     pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let (round_trip, greeting) = (self.round_trip(), matches!(self.line, Line::Greeting { .. }));
         let inputs = self.inputs.as_mut().filter(|inputs| greeting && inputs.due() <= now);
-        inputs.map(|inputs| inputs.write(now, round_trip, seat, out)).is_some()
+        let start = out.len();
+        inputs.into_iter().for_each(|inputs| inputs.write(now, round_trip, seat, out));
+        out.len() > start
     }
 
     /// The message that frees the present seat, for a shared connection that goes on without this player.

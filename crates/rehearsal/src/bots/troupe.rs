@@ -38,16 +38,19 @@ impl Backstage<'_> {
         self.wheel.push(at.0 / 1000, (player, due), bytes);
     }
 
-    /// Puts a copy of the packet that has been built on a player's link for each delay, and clears it.
-    pub fn carry(&mut self, now: Time, delays: impl Iterator<Item = Duration>, player: u32, due: Due) {
-        delays.for_each(|delay| self.wheel.push((now + delay).0 / 1000, (player, due), &self.packet));
+    /// Has a copy of the packet that has been built come out of a player's link at each of `times`.
+    pub fn carry(&mut self, times: impl Iterator<Item = Time>, player: u32, due: Due) {
+        times.for_each(|at| self.wheel.push(at.0 / 1000, (player, due), &self.packet));
         self.packet.clear();
     }
 }
 
 pub struct Troupe<'a> {
     clock: Clock,
+    /// In the order in which they act in each tick.
     players: Vec<Player>,
+    /// The tick of the script, and the player, that come next.
+    next_turn: (u64, usize),
     board: Switchboard<'a>,
     backstage: Backstage<'a>,
 }
@@ -59,7 +62,7 @@ impl<'a> Troupe<'a> {
         scribe: Arc<Scribe>,
         clock: Clock,
     ) -> io::Result<Troupe<'a>> {
-        let mut backstage = Backstage {
+        let backstage = Backstage {
             performance,
             end: performance.start + performance.scenario.duration,
             sampling: sampling(&performance.scenario),
@@ -67,14 +70,12 @@ impl<'a> Troupe<'a> {
             wheel: Wheel::new(clock.now().min(performance.start).0 / 1000),
             packet: Vec::new(),
         };
-        // In the order in which they act, so that a turn of the loop walks through memory.
         let mut cast: Vec<_> = cast.iter().collect();
         cast.sort_by_key(|(role, _)| role.phase);
-        let player = |(index, (role, seating)): (u32, &(Role, Seating))| {
-            Player::new(index, role, seating, &mut backstage)
-        };
+        let player =
+            |(index, (role, seating)): (u32, &(Role, Seating))| Player::new(index, role, seating, &backstage);
         let players = (0..).zip(cast).map(player).collect();
-        Ok(Troupe { clock, players, board: Switchboard::new(performance)?, backstage })
+        Ok(Troupe { clock, players, next_turn: (0, 0), board: Switchboard::new(performance)?, backstage })
     }
 
     pub fn perform(mut self) -> io::Result<()> {
@@ -99,7 +100,7 @@ impl<'a> Troupe<'a> {
     }
 
     fn read(&mut self) -> io::Result<()> {
-        let Troupe { clock, players, board, backstage } = self;
+        let Troupe { clock, players, board, backstage, .. } = self;
         backstage.watch.advance(clock.now());
         board.receive(clock.now(), |line, packet| match packet {
             Some(packet) => deal_out(clock.now(), line, packet, players, backstage),
@@ -111,19 +112,21 @@ impl<'a> Troupe<'a> {
 
     /// Says whether that was all.
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
+        let Troupe { clock, players, next_turn, board, backstage } = self;
         for _ in 0..MOST_SLOTS_IN_A_TURN {
-            let now = self.clock.now();
-            if self.backstage.wheel.take(now.0 / 1000, slot).is_none() {
-                return Ok(true);
-            }
+            let now = clock.now();
+            let Some(millisecond) = backstage.wheel.take(now.0 / 1000, slot) else { return Ok(true) };
             for ((player, due), bytes) in slot.iter() {
-                self.players[player as usize].handle(
-                    now,
-                    due,
-                    bytes,
-                    &mut self.board,
-                    &mut self.backstage,
-                )?;
+                players[player as usize].handle(now, due, bytes, board, backstage)?;
+            }
+            loop {
+                let (tick, index) = *next_turn;
+                let moment = players[index].moment(tick);
+                if moment.0 / 1000 > millisecond {
+                    break;
+                }
+                players[index].tick(clock.now(), moment, board, backstage)?;
+                *next_turn = if index + 1 < players.len() { (tick, index + 1) } else { (tick + 1, 0) };
             }
         }
         Ok(false)

@@ -35,7 +35,6 @@ impl Player {
         let Some(witness) = self.witness.as_mut().filter(|witness| Some(witness.body()) == body) else {
             return Ok(());
         };
-        witness.tick(now, &mut backstage.watch);
 
         // It hears the beat by its own clock.
         let believed = Time(moment.0.saturating_add_signed(self.clock_error_micros));

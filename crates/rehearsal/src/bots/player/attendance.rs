@@ -157,13 +157,14 @@ impl Player {
         if !self.attendance.outside {
             self.attendance.outage.take_if(|outage| outage.scripted);
             self.begin_outage(until, true);
+            self.witness.iter_mut().for_each(|witness| witness.ledger.lose_answers());
             self.hang_up(board);
             self.attendance.away_until = until;
         }
     }
 
     fn begin_outage(&mut self, from: Time, scripted: bool) {
-        let Attendance { player, outage, .. } = &mut *self.attendance;
+        let Attendance { player, outage, .. } = &mut self.attendance;
         if self.witness.as_ref().is_some_and(|witness| witness.ledger.honest) {
             outage.get_or_insert(Outage { player: *player, scripted, from, playing_again: None });
         }
@@ -199,7 +200,7 @@ impl Player {
 
     /// Whether it waits to hear that it has joined, left, or is back.
     pub(super) fn is_at_the_door(&self) -> bool {
-        let Attendance { outside, leaving, outage, .. } = &*self.attendance;
+        let Attendance { outside, leaving, outage, .. } = &self.attendance;
         !outside && (self.witness.is_none() || leaving.is_some() || outage.is_some())
     }
 
@@ -225,7 +226,7 @@ impl Player {
         }
         self.mourn(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
         self.close_life(None, watch);
-        let Attendance { asked_to_join, abuses, .. } = &*self.attendance;
+        let Attendance { asked_to_join, abuses, .. } = &self.attendance;
         self.witness = Some(Witness::new(welcome, *asked_to_join, now, abuses, watch));
         (self.attendance.last_frame, self.writes_own_inputs) = (now, false);
         self.mind.enter_new_body();
@@ -233,7 +234,7 @@ impl Player {
 
     /// Notes a breach, if the player had a body and every right to keep it.
     fn mourn(&self, now: Time, kind: BreachKind, what: &str, watch: &Watch) {
-        let Attendance { player, leaving, last_frame, .. } = &*self.attendance;
+        let Attendance { player, leaving, last_frame, .. } = &self.attendance;
         if let Some(witness) = self.witness.as_ref().filter(|witness| witness.ledger.honest)
             && leaving.is_none()
             && now.since(*last_frame) < BODY_KEPT_FOR

@@ -24,12 +24,12 @@ use crate::record::{Exact, mix};
 pub use acting::sampling;
 use attendance::Attendance;
 
-/// What a player has coming.
+const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
+
+/// What a player has coming, besides its moments.
 #[derive(Clone, Copy, Debug)]
 pub enum Due {
-    /// Its moment in a tick.
-    Tick,
-    /// Its session has something to do before that.
+    /// Its session has something to do before its next moment.
     Wake,
     /// A packet has come through its link, to the socket or to the player.
     Up(Hookup),
@@ -43,9 +43,8 @@ pub enum Due {
 pub struct Player {
     /// Its place in its troupe.
     index: u32,
-    /// Its moment in the script's first tick, and how many ticks it has had.
+    /// Its moment in the script's first tick.
     first_moment: Time,
-    ticks: u64,
     wake_at: Time,
     clock_error_micros: i64,
     mind: Mind,
@@ -57,7 +56,7 @@ pub struct Player {
     /// What a stall is holding back.
     held: Option<Box<Slot<Due>>>,
     witness: Option<Witness>,
-    attendance: Box<Attendance>,
+    attendance: Attendance,
     /// It has numbered inputs behind its session's back, and has to go on so while it has this body.
     writes_own_inputs: bool,
     question: Option<Box<Exact>>,
@@ -65,18 +64,16 @@ pub struct Player {
 }
 
 impl Player {
-    pub fn new(index: u32, role: &Role, seating: &Seating, backstage: &mut Backstage) -> Player {
+    pub fn new(index: u32, role: &Role, seating: &Seating, backstage: &Backstage) -> Player {
         let performance = backstage.performance;
         let expires = backstage.end + Duration::from_secs(3600);
         let ticket = Ticket { player: role.player, area: Area::Rect(seating.area), expires };
         let mut session = Session::new(&performance.issuer.issue(&ticket));
         session.set_clock_error(role.clock_error_micros);
         let first_moment = performance.start + role.phase;
-        backstage.schedule(first_moment, index, Due::Tick, &[]);
         Player {
             index,
             first_moment,
-            ticks: 0,
             wake_at: Time::NEVER,
             clock_error_micros: role.clock_error_micros,
             mind: Mind::new(&performance.scenario, role),
@@ -90,7 +87,7 @@ impl Player {
             old_hookup: None,
             held: None,
             witness: None,
-            attendance: Box::new(Attendance::new(performance, role, seating.district)),
+            attendance: Attendance::new(performance, role, seating.district),
             writes_own_inputs: false,
             question: None,
             rng: Rng::with_seed(mix(!role.seed)),
@@ -106,11 +103,10 @@ impl Player {
         backstage: &mut Backstage,
     ) -> io::Result<()> {
         match (due, &mut self.held) {
-            (Due::Tick, _) => self.tick(now, board, backstage)?,
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
             (Due::Up(hookup), None) => {
-                self.put_on_socket(now, hookup, bytes, board, &mut backstage.watch);
+                self.put_on_socket(now, hookup, bytes, board);
                 return Ok(());
             }
             (Due::Down(hookup), None) => self.hear(now, hookup, bytes, board, backstage)?,
@@ -121,10 +117,17 @@ impl Player {
         Ok(())
     }
 
-    fn tick(&mut self, now: Time, board: &mut Switchboard, backstage: &mut Backstage) -> io::Result<()> {
-        let moment = self.next_moment();
-        self.ticks += 1;
-        backstage.schedule(self.next_moment(), self.index, Due::Tick, &[]);
+    /// Its turn in a tick, which was due at `moment`.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        moment: Time,
+        board: &mut Switchboard,
+        backstage: &mut Backstage,
+    ) -> io::Result<()> {
+        if let Some(witness) = &mut self.witness {
+            witness.tick(now, &mut backstage.watch);
+        }
         if moment < backstage.end {
             backstage.watch.behind_script(now.since(moment));
             self.follow_script(now, moment, board, backstage)?;
@@ -132,11 +135,21 @@ impl Player {
             self.follow_directions(now, board, backstage)?;
             self.stop_coming_and_going(now);
         }
-        self.attend(now, board, backstage)
+        // A thread that is behind has not heard its gates, and dialling others would put it further behind.
+        if now.since(moment) < TOO_FAR_BEHIND_TO_DIAL {
+            self.attend(now, board, backstage)?;
+        }
+        self.transmit(now, backstage);
+        Ok(())
     }
 
-    fn next_moment(&self) -> Time {
-        Time(self.first_moment.0 + self.ticks * 1_000_000 / TICKS_PER_SECOND)
+    /// Its moment in the script's `tick`th tick.
+    pub fn moment(&self, tick: u64) -> Time {
+        Time(self.first_moment.0 + tick * 1_000_000 / TICKS_PER_SECOND)
+    }
+
+    fn first_moment_after(&self, time: Time) -> Time {
+        self.moment(time.0.saturating_sub(self.first_moment.0) * TICKS_PER_SECOND / 1_000_000 + 1)
     }
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.

@@ -39,7 +39,7 @@ impl Player {
         // The wheel rounds down, and a session that is woken early does nothing.
         let wake =
             Time(u64::try_from(self.session.next_wake().as_micros()).unwrap_or(u64::MAX).saturating_add(999));
-        if now.0 + 999 < wake.0 && wake < self.wake_at.min(self.next_moment()) {
+        if now.0 + 999 < wake.0 && wake < self.wake_at.min(self.first_moment_after(now)) {
             self.wake_at = wake;
             backstage.schedule(wake, self.index, Due::Wake, &[]);
         }
@@ -48,7 +48,7 @@ impl Player {
     /// Takes the packet that has been built backstage.
     pub(super) fn send_packet(&mut self, now: Time, hookup: Option<Hookup>, backstage: &mut Backstage) {
         if let Some(hookup) = hookup.filter(|_| !backstage.packet.is_empty()) {
-            backstage.carry(now, self.link.carry(), self.index, Due::Up(hookup));
+            backstage.carry(self.link.carry().map(|delay| now + delay), self.index, Due::Up(hookup));
         }
     }
 
@@ -58,14 +58,13 @@ impl Player {
         hookup: Hookup,
         packet: &[u8],
         board: &mut Switchboard,
-        watch: &mut Watch,
     ) {
         let (true, Some(witness)) = (board.send(hookup, packet), &mut self.witness) else { return };
         for message in envelopes(packet).flatten().flat_map(Up::decode) {
             if let Up::Inputs { body, inputs } = message
                 && body == witness.body()
             {
-                witness.ledger.sent(now, inputs.iter().map(|input| input.number), watch);
+                witness.ledger.sent(now, inputs.iter().map(|input| input.number));
             }
         }
     }
@@ -76,6 +75,7 @@ impl Player {
         let delays = self.link.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
+        let mut can_wait = true;
         backstage.packet.clear();
         for envelope in envelopes(packet).flatten() {
             match Down::decode(envelope) {
@@ -87,6 +87,7 @@ impl Player {
                     }
                 }
                 Ok(Some(message)) => {
+                    can_wait &= matches!(message, Down::Answers(..));
                     backstage.packet.extend_from_slice(envelope.bytes);
                     self.witness_message(now, message, &mut backstage.watch);
                 }
@@ -98,7 +99,9 @@ impl Player {
             let overhead = overhead_bytes(backstage.performance.transport);
             witness.add_bytes(packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead);
         }
-        backstage.carry(now, delays, self.index, Due::Down(hookup));
+        // Frames and answers change nothing until the player next acts, and then it is in the cache anyway.
+        let due = |delay| if can_wait { self.first_moment_after(now + delay) } else { now + delay };
+        backstage.carry(delays.map(due), self.index, Due::Down(hookup));
     }
 
     fn witness_message(&mut self, now: Time, message: Down, watch: &mut Watch) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_wire::{Answer, INPUT_WINDOW, Stamped, Time};
+use quayside_wire::{Answer, INPUT_WINDOW, Refusal, Stamped, Time};
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 
@@ -17,18 +17,55 @@ const MOST_KEPT: usize = 8192;
 /// For how long a resend must get the original answer (P2).
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
+/// An answer without its tick, which has to be the stamp.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outcome {
+    Accepted,
+    Refused(Refusal),
+    TooOldToTell,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     stamp: Tick,
     /// When it first went onto the socket or, until then, when it was made.
     at: Time,
-    answer: Option<Answer>,
     intent: Intent,
-    /// How long it took to show, while it is not known to be accepted.
-    shown_ms: Option<f32>,
+    /// How long it took to show, if it `has_shown` and is not yet known to be accepted.
+    shown_ms: f32,
+    has_shown: bool,
+    outcome: Option<Outcome>,
     band: Band,
     arrived: bool,
     ahead: bool,
+    /// Unless a cue took away the connection on which its answer was to come.
+    timed: bool,
+}
+
+// What the bots cost is mostly cache misses.
+const _: () = assert!(size_of::<Entry>() == 32);
+
+impl Entry {
+    fn answer(&self) -> Option<Answer> {
+        self.outcome.map(|outcome| match outcome {
+            Outcome::Accepted => Answer::Accepted(self.stamp),
+            Outcome::Refused(refusal) => Answer::Refused(refusal),
+            Outcome::TooOldToTell => Answer::TooOldToTell,
+        })
+    }
+
+    /// What is wrong with getting this answer now, if anything.
+    fn fault_in(&self, answer: Answer, now: Time, honest: bool) -> Option<BreachKind> {
+        match (self.answer(), answer) {
+            (_, Answer::Accepted(tick)) if tick != self.stamp => Some(BreachKind::AcceptedAtOtherTick),
+            (Some(first), _) if first == answer => None,
+            (_, Answer::TooOldToTell) => {
+                (honest && now.since(self.at) < REMEMBERED_FOR).then_some(BreachKind::ForgottenTooSoon)
+            }
+            (Some(_), _) => Some(BreachKind::AnswerChanged),
+            (None, _) => None,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -38,8 +75,12 @@ pub struct Ledger {
     /// The number of the first entry. The others follow without a gap.
     first: u32,
     entries: VecDeque<Entry>,
+    /// Every number up to this one has gone onto the socket.
+    arrived: u32,
     /// The highest number that provisional state has shown.
     shown: u32,
+    /// The lowest numbers that were sent since the last tidying, and before it.
+    lowest_sent: [Option<u32>; 2],
     pub accepted: Tally,
     pub unsettled: RoaringBitmap,
 }
@@ -51,7 +92,9 @@ impl Ledger {
             honest,
             first: last_input.0 + 1,
             entries: VecDeque::new(),
+            arrived: last_input.0,
             shown: last_input.0,
+            lowest_sent: [None; 2],
             accepted: Tally::default(),
             unsettled: RoaringBitmap::new(),
         }
@@ -65,10 +108,10 @@ impl Ledger {
         InputNumber(self.first + self.entries.len() as u32)
     }
 
-    /// The latest inputs that have been answered.
+    /// The inputs that have been answered and are still kept, latest first.
     pub fn answered(&self) -> impl Iterator<Item = InputNumber> {
         let numbered = (self.first..self.next_number().0).zip(&self.entries).rev();
-        numbered.filter(|(_, entry)| entry.answer.is_some()).map(|(number, _)| InputNumber(number))
+        numbered.filter(|(_, entry)| entry.outcome.is_some()).map(|(number, _)| InputNumber(number))
     }
 
     fn entry(&mut self, number: InputNumber) -> Option<&mut Entry> {
@@ -77,89 +120,87 @@ impl Ledger {
 
     pub fn made(&mut self, now: Time, input: Stamped, band: Band, ahead: bool, watch: &mut Watch) {
         assert_eq!(input.number, self.next_number(), "a body's inputs are numbered without a gap");
-        let Stamped { tick: stamp, intent, .. } = input;
-        let entry =
-            Entry { stamp, at: now, answer: None, intent, shown_ms: None, band, arrived: false, ahead };
-        self.entries.push_back(entry);
+        self.entries.push_back(Entry {
+            stamp: input.tick,
+            at: now,
+            intent: input.intent,
+            shown_ms: 0.0,
+            has_shown: false,
+            outcome: None,
+            band,
+            arrived: false,
+            ahead,
+            timed: true,
+        });
         if self.entries.len() > MOST_KEPT {
             self.retire_first(watch);
         }
     }
 
-    /// These go onto the socket in one message.
-    pub fn sent(&mut self, now: Time, numbers: impl Iterator<Item = InputNumber>, watch: &mut Watch) {
-        let mut lowest = u32::MAX;
+    /// These go onto the socket.
+    pub fn sent(&mut self, now: Time, numbers: impl Iterator<Item = InputNumber>) {
         for number in numbers {
-            lowest = lowest.min(number.0);
-            if let Some(entry) = self.entry(number).filter(|entry| !entry.arrived) {
+            self.lowest_sent[0] = Some(self.lowest_sent[0].map_or(number.0, |lowest| lowest.min(number.0)));
+            if number.0 > self.arrived
+                && let Some(entry) = self.entry(number).filter(|entry| !entry.arrived)
+            {
                 (entry.at, entry.arrived) = (now, true);
             }
         }
-        while self.first + KEPT_BEHIND < lowest && self.entries.front().is_some_and(|e| e.answer.is_some()) {
-            self.retire_first(watch);
+        while self.entry(InputNumber(self.arrived + 1)).is_some_and(|entry| entry.arrived) {
+            self.arrived += 1;
         }
     }
 
     pub fn answer(&mut self, now: Time, number: InputNumber, answer: Answer, watch: &mut Watch) {
-        let (body, honest, made) = (self.body, self.honest, number < self.next_number());
-        let breach = |watch: &Watch, kind, entry: Option<&Entry>| {
+        let (body, honest, retired) = (self.body, self.honest, number.0 < self.first);
+        let entry = self.entry(number).filter(|entry| entry.arrived);
+        let fault = match &entry {
+            Some(entry) => entry.fault_in(answer, now, honest),
+            None => (matches!(answer, Answer::Accepted(_)) && !retired).then_some(BreachKind::AcceptedUnsent),
+        };
+        if let Some(kind) = fault {
             watch
                 .breach(kind, now, || format!("input {} of body {body} got {answer:?}: {entry:?}", number.0));
-        };
-        let Some(entry) = self.entry(number).filter(|entry| entry.arrived) else {
-            if matches!(answer, Answer::Accepted(_)) && (!made || number.0 >= self.first) {
-                breach(watch, BreachKind::AcceptedUnsent, None);
-            }
-            return;
-        };
-        if entry.answer == Some(answer) {
-            return;
         }
-        match (entry.answer, answer) {
-            (_, Answer::TooOldToTell) if honest && now.since(entry.at) < REMEMBERED_FOR => {
-                breach(watch, BreachKind::ForgottenTooSoon, Some(entry));
-            }
-            (_, Answer::TooOldToTell) => {}
-            (Some(_), _) => breach(watch, BreachKind::AnswerChanged, Some(entry)),
-            (None, Answer::Accepted(tick)) if tick != entry.stamp => {
-                breach(watch, BreachKind::AcceptedAtOtherTick, Some(entry));
-            }
-            (None, _) => {}
-        }
-        if entry.answer.is_none() {
-            entry.answer = Some(answer);
+        if let Some(entry) = entry.filter(|entry| entry.outcome.is_none()) {
+            entry.outcome = Some(match answer {
+                Answer::Accepted(_) => Outcome::Accepted,
+                Answer::Refused(refusal) => Outcome::Refused(refusal),
+                Answer::TooOldToTell => Outcome::TooOldToTell,
+            });
             let entry = *entry;
             self.settle(now, number, entry, watch);
         }
     }
 
     fn settle(&mut self, now: Time, number: InputNumber, entry: Entry, watch: &mut Watch) {
-        if let Some(Answer::Accepted(_)) = entry.answer {
+        if entry.outcome == Some(Outcome::Accepted) {
             let tally = Tally::of(entry.stamp, &Input { body: self.body, number, intent: entry.intent });
             self.accepted += tally;
             *watch.accepted.entry(entry.stamp).or_default() += tally;
-            if let Some(shown_ms) = entry.shown_ms {
-                watch.samplers.input_shows_ms.record(shown_ms.into());
+            if entry.has_shown {
+                watch.samplers.input_shows_ms.record(entry.shown_ms.into());
             }
         }
-        if self.honest {
+        if self.honest && entry.timed {
             watch.samplers.ack_extra_ms.record(millis_between(entry.at, now));
         }
-        self.count(entry, watch);
+        watch.count(&entry, self.honest);
     }
 
     /// Provisional state for `tick` has come, in which the body has had its inputs up to `last`.
     pub fn show(&mut self, now: Time, tick: Tick, last: InputNumber, watch: &mut Watch) {
         while self.shown < last.0.min(self.next_number().0 - 1) {
             let honest = self.honest;
-            if let Some(entry) = self.entry(InputNumber(self.shown + 1)).filter(|e| e.arrived && honest) {
+            if let Some(entry) = self.entry(InputNumber(self.shown + 1)).filter(|it| it.arrived && honest) {
                 if entry.stamp > tick {
                     return;
                 }
                 let shown_ms = millis_between(entry.at.max(watch.start_of(entry.stamp)), now);
-                match entry.answer {
-                    Some(Answer::Accepted(_)) => watch.samplers.input_shows_ms.record(shown_ms),
-                    _ => entry.shown_ms = Some(shown_ms as f32),
+                match entry.outcome {
+                    Some(Outcome::Accepted) => watch.samplers.input_shows_ms.record(shown_ms),
+                    _ => (entry.shown_ms, entry.has_shown) = (shown_ms as f32, true),
                 }
             }
             self.shown += 1;
@@ -169,6 +210,22 @@ impl Ledger {
     /// A player without a connection cannot see when its inputs show.
     pub fn look_away(&mut self) {
         self.shown = self.next_number().0 - 1;
+    }
+
+    /// The player's own line has dropped, so answers that were on their way are messages that it lost.
+    pub fn lose_answers(&mut self) {
+        self.entries.iter_mut().filter(|entry| entry.arrived).for_each(|entry| entry.timed = false);
+    }
+
+    /// Once a second, forgets the inputs to which no more answers can be on their way.
+    pub fn tidy(&mut self, watch: &mut Watch) {
+        let [latest, before] = self.lowest_sent;
+        let Some(lowest) = latest.map(|latest| latest.min(before.unwrap_or(0))) else { return };
+        self.lowest_sent = [None, latest];
+        while self.first + KEPT_BEHIND < lowest && self.entries.front().is_some_and(|it| it.outcome.is_some())
+        {
+            self.retire_first(watch);
+        }
     }
 
     pub fn close(&mut self, watch: &mut Watch) {
@@ -182,12 +239,12 @@ impl Ledger {
         let entry = self.entries.pop_front().expect("there is an entry to retire");
         let number = InputNumber(self.first);
         self.first += 1;
-        let unsettled = matches!(entry.answer, None | Some(Answer::TooOldToTell));
+        let unsettled = matches!(entry.outcome, None | Some(Outcome::TooOldToTell));
         if unsettled {
             self.unsettled.insert(number.0);
         }
-        if entry.answer.is_none() {
-            self.count(entry, watch);
+        if entry.outcome.is_none() {
+            watch.count(&entry, self.honest);
         }
         if self.honest && (unsettled || watch.lists_every_input) {
             watch.inputs.push(SentInput {
@@ -195,26 +252,28 @@ impl Ledger {
                 input: Input { body: self.body, number, intent: entry.intent },
                 band: entry.band,
                 arrived: entry.arrived.then_some(entry.at),
-                answer: entry.answer,
+                answer: entry.answer(),
             });
         }
     }
+}
 
+impl Watch {
     /// Once for each input: at its first answer, or when it is given up.
-    fn count(&self, entry: Entry, watch: &mut Watch) {
-        let closes = watch.start_of(entry.stamp) + INPUT_WINDOW;
-        let accepted = matches!(entry.answer, Some(Answer::Accepted(_)));
+    fn count(&mut self, entry: &Entry, honest: bool) {
+        let closes = self.start_of(entry.stamp) + INPUT_WINDOW;
+        let accepted = entry.outcome == Some(Outcome::Accepted);
         let in_window = entry.arrived && entry.at <= closes;
-        let (bands, accepted_late) = watch.inputs_at(entry.at);
+        let (bands, accepted_late) = self.inputs_at(entry.at);
         *accepted_late +=
             u64::from(accepted && entry.at > closes + Duration::from_millis(Second::CLOCK_SLACK_MS));
-        if self.honest {
+        if honest {
             bands[usize::from(entry.band.0)] += InputCounts {
                 sent: 1,
                 accepted: accepted.into(),
-                refused: matches!(entry.answer, Some(Answer::Refused(_))).into(),
-                too_old_to_tell: (entry.answer == Some(Answer::TooOldToTell)).into(),
-                unanswered: entry.answer.is_none().into(),
+                refused: matches!(entry.outcome, Some(Outcome::Refused(_))).into(),
+                too_old_to_tell: (entry.outcome == Some(Outcome::TooOldToTell)).into(),
+                unanswered: entry.outcome.is_none().into(),
                 in_window: in_window.into(),
                 in_window_accepted: (in_window && accepted).into(),
                 stamped_ahead: entry.ahead.into(),

@@ -43,7 +43,7 @@ fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
     let number = witness.ledger.next_number();
     let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
     witness.ledger.made(at(0), input, Band(1), false, watch);
-    witness.ledger.sent(at(millis), [number].into_iter(), watch);
+    witness.ledger.sent(at(millis), [number].into_iter());
     number
 }
 

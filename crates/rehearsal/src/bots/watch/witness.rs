@@ -150,6 +150,7 @@ impl Witness {
             }
         }
         reception.counted_to = now;
+        self.ledger.tidy(watch);
         self.life.time_in += span;
         self.life.bytes_received += std::mem::take(&mut self.bytes);
     }

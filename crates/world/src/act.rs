@@ -17,15 +17,14 @@ pub(crate) const PINNED: f32 = 900.0;
 /// The squeeze that halves the effort of someone who presses.
 const PRESSER_HALVES: f32 = 110.0;
 /// A walker stops at this squeeze, and as much again for each metre a second of pace. Past it, they give way.
-const WALKER_STOPS: f32 = 50.0;
-/// The most of their pace with which they do.
-const GIVES_WAY: f32 = 0.8;
-/// How hard someone who is stuck jostles, as a share of their pace.
-const PRESSER_JOSTLES: f32 = 0.75;
-const WALKER_JOSTLES: f32 = 0.42;
+const WALKER_STOPS: f32 = 42.0;
+/// Metres a second: the fastest that they do.
+const GIVES_WAY: f32 = 0.7;
+const PRESSER: Manner = Manner { jostles: 1.3, digs_in: 0.0 };
+const WALKER: Manner = Manner { jostles: 0.7, digs_in: 0.2 };
 /// Metres a second. Even the idle shift when squeezed, which is what parts two who join on the very same spot.
 const FIDGET: f32 = 0.02;
-const WHIM_TICKS: u32 = 24;
+const WHIM_TICKS: u32 = 14;
 
 /// Rises 0.21 m, and lands in time for a beat of 140 a minute.
 const JUMP_SPEED: f32 = 2.12;
@@ -36,6 +35,15 @@ const HOP_TICKS: u8 = 16;
 /// From the start of one shove until the next can be made.
 pub(crate) const SHOVE_TICKS: u8 = 12;
 const EMOTE_TICKS: u8 = 45;
+
+/// What someone does who is going somewhere, and is stuck.
+struct Manner {
+    /// Metres a second, this way and that.
+    jostles: f32,
+    /// How much harder than usual they resist being moved, for each metre a second of pace. Without it,
+    /// a deep crowd of runners sloshes to and fro.
+    digs_in: f32,
+}
 
 /// Has every body act. Both slices are sorted. Inputs of bodies that are not there are skipped.
 pub fn act_all(bodies: &mut [Body], inputs: &[Input]) {
@@ -125,16 +133,17 @@ impl Body {
     #[inline]
     fn wanted_velocity(&self) -> [f32; 2] {
         let (pace, squeeze) = (f32::from(self.intent.pace), self.squeeze());
-        let (speed, will, jostle) = if self.intent.stance() == Stance::Press {
-            (pace * (PRESS_SPEED / 255.0), PRESSER_HALVES / (PRESSER_HALVES + squeeze), PRESSER_JOSTLES)
+        let (speed, will, manner) = if self.intent.stance() == Stance::Press {
+            (pace * (PRESS_SPEED / 255.0), PRESSER_HALVES / (PRESSER_HALVES + squeeze), PRESSER)
         } else {
             let speed = (pace * (1.0 / Intent::PACE_PER_METRE_A_SECOND)).min(SPRINT);
-            (speed, (1.0 - squeeze / (WALKER_STOPS * (1.0 + speed))).max(-GIVES_WAY), WALKER_JOSTLES)
+            (speed, 1.0 - squeeze / (WALKER_STOPS * (1.0 + speed)), WALKER)
         };
-        let ahead = speed * will * (1.0 - squeeze * (1.0 / PINNED)).max(0.0);
-        let aside = (jostle * speed.min(PRESS_SPEED) + FIDGET) * (1.0 - will).min(1.0);
+        let ahead = (speed * will).max(-GIVES_WAY) * (1.0 - squeeze * (1.0 / PINNED)).max(0.0);
+        let (stuck, keen) = ((1.0 - will).min(1.0), (speed * (1.0 / PRESS_SPEED)).min(1.0));
+        let (aside, back) = ((manner.jostles * keen + FIDGET) * stuck, manner.digs_in * speed * stuck);
         let (heading, whim) = (si::direction(self.intent.heading), si::direction(self.whim()));
-        [0, 1].map(|axis| heading[axis] * ahead + whim[axis] * aside)
+        [0, 1].map(|axis| heading[axis] * ahead + whim[axis] * aside - si::speed(self.velocity[axis]) * back)
     }
 
     /// A direction that changes at random, at other moments for each body.

@@ -64,6 +64,14 @@ fn the_guards_hold_when_a_fifth_of_the_pit_surfs_to_one_spot() {
 }
 
 #[test]
+fn the_guards_hold_when_a_whole_pit_runs_at_one_spot_of_the_stage() {
+    let mut scene = scenes::pressing_on_stage(8000);
+    let area = Bounds::at(Place { x: scene.venue.size.x / 2, y: units(9.0) });
+    scene.roles.fill(Movement::Mosh { area }.into());
+    assert_guards_hold(scene, 15);
+}
+
+#[test]
 fn two_crowds_that_charge_each_other_do_not_interleave() {
     let mut scene = scene([60.0, 10.0], &[]);
     let goal = |x: f64| Movement::Mosh { area: Bounds::from_metres([x, 4.0, x + 1.0, 6.0]) }.into();

@@ -8,6 +8,7 @@ use anyhow::Context;
 use quayside_client::transport::{Route, Transport};
 use quayside_rehearsal::bots::{GateChoice, Performance};
 use quayside_rehearsal::scenario::Scenario;
+use quayside_server::process::Precedence;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, gate, keys, misuse};
 use quayside_wire::Time;
@@ -62,6 +63,7 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let performance = self.performance()?;
+        Precedence::Players.assume();
         let cannot_write =
             || misuse!("cannot make the folder {}; name another with --out", self.out.display());
         std::fs::create_dir_all(&self.out).with_context(cannot_write)?;

@@ -8,13 +8,15 @@ use rustix::process::{self as os, Resource, Rlimit, Signal};
 
 const PARENT: &str = "QUAYSIDE_PARENT";
 
-/// Who goes first when cores are short. A tick waits for the log, the directors and the final lanes, and
-/// for nothing else.
+/// Who goes first when cores are short, as steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precedence {
+    /// The log, the directors and the final lanes: every tick waits for all of them.
     Finality = 0,
-    /// Gates, provisional lanes, archives, plans and bots.
-    Audience = 7,
+    /// Gates, and the bots that play through them.
+    Players = 3,
+    /// What can be put off: provisional lanes, plans and archives.
+    Spare = 8,
 }
 
 impl Precedence {

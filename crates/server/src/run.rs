@@ -18,8 +18,10 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
     allow_many_sockets();
-    if matches!(me, Address::Gate(_) | Address::Archive(_)) {
-        Precedence::Audience.assume();
+    match me {
+        Address::Gate(_) => Precedence::Players.assume(),
+        Address::Archive(_) => Precedence::Spare.assume(),
+        _ => {}
     }
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
     tracing::info!(part = %me, time = shell.now().0, "started");
@@ -27,11 +29,11 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
         Address::Sim(id) => {
-            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Precedence::Audience)
+            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Precedence::Spare)
         }
 
         Address::Director(id) => {
-            drive(shell, Director::new(layout, id), Planner::default(), Precedence::Audience)
+            drive(shell, Director::new(layout, id), Planner::default(), Precedence::Spare)
         }
 
         Address::Gate(id) => crate::gate::run(shell, id),

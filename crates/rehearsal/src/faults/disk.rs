@@ -25,7 +25,7 @@ impl Copies {
     pub fn begin(disks: Vec<PathBuf>, folder: PathBuf) -> Copies {
         let into = folder.clone();
         let copier = thread::spawn(move || {
-            Precedence::Audience.assume();
+            Precedence::Spare.assume();
             disks.iter().try_for_each(|disk| copy_disk(disk, &place_of(disk, &into)))
         });
         Copies { folder, copier: Some(copier) }

@@ -274,7 +274,7 @@ impl Connection {
             Phase::Lingering { .. } => return,
             Phase::Open(socket) => {
                 let frame = CloseFrame { code: CloseCode::Normal, reason: ending.brief().into() };
-                // Writing to a pipe cannot fail, and a peer that has closed needs no reason.
+                // A peer that has closed, or broken TLS, needs no reason.
                 let _ = socket.close(&mut self.pipe, Some(frame));
             }
             _ if self.role == Role::Server => self.write_raw(&http::plainly("400 Bad Request", &ending.0)),
@@ -283,8 +283,9 @@ impl Connection {
         self.phase = Phase::Lingering { since: now };
     }
 
+    /// Fails only once TLS has, and then its alert says all that can be said.
     fn write_raw(&mut self, bytes: &[u8]) {
-        self.pipe.write_all(bytes).expect("a pipe takes all that it is given");
+        let _ = self.pipe.write_all(bytes);
     }
 }
 

@@ -180,6 +180,8 @@ impl WebTransports {
         while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
             send(&self.sockets, &transmit, &mut self.buffer);
         }
+        // Sending can end a connection too, and the endpoint must not route to one that is removed.
+        connection.confer(&mut self.endpoint);
     }
 
     fn on_packet(&mut self, now: Instant, packet: Packet, listener: Listener<'_>) {

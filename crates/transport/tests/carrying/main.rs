@@ -47,7 +47,8 @@ fn a_player_says_nothing_to_a_gate_with_another_certificate() {
         let mut pair = Pair::trusting(&Identity::self_signed(), &Identity::self_signed());
         let near = pair.players.hub.dial(&pair.address.into(), transport).unwrap();
         pair.players.hub.send(near, b"a ticket");
-        pair.run_until(|pair| !pair.players.closed.is_empty());
+        // Until the gate too has heard of it, and survived.
+        pair.run_until(|pair| !pair.players.closed.is_empty() && pair.gate.hub.connections() == 0);
         assert!(pair.players.reason_for(near).unwrap().contains("not the pinned one"));
         assert!(pair.gate.opened.is_empty());
     }

@@ -33,3 +33,21 @@ impl Closed {
         self.runs.insert(before.map_or(body.0, |(&first, _)| first), after.unwrap_or(body.0));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_takes_as_much_room_as_those_who_stay_however_many_have_left() {
+        let mut bodies: Vec<_> = (0..3000).map(|nth| BodyId(2 + 5 * nth)).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut bodies);
+        let (staying, left) = bodies.split_at(7);
+        let mut closed = Closed::new(5);
+        left.iter().chain(left).for_each(|&body| closed.insert(body));
+
+        assert!(left.iter().all(|&body| closed.contains(body)));
+        assert!(!staying.iter().any(|&body| closed.contains(body)));
+        assert!(closed.runs.len() <= staying.len() + 1);
+    }
+}

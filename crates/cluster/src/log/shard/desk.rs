@@ -1,6 +1,6 @@
 //! What only a shard's leader has: the answers that it has decided, and that are not yet committed.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use quayside_wire::{Answer, Refusal};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
@@ -8,13 +8,16 @@ use rustc_hash::FxHashMap;
 
 use super::MOST_TICKS_AHEAD;
 use super::batch::Batch;
-use super::state::State;
+use super::state::{Account, State};
 use crate::log::Job;
 use crate::message::{Answers, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};
 
 /// Half a second at the peak. Past this the log is not keeping up, and gates must send again.
 const MOST_UNCOMMITTED: usize = 1 << 17;
+
+/// A table that a stall has swollen no longer fits the processor's cache.
+const ROOM_KEPT: usize = 1 << 14;
 
 /// What is said once an entry is committed.
 #[derive(Debug, Default)]
@@ -27,8 +30,8 @@ struct Replies {
 pub struct Desk {
     /// The last seal that was proposed.
     pub sealed: Tick,
-    /// Each with the gate that sent it. Never iterated. Players choose these keys, so they are hashed with a secret.
-    decided: HashMap<(BodyId, InputNumber), (Address, Answer)>,
+    /// Each with the gate that sent it.
+    decided: FxHashMap<(BodyId, InputNumber), (Address, Answer)>,
     /// How many of those may each need a new page of their body's ledger.
     new_pages: FxHashMap<BodyId, usize>,
     /// Answers that wait for a commit. A resend through another gate counts again.
@@ -45,7 +48,7 @@ impl Desk {
     pub fn new(sealed: Tick) -> Desk {
         Desk {
             sealed,
-            decided: HashMap::new(),
+            decided: FxHashMap::default(),
             new_pages: FxHashMap::default(),
             owed: 0,
             closing: BTreeSet::new(),
@@ -57,15 +60,20 @@ impl Desk {
     }
 
     /// Decides an input that has no committed answer, unless there is no room to remember it.
-    pub fn decide(&mut self, gate: Address, Submitted { tick, input, objection }: Submitted, state: &State) {
+    pub fn decide(
+        &mut self,
+        gate: Address,
+        Submitted { tick, input, objection }: Submitted,
+        account: Option<&Account>,
+    ) {
         let key = (input.body, input.number);
         let answer = match self.decided.get(&key).copied() {
             _ if self.owed >= MOST_UNCOMMITTED => return,
             Some((first, _)) if first == gate => return,
             Some((_, answer)) => answer,
-            None if !self.make_room(input, state) => return,
+            None if !self.make_room(input, account) => return,
             None => {
-                let answer = match self.refusal(tick, input.body, objection, state) {
+                let answer = match self.refusal(tick, input.body, objection, account) {
                     Some(refusal) => {
                         self.draft.refused.push((input.body, input.number, refusal));
                         Answer::Refused(refusal)
@@ -83,9 +91,9 @@ impl Desk {
         self.replies.answers.entry(gate).or_default().push((input.body, input.number, answer));
     }
 
-    fn make_room(&mut self, input: Input, state: &State) -> bool {
-        let ledger = state.account(input.body).map(|account| &account.ledger);
-        if ledger.is_some_and(|ledger| ledger.has_page_for(input.number)) {
+    fn make_room(&mut self, input: Input, account: Option<&Account>) -> bool {
+        let ledger = account.map(|account| &account.ledger);
+        if ledger.is_some_and(|ledger| ledger.has_room_for(input.number)) {
             return true;
         }
         let new_pages = self.new_pages.entry(input.body).or_default();
@@ -98,9 +106,9 @@ impl Desk {
         tick: Tick,
         body: BodyId,
         objection: Option<Refusal>,
-        state: &State,
+        account: Option<&Account>,
     ) -> Option<Refusal> {
-        if self.closing.contains(&body) || state.account(body).is_some_and(|account| account.closed) {
+        if self.closing.contains(&body) || account.is_some_and(|account| account.closed) {
             Some(Refusal::Absent)
         } else if objection.is_some() {
             objection
@@ -144,6 +152,9 @@ impl Desk {
             }
             self.owed -= answers.len();
             out.send(gate, Answers { answers });
+        }
+        if self.decided.capacity() > ROOM_KEPT.max(8 * self.decided.len()) {
+            self.decided.shrink_to(ROOM_KEPT / 2);
         }
         for (asker, inquiry) in replies.inquiries {
             inquiry.close.iter().for_each(|body| _ = self.closing.remove(body));

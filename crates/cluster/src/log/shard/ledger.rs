@@ -49,6 +49,9 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn answer(&self, number: InputNumber) -> Option<Answer> {
+        if number > self.highest {
+            return None;
+        }
         let page = self.find(number).ok().map(|at| &self.pages[at]);
         match page.map(|page| (page, page.codes[(number.0 % PAGE_NUMBERS) as usize])) {
             None | Some((_, UNANSWERED)) => (number <= self.floor).then_some(Answer::TooOldToTell),
@@ -61,8 +64,10 @@ impl Ledger {
         MOST_PAGES.saturating_sub(self.pages.len())
     }
 
-    pub fn has_page_for(&self, number: InputNumber) -> bool {
-        self.find(number).is_ok()
+    /// True for the next few numbers without a look at the pages, which are seldom in the cache.
+    pub fn has_room_for(&self, number: InputNumber) -> bool {
+        let is_next = (1..=PAGE_NUMBERS).contains(&number.0.saturating_sub(self.highest.0));
+        (is_next && self.pages_left() > 2) || self.find(number).is_ok()
     }
 
     pub fn accept(&mut self, number: InputNumber, tick: Tick, sealed: Tick) {
@@ -120,6 +125,26 @@ impl Ledger {
             Some(last) if last.key == key => Ok(self.pages.len() - 1),
             Some(last) if last.key < key => Err(self.pages.len()),
             _ => self.pages.binary_search_by_key(&key, |page| page.key),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_player_who_sends_once_a_minute_for_hours_is_never_told_a_wrong_tick() {
+        let mut ledger = Ledger::default();
+        let tick_of = |number: u32| Tick(u64::from(number) * (REMEMBERED_TICKS + SUMMARY_EVERY));
+        for number in 1..200 {
+            ledger.forget(tick_of(number - 1) - 5, InputNumber(number.saturating_sub(2)));
+            ledger.accept(InputNumber(number), tick_of(number), tick_of(number) - 5);
+            for earlier in 1..=number {
+                let answer = ledger.answer(InputNumber(earlier)).unwrap();
+                let forgotten = answer == Answer::TooOldToTell && earlier + 1 < number;
+                assert!(forgotten || answer == Answer::Accepted(tick_of(earlier)), "{earlier}: {answer:?}");
+            }
         }
     }
 }

@@ -86,9 +86,13 @@ impl Shard {
             submit.inputs.into_iter().filter(|one| self.layout.shard_of(one.input.body) == self.id)
         {
             let (body, number) = (submitted.input.body, submitted.input.number);
-            match self.state.answer_to(body, number) {
+            let account = self.state.account(body);
+            match account.map_or_else(
+                || self.state.answer_to_stranger(body, number),
+                |known| known.ledger.answer(number),
+            ) {
                 Some(answer) => answers.push((body, number, answer)),
-                None => desk.decide(gate, submitted, &self.state),
+                None => desk.decide(gate, submitted, account),
             }
         }
         if !answers.is_empty() {

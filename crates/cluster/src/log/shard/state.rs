@@ -99,13 +99,9 @@ impl State {
         self.accounts.get(&body)
     }
 
-    /// The committed answer to an input, if it has one.
-    pub fn answer_to(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
-        match self.accounts.get(&body) {
-            Some(account) => account.ledger.answer(number),
-            // It has sent nothing yet, or it left so long ago that all its answers are forgotten.
-            None => (number.0 == 0 || self.closed.contains(body)).then_some(Answer::TooOldToTell),
-        }
+    /// A body with no account has sent nothing yet, or left so long ago that its answers are forgotten.
+    pub fn answer_to_stranger(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
+        (number.0 == 0 || self.closed.contains(body)).then_some(Answer::TooOldToTell)
     }
 
     pub fn apply(&mut self, entry: &Entry) {

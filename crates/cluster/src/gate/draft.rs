@@ -13,6 +13,8 @@ use crate::audience::Notes;
 
 /// The far tier is about 35 in a frame. This many fit a message at any width.
 const MOST_SPARE: usize = 80;
+/// Room for the few answers that usually go with a frame.
+const ANSWER_BYTES: usize = 32;
 
 #[derive(Clone, Debug)]
 struct Section {
@@ -36,13 +38,22 @@ pub struct Draft {
     sections: Vec<Section>,
     /// How many more bytes the player's traffic allows.
     allowed: usize,
+    /// How many cells of the coarse grid it takes, if there is room.
+    cells: usize,
 }
 
 impl Draft {
-    pub fn begin(&mut self, allowed: usize) {
+    /// The frame stands for `stride` ticks.
+    pub fn begin(&mut self, now: Time, player: &Player, stride: u32) {
         self.records.clear();
         self.sections.clear();
-        self.allowed = allowed.saturating_sub(PACKET_OVERHEAD + FrameWriter::EMPTY_BYTES);
+        self.cells = CELLS_PER_FRAME * stride as usize;
+        let mut allowed = player.traffic.left(now).saturating_sub(PACKET_OVERHEAD);
+        // Thinning is meant to save packets, so the far tier must not spill into a second one.
+        if stride > 1 && !player.shares {
+            allowed = allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(self.cells));
+        }
+        self.allowed = allowed.saturating_sub(FrameWriter::EMPTY_BYTES);
     }
 
     pub fn has_provisional(&self, body: BodyId) -> bool {
@@ -50,10 +61,23 @@ impl Draft {
         provisional.flat_map(|section| &self.records[section.records.clone()]).any(|held| held.body() == body)
     }
 
-    /// Adds bodies that must be shown. Their ages count back from `tick`.
-    pub fn add(&mut self, tick: Tick, tier: Tier, records: impl Iterator<Item = Record>) {
+    /// Whether the player's traffic allows one more scene of their nearest.
+    pub fn affords_more(&self) -> bool {
+        self.allowed >= self.sections.first().map_or(0, Section::bytes)
+    }
+
+    /// Adds the player's own body, first, and its nearest. Their ages count back from `tick`.
+    pub fn add_nearest(&mut self, tick: Tick, tier: Tier, own: Record, nearest: &[Found], picture: &Picture) {
         let start = self.records.len();
-        records.for_each(|record| self.records.push(record));
+        self.records.extend(nearest.iter().map(|&one| picture.record(one)));
+        let added = &mut self.records[start..];
+        // It is among its own nearest, unless more than all of them stand on its very spot.
+        added.swap(0, added.iter().position(|other| other.body() == own.body()).unwrap_or(0));
+        added[0] = own;
+        self.make_sections(tick, tier, start);
+    }
+
+    fn make_sections(&mut self, tick: Tick, tier: Tier, start: usize) {
         let Some(first) = self.records.get(start) else { return };
         if start == 0 {
             self.anchor = first.at();
@@ -87,7 +111,9 @@ impl Draft {
         if found.len() > room {
             found.select_nth_unstable(room);
         }
-        self.add(tick, Tier::Others, found.iter().take(room).map(|&one| picture.record(one)));
+        let start = self.records.len();
+        self.records.extend(found.iter().take(room).map(|&one| picture.record(one)));
+        self.make_sections(tick, Tier::Others, start);
     }
 
     /// Sends the player's answers and frame. Now and then they need a second packet.
@@ -109,7 +135,7 @@ impl Draft {
             });
             let (now_sent, later) = sections.split_at(count.count());
             let room = if later.is_empty() { MAX_DATAGRAM - in_packet - bytes } else { 0 };
-            let cells = next_cells(player, coarse, room);
+            let cells = next_cells(player, coarse, self.cells, room);
             bytes += if cells.is_empty() { 0 } else { FrameWriter::grid_bytes(cells.len()) };
 
             let mut frame = FrameWriter::new(player.seat, self.anchor, outgoing.room(player.outlet, bytes));
@@ -126,13 +152,13 @@ impl Draft {
 }
 
 /// The player's next run of the coarse grid, if there is room for it.
-fn next_cells(player: &mut Player, coarse: &Coarse, room: usize) -> Range<usize> {
-    if room < FrameWriter::grid_bytes(CELLS_PER_FRAME) {
+fn next_cells(player: &mut Player, coarse: &Coarse, count: usize, room: usize) -> Range<usize> {
+    if room < FrameWriter::grid_bytes(count) {
         return 0..0;
     }
     let (all, next) = (coarse.cells().len(), usize::from(player.sight.next_cell));
     let first = if next < all { next } else { 0 };
-    let end = all.min(first + CELLS_PER_FRAME);
+    let end = all.min(first + count);
     player.sight.next_cell = end as u16;
     first..end
 }

@@ -20,6 +20,7 @@ mod relay;
 mod rounds;
 mod seats;
 mod sight;
+mod strain;
 mod tableau;
 
 use std::cmp::Reverse;

@@ -16,8 +16,8 @@ const BATCH_EVERY: Duration = Duration::from_millis(2);
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
+/// And then after as long again as it has waited: a log that is only slow must not be sent everything twice.
 const RESEND_AFTER: Duration = Duration::from_millis(50);
-/// So that a log that struggles is not buried in repeats.
 const MOST_RESENT: usize = 4096;
 /// The log leaves some inputs of a hostile player unanswered, and those must not fill the room that others
 /// need. An honest player is still repeating theirs, and this far past its window nothing is lost with it.
@@ -103,7 +103,7 @@ impl Relay {
             self.next_batch = now + BATCH_EVERY;
             if std::mem::take(&mut self.redirected) {
                 self.batch.clear();
-                self.resend(now, Duration::ZERO, out);
+                self.resend(now, |_| true, out);
             } else {
                 let next = Vec::with_capacity(self.batch.len() * 5 / 4);
                 let inputs = std::mem::replace(&mut self.batch, next);
@@ -113,7 +113,11 @@ impl Relay {
         if now >= self.next_check && !self.is_idle() {
             self.next_check = now + CHECK_EVERY;
             self.unanswered.retain(|_, input| now < input.arrived + GIVE_UP_AFTER);
-            self.resend(now, RESEND_AFTER, out);
+            self.resend(
+                now,
+                |input| now >= input.sent + RESEND_AFTER.max(input.sent.since(input.arrived)),
+                out,
+            );
             if now >= self.waiting_since + SUSPECT_AFTER && !self.is_idle() {
                 self.probe(out);
             }
@@ -126,9 +130,8 @@ impl Relay {
     }
 
     /// If there are too many, the latest ticks go first: only they can still be accepted.
-    fn resend(&mut self, now: Time, after: Duration, out: &mut Out) {
-        let mut due: Vec<_> =
-            self.unanswered.values_mut().filter(|input| input.sent + after <= now).collect();
+    fn resend(&mut self, now: Time, is_due: impl Fn(&Unanswered) -> bool, out: &mut Out) {
+        let mut due: Vec<_> = self.unanswered.values_mut().filter(|input| is_due(input)).collect();
         if due.len() > MOST_RESENT {
             due.select_nth_unstable_by_key(MOST_RESENT, |input| std::cmp::Reverse(input.submitted.tick));
             due.truncate(MOST_RESENT);

@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use quayside_wire::{STEPS_PER_METRE, Schedule, TICK, Time};
+use quayside_wire::{STEPS_PER_METRE, Schedule, Time};
 use quayside_world::Tick;
 
 use super::Gate;
 use super::draft::Draft;
 use super::picture::Found;
 use super::sight::Show;
+use super::strain::Strain;
 
 /// A round starts once every lot has shown its tick, and at the latest this long after the tick starts.
 const PATIENCE: Duration = Duration::from_millis(42);
@@ -23,43 +24,6 @@ const MOST_SLICE: usize = 128;
 const REDRAW_AFTER: Duration = Duration::from_millis(8);
 const SORT_PLAYERS_EVERY: u64 = 30;
 const ADD_UP_GRID_EVERY: u64 = 15;
-
-/// So many more slow rounds than timely ones are overload, and not a hiccup.
-const STRAINED_AT: u32 = 12;
-const CALM_AFTER_ROUNDS: u32 = 90;
-/// With a frame in every third tick, final state is still within its guard.
-const MOST_STRIDE: u32 = 3;
-
-/// Measures whether the gate keeps up (P9), by whether its rounds end within a tick.
-#[derive(Debug, Default)]
-pub struct Strain {
-    slow: u32,
-    calm: u32,
-    /// Each player is passed over in this many rounds for each one in which they get a frame. Their final
-    /// ticks come several to a frame, so only provisional state is thinned.
-    thinning: u32,
-}
-
-impl Strain {
-    pub fn is_overloaded(&self) -> bool {
-        self.thinning > 0
-    }
-
-    fn note_round(&mut self, took: Duration) {
-        if took > TICK + Duration::from_millis(4) {
-            // A very slow round counts for more, but one pause of the process is never enough.
-            let ticks = (took.as_micros() / TICK.as_micros()).min(4) as u32;
-            (self.slow, self.calm) = (self.slow + ticks, 0);
-        } else {
-            (self.slow, self.calm) = (self.slow.saturating_sub(1), self.calm + 1);
-        }
-        if self.slow >= STRAINED_AT {
-            *self = Strain { thinning: (self.thinning + 1).min(MOST_STRIDE - 1), ..Strain::default() };
-        } else if self.calm >= CALM_AFTER_ROUNDS {
-            *self = Strain { thinning: self.thinning.saturating_sub(1), ..Strain::default() };
-        }
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Rounds {
@@ -127,8 +91,7 @@ impl Gate {
         }
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
         rounds.under_way = Some(Round { started: now, slots: self.players.slots().len(), next_slot: 0 });
-        if self.provisional.has_news(tick) && rounds.count.is_multiple_of((rounds.strain.thinning + 1).into())
-        {
+        if self.provisional.has_news(tick) && rounds.count.is_multiple_of(rounds.strain.stride().into()) {
             self.provisional.pass_the_turn();
         }
         if rounds.count % ADD_UP_GRID_EVERY == 1 {
@@ -148,7 +111,7 @@ impl Gate {
         }
         while self.finals.draw_next(now, rounds.row_steps) {}
 
-        let stride = rounds.strain.thinning + 1;
+        let stride = rounds.strain.stride();
         let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
         let show = Show { now, schedule, stride, provisional, finals, coarse };
         let end = round.due_by(now).min(round.next_slot + MOST_SLICE * stride as usize);
@@ -156,7 +119,7 @@ impl Gate {
         for slot in (round.next_slot..end).filter(in_turn) {
             let Some(player) = &mut self.players.slots()[slot] else { continue };
             let was_lost = player.sight.is_lost();
-            rounds.draft.begin(player.traffic.left(now));
+            rounds.draft.begin(now, player, stride);
             show.choose(player, &mut rounds.draft, &mut rounds.found);
             rounds.draft.send(now, player, show.coarse, &mut self.outgoing);
             if player.sight.is_lost() != was_lost {

@@ -117,7 +117,7 @@ impl Gate {
             (Ok(Up::Hello { version, attempt, ticket }), _) => {
                 self.hello(outlet, seat, version, attempt, ticket)
             }
-            (Ok(Up::Ping { echo }), _) => self.pong(now, outlet, seat, echo),
+            (Ok(Up::Ping { echo }), _) => self.pong(now, outlet, seat, own, echo),
             (Ok(Up::Bye { attempt }), _) => self.bye(connection, seat, attempt),
             (Ok(_), None) => self.repeat_ending(connection, seat),
             (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(own)) if body != own => {
@@ -141,10 +141,13 @@ impl Gate {
         self.hang_up(connection, Reason::Malformed, why);
     }
 
-    fn pong(&mut self, received: Time, outlet: Outlet, seat: Seat, echo: u64) {
+    fn pong(&mut self, received: Time, outlet: Outlet, seat: Seat, own: Option<BodyId>, echo: u64) {
         let Some(posted) = &self.posted else { return };
         let pong = Pong { echo, received, sent: self.now, terms: posted.terms };
-        self.outgoing.send(outlet, seat, Down::Pong(pong));
+        match own.and_then(|body| self.players.get(body)) {
+            Some(player) => player.send(received, Down::Pong(pong), &mut self.outgoing),
+            None => _ = self.outgoing.send(outlet, seat, Down::Pong(pong)),
+        }
     }
 
     fn send_venue(&mut self, now: Time, body: BodyId, offset: u32) {

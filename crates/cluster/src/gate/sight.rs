@@ -7,7 +7,7 @@ use quayside_world::Tick;
 
 use super::coarse::Coarse;
 use super::draft::Draft;
-use super::finals::{Final, Finals};
+use super::finals::Finals;
 use super::picture::{Found, Picture};
 use super::player::Player;
 use super::provisional::Provisional;
@@ -35,6 +35,13 @@ pub struct Range {
 impl Default for Range {
     fn default() -> Range {
         Range { at: None, reach: 2.0 * STEPS_PER_METRE as f32 }
+    }
+}
+
+impl Range {
+    fn look<'a>(&mut self, own: Record, picture: &Picture, found: &'a mut Vec<Found>) -> &'a [Found] {
+        self.at = Some(own.at());
+        picture.nearest(own.at(), 1 + NEAREST, &mut self.reach, found)
     }
 }
 
@@ -98,7 +105,8 @@ impl Show<'_> {
         }
         let own = provisional.everyone.find(player.body, sight.near.at.take(), found)?;
         let tier = Tier::Own { last_input: own.last_input(player.last_input) };
-        draft.add(provisional.tick, tier, around(own, &provisional.everyone.picture, &mut sight.near, found));
+        let picture = &provisional.everyone.picture;
+        draft.add_nearest(provisional.tick, tier, own, sight.near.look(own, picture, found), picture);
         sight.near.at
     }
 
@@ -127,35 +135,22 @@ impl Show<'_> {
 
     fn choose_finals(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
         let next_frame = self.now + TICK * self.stride;
-        let is_due = |&(index, drawn): &(usize, &Final)| {
-            index < self.stride as usize || self.schedule.start_of(drawn.tick) + FINAL_SENT_BY < next_frame
-        };
         let sight = &mut player.sight;
-        for (_, drawn) in self.finals.from(sight.next_final).take(MOST_FINALS).enumerate().take_while(is_due)
-        {
+        for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(MOST_FINALS)) {
+            let overdue = self.schedule.start_of(drawn.tick) + FINAL_SENT_BY < next_frame;
+            if nth >= self.stride && !(overdue && draft.affords_more()) {
+                break;
+            }
             sight.next_final = Some(drawn.tick.next());
             if let Some(own) = drawn.everyone.find(player.body, sight.finals.at.take(), found) {
                 sight.missing = 0;
                 let tier = Tier::Final { digest: drawn.digest };
-                draft.add(drawn.tick, tier, around(own, &drawn.everyone.picture, &mut sight.finals, found));
+                let picture = &drawn.everyone.picture;
+                draft.add_nearest(drawn.tick, tier, own, sight.finals.look(own, picture, found), picture);
             } else {
                 sight.missing =
                     sight.missing.saturating_add((drawn.complete && drawn.tick >= player.since).into());
             }
         }
     }
-}
-
-/// A body, and then its nearest.
-fn around<'a>(
-    own: Record,
-    picture: &'a Picture,
-    range: &mut Range,
-    found: &'a mut Vec<Found>,
-) -> impl Iterator<Item = Record> + use<'a> {
-    range.at = Some(own.at());
-    let nearest = picture.nearest(own.at(), 1 + NEAREST, &mut range.reach, found);
-    let others =
-        nearest.iter().map(|&one| picture.record(one)).filter(move |other| other.body() != own.body());
-    std::iter::once(own).chain(others)
 }

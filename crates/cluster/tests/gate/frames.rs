@@ -258,6 +258,9 @@ fn an_overloaded_gate_thins_provisional_state_refuses_joins_keeps_final_state_an
     assert_consecutive(&final_ticks(&rig, 100), 85);
     assert!(rig.scenes(100).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. })).count() < 65);
 
+    let packets = rig.packets.iter().filter(|(at, to, _)| to.0 == 100 && rig.now.since(*at) < ms(1000));
+    assert!(packets.count() < 24, "thinning saves packets");
+
     rig.packet_cost = ms(0);
     rig.run(ms(7000));
     assert!(!rig.gate.is_overloaded());
@@ -322,5 +325,24 @@ fn the_last_players_of_a_round_do_not_skip_to_the_next_ticks_scenes() {
     for player in (1..=800).filter(|&player| rig.crowd.lot_of(player as usize - 1, 2) == 0).step_by(10) {
         let own = rig.scenes(player).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
         assert_consecutive(&own.map(|(_, scene)| scene.tick).collect::<Vec<_>>(), 28);
+    }
+}
+
+#[test]
+fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() {
+    let mut rig = Rig::new(Crowd::scattered(8, 70_000, &[(1500, [2.0, 2.0, 30.0, 20.0])]), 2);
+    rig.admit([70_000]);
+    rig.packets.clear();
+    rig.run(ms(1000));
+    rig.announce_after = |_| ms(600);
+    rig.run(ms(500));
+    rig.announce_after = |_| ms(320);
+    rig.run(ms(1500));
+
+    assert_consecutive(&final_ticks(&rig, 70_000), 88);
+    for (first, (start, ..)) in rig.packets.iter().enumerate() {
+        let second = rig.packets[first..].iter().take_while(|(at, ..)| at.since(*start) < ms(1000));
+        let bits: usize = second.map(|(_, _, packet)| 8 * (packet.len() + 72)).sum();
+        assert!(bits <= 300_000, "{bits}");
     }
 }

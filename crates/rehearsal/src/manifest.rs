@@ -9,10 +9,11 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_server::config::by_name;
 use quayside_server::launcher::Home;
-use quayside_server::{Config, misuse};
+use quayside_server::{Config, Misuse, misuse};
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::record::Record;
 use crate::scenario::{Fault, Scenario};
 
 /// All times are by the computer's own clock, like [`quayside_server::recorder::Recorded::at`].
@@ -49,7 +50,21 @@ pub struct Strike {
     /// When it was undone or its victims were started again, if that was before the end.
     pub undone: Option<Time>,
     /// Every process that it hit.
+    #[serde(with = "names")]
     pub victims: Vec<Address>,
+}
+
+impl Strike {
+    /// Every occurrence of the scenario's faults, in order, and none struck yet.
+    pub fn all_due(scenario: &Scenario) -> Vec<Strike> {
+        let occurrences = |&fault: &Fault| {
+            let strike = move |due| Strike { fault, due, struck: None, undone: None, victims: Vec::new() };
+            fault.times(scenario.duration).map(strike)
+        };
+        let mut strikes = Vec::from_iter(scenario.faults.iter().flat_map(occurrences));
+        strikes.sort_by_key(|strike| strike.due);
+        strikes
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,17 +123,51 @@ impl RunFolder {
 
     /// With the seed that was used.
     pub fn scenario(&self) -> anyhow::Result<Scenario> {
-        let scenario = Scenario::load(&self.scenario_file()).map_err(|error| misuse!("{error}"))?;
-        Ok(Scenario { seed: self.manifest()?.seed, ..scenario })
+        Ok(Scenario { seed: self.manifest()?.seed, ..self.script()? })
     }
 
     pub fn manifest(&self) -> anyhow::Result<Manifest> {
         let path = self.manifest_file();
+        if !path.exists() && self.bots().exists() {
+            self.save(&self.infer_manifest()?)?;
+        }
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
         read().with_context(|| misuse!("cannot read {}; name a folder that `rehearse` wrote", path.display()))
     }
 
+    /// For a show on several machines, which no `rehearse` watched. The scenario's faults are listed as
+    /// never struck, for whoever struck them to fill in.
+    fn infer_manifest(&self) -> anyhow::Result<Manifest> {
+        let (scenario, record) = (self.script()?, Record::load_all(&self.bots())?);
+        Ok(Manifest {
+            seed: scenario.seed,
+            players_per_connection: record.players_per_connection,
+            start: record.start,
+            end: record.start + scenario.duration.max(Duration::from_secs(record.seconds.len() as u64)),
+            strikes: Strike::all_due(&scenario),
+            ..Manifest::default()
+        })
+    }
+
+    fn script(&self) -> Result<Scenario, Misuse> {
+        Scenario::load(&self.scenario_file()).map_err(|error| misuse!("{error}"))
+    }
+
     pub fn save(&self, manifest: &Manifest) -> anyhow::Result<()> {
         Ok(fs::write(self.manifest_file(), serde_json::to_vec_pretty(manifest)?)?)
+    }
+}
+
+/// Parts as people write them.
+mod names {
+    use quayside_cluster::Address;
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(parts: &[Address], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(parts.iter().map(Address::to_string))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Address>, D::Error> {
+        Vec::<String>::deserialize(from)?.iter().map(|name| name.parse().map_err(de::Error::custom)).collect()
     }
 }

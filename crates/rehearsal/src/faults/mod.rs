@@ -53,16 +53,8 @@ pub(crate) struct Saboteur {
 impl Saboteur {
     pub fn new(scenario: &Scenario, start: Time) -> Saboteur {
         let mut random = fastrand::Rng::with_seed(scenario.seed);
-        let mut blows = Vec::new();
-        for &fault in &scenario.faults {
-            blows.extend(fault.times(scenario.duration).map(|due| Blow {
-                strike: Strike { fault, due, struck: None, undone: None, victims: Vec::new() },
-                victims: Vec::new(),
-                copies: None,
-                random: random.fork(),
-            }));
-        }
-        blows.sort_by_key(|blow| blow.strike.due);
+        let blow = |strike| Blow { strike, victims: Vec::new(), copies: None, random: random.fork() };
+        let blows = Strike::all_due(scenario).into_iter().map(blow).collect();
         let end = start + scenario.duration;
         Saboteur { start, end, blows, patients: BTreeMap::new(), deaths: Vec::new(), news: Vec::new() }
     }

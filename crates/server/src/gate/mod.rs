@@ -3,7 +3,6 @@
 pub(crate) mod certificate;
 mod vigil;
 
-use std::net::ToSocketAddrs;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -16,6 +15,7 @@ use quayside_transport::{
 
 pub use self::certificate::trust;
 use self::vigil::Vigil;
+use crate::mesh::bind_address;
 use crate::{Launch, Shell, keys, misuse};
 
 const _: () = assert!(quayside_wire::MAX_DATAGRAM <= MAX_DATAGRAM_BYTES);
@@ -57,10 +57,7 @@ fn listen(launch: &Launch) -> anyhow::Result<Hub> {
         (path == "/certificate")
             .then(|| Page { content_type: "text/plain", body: hash.clone().into_bytes().into() })
     });
-    let open = || -> anyhow::Result<Hub> {
-        let address = public.to_socket_addrs()?.next().context("the name has no address")?;
-        Ok(Hub::listening(address, &identity, pages)?.0)
-    };
+    let open = || -> anyhow::Result<Hub> { Ok(Hub::listening(bind_address(public)?, &identity, pages)?.0) };
     open().with_context(|| {
         misuse!("cannot take players at {public}; free that TCP and UDP port, or change parts.{me}.public")
     })

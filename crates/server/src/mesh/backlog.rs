@@ -26,15 +26,17 @@ impl Backlog {
         Backlog { batches: VecDeque::new(), bytes: 0, max_bytes, max_age }
     }
 
-    /// Frames that are pushed with the same `now` go out together. The oldest make room.
-    pub fn push(&mut self, now: Instant, frame: &[u8]) {
+    /// Frames that are pushed with the same `now` go out together. The oldest make room. A large frame is
+    /// taken, not copied.
+    pub fn push(&mut self, now: Instant, frame: &mut Vec<u8>) {
         while self.bytes + frame.len() > self.max_bytes && self.pop().is_some() {}
         self.bytes += frame.len();
         match self.batches.back_mut() {
             Some((since, batch)) if *since == now && batch.len() + frame.len() <= BATCH => {
                 batch.extend_from_slice(frame);
             }
-            _ => self.batches.push_back((now, frame.to_vec())),
+            _ if frame.len() > BATCH => self.batches.push_back((now, std::mem::take(frame))),
+            _ => self.batches.push_back((now, frame.clone())),
         }
     }
 

@@ -73,7 +73,6 @@ impl Hello {
 /// Replaces what `frame` holds.
 pub fn encode(value: &impl Serialize, frame: &mut Vec<u8>) {
     frame.clear();
-    frame.shrink_to(2 * BUFFER_KEPT);
     frame.extend([0; HEADER]);
     postcard::to_io(value, &mut *frame).expect("every message can be written to memory");
     let length = (frame.len() - HEADER) as u32;

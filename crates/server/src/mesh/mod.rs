@@ -167,7 +167,11 @@ impl Mesh {
         }
         let channel = if self.encoded.len() < BULK_FROM { Channel::Prompt } else { Channel::Bulk };
         let route = Route { peer, channel };
-        self.outlets.entry(route).or_insert_with(|| Outlet::new(channel)).backlog.push(now, &self.encoded);
+        self.outlets
+            .entry(route)
+            .or_insert_with(|| Outlet::new(channel))
+            .backlog
+            .push(now, &mut self.encoded);
         self.waiting.insert(route);
     }
 

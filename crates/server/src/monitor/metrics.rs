@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Registry, Unit};
@@ -85,6 +85,8 @@ impl Metrics {
             gauge.set(value);
             registry.register(name, help, gauge);
         }
+        let cpu = ConstCounter::new(status.cpu_s);
+        registry.register_with_unit("cpu", "Used by this process", Unit::Seconds, cpu);
         let lag = "From a tick's start until this director announced it, or this gate heard that";
         registry.register_with_unit("finality_lag", lag, Unit::Seconds, self.lag.clone());
         registry.register(

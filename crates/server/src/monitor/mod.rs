@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use quayside_cluster::{Event, Message};
 use quayside_wire::{Schedule, Time};
 use quayside_world::Tick;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 pub use self::http::ask_status;
@@ -42,6 +43,8 @@ pub struct Status {
     pub bodies: u32,
     /// Why finality has stopped, if this part raised the alarm.
     pub alarm: Option<String>,
+    /// Used by its process so far.
+    pub cpu_s: f64,
 }
 
 #[derive(Default)]
@@ -142,6 +145,9 @@ impl Vitals {
             self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
         Status {
             healthy,
+            cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
+                .unwrap_or_default()
+                .as_secs_f64(),
             ready: healthy && self.status.ready,
             worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
             bodies: if now.since(self.owned_at) < OWNING_LASTS { self.status.bodies } else { 0 },

@@ -2,6 +2,7 @@
 //! deadlines are there so that a test that fails also ends.
 
 mod faults;
+mod players;
 mod up;
 mod usage;
 

@@ -11,14 +11,14 @@ use quayside_world::{Body, BodyId, Intent, Stance, Tick};
 
 use crate::{PATIENCE, PROGRAM, processes_in, quayside, take_turn, wait_until};
 
-struct Up {
+pub struct Up {
     process: Child,
-    config: Config,
+    pub config: Config,
 }
 
 impl Up {
     /// Returns once every gate has heard of a final tick.
-    fn start(folder: &Path, nodes: usize) -> Up {
+    pub fn start(folder: &Path, nodes: usize) -> Up {
         let home = Home(folder.join("show"));
         let mut command = process::child(Path::new(PROGRAM));
         command.args(["up", "--nodes", &nodes.to_string(), "--data"]).arg(&home.0);
@@ -48,14 +48,14 @@ impl Up {
         }
     }
 
-    fn stop(mut self, signal: Signal) {
+    pub fn stop(mut self, signal: Signal) {
         self.process.signal(signal);
         wait_until("`up` has ended", || self.process.ended().is_some());
         wait_until("its parts have ended", || processes_in(self.config.path.parent().unwrap()) == 0);
     }
 }
 
-async fn act(client: &Client) -> Tick {
+pub async fn act(client: &Client) -> Tick {
     loop {
         if let Answer::Accepted(tick) = client.act(Intent::new(Stance::Walk, 0, 65)).await.unwrap() {
             return tick;
@@ -63,7 +63,7 @@ async fn act(client: &Client) -> Tick {
     }
 }
 
-async fn final_state(client: &mut Client, body: BodyId, from: Tick) -> Body {
+pub async fn final_state(client: &mut Client, body: BodyId, from: Tick) -> Body {
     loop {
         if let Update::Scene { tick, tier: Tier::Final { .. }, .. } = client.next().await.unwrap()
             && tick >= from

@@ -1,0 +1,106 @@
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
+use std::{io, thread};
+
+use quayside_client::transport::Transport;
+use quayside_client::{Client, Error, Update};
+use quayside_server::launcher::Signal;
+use quayside_server::{gate, keys};
+use quayside_wire::{Answer, Area, PlayerId, Reason, Ticket, TicketIssuer, Time};
+use quayside_world::{BodyId, Intent};
+
+use crate::up::{Up, act, final_state};
+use crate::{PATIENCE, take_turn};
+
+fn with_venue(story: impl AsyncFnOnce(&Up)) {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(folder.path(), 2);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(PATIENCE, story(&up)).await }).unwrap();
+    up.stop(Signal::INT);
+}
+
+async fn join(up: &Up, gates: &[String], issuer: &TicketIssuer) -> Result<Client, Error> {
+    let ticket = issuer.issue(&Ticket { player: PlayerId(1), area: Area::Anywhere, expires: Time::NEVER });
+    Client::join(gates, &gate::trust(&up.config).unwrap(), &ticket).await
+}
+
+fn gates(up: &Up) -> Vec<String> {
+    up.config.gates().map(|(_, address)| address.to_owned()).collect()
+}
+
+async fn connected(client: &mut Client) -> (BodyId, Transport) {
+    loop {
+        if let Update::Connected { body, transport } = client.next().await.unwrap() {
+            return (body, transport);
+        }
+    }
+}
+
+/// A way to a gate that carries TCP and nothing else.
+fn without_udp(gate: String) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&gate) else { continue };
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    address
+}
+
+fn signal_gates(up: &Up, signal: &str) {
+    let folder = up.config.path.parent().unwrap().to_str().unwrap();
+    let is_gate = |process: &std::fs::DirEntry| {
+        let line = std::fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
+        line.contains(folder) && line.contains("gate-")
+    };
+    let gates =
+        std::fs::read_dir("/proc").unwrap().flatten().filter(is_gate).map(|process| process.file_name());
+    let script = format!("kill -{signal} \"$@\"");
+    assert!(Command::new("sh").args(["-c", &script, "sh"]).args(gates).status().unwrap().success());
+}
+
+#[test]
+fn a_player_keeps_their_body_and_gets_every_answer_when_the_gates_are_killed() {
+    with_venue(async |up| {
+        let mut client = join(up, &gates(up), &keys::ticket_issuer(&up.config).unwrap()).await.unwrap();
+        let (body, _) = connected(&mut client).await;
+        act(&client).await;
+
+        signal_gates(up, "KILL");
+        let unheard = Vec::from_iter((0..100).map(|_| client.act(Intent::default())));
+        while client.next().await.unwrap() != Update::Reconnecting {}
+        assert_eq!(connected(&mut client).await.0, body);
+        for answer in unheard {
+            assert_ne!(answer.await.unwrap(), Answer::TooOldToTell);
+        }
+        let acted = act(&client).await;
+        assert!(final_state(&mut client, body, acted).await.last_input().0 > 101);
+        client.leave().await.unwrap();
+    });
+}
+
+#[test]
+fn a_player_whose_network_drops_udp_plays_over_a_websocket() {
+    with_venue(async |up| {
+        let way = without_udp(gates(up).remove(0)).to_string();
+        let mut client = join(up, &[way], &keys::ticket_issuer(&up.config).unwrap()).await.unwrap();
+        let (body, transport) = connected(&mut client).await;
+        assert_eq!(transport, Transport::WebSocket);
+        let acted = act(&client).await;
+        assert!(final_state(&mut client, body, acted).await.last_input().0 > 0);
+        client.leave().await.unwrap();
+    });
+}
+
+#[test]
+fn a_player_with_another_venues_ticket_is_told_so() {
+    with_venue(async |up| {
+        let refused = join(up, &gates(up), &TicketIssuer::from_secret([1; 32])).await.err().unwrap();
+        assert!(matches!(refused, Error::Ended { reason: Reason::BadTicket, .. }), "{refused}");
+    });
+}

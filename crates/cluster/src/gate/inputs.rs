@@ -13,7 +13,7 @@ use crate::message::Submitted;
 
 /// A packet costs far more than its bytes, so an answer waits for the player's next frame if that is due
 /// within this long of the input's arrival. The guard is 50 ms.
-const ANSWER_WITHIN: Duration = Duration::from_millis(30);
+const ANSWER_WITHIN: Duration = Duration::from_millis(35);
 /// On a shared connection the packet's cost is shared too, and there is less to gain by waiting.
 const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(15);
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.

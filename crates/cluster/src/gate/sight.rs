@@ -21,6 +21,8 @@ const FAR_HOLDS_FOR: f32 = 0.04;
 /// some would hold none and the next two, which does not fit a packet. So a frame takes one, and more only
 /// of those that would be older than this by the next frame. The guard is 450 ms.
 const FINAL_SENT_BY: Duration = Duration::from_millis(400);
+/// It also takes one more once there has been one to spare for this many frames, as after a hiccup.
+const CATCH_UP_AFTER: u8 = 15;
 const MOST_FINALS: usize = 4;
 /// A body that is missing from this many whole final ticks in a row has left the venue.
 const GONE_AFTER_TICKS: u8 = 90;
@@ -56,6 +58,8 @@ pub struct Sight {
     /// The serial of the last provisional picture that the player was shown.
     shown: u64,
     pub next_final: Option<Tick>,
+    /// For how many frames in a row a final tick has been left waiting.
+    behind_for: u8,
     missing: u8,
     pub next_cell: u16,
     /// When the next frame is expected.
@@ -136,9 +140,12 @@ impl Show<'_> {
     fn choose_finals(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
         let next_frame = self.now + TICK * self.stride;
         let sight = &mut player.sight;
+        let behind_for = std::mem::take(&mut sight.behind_for);
         for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(MOST_FINALS)) {
             let overdue = self.schedule.start_of(drawn.tick) + FINAL_SENT_BY < next_frame;
-            if nth >= self.stride && !(overdue && draft.affords_more()) {
+            let catch_up = overdue || (nth == self.stride && behind_for >= CATCH_UP_AFTER);
+            if nth >= self.stride && !(catch_up && draft.affords_more()) {
+                sight.behind_for = if nth == self.stride { behind_for.saturating_add(1) } else { 0 };
                 break;
             }
             sight.next_final = Some(drawn.tick.next());

@@ -340,6 +340,8 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
     rig.run(ms(1500));
 
     assert_consecutive(&final_ticks(&rig, 70_000), 88);
+    let (at, last) = rig.scenes(70_000).filter(|(_, scene)| scene.is_final()).last().unwrap();
+    assert!(at.since(SCHEDULE.start_of(last.tick)) < ms(355), "the player has not caught up");
     for (first, (start, ..)) in rig.packets.iter().enumerate() {
         let second = rig.packets[first..].iter().take_while(|(at, ..)| at.since(*start) < ms(1000));
         let bits: usize = second.map(|(_, _, packet)| 8 * (packet.len() + 72)).sum();

@@ -35,7 +35,7 @@ fn an_input_is_answered_within_the_guard_and_mostly_in_a_frames_packet() {
         assert_eq!(answer, Answer::Accepted(tick));
         assert!(answered.since(at) <= ms(38));
     }
-    assert!(rig.packets.len() < 141 + 35, "{}", rig.packets.len());
+    assert!(rig.packets.len() < 141 + 25, "{}", rig.packets.len());
 }
 
 #[test]

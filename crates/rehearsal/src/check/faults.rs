@@ -1,6 +1,7 @@
 //! P4 and P7: which late ticks a fault excuses, and how long each recovery took.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use quayside_cluster::address::Group;
 use quayside_cluster::{Address, Event};
@@ -12,6 +13,9 @@ use super::{Evidence, RECOVERY, millis, overlap};
 use crate::manifest::Strike;
 use crate::report::{Fault, Restart, Ticks, Violations};
 use crate::scenario::Harm;
+
+/// After a lost majority the 2 s are only an aim. But a venue that stays behind has not recovered at all.
+const LONGEST_CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// The times in which less is promised.
 pub struct Troubles<'a> {
@@ -173,7 +177,10 @@ impl<'a> Troubles<'a> {
 
     fn caught_up(&self, outage: &Range<Time>) -> Time {
         let late = self.late_from(outage.start..outage.end + RECOVERY);
-        late.iter().map(|passage| passage.ends).fold(outage.end, Time::max)
+        late.iter()
+            .map(|passage| passage.ends)
+            .fold(outage.end, Time::max)
+            .min(outage.end + LONGEST_CATCHING_UP)
     }
 }
 

@@ -169,7 +169,7 @@ impl Judge {
             percent([wholeness.whole, wholeness.counted])
         });
         let contacts = &walk.contacts;
-        self.always("overlap, p99", "cm", AtMost(8.0), contacts.overlap_cm().p99);
+        self.always("overlap, p99", "cm", AtMost(8.0), contacts.all.centimetres().p99);
         // Cuts run through the densest part of a crowd, so they are a little worse with no seam at all.
         let elsewhere = contacts.within.centimetres().p99.unwrap_or(0.0);
         let name = "overlap along cuts, p99, against 1 cm more than elsewhere";

@@ -4,11 +4,12 @@
 //! and the replay are walked once, a few ticks at a time, so memory does not grow with the inputs.
 
 mod clocks;
-mod crowd;
+mod contacts;
 mod faults;
 mod finality;
 mod guards;
 mod inputs;
+mod islands;
 mod ownership;
 mod players;
 mod rollback;

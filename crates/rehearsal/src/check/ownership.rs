@@ -13,9 +13,16 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Evidence;
 use crate::report::Violations;
 
+/// A body that is in the venue.
+#[derive(Clone, Copy, Default)]
+pub struct Berth {
+    pub lot: LotId,
+    pub joined: Tick,
+}
+
 #[derive(Default)]
 pub struct Ownership {
-    lots: FxHashMap<BodyId, LotId>,
+    berths: FxHashMap<BodyId, Berth>,
     rosters: BTreeMap<LotId, Roster>,
     cast: Cast,
     /// For each tick from 1: its plan, and the size of each lot that has anyone.
@@ -28,8 +35,8 @@ pub struct Ownership {
 }
 
 impl Ownership {
-    pub fn lot_of(&self, body: BodyId) -> Option<LotId> {
-        self.lots.get(&body).copied()
+    pub fn berth(&self, body: BodyId) -> Option<Berth> {
+        self.berths.get(&body).copied()
     }
 
     /// The lots that have anyone in them when a tick is over.
@@ -48,8 +55,8 @@ impl Ownership {
                 "the rosters of tick {tick} are not what joins, handoffs and leaves add up to"
             ));
         }
-        if self.lots.len() != replayed {
-            self.breach(format!("in tick {tick}, {} bodies have a lot, of {replayed}", self.lots.len()));
+        if self.berths.len() != replayed {
+            self.breach(format!("in tick {tick}, {} bodies have a lot, of {replayed}", self.berths.len()));
         }
         if let Some(cast) = &orders.cast {
             self.cast = cast.clone();
@@ -74,8 +81,8 @@ impl Ownership {
         let (tick, mut named) = (orders.tick, FxHashSet::default());
         for (body, from, to) in handoffs.chain(joins).chain(leaves) {
             let reused = from.is_none() && self.stays.contains_key(&body);
-            if !named.insert(body) || self.lot_of(body) != from || reused {
-                let now = self.lot_of(body);
+            let now = self.berth(body).map(|berth| berth.lot);
+            if !named.insert(body) || now != from || reused {
                 self.breach(format!(
                     "tick {tick} moves body {body} from {from:?} to {to:?}, but it is in {now:?}"
                 ));
@@ -85,12 +92,13 @@ impl Ownership {
     }
 
     fn shift(&mut self, tick: Tick, body: BodyId, to: Option<LotId>) {
-        if let Some(roster) = self.lots.remove(&body).and_then(|lot| self.rosters.get_mut(&lot)) {
+        if let Some(roster) = self.berths.remove(&body).and_then(|it| self.rosters.get_mut(&it.lot)) {
             *roster = *roster - body;
         }
-        self.stays.entry(body).or_insert((tick, None)).1 = to.is_none().then_some(tick);
+        let (joined, left) = self.stays.entry(body).or_insert((tick, None));
+        *left = to.is_none().then_some(tick);
         if let Some(lot) = to {
-            self.lots.insert(body, lot);
+            self.berths.insert(body, Berth { lot, joined: *joined });
             let roster = self.rosters.entry(lot).or_default();
             *roster = *roster + body;
         }

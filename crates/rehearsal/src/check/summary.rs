@@ -42,7 +42,7 @@ pub fn report(evidence: &Evidence) -> Report {
         final_age_ms: (&bots.final_age_ms).into(),
         kbit_per_player: (&bots.kbit).into(),
         correction_cm: (&bots.correction_cm).into(),
-        overlap_cm: walk.contacts.overlap_cm(),
+        overlap_cm: walk.contacts.all.centimetres(),
         rollback,
         islands: walk.islands.figures(),
         faults: troubles.faults(&mut violations),

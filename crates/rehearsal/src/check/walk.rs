@@ -1,18 +1,19 @@
 //! One pass over the log and its replay. One thread steps; the others look at what it has stepped.
 
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
 
-use quayside_cluster::control::LotId;
 use quayside_server::archive::Entry;
 use quayside_wire::{Schedule, Time};
 use quayside_world::{Body, BodyId, Digest, Ground, Tick, Touch, Venue};
 use rayon::prelude::*;
 
 use super::Evidence;
-use super::crowd::{Contacts, IslandWatch};
+use super::contacts::Contacts;
 use super::inputs::InputAudit;
-use super::ownership::Ownership;
+use super::islands::IslandWatch;
+use super::ownership::{Berth, Ownership};
 use super::views::{Sightings, ViewAudit};
 use crate::replay::{self, Options, Outcome, ReplayError, Step};
 
@@ -32,8 +33,8 @@ pub struct Frame {
 pub struct State {
     /// By id.
     pub bodies: Vec<Body>,
-    /// The lot of each, by the log.
-    pub lots: Vec<LotId>,
+    /// Of each body, by the log.
+    pub berths: Vec<Berth>,
     pub venue: Arc<(Venue, Ground)>,
 }
 
@@ -56,56 +57,72 @@ pub struct Walk<'a> {
     pub sightings: Sightings,
 }
 
+/// What has to be followed in step with the replay, because the frames are made from it.
+struct Framer {
+    digests: Vec<Digest>,
+    calendar: Calendar,
+    ownership: Ownership,
+    state: Arc<State>,
+}
+
 pub fn walk(evidence: &Evidence) -> Walk<'_> {
-    let (mut digests, mut calendar, mut ownership) = (Vec::new(), Calendar::default(), Ownership::default());
     let (mut inputs, mut islands) = (InputAudit::new(&evidence.record), IslandWatch::new(evidence));
     let (mut contacts, mut sightings) = (Contacts::default(), Sightings::default());
     let (views, measured) = (ViewAudit::new(&evidence.record), evidence.after_warmup());
-    let mut state =
-        Arc::new(State { bodies: Vec::new(), lots: Vec::new(), venue: ground(&evidence.scenario.venue) });
+    let look = |frame: &Frame| (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame));
 
     let (sender, frames) = mpsc::sync_channel(BATCH);
-    let step = |sender: &mpsc::SyncSender<Frame>| {
-        replay::replay(&evidence.history, Options::default(), |Step { entry, touches, world }| {
-            digests.push(world.digest());
-            calendar.schedules.extend(entry.orders.schedule.map(|schedule| (world.tick(), schedule)));
-            ownership.follow(&entry.orders, world.bodies().len());
-            let venue = entry.orders.venue.as_ref().map_or_else(|| state.venue.clone(), ground);
-            let lots =
-                world.bodies().iter().map(|body| ownership.lot_of(body.id).unwrap_or_default()).collect();
-            let after = Arc::new(State { bodies: world.bodies().to_vec(), lots, venue });
-            let (before, starts) =
-                (std::mem::replace(&mut state, after.clone()), calendar.start_of(world.tick()));
-            sender.send(Frame { entry, starts, before, after, touches }).expect("the frames are all taken");
-        })
-    };
-    let replay = std::thread::scope(|scope| {
-        let stepper = scope.spawn(move || { step }(&sender));
-        loop {
-            let batch = Vec::from_iter(frames.iter().take(BATCH));
-            if batch.is_empty() {
-                break stepper.join().expect("the replay does not panic");
-            }
+    let (replay, Framer { digests, mut calendar, ownership, .. }) = std::thread::scope(|scope| {
+        let stepper = scope.spawn(move || Framer::run(evidence, &sender));
+        let batches = std::iter::repeat_with(|| Vec::from_iter(frames.iter().take(BATCH)));
+        for batch in batches.take_while(|batch| !batch.is_empty()) {
             rayon::scope(|tasks| {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
-                let look = |frame: &Frame| {
-                    (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame))
-                };
                 for (more_contacts, more_sightings) in batch.par_iter().map(look).collect::<Vec<_>>() {
                     contacts.join(more_contacts);
                     sightings.join(more_sightings);
                 }
             });
         }
+        stepper.join().expect("the replay does not panic")
     });
     if calendar.schedules.is_empty() {
         // Nothing was archived. That fails the run, and the gates' word will do for showing how.
-        calendar
-            .schedules
-            .extend(evidence.record.schedules.iter().map(|&schedule| (schedule.tick, schedule)));
+        calendar.schedules = evidence.record.schedules.iter().map(|&it| (it.tick, it)).collect();
     }
     Walk { replay, digests, calendar, ownership, inputs, islands, contacts, sightings }
+}
+
+impl Framer {
+    fn run(evidence: &Evidence, frames: &SyncSender<Frame>) -> (Result<Outcome, ReplayError>, Framer) {
+        let state = Arc::new(State {
+            bodies: Vec::new(),
+            berths: Vec::new(),
+            venue: ground(&evidence.scenario.venue),
+        });
+        let (digests, calendar, ownership) = Default::default();
+        let mut framer = Framer { digests, calendar, ownership, state };
+        let pass_on = |step: Step| frames.send(framer.frame(step)).expect("the frames are all taken");
+        (replay::replay(&evidence.history, Options::default(), pass_on), framer)
+    }
+
+    fn frame(&mut self, Step { entry, touches, world }: Step) -> Frame {
+        self.digests.push(world.digest());
+        self.calendar.schedules.extend(entry.orders.schedule.map(|schedule| (world.tick(), schedule)));
+        self.ownership.follow(&entry.orders, world.bodies().len());
+        let after = Arc::new(State {
+            bodies: world.bodies().to_vec(),
+            berths: world
+                .bodies()
+                .iter()
+                .map(|body| self.ownership.berth(body.id).unwrap_or_default())
+                .collect(),
+            venue: entry.orders.venue.as_ref().map_or_else(|| self.state.venue.clone(), ground),
+        });
+        let before = std::mem::replace(&mut self.state, after.clone());
+        Frame { entry, starts: self.calendar.start_of(world.tick()), before, after, touches }
+    }
 }
 
 fn ground(venue: &Venue) -> Arc<(Venue, Ground)> {

@@ -53,7 +53,7 @@ fn fields(body: &Body) -> Vec<String> {
             _ => fields.push(line.to_owned()),
         }
     }
-    fields.iter().map(|field| field.trim_end_matches(',').to_owned()).collect()
+    fields.iter().map(|field| field.trim_end_matches(',').replace(",]", "]")).collect()
 }
 
 impl fmt::Display for Difference {

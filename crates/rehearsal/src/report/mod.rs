@@ -3,17 +3,20 @@
 mod chart;
 mod html;
 mod plots;
+mod spread;
 mod terminal;
+mod violations;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fmt, fs};
 
 use quayside_world::{Tick, Venue};
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
-use crate::record::Samples;
 use crate::replay::Outcome;
+pub use spread::Spread;
+pub use violations::Violations;
 
 /// A figure that was not measured is `None`.
 #[derive(Clone, Debug, Serialize)]
@@ -61,21 +64,6 @@ pub enum Verdict {
     Pass,
     Fail,
     Void,
-}
-
-/// Breaches of P1 to P11. All are counted, and the first few of each described.
-#[derive(Clone, Debug, Default)]
-pub struct Violations {
-    counts: [u64; 11],
-    examples: [Vec<String>; 11],
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Spread {
-    pub p50: Option<f64>,
-    pub p99: Option<f64>,
-    pub p999: Option<f64>,
-    pub max: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -264,73 +252,6 @@ impl Stage {
 
     pub fn name(self) -> &'static str {
         ["sealed", "stepped", "announced", "heard"][self as usize]
-    }
-}
-
-impl Violations {
-    const EXAMPLES: usize = 5;
-
-    /// Counts `times` breaches of a promise, given by its number.
-    pub fn note(&mut self, promise: usize, times: u64, example: impl FnOnce() -> String) {
-        self.counts[promise - 1] += times;
-        if times > 0 && self.examples[promise - 1].len() < Violations::EXAMPLES {
-            self.examples[promise - 1].push(example());
-        }
-    }
-
-    pub fn join(&mut self, other: Violations) {
-        for (at, examples) in other.examples.into_iter().enumerate() {
-            self.counts[at] += other.counts[at];
-            self.examples[at].extend(examples);
-            self.examples[at].truncate(Violations::EXAMPLES);
-        }
-    }
-
-    pub fn count(&self, promise: usize) -> u64 {
-        self.counts[promise - 1]
-    }
-
-    /// Each promise that was broken: its number, how often, and examples.
-    pub fn broken(&self) -> impl Iterator<Item = (usize, u64, &[String])> {
-        let all = (1..).zip(self.counts).zip(&self.examples);
-        all.map(|((promise, count), examples)| (promise, count, &examples[..]))
-            .filter(|&(_, count, _)| count > 0)
-    }
-}
-
-impl Serialize for Violations {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_map((1..).zip(self.counts).map(|(promise, count)| (format!("P{promise}"), count)))
-    }
-}
-
-impl Spread {
-    /// Of values in rising order, each with how often it occurred.
-    pub fn of_counts(counts: impl Iterator<Item = (f64, u64)>) -> Spread {
-        let counts = Vec::from_iter(counts);
-        let total: u64 = counts.iter().map(|&(_, count)| count).sum();
-        let at = |share: f64| {
-            let (rank, mut seen) = (((share * total as f64).ceil() as u64).max(1), 0);
-            counts.iter().find_map(|&(value, count)| {
-                seen += count;
-                (seen >= rank).then_some(value)
-            })
-        };
-        Spread { p50: at(0.5), p99: at(0.99), p999: at(0.999), max: at(1.0) }
-    }
-}
-
-impl FromIterator<f64> for Spread {
-    fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Spread {
-        let mut values = Vec::from_iter(values);
-        values.sort_by(f64::total_cmp);
-        Spread::of_counts(values.into_iter().map(|value| (value, 1)))
-    }
-}
-
-impl From<&Samples> for Spread {
-    fn from(samples: &Samples) -> Spread {
-        Spread::of_counts(samples.buckets())
     }
 }
 

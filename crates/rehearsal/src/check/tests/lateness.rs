@@ -85,6 +85,16 @@ fn after_a_lost_majority_recovery_runs_from_its_return_and_is_only_an_aim() {
 }
 
 #[test]
+fn a_venue_that_stays_behind_after_a_lost_majority_fails() {
+    let mut show = Show::flawless();
+    show.strike(Harm::Kill, &[replica(0), replica(1)], 0.5, 1.0);
+    for gate in GATES {
+        show.events(gate)[15..].iter_mut().for_each(|it| it.at = it.at + Duration::from_millis(500));
+    }
+    assert_breaks(&show, &[4]);
+}
+
+#[test]
 fn restarting_the_schedule_hides_no_outage_and_needs_a_lost_majority() {
     for (victims, broken) in [(&[replica(0), replica(1)][..], &[][..]), (&[replica(0)], &[4])] {
         let mut show = Show::flawless();

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use quayside_cluster::Event;
 use quayside_cluster::control::{Handoff, LotId};
+use quayside_server::recorder::Recorded;
 use quayside_world::{BodyId, Input, InputNumber, Intent, StateSum, Tick};
 
 use crate::record::{FinalViews, Tally, ViewMark};
 use crate::replay::{Options, replay};
 use crate::report::Verdict;
-use show::{GATES, HANDOFF, SIMS, Show};
+use show::{GATES, HANDOFF, SIMS, Show, time};
 
 /// In the log, this is tick 150, which has an input of every body.
 const AT: usize = 149;
@@ -148,6 +149,30 @@ fn an_island_that_stays_on_two_nodes_misses_its_guard() {
     });
     let report = show.check();
     assert!(report.verdict == Verdict::Fail && report.islands.whole_share < Some(0.95), "{report}");
+}
+
+#[test]
+fn late_inputs_add_up_over_lots_and_a_second_pass_in_a_frame_misses_its_guard() {
+    let mut show = Show::flawless();
+    for (lot, passes, verdict) in [(0, 1, Verdict::Pass), (1, 1, Verdict::Pass), (1, 2, Verdict::Fail)] {
+        let late_inputs = vec![50, 1, 0, 0, 0, 2, 30, 400];
+        let event = Event::RolledBack {
+            frame: Tick(150),
+            lot: LotId(lot),
+            depth: 8,
+            late_inputs,
+            stepped: 1,
+            skipped: 0,
+        };
+        show.events(SIMS[usize::from(lot)]).push(Recorded { at: time(5.0), venue_time: time(5.0), event });
+        let report = show.check();
+        assert_eq!((report.rollback.passes_per_frame_max, report.verdict), (Some(passes), verdict));
+    }
+    let rollback = show.check().rollback;
+    assert_eq!(
+        (rollback.late_inputs_per_tick.max, rollback.six_ticks_late_per_tick.max),
+        (Some(1299.0), Some(1290.0))
+    );
 }
 
 #[test]

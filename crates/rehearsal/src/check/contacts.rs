@@ -1,0 +1,136 @@
+//! Whether the replayed bodies stayed solid.
+
+use quayside_world::{Body, MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE, passed_through};
+
+use super::walk::Frame;
+use crate::report::Spread;
+
+/// How deep bodies were in each other, and who went through what.
+#[derive(Default)]
+pub struct Contacts {
+    pub all: Depths,
+    /// Of pairs in one lot, and of pairs across a cut. Newcomers are left out of both: they land among
+    /// others whatever their lot, which says nothing about cuts.
+    pub within: Depths,
+    pub across: Depths,
+    pub trespasses: u64,
+    pub first_trespass: Option<String>,
+}
+
+/// Counts by tenths of a millimetre, rounded up.
+#[derive(Default)]
+pub struct Depths(Vec<u64>);
+
+impl Contacts {
+    /// Overlap is counted only if the tick is `measured`. Trespass always is.
+    pub fn of(frame: &Frame, measured: bool) -> Contacts {
+        let (mut contacts, tick, ground) = (Contacts::default(), frame.tick(), &frame.before.venue.1);
+        for touch in frame.touches.iter().filter(|_| measured) {
+            let [a, b] = [touch.a, touch.b].map(|index| frame.before.berths[index as usize]);
+            contacts.all.add(touch.depth);
+            if tick.since(a.joined.max(b.joined)) > TICKS_PER_SECOND {
+                if a.lot == b.lot { &mut contacts.within } else { &mut contacts.across }.add(touch.depth);
+            }
+        }
+        let moves = frame.before.bodies.iter().filter_map(|old| Some((old, frame.after.body(old.id)?)));
+        let mut moves = Vec::from_iter(moves);
+        for &(old, new) in &moves {
+            if ground.crossed(old, new) || ground.depth_in_solid(new) > new.radius() {
+                contacts.trespass(|| format!("body {} went into a wall or the floor in tick {tick}", old.id));
+            }
+        }
+        near_pairs(&mut moves, |(old_a, new_a), (old_b, new_b)| {
+            if passed_through([old_a, old_b], [new_a, new_b]) {
+                contacts
+                    .trespass(|| format!("body {} went through body {} in tick {tick}", old_a.id, old_b.id));
+            }
+        });
+        contacts
+    }
+
+    fn trespass(&mut self, what: impl FnOnce() -> String) {
+        self.trespasses += 1;
+        self.first_trespass.get_or_insert_with(what);
+    }
+
+    pub fn join(&mut self, other: Contacts) {
+        self.all.join(&other.all);
+        self.within.join(&other.within);
+        self.across.join(&other.across);
+        self.trespasses += other.trespasses;
+        self.first_trespass = self.first_trespass.take().or(other.first_trespass);
+    }
+}
+
+/// Visits every pair that was near enough to change sides in one tick, and some that were not.
+fn near_pairs<'a>(
+    moves: &mut [(&'a Body, &'a Body)],
+    mut visit: impl FnMut((&'a Body, &'a Body), (&'a Body, &'a Body)),
+) {
+    const NEAR: i32 = 3 * MAX_MOVE;
+    let key = |(old, _): &(&Body, &Body)| (old.place().y.div_euclid(NEAR), old.place().x);
+    moves.sort_by_cached_key(key);
+    let mut row_above = 0;
+    for (at, mover) in moves.iter().enumerate() {
+        let (row, x) = key(mover);
+        row_above += moves[row_above..].iter().take_while(|other| key(other) < (row + 1, x - NEAR)).count();
+        let beside = moves[at + 1..].iter().take_while(|other| key(other) <= (row, x + NEAR));
+        let above = moves[row_above..].iter().take_while(|other| key(other) <= (row + 1, x + NEAR));
+        beside.chain(above).for_each(|other| visit(*mover, *other));
+    }
+}
+
+impl Depths {
+    fn add(&mut self, units: i32) {
+        let at = (units.max(0) as usize * 10_000).div_ceil(UNITS_PER_METRE as usize);
+        self.0.resize(self.0.len().max(at + 1), 0);
+        self.0[at] += 1;
+    }
+
+    fn join(&mut self, other: &Depths) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours += theirs);
+    }
+
+    pub fn centimetres(&self) -> Spread {
+        Spread::of_counts(self.0.iter().enumerate().map(|(at, &count)| (at as f64 / 100.0, count)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quayside_server::archive::Entry;
+    use quayside_world::{BodyId, Ground, Place, Venue};
+
+    use super::*;
+    use crate::check::walk::State;
+
+    fn trespasses(before: &[[f64; 2]], after: &[[f64; 2]]) -> u64 {
+        let state = |places: &[[f64; 2]]| {
+            let body = |(id, &[x, y]): (u32, &[f64; 2])| Body::arrive(BodyId(id), Place::from_metres(x, y));
+            let venue = Arc::new((Venue::plaza(), Ground::new(&Venue::plaza())));
+            Arc::new(State { bodies: (0..).zip(places).map(body).collect(), berths: Vec::new(), venue })
+        };
+        let (entry, starts) = (Entry { orders: Arc::default(), inputs: Vec::new() }, Default::default());
+        let frame = Frame { entry, starts, before: state(before), after: state(after), touches: Vec::new() };
+        Contacts::of(&frame, true).trespasses
+    }
+
+    #[test]
+    fn bodies_that_swap_places_are_caught_wherever_they_stand_and_whichever_way() {
+        for step in 0..500 {
+            let (middle, angle) = (50.0 + 0.013 * f64::from(step), f64::from(step));
+            let at = |metres: f64| [middle + metres * angle.cos(), middle + metres * angle.sin()];
+            assert_eq!(trespasses(&[at(-0.18), at(0.18)], &[at(0.02), at(-0.02)]), 1);
+            assert_eq!(trespasses(&[at(-0.3), at(0.3)], &[at(-0.18), at(0.18)]), 0);
+        }
+    }
+
+    #[test]
+    fn a_body_that_gets_into_the_stage_is_caught() {
+        assert_eq!(trespasses(&[[100.0, 10.15]], &[[100.0, 9.97]]), 1);
+        assert_eq!(trespasses(&[[100.0, 10.4]], &[[100.0, 10.22]]), 0);
+    }
+}

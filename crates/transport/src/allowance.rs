@@ -118,7 +118,7 @@ pub struct Slice(Instant);
 
 impl Turn {
     pub fn for_reading(self) -> Slice {
-        Slice::of(self.elsewhere, 2, 15)
+        Slice::of(self.elsewhere, 2, 10)
     }
 
     /// A handshake costs as much as fifty packets, and a crowd may want one each at the same moment.

@@ -5,6 +5,11 @@ use std::time::Duration;
 
 use quayside_wire::{Pong, Time};
 
+/// A player who is nearer than this, one way, always stamps the tick in which they act.
+const NEAR: Duration = Duration::from_millis(250);
+/// For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
+const FAR_AFTER: Duration = Duration::from_millis(700);
+
 /// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
 /// offset between them, and `down` is the way back minus it.
 #[derive(Clone, Copy, Debug)]
@@ -23,8 +28,8 @@ impl Sample {
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
     offset: i64,
-    /// The path is at least this long one way, even if every sample was unlucky.
-    pub surely_beyond: Duration,
+    /// Whether the path is beyond doubt longer than [`NEAR`].
+    pub is_far: bool,
     /// Hardly any packet takes longer than this to the gate.
     pub longest_way_up: Duration,
     pub round_trip: Duration,
@@ -41,13 +46,16 @@ pub struct Clock {
     samples: VecDeque<Sample>,
     /// How many of the latest samples were taken since the path last changed.
     on_this_path: usize,
+    first_heard: Option<Duration>,
+    far_since: Option<Duration>,
     estimate: Option<Estimate>,
 }
 
 impl Clock {
     const KEPT: usize = 16;
-    /// Before the first estimate. One sample says nothing of jitter.
-    const FEWEST: usize = 3;
+    /// For how long pongs are heard before the first estimate. The first few may have waited for the
+    /// handshake, and would put the clock ahead.
+    const FIRST_AFTER: Duration = Duration::from_millis(150);
     /// With fewer samples than this, ping quickly.
     const ENOUGH: usize = 8;
     /// This many samples in a row that are unlike the others mean a new path, not jitter.
@@ -62,7 +70,8 @@ impl Clock {
     }
 
     pub fn is_settled(&self) -> bool {
-        self.on_this_path >= Self::ENOUGH
+        let in_doubt = self.far_since.is_some() && !self.estimate.is_some_and(|path| path.is_far);
+        self.on_this_path >= Self::ENOUGH && !in_doubt
     }
 
     /// `pong.echo` is when the ping was sent, on the same clock as `now`.
@@ -82,8 +91,14 @@ impl Clock {
         if self.path_has_changed() {
             self.on_this_path = Self::NEW_PATH_AFTER;
         }
-        if self.estimate.is_some() || self.samples.len() >= Self::FEWEST {
-            self.estimate = Some(self.reckon());
+        let mut estimate = self.reckon();
+        self.far_since = estimate.is_far.then(|| self.far_since.unwrap_or(now));
+        estimate.is_far = self.far_since.is_some_and(|since| now >= since + FAR_AFTER);
+        // A newcomer who may be far waits to be sure, or their first inputs would all be late.
+        let sure = estimate.is_far == self.far_since.is_some();
+        let heard_enough = now >= *self.first_heard.get_or_insert(now) + Self::FIRST_AFTER;
+        if self.estimate.is_some() || (sure && heard_enough) {
+            self.estimate = Some(estimate);
         }
     }
 
@@ -119,10 +134,14 @@ impl Clock {
         let unseen = 2 * jitter / count as i64;
         let one_way = (ups[0] + offset + least(&mut self.path().map(|it| it.down))) / 2;
 
+        // It takes more to become far than to stay so.
+        let doubt =
+            jitter.min(if self.estimate.is_some_and(|path| path.is_far) { unseen } else { 2 * unseen });
+
         let span = |micros: i64| Duration::from_micros(micros.max(0) as u64);
         Estimate {
             offset,
-            surely_beyond: span(one_way - jitter.min(2 * unseen)),
+            is_far: span(one_way - doubt) >= NEAR,
             longest_way_up: span(ups[0] + seen + unseen),
             round_trip: span(2 * (one_way + seen)),
         }

@@ -9,8 +9,6 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 use super::NEVER;
 use super::clock::Estimate;
 
-/// A player who is nearer than this always stamps the tick in which they act.
-const NEAR: Duration = Duration::from_millis(250);
 /// The least time between an input and its repeat. Sooner, and both would often be lost together.
 const REPEAT_GAP: Duration = Duration::from_millis(5);
 /// For the client's own loop, between a packet being due and leaving.
@@ -163,7 +161,7 @@ impl Inputs {
 
 /// The first tick whose window a far player can reach, with one repeat in case the input is lost.
 fn first_tick_in_reach(time: Time, schedule: Schedule, path: &Estimate) -> Tick {
-    if path.surely_beyond < NEAR {
+    if !path.is_far {
         return Tick(0);
     }
     let arrives = time + REPEAT_GAP + SLOTH + path.longest_way_up;

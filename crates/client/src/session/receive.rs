@@ -80,6 +80,9 @@ impl Session {
             }
             Down::Pong(pong) => {
                 self.clock.learn(now, &pong);
+                if !self.clock.is_settled() {
+                    self.hurry_ping(now);
+                }
                 self.on_terms(pong.terms);
                 if greeting {
                     self.watch.on_first_word(now);
@@ -134,9 +137,13 @@ impl Session {
         }
         if matches!(answer, Answer::Refused(Refusal::Late | Refusal::Early)) {
             // The path or a clock may have changed.
-            self.ping_due = self.ping_due.min(now + HURRIED_PING_EVERY);
+            self.hurry_ping(now);
         }
         tell(Event::Answered { input, answer });
+    }
+
+    fn hurry_ping(&mut self, now: Duration) {
+        self.ping_due = self.ping_due.min(now + HURRIED_PING_EVERY);
     }
 
     fn on_terms(&mut self, terms: Terms) {

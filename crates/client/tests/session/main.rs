@@ -164,3 +164,17 @@ fn a_player_who_leaves_first_learns_every_answer() {
         stage.assert_each_input_was_answered_once_as_logged();
     }
 }
+
+#[test]
+fn a_hiccup_does_not_make_a_near_player_far() {
+    for (seed, at_ms) in (0..300).zip([0, 150, 400, 5_000].into_iter().cycle()) {
+        let mut stage = Stage::arriving(seed, usual(240));
+        stage.play(ms(at_ms), 30);
+        for _ in 0..5 {
+            stage.held_until = stage.now + ms(200 + seed * 3);
+            stage.play(seconds(3), 30);
+        }
+        assert!(stage.late_share(0) > 0.0);
+        assert!(stage.acted.iter().all(|acted| acted.lead == 0), "seed {seed}");
+    }
+}

@@ -45,6 +45,8 @@ pub struct Stage {
     pub session: Session,
     pub now: Duration,
     pub link: Link,
+    /// Nothing is delivered before this, as when a process at either end is not run.
+    pub held_until: Duration,
     pub ailment: Option<Ailment>,
     /// Every gate is as the ailment says.
     pub outage: bool,
@@ -63,11 +65,12 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn joined(seed: u64, link: Link) -> Stage {
-        let mut stage = Stage {
+    pub fn arriving(seed: u64, link: Link) -> Stage {
+        Stage {
             session: Session::new("ticket"),
             now: ms(seed % 1_000),
             link,
+            held_until: Duration::ZERO,
             ailment: None,
             outage: false,
             epoch: EPOCH,
@@ -81,7 +84,11 @@ impl Stage {
             random: fastrand::Rng::with_seed(seed),
             flying: BTreeMap::new(),
             seated: false,
-        };
+        }
+    }
+
+    pub fn joined(seed: u64, link: Link) -> Stage {
+        let mut stage = Stage::arriving(seed, link);
         while stage.session.body().is_none() {
             stage.play(ms(1), 0);
         }
@@ -96,7 +103,9 @@ impl Stage {
     pub fn play(&mut self, span: Duration, per_second: u32) {
         for _ in 0..span.as_millis() {
             self.now += ms(1);
-            while let Some(packet) = self.flying.first_entry().filter(|packet| packet.key().0 <= self.now) {
+            while let Some(packet) =
+                self.flying.first_entry().filter(|packet| packet.key().0.max(self.held_until) <= self.now)
+            {
                 match packet.remove() {
                     (_, gate, _) if gate != self.gates_used => {}
                     (Way::Up, _, packet) => self.serve(&packet),

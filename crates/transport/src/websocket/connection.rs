@@ -1,6 +1,7 @@
 //! One TCP connection, from its first byte to its last.
 
 use std::io::{self, Read, Write};
+use std::net::Shutdown;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,8 @@ use crate::{Ending, Event, MAX_WEBSOCKET_BYTES};
 const DEAF_AFTER: Duration = Duration::from_secs(5);
 /// How long last words are given to arrive. Closing a socket with bytes unread would wipe them out.
 const LINGER: Duration = Duration::from_secs(1);
+/// Whoever reads a page shows no ticket, so they must not be able to stay for ever by reading slowly.
+const PAGE_WITHIN: Duration = Duration::from_secs(30);
 /// What may wait beyond the allowance, for bursts. Only a peer that pings and does not read gets past it.
 const MOST_UNSENT_BEYOND_ALLOWANCE: usize = 4 * MAX_WEBSOCKET_BYTES;
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -125,6 +128,9 @@ impl Connection {
         match (self.full_since, &self.phase) {
             (Some(since), _) if now >= since + DEAF_AFTER => Err(Ending::because("the peer stopped reading")),
             (None, Phase::Lingering { since }) if now >= *since + LINGER => Err(Ending::because("closed")),
+            (_, Phase::Lingering { since }) if now >= *since + PAGE_WITHIN => {
+                Err(Ending::because("too slow"))
+            }
             _ => Ok(()),
         }
     }
@@ -258,6 +264,10 @@ impl Connection {
             false if self.pipe.unsent() < before => Some(now),
             false => self.full_since.or(Some(now)),
         };
+        if self.is_lingering() && self.full_since.is_none() {
+            // The peer may have gone already.
+            let _ = self.pipe.socket.shutdown(Shutdown::Write);
+        }
         Ok(())
     }
 

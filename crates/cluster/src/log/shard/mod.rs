@@ -7,6 +7,8 @@ mod desk;
 mod ledger;
 mod recent;
 mod state;
+#[cfg(test)]
+mod trial;
 
 use std::time::Duration;
 

@@ -68,7 +68,7 @@ impl Performance {
     /// `progress` is shown the record so far, once a second.
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
         let (clock, cast) = (Clock::start(), self.cast());
-        let scribe = Scribe::new(self.blank_record(cast.len()), self.scenario.players());
+        let scribe = Scribe::new(self.blank_record(cast.len()));
         thread::scope(|scope| {
             let spawn = |cast| {
                 let scribe = scribe.clone();

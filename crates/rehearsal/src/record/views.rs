@@ -13,7 +13,7 @@ pub(crate) const fn mix(word: u64) -> u64 {
     word ^ (word >> 31)
 }
 
-/// A body's id in the upper half, and a hash of its view in the lower. Never zero, and always even.
+/// A body's id in the upper half, and a hash of its view in the lower. It is always even.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ViewMark(pub u64);
 
@@ -23,7 +23,11 @@ impl ViewMark {
         let place = u64::from(view.x) | u64::from(view.y) << 24;
         let hash = mix(place | u64::from(view.z) << 48 | u64::from(view.facing) << 56) >> 32;
         // The pose has no room in that word, so it turns eight bits of the hash.
-        ViewMark(u64::from(body.0) << 32 | (hash ^ u64::from(view.pose) << 8) & !0b11 | 0b10)
+        ViewMark::from_halves(body, (hash as u32 ^ u32::from(view.pose) << 8) & !1)
+    }
+
+    pub fn from_halves(body: BodyId, hash: u32) -> ViewMark {
+        ViewMark(u64::from(body.0) << 32 | u64::from(hash))
     }
 
     pub fn body(self) -> BodyId {
@@ -42,13 +46,15 @@ pub struct FinalViews {
 impl FinalViews {
     /// Each body may come once.
     pub fn of(tick: Tick, marks: impl IntoIterator<Item = ViewMark>) -> FinalViews {
-        let mut views = FinalViews { tick, bodies: RoaringBitmap::new(), sum: 0 };
+        let (mut bodies, mut sum) = (Vec::new(), 0u64);
         for mark in marks {
-            views.bodies.insert(mark.body().0);
-            views.sum = views.sum.wrapping_add(mix(mark.0));
+            bodies.push(mark.body().0);
+            sum = sum.wrapping_add(mix(mark.0));
         }
-        views.bodies.optimize();
-        views
+        bodies.sort_unstable();
+        let mut bodies = RoaringBitmap::from_sorted_iter(bodies).expect("each body comes once");
+        bodies.optimize();
+        FinalViews { tick, bodies, sum }
     }
 
     /// Whether players got exactly the true views. `truth` gives none for a body that is not in the tick.

@@ -1,119 +1,128 @@
 //! Compares every final view that any bot of the process gets with every other copy of it, and folds one
 //! copy of each into the record.
 //!
-//! A body is shown to about 31 players in each tick. The first copy claims a slot in the tick's table, and
-//! the others only read it, so threads share the table without a lock.
+//! A body is shown to about 31 players in each tick, nearly all on one thread. So each thread compares its
+//! own copies first, in a table that fits its cache, and hands on one of each.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
 use quayside_wire::{Time, View};
-use quayside_world::{Digest, Tick};
+use quayside_world::{BodyId, Digest, Tick};
+use rustc_hash::FxHashMap;
 
 use super::Scribe;
-use crate::record::{Announced, BreachKind, FinalViews, ViewMark, mix};
+use crate::record::{Announced, BreachKind, FinalViews, ViewMark};
 
 /// How many ticks a thread keeps open. A view that comes later opens its tick again, which is only slower.
-const OPEN_TICKS: usize = 8;
-const MOST_PROBES: u64 = 64;
-/// A bit that no mark has. In a slot it says that the body's own player got the view.
-const OWN: u64 = 1;
+const OPEN_TICKS: usize = 4;
+/// A bit that no mark has. It says that the body's own player got the view.
+const OWN: u32 = 1;
 
-#[derive(Debug)]
-pub struct OpenTicks {
-    tables: Mutex<BTreeMap<Tick, Weak<Table>>>,
-    slots: usize,
-    strangers_stride: u64,
-}
+/// The lower half of each body's mark.
+#[derive(Debug, Default)]
+struct Marks(FxHashMap<BodyId, u32>);
 
-impl OpenTicks {
-    pub fn new(crowd: u32, strangers_stride: u32) -> OpenTicks {
-        let slots = (crowd as usize * 3 / 2 + 256).next_power_of_two();
-        OpenTicks { tables: Mutex::default(), slots, strangers_stride: strangers_stride.into() }
+impl Marks {
+    /// Whether it agrees with the copy that came first.
+    #[inline]
+    fn compare(&mut self, body: BodyId, mark: u32) -> bool {
+        let first = self.0.entry(body).or_insert(mark);
+        *first |= mark & OWN;
+        *first == mark | *first & OWN
     }
 }
 
-/// Writes itself to the record when the last thread lets go of it.
+/// The ticks that any thread has open.
+#[derive(Debug, Default)]
+pub struct OpenTicks(Mutex<BTreeMap<Tick, Weak<Pool>>>);
+
+/// All threads' marks of one tick. It writes itself to the record when the last of them lets go.
 #[derive(Debug)]
-struct Table {
+struct Pool {
     scribe: Arc<Scribe>,
     tick: Tick,
-    slots: Box<[AtomicU64]>,
+    marks: Mutex<Marks>,
 }
 
-impl Table {
-    fn open(scribe: &Arc<Scribe>, tick: Tick) -> Arc<Table> {
-        let mut tables = scribe.open_ticks.tables.lock().expect("no bot has panicked");
-        tables.retain(|_, table| table.strong_count() > 0);
-        tables.get(&tick).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let slots = (0..scribe.open_ticks.slots).map(|_| AtomicU64::new(0)).collect();
-            let table = Arc::new(Table { scribe: scribe.clone(), tick, slots });
-            tables.insert(tick, Arc::downgrade(&table));
-            table
+impl Pool {
+    fn open(scribe: &Arc<Scribe>, tick: Tick) -> Arc<Pool> {
+        let mut pools = scribe.open_ticks.0.lock().expect("no bot has panicked");
+        pools.retain(|_, pool| pool.strong_count() > 0);
+        pools.get(&tick).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let pool = Arc::new(Pool { scribe: scribe.clone(), tick, marks: Mutex::default() });
+            pools.insert(tick, Arc::downgrade(&pool));
+            pool
         })
     }
 
-    /// Whether it agrees with the copy that came first. Ids are mostly dense, so the id itself is the first
-    /// probe, and the walk after a collision takes long strides to get out of a full stretch.
-    #[inline]
-    fn compare(&self, mark: ViewMark, own: bool) -> bool {
-        let body = u64::from(mark.body().0);
-        let mut index = body;
-        for _ in 0..MOST_PROBES {
-            let slot = &self.slots[index as usize & (self.slots.len() - 1)];
-            let mut held = slot.load(Relaxed);
-            if held == 0 {
-                held = slot.compare_exchange(0, mark.0, Relaxed, Relaxed).err().unwrap_or(mark.0);
-            }
-            if ViewMark(held).body() == mark.body() {
-                if own {
-                    slot.fetch_or(OWN, Relaxed);
-                }
-                return held & !OWN == mark.0;
-            }
-            index = index.wrapping_add(mix(body) | 1);
-        }
-        self.scribe.record().final_views.push(FinalViews::of(self.tick, [mark]));
-        true
+    fn differs(&self, now: Time, body: BodyId) {
+        let detail = || format!("players were sent different views of body {body} in tick {}", self.tick);
+        self.scribe.record().breaches.note(BreachKind::FinalViewsDiffer, now, detail);
     }
 }
 
-impl Drop for Table {
+impl Drop for Pool {
     fn drop(&mut self) {
-        let with_strangers = self.tick.0.is_multiple_of(self.scribe.open_ticks.strangers_stride);
-        let wanted = if with_strangers { u64::MAX } else { OWN };
-        let held = self.slots.iter_mut().map(|slot| *slot.get_mut()).filter(|held| held & wanted != 0);
-        let views = FinalViews::of(self.tick, held.map(|held| ViewMark(held & !OWN)));
+        let with_strangers = self.tick.0.is_multiple_of(self.scribe.record().strangers_stride.into());
+        let marks = self.marks.get_mut().expect("no bot has panicked").0.drain();
+        let wanted = marks.filter(|(_, mark)| with_strangers || mark & OWN != 0);
+        let views = FinalViews::of(self.tick, wanted.map(|(body, mark)| ViewMark::from_halves(body, mark & !OWN)));
         self.scribe.record().final_views.push(views);
     }
 }
 
-/// One thread's way to the tables.
+/// One tick, as one thread has seen it.
+#[derive(Debug, Default)]
+struct Sheet {
+    marks: Marks,
+    open: Option<(Announced, Arc<Pool>)>,
+}
+
+impl Sheet {
+    fn hand_in(&mut self) {
+        let Some((announced, pool)) = self.open.take() else { return };
+        let mut all = pool.marks.lock().expect("no bot has panicked");
+        all.0.reserve(self.marks.0.len());
+        for (body, mark) in self.marks.0.drain() {
+            if !all.compare(body, mark) {
+                pool.differs(announced.first_heard, body);
+            }
+        }
+    }
+}
+
+impl Drop for Sheet {
+    fn drop(&mut self) {
+        self.hand_in();
+    }
+}
+
 #[derive(Debug)]
 pub struct Finals {
     scribe: Arc<Scribe>,
-    open: [Option<(Digest, Arc<Table>)>; OPEN_TICKS],
+    sheets: [Sheet; OPEN_TICKS],
 }
 
 impl Finals {
     pub fn new(scribe: Arc<Scribe>) -> Finals {
-        Finals { scribe, open: Default::default() }
+        Finals { scribe, sheets: Default::default() }
     }
 
     /// `views` are those of one scene, the player's own first.
     pub fn compare(&mut self, now: Time, tick: Tick, digest: Digest, views: impl Iterator<Item = View>) {
-        let open = &mut self.open[tick.0 as usize % OPEN_TICKS];
-        if open.as_ref().is_none_or(|(known, table)| (table.tick, *known) != (tick, digest)) {
-            self.scribe.record().note_announced(tick, Announced { digest, first_heard: now });
-            *open = Some((digest, Table::open(&self.scribe, tick)));
+        let sheet = &mut self.sheets[tick.0 as usize % OPEN_TICKS];
+        if sheet.open.as_ref().is_none_or(|(announced, pool)| (pool.tick, announced.digest) != (tick, digest)) {
+            let (announced, pool) = (Announced { digest, first_heard: now }, Pool::open(&self.scribe, tick));
+            self.scribe.record().note_announced(tick, announced);
+            sheet.hand_in();
+            sheet.open = Some((announced, pool));
         }
-        let (_, table) = open.as_ref().expect("it was just opened");
+        let (_, pool) = sheet.open.as_ref().expect("it was just opened");
         for (nth, view) in views.enumerate() {
-            if !table.compare(ViewMark::of(view.body, &view), nth == 0) {
-                let detail = || format!("in tick {tick} one player got {view:?}, and another something else");
-                self.scribe.record().breaches.note(BreachKind::FinalViewsDiffer, now, detail);
+            let own = if nth == 0 { OWN } else { 0 };
+            if !sheet.marks.compare(view.body, ViewMark::of(view.body, &view).0 as u32 | own) {
+                pool.differs(now, view.body);
             }
         }
     }

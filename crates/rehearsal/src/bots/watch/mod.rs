@@ -29,10 +29,8 @@ pub struct Scribe {
 }
 
 impl Scribe {
-    /// `crowd` is how many players there are in all parts.
-    pub fn new(blank: Record, crowd: u32) -> Arc<Scribe> {
-        let open_ticks = OpenTicks::new(crowd, blank.strangers_stride);
-        Arc::new(Scribe { record: Mutex::new(blank), open_ticks })
+    pub fn new(blank: Record) -> Arc<Scribe> {
+        Arc::new(Scribe { record: Mutex::new(blank), open_ticks: OpenTicks::default() })
     }
 
     pub fn record(&self) -> MutexGuard<'_, Record> {

@@ -20,7 +20,7 @@ fn view(body: u32, x: u32) -> View {
 
 /// Bodies 1 and 2, each watched on a thread of its own.
 fn watched(play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
-    let scribe = Scribe::new(Record { start: at(0), strangers_stride: 1, ..Record::default() }, 2);
+    let scribe = Scribe::new(Record { start: at(0), strangers_stride: 1, ..Record::default() });
     let mut pair = [1, 2].map(|body| {
         let mut watch = Watch::new(scribe.clone());
         let welcome = Welcome {
@@ -109,7 +109,6 @@ fn a_wrong_answer_is_a_breach() {
 
 #[test]
 fn final_views_are_held_against_each_other_and_against_the_truth() {
-    // Body 513 has the same slot as body 1.
     let seen_by_two = |digest, x| {
         watched(|[one, two]| {
             show(one, 320, Tier::Final { digest: Digest(7) }, &[view(1, 10), view(513, 30)]);

@@ -73,8 +73,8 @@ impl Inputs {
         self.due = now;
     }
 
-    pub fn unanswered(&self) -> impl ExactSizeIterator<Item = Stamped> {
-        self.unanswered.iter().map(|it| it.input)
+    pub fn unanswered(&self) -> impl ExactSizeIterator<Item = &Stamped> {
+        self.unanswered.iter().map(|it| &it.input)
     }
 
     pub fn waiting_since(&self) -> Option<Duration> {

@@ -8,7 +8,7 @@ mod watch;
 
 use std::time::Duration;
 
-use quayside_wire::{Schedule, Seat, Terms, Time, Up, VERSION, Welcome};
+use quayside_wire::{Schedule, Seat, Stamped, Terms, Time, Up, VERSION, Welcome};
 use quayside_world::{BodyId, Intent, Tick};
 
 use self::clock::Clock;
@@ -174,6 +174,11 @@ impl Session {
 
     pub fn unanswered(&self) -> usize {
         self.inputs.as_ref().map_or(0, |inputs| inputs.unanswered().len())
+    }
+
+    /// Oldest first.
+    pub fn unanswered_inputs(&self) -> impl Iterator<Item = &Stamped> {
+        self.inputs.iter().flat_map(Inputs::unanswered)
     }
 
     /// The venue's clock, as the player believes it to be.

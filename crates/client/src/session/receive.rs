@@ -199,7 +199,7 @@ impl Session {
 
     fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
         if let Some(inputs) = self.inputs.take() {
-            inputs.unanswered().map(Event::Abandoned).for_each(tell);
+            inputs.unanswered().copied().map(Event::Abandoned).for_each(tell);
         }
     }
 }

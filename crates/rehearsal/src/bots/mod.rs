@@ -21,6 +21,7 @@ mod switchboard;
 #[cfg(test)]
 mod tests;
 mod troupe;
+mod warm;
 mod watch;
 mod wheel;
 

@@ -1,15 +1,17 @@
 //! One thread of bots. It turns once a millisecond: reads what has come, does what is due, and sends.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Down, Envelope, Time, envelopes};
 
-use super::player::{Due, Player, sampling};
+use super::player::{Due, Player, moment, sampling};
 use super::role::Role;
 use super::seating::Seating;
-use super::switchboard::{Line, Switchboard};
+use super::switchboard::{Hookup, Line, Switchboard};
+use super::warm::warm_players;
 use super::watch::{Scribe, Watch};
 use super::wheel::{Slot, Wheel};
 use super::{Clock, Performance};
@@ -49,8 +51,11 @@ pub struct Troupe<'a> {
     clock: Clock,
     /// In the order in which they act in each tick.
     players: Vec<Player>,
-    /// The tick of the script, and the player, that come next.
-    next_turn: (u64, usize),
+    /// Theirs again, where they can be read without fetching a player.
+    first_moments: Vec<Time>,
+    /// Counts every player's every tick.
+    next_turn: u64,
+    runs: Vec<Run>,
     board: Switchboard<'a>,
     backstage: Backstage<'a>,
 }
@@ -74,8 +79,17 @@ impl<'a> Troupe<'a> {
         cast.sort_by_key(|(role, _)| role.phase);
         let player =
             |(index, (role, seating)): (u32, &(Role, Seating))| Player::new(index, role, seating, &backstage);
-        let players = (0..).zip(cast).map(player).collect();
-        Ok(Troupe { clock, players, next_turn: (0, 0), board: Switchboard::new(performance)?, backstage })
+        let players: Vec<_> = (0..).zip(cast).map(player).collect();
+        let first_moments = players.iter().map(|player| player.moment(0)).collect();
+        Ok(Troupe {
+            clock,
+            players,
+            first_moments,
+            next_turn: 0,
+            runs: Vec::new(),
+            board: Switchboard::new(performance)?,
+            backstage,
+        })
     }
 
     pub fn perform(mut self) -> io::Result<()> {
@@ -100,61 +114,87 @@ impl<'a> Troupe<'a> {
     }
 
     fn read(&mut self) -> io::Result<()> {
-        let Troupe { clock, players, board, backstage, .. } = self;
+        let Troupe { clock, players, board, backstage, runs, .. } = self;
         backstage.watch.advance(clock.now());
-        board.receive(clock.now(), |line, packet| match packet {
-            Some(packet) => deal_out(clock.now(), line, packet, players, backstage),
-            None => line.players().for_each(|(player, hookup)| {
-                players[player as usize].lose(clock.now(), hookup, backstage);
-            }),
+        board.receive(clock.now(), |line, packet| {
+            let now = clock.now();
+            let Some(packet) = packet else {
+                return line
+                    .players()
+                    .for_each(|(index, hookup)| players[index as usize].lose(now, hookup, backstage));
+            };
+            find_runs(now, line, packet, &backstage.watch, runs);
+            warm_players(runs.iter().map(|&(index, ..)| &players[index as usize]), Player::warm_for_traffic);
+            for (index, hookup, bytes) in runs.drain(..) {
+                players[index as usize].overhear(now, hookup, &packet[bytes], backstage);
+            }
         })
     }
 
     /// Says whether that was all.
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
-        let Troupe { clock, players, next_turn, board, backstage } = self;
         for _ in 0..MOST_SLOTS_IN_A_TURN {
-            let now = clock.now();
-            let Some(millisecond) = backstage.wheel.take(now.0 / 1000, slot) else { return Ok(true) };
-            for ((player, due), bytes) in slot.iter() {
-                players[player as usize].handle(now, due, bytes, board, backstage)?;
+            let now = self.clock.now();
+            let Some(millisecond) = self.backstage.wheel.take(now.0 / 1000, slot) else { return Ok(true) };
+            let turns = self.turns_through(millisecond);
+            slot.warm();
+            let player = |turn| &self.players[self.whose(turn).1];
+            warm_players(turns.clone().map(player), Player::warm_for_tick);
+            let senders = slot.iter().filter(|((_, due), _)| matches!(due, Due::Up(_)));
+            warm_players(
+                senders.map(|((index, _), _)| &self.players[index as usize]),
+                Player::warm_for_traffic,
+            );
+
+            for ((index, due), bytes) in slot.iter() {
+                self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage)?;
             }
-            loop {
-                let (tick, index) = *next_turn;
-                let moment = players[index].moment(tick);
-                if moment.0 / 1000 > millisecond {
-                    break;
-                }
-                players[index].tick(clock.now(), moment, board, backstage)?;
-                *next_turn = if index + 1 < players.len() { (tick, index + 1) } else { (tick + 1, 0) };
+            for turn in turns {
+                let (tick, index) = self.whose(turn);
+                let player = &mut self.players[index];
+                player.tick(now, player.moment(tick), &mut self.board, &mut self.backstage)?;
             }
         }
         Ok(false)
     }
+
+    /// The tick of the script and the player that a turn is.
+    fn whose(&self, turn: u64) -> (u64, usize) {
+        let players = self.players.len() as u64;
+        (turn / players, (turn % players) as usize)
+    }
+
+    /// Takes the turns that are due by the end of this millisecond.
+    fn turns_through(&mut self, millisecond: u64) -> Range<u64> {
+        let first = self.next_turn;
+        let is_due =
+            |(tick, index): (u64, usize)| moment(self.first_moments[index], tick).0 / 1000 <= millisecond;
+        self.next_turn = (first..).find(|&turn| !is_due(self.whose(turn))).expect("turns have no end");
+        first..self.next_turn
+    }
 }
 
-/// Gives each player its messages. Those that stand together would have been one packet on a connection
-/// of its own, and so share one fate on its link.
-fn deal_out(now: Time, line: &Line, packet: &[u8], players: &mut [Player], backstage: &mut Backstage) {
-    let (mut start, mut end) = (0, 0);
-    let mut envelopes = envelopes(packet).peekable();
-    while let Some(envelope) = envelopes.next() {
+/// The messages for one player that stand together in a packet. They would have been one packet on a
+/// connection of its own, and so share one fate on its link.
+type Run = (u32, Hookup, Range<usize>);
+
+fn find_runs(now: Time, line: &Line, packet: &[u8], watch: &Watch, runs: &mut Vec<Run>) {
+    let mut end = 0;
+    for envelope in envelopes(packet) {
         let envelope = match envelope {
             Ok(envelope) => envelope,
-            Err(error) => return backstage.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
+            Err(error) => return watch.breach(BreachKind::Unreadable, now, || error.to_string()),
         };
+        let start = end;
         end += envelope.bytes.len();
-        if matches!(envelopes.peek(), Some(Ok(next)) if next.seat == envelope.seat) {
-            continue;
-        }
-        match line.player_at(envelope.seat) {
-            Some(Some((player, hookup))) => {
-                players[player as usize].overhear(now, hookup, &packet[start..end], backstage);
+        match (line.player_at(envelope.seat), runs.last_mut()) {
+            (Some(Some((player, _))), Some((last, _, bytes))) if (*last, bytes.end) == (player, start) => {
+                bytes.end = end
             }
-            Some(None) => {}
-            None => note_if_admitted(now, envelope, &backstage.watch),
+            (Some(Some((player, hookup))), _) => runs.push((player, hookup, start..end)),
+            (Some(None), _) => {}
+            (None, _) => note_if_admitted(now, envelope, watch),
         }
-        start = end;
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use super::warm::warm;
+
 /// Milliseconds that one turn of the wheel covers. Longer waits are rare, and go to a map.
 const SLOTS: u64 = 1024;
 
@@ -24,10 +26,15 @@ impl<T: Copy> Slot<T> {
         self.ends.push((tag, self.bytes.len() as u32));
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (T, &[u8])> {
+    pub fn iter(&self) -> impl Iterator<Item = (T, &[u8])> + Clone {
         self.ends.iter().scan(0, |start, &(tag, end)| {
             Some((tag, &self.bytes[std::mem::replace(start, end as usize)..end as usize]))
         })
+    }
+
+    pub fn warm(&self) {
+        warm(&self.ends[..]);
+        warm(&self.bytes[..]);
     }
 
     fn clear(&mut self) {

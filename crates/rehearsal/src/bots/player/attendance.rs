@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use quayside_client::Event;
-use quayside_wire::{PlayerId, Reason, Time, Welcome};
+use quayside_wire::{PlayerId, Reason, TICK, Time, Welcome};
 use quayside_world::BodyId;
 
 use super::{Due, Player, uptime};
@@ -88,7 +88,7 @@ impl Player {
         &mut self,
         now: Time,
         board: &mut Switchboard,
-        backstage: &Backstage,
+        backstage: &mut Backstage,
     ) -> io::Result<()> {
         // A stalled or deaf player would hear no better from another gate.
         let is_deaf = self.attendance.deaf && self.mind.directions().abuses.contains(&Abuse::Deaf);
@@ -98,6 +98,7 @@ impl Player {
         let gates = backstage.performance.gates.len();
         if std::mem::take(&mut self.attendance.outside) {
             self.session.join(uptime(now));
+            backstage.watch.behind_script(now.since(self.attendance.away_until + TICK));
             self.attendance.asked_to_join = now;
             self.dial(now, self.attendance.home_gate, board)
         } else if self.session.needs_gate(uptime(now)) {

@@ -18,6 +18,7 @@ use super::role::Role;
 use super::seating::Seating;
 use super::switchboard::{Hookup, Switchboard};
 use super::troupe::Backstage;
+use super::warm::{warm, warm_after};
 use super::watch::{Watch, Witness};
 use super::wheel::Slot;
 use crate::record::{Exact, mix};
@@ -145,11 +146,26 @@ impl Player {
 
     /// Its moment in the script's `tick`th tick.
     pub fn moment(&self, tick: u64) -> Time {
-        Time(self.first_moment.0 + tick * 1_000_000 / TICKS_PER_SECOND)
+        moment(self.first_moment, tick)
     }
 
     fn first_moment_after(&self, time: Time) -> Time {
         self.moment(time.0.saturating_sub(self.first_moment.0) * TICKS_PER_SECOND / 1_000_000 + 1)
+    }
+
+    pub fn warm_for_tick(&self) {
+        self.witness.iter().for_each(Witness::warm_for_acting);
+        self.session
+            .unanswered_inputs()
+            .take(24)
+            .inspect(|input| warm(*input))
+            .last()
+            .into_iter()
+            .for_each(warm_after);
+    }
+
+    pub fn warm_for_traffic(&self) {
+        self.witness.iter().for_each(Witness::warm_for_frame);
     }
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.
@@ -161,6 +177,10 @@ impl Player {
     pub fn bow_out(mut self, watch: &mut Watch) {
         self.close_life(None, watch);
     }
+}
+
+pub fn moment(first: Time, tick: u64) -> Time {
+    Time(first.0 + tick * 1_000_000 / TICKS_PER_SECOND)
 }
 
 /// A session takes any clock that does not jump.

@@ -67,7 +67,8 @@ impl Drop for Pool {
         let with_strangers = self.tick.0.is_multiple_of(self.scribe.record().strangers_stride.into());
         let marks = self.marks.get_mut().expect("no bot has panicked").0.drain();
         let wanted = marks.filter(|(_, mark)| with_strangers || mark & OWN != 0);
-        let views = FinalViews::of(self.tick, wanted.map(|(body, mark)| ViewMark::from_halves(body, mark & !OWN)));
+        let views =
+            FinalViews::of(self.tick, wanted.map(|(body, mark)| ViewMark::from_halves(body, mark & !OWN)));
         self.scribe.record().final_views.push(views);
     }
 }
@@ -112,7 +113,8 @@ impl Finals {
     /// `views` are those of one scene, the player's own first.
     pub fn compare(&mut self, now: Time, tick: Tick, digest: Digest, views: impl Iterator<Item = View>) {
         let sheet = &mut self.sheets[tick.0 as usize % OPEN_TICKS];
-        if sheet.open.as_ref().is_none_or(|(announced, pool)| (pool.tick, announced.digest) != (tick, digest)) {
+        if sheet.open.as_ref().is_none_or(|(announced, pool)| (pool.tick, announced.digest) != (tick, digest))
+        {
             let (announced, pool) = (Announced { digest, first_heard: now }, Pool::open(&self.scribe, tick));
             self.scribe.record().note_announced(tick, announced);
             sheet.hand_in();

@@ -8,6 +8,7 @@ use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 
 use super::{Watch, millis_between};
+use crate::bots::warm::{warm, warm_after};
 use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
 
 /// An answered input is kept, to compare later answers with, until the player is this many past resending it.
@@ -116,6 +117,16 @@ impl Ledger {
 
     fn entry(&mut self, number: InputNumber) -> Option<&mut Entry> {
         self.entries.get_mut(number.0.checked_sub(self.first)? as usize)
+    }
+
+    /// The entries that are about to be sent, shown or answered, whatever the player's delay.
+    pub fn warm_around_arrival(&self) {
+        let from = self.arrived.saturating_sub(self.first + 5) as usize;
+        self.entries.iter().skip(from).take(8).for_each(warm);
+    }
+
+    pub fn warm_for_making(&self) {
+        self.entries.back().into_iter().for_each(warm_after);
     }
 
     pub fn made(&mut self, now: Time, input: Stamped, band: Band, ahead: bool, watch: &mut Watch) {

@@ -6,6 +6,8 @@
 use quayside_wire::Time;
 use quayside_world::{Place, Tick};
 
+use crate::bots::warm::warm;
+
 /// About a second.
 const TICKS: u64 = 32;
 
@@ -22,7 +24,7 @@ pub struct Sight {
     newest: Tick,
     /// The latest place that the player is sure to know.
     known: Option<(Tick, Place)>,
-    ring: [Sighting; TICKS as usize],
+    ring: Box<[Sighting; TICKS as usize]>,
 }
 
 impl Sight {
@@ -39,6 +41,18 @@ impl Sight {
         }
         self.newest = self.newest.max(tick);
         true
+    }
+
+    /// Where the next provisional place goes, and the one that the next final place is held against.
+    pub fn warm_for_frame(&self, last_final: Tick) {
+        [self.newest, last_final]
+            .into_iter()
+            .for_each(|tick| warm(&self.ring[(tick.next().0 % TICKS) as usize]));
+    }
+
+    pub fn warm_for_steering(&self) {
+        let known = self.known.map_or(self.newest, |(tick, _)| tick).max(self.newest - TICKS);
+        known.next().through(self.newest).for_each(|tick| warm(&self.ring[(tick.0 % TICKS) as usize]));
     }
 
     pub fn first_place_in(&self, tick: Tick) -> Option<Place> {

@@ -77,6 +77,16 @@ impl Witness {
         Some(self.last_final).filter(|&tick| tick > Tick::OPENING)
     }
 
+    pub fn warm_for_frame(&self) {
+        self.sight.warm_for_frame(self.last_final);
+        self.ledger.warm_around_arrival();
+    }
+
+    pub fn warm_for_acting(&self) {
+        self.sight.warm_for_steering();
+        self.ledger.warm_for_making();
+    }
+
     pub fn add_bytes(&mut self, bytes: usize) {
         self.bytes += bytes as u64;
     }

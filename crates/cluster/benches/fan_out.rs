@@ -30,14 +30,18 @@ fn main() {
     places.sort_by_key(|place| place.x.max(place.y));
     by_place.homes.iter_mut().zip(places).for_each(|((_, home), place)| *home = place);
 
-    println!("crowd                 players   us a frame   bytes a frame   audiences, us a tick");
+    println!(
+        "crowd                 players   us a frame   bytes a frame   scenes, MB/s   audiences, us a tick"
+    );
     let only = std::env::args().nth(1).and_then(|players| players.parse::<u32>().ok());
     for (name, crowd, players) in [
         ("full house", &full_house, 400),
+        ("full house", &full_house, 1000),
         ("full house", &full_house, 2000),
         ("full house", &full_house, 5000),
         ("full house", &full_house, 10_000),
         ("full house, by place", &by_place, 400),
+        ("full house, by place", &by_place, 1000),
         ("full house, by place", &by_place, 5000),
         ("5 km parade", &parade, 5000),
     ] {
@@ -61,7 +65,7 @@ fn measure(name: &str, crowd: Crowd, players: u32) {
     assert_eq!(rig.gate.players(), players as usize);
 
     let mut best = [Duration::MAX; 2];
-    rig.bytes = 0;
+    rig.bytes = [0; 2];
     for half_second in 0..8 {
         rig.spent = Default::default();
         (0..500).for_each(|milli| play(&mut rig, players, half_second * 500 + milli));
@@ -69,8 +73,12 @@ fn measure(name: &str, crowd: Crowd, players: u32) {
     }
     let frames = f64::from(players) * 15.0;
     let [gate, audiences] = best.map(|spent| spent.as_secs_f64() * 1e6);
-    let bytes = rig.bytes as f64 / frames / 8.0;
-    println!("{name:<21} {players:>7} {:>12.2} {bytes:>15.0} {:>22.0}", gate / frames, audiences / 15.0);
+    let (frame, scenes) = (rig.bytes[0] as f64 / frames / 8.0, rig.bytes[1] as f64 / 4e6);
+    println!(
+        "{name:<21} {players:>7} {:>12.2} {frame:>15.0} {scenes:>14.1} {:>22.0}",
+        gate / frames,
+        audiences / 15.0
+    );
 }
 
 fn line(player: u32) -> u32 {

@@ -9,9 +9,9 @@ use crate::audience::Tiling;
 use crate::control::LotId;
 use crate::message::{Census, Tally};
 
-/// At this many to a frame, the whole grid takes at most 48 frames of the 60 that it may.
-pub const CELLS_PER_FRAME: usize = 11;
-const MOST_CELLS: usize = 48 * CELLS_PER_FRAME;
+/// At this many to a frame, the whole grid takes at most 50 frames of the 60 that it may.
+pub const CELLS_PER_FRAME: usize = 10;
+const MOST_CELLS: usize = 50 * CELLS_PER_FRAME;
 /// A lot that has sent no census for this many ticks has nobody in it, or no owner.
 const CENSUS_LASTS: u64 = 45;
 

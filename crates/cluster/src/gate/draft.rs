@@ -8,7 +8,7 @@ use quayside_world::{BodyId, Tick};
 use super::coarse::{CELLS_PER_FRAME, Coarse};
 use super::line::Outgoing;
 use super::picture::{Found, Picture};
-use super::player::{PACKET_OVERHEAD, Player};
+use super::player::Player;
 use crate::audience::Notes;
 
 /// The far tier is about 35 in a frame. This many fit a message at any width.
@@ -48,7 +48,7 @@ impl Draft {
         self.records.clear();
         self.sections.clear();
         self.cells = CELLS_PER_FRAME * stride as usize;
-        let mut allowed = player.traffic.left(now).saturating_sub(PACKET_OVERHEAD);
+        let mut allowed = player.traffic.left(now).saturating_sub(player.outlet.carrier.overhead());
         // Thinning is meant to save packets, so the far tier must not spill into a second one.
         if stride > 1 && !player.shares {
             allowed = allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(self.cells));
@@ -126,7 +126,7 @@ impl Draft {
         while !sections.is_empty() {
             let mut bytes = FrameWriter::EMPTY_BYTES;
             if in_packet + bytes + sections[0].bytes() > MAX_DATAGRAM {
-                player.traffic.spend(now, std::mem::take(&mut in_packet) + PACKET_OVERHEAD);
+                player.traffic.spend(now, std::mem::take(&mut in_packet) + player.outlet.carrier.overhead());
             }
             let count = sections.iter().take_while(|section| {
                 let fits = in_packet + bytes + section.bytes() <= MAX_DATAGRAM;
@@ -147,7 +147,7 @@ impl Draft {
             }
             (in_packet, sections) = (in_packet + bytes, later);
         }
-        player.traffic.spend(now, in_packet + PACKET_OVERHEAD);
+        player.traffic.spend(now, in_packet + player.outlet.carrier.overhead());
     }
 }
 

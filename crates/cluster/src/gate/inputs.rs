@@ -7,7 +7,6 @@ use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Stamped, TICK, Ti
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
 use super::Gate;
-use super::player::PACKET_OVERHEAD;
 use crate::address::{ReplicaId, ShardId};
 use crate::message::Submitted;
 
@@ -15,7 +14,7 @@ use crate::message::Submitted;
 /// within this long of the input's arrival. The guard is 50 ms.
 const ANSWER_WITHIN: Duration = Duration::from_millis(35);
 /// On a shared connection the packet's cost is shared too, and there is less to gain by waiting.
-const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(15);
+const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(25);
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
 
@@ -87,7 +86,7 @@ impl Gate {
     fn answer_alone(&mut self, now: Time, body: BodyId) {
         if let Some(player) = self.players.get(body).filter(|player| player.owed_by <= now) {
             let bytes = player.send_answers(&mut self.outgoing);
-            player.traffic.spend(now, bytes + PACKET_OVERHEAD);
+            player.traffic.spend(now, bytes + player.outlet.carrier.overhead());
         }
     }
 }

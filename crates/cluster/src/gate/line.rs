@@ -48,7 +48,17 @@ pub struct Outgoing {
 }
 
 impl Carrier {
-    pub(super) fn limit(self) -> usize {
+    /// What the layers below add to a packet.
+    pub(super) fn overhead(self) -> usize {
+        match self {
+            // IP, UDP, QUIC with an acknowledgement, and HTTP/3.
+            Carrier::Datagrams => 72,
+            // IP, TCP, TLS and the WebSocket.
+            Carrier::Stream => 78,
+        }
+    }
+
+    fn limit(self) -> usize {
         match self {
             Carrier::Datagrams => MAX_DATAGRAM,
             Carrier::Stream => MAX_BATCH,

@@ -9,14 +9,12 @@ use super::line::{Outgoing, Outlet};
 use super::sight::Sight;
 use crate::message::Admitted;
 
-/// What IP, UDP, QUIC and HTTP/3 add to a packet, with room for an acknowledgement.
-pub const PACKET_OVERHEAD: usize = 72;
 /// A far player repeats an input for as long as its answer is on the way. This many answers cover a round
 /// trip of a second, so those repeats do not reach the log.
 const REMEMBERED: usize = 32;
 
-/// Bytes to one player. No second can hold more than the promised 300 kbit.
-pub type Traffic = Allowance<35_500, 2_400>;
+/// Bytes to one player. A second's worth and a burst come to 297 kbit, of the 300 that are promised.
+pub type Traffic = Allowance<35_200, 1_900>;
 
 #[derive(Debug)]
 pub struct Player {
@@ -76,7 +74,7 @@ impl Player {
 
     pub fn send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) {
         let bytes = outgoing.send(self.outlet, self.seat, message);
-        self.traffic.spend(now, bytes + PACKET_OVERHEAD);
+        self.traffic.spend(now, bytes + self.outlet.carrier.overhead());
     }
 
     pub fn slow_down(&mut self, now: Time, outgoing: &mut Outgoing) {

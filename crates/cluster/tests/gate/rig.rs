@@ -56,7 +56,8 @@ pub struct Rig {
 
     pub packets: Vec<(Time, ConnectionId, Vec<u8>)>,
     pub keep_packets: bool,
-    pub bytes: u64,
+    /// To players, and in scenes to the gate.
+    pub bytes: [usize; 2],
     pub interest: Option<Interest>,
     pub closes: Vec<(ConnectionId, Reason)>,
     pub events: Vec<Event>,
@@ -98,7 +99,7 @@ impl Rig {
             announce_after: |_| ms(320),
             packets: Vec::new(),
             keep_packets: true,
-            bytes: 0,
+            bytes: [0; 2],
             interest: None,
             closes: Vec::new(),
             events: Vec::new(),
@@ -154,6 +155,9 @@ impl Rig {
     }
 
     pub fn tell(&mut self, from: Address, message: Message) {
+        if let Message::Scene(scene) = &message {
+            self.bytes[1] += size_of_val(&scene.records[..]);
+        }
         if !(self.lose)(from, &message) {
             let (mut out, started) = (Outbox::default(), Instant::now());
             self.gate.handle(self.now, from, message, &mut out);
@@ -169,7 +173,7 @@ impl Rig {
             match transmit {
                 Transmit::Packet(to, packet) => {
                     self.now = self.now + self.packet_cost;
-                    self.bytes += packet.len() as u64;
+                    self.bytes[0] += packet.len();
                     self.packets.extend(self.keep_packets.then(|| (self.now, to, packet.to_vec())));
                 }
                 Transmit::Close(connection, reason, _) => self.closes.push((connection, reason)),

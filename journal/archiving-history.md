@@ -26,6 +26,16 @@ archives of rehearsals, with orders and a checkpoint every 10 s, took 0.5 to 2.1
 A segment of a made-up full house at the peak (2.4 million inputs, 2 s) was encoded and synced in 134 ms. That
 leaves out sorting it and pulling it from the log.
 
+## Keeping up
+
+We ran one real archive beside `log_load` (four shards, 1.2 million inputs a second, 20 s), twice. It used 0.09 and 0.14
+of a core, and 163 MB at most. The computer was so busy that the log was late with or without it (p50 from a window's
+close to the last lane: 324 and 505 ms with, 145 and 641 without), so whether it disturbs the log is still unmeasured.
+
+The second of those runs showed a flaw: the archive ended about 8 s behind. To be gentle it asked for three ticks at a
+time and waited for the answer, so any round trip over 100 ms left it ever further behind. Now one that is behind asks
+for all that it lacks, and the log decides how much to put in an answer.
+
 ## Who writes it
 
 We did not want another election. Segments end at fixed ticks and their contents follow from the log, so writing one

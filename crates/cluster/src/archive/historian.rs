@@ -18,7 +18,8 @@ use crate::message::{Inputs, PullInputs, Whose};
 use crate::packed::Packed;
 use crate::{Address, Layout, Outbox};
 
-/// Each pull is this short, so that no answer keeps a replica from the lanes for long.
+/// A pull waits until it can have this many ticks. One that is behind asks for all that it lacks, or slow
+/// answers would leave it ever further behind; the log keeps each answer short enough for the lanes' sake.
 const PULL_TICKS: u64 = 3;
 const PULL_PATIENCE: Duration = Duration::from_millis(250);
 /// Each archive keeps this far behind the one before it, so that of two on duty one soon stands down.
@@ -200,12 +201,13 @@ impl Gathering {
     ) -> Time {
         let (last, mut next_wake) = (self.last(), Time::NEVER);
         for (shard, pull) in layout.shards().zip(&mut self.pulls).filter(|(_, pull)| pull.from <= last) {
-            let through = last.min(pull.from + (PULL_TICKS - 1));
-            let mut due = pull.overdue.unwrap_or(schedule.start_of(through) + behind);
+            let least = last.min(pull.from + (PULL_TICKS - 1));
+            let mut due = pull.overdue.unwrap_or(schedule.start_of(least) + behind);
             if now >= due {
                 if pull.overdue.is_some() {
                     pull.replica = layout.replica_after(pull.replica);
                 }
+                let through = schedule.tick_at(now - behind).clamp(least, last);
                 let bodies = Whose::Sealed { through, only: None };
                 let request = PullInputs { tag: pull.from.0, from: pull.from, bodies };
                 out.send(Address::Log(Group::Shard(shard), pull.replica), request);
@@ -220,7 +222,7 @@ impl Gathering {
     fn hear(&mut self, shard: usize, answer: Inputs) {
         let last = self.last();
         let Some(pull) = self.pulls.get_mut(shard).filter(|pull| pull.from.0 == answer.tag) else { return };
-        let covered = pull.from..=answer.sealed.min(last).min(pull.from + (PULL_TICKS - 1));
+        let covered = pull.from..=answer.sealed.min(last);
         if covered.is_empty() {
             return;
         }

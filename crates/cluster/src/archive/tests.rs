@@ -35,6 +35,9 @@ struct Rig {
     /// What the store does with a parcel.
     shipping: Shipping,
     sent: usize,
+    /// The shards answer only in every so many milliseconds.
+    shard_pause: u64,
+    held: Vec<(Address, usize, Message)>,
 }
 
 fn input(tick: Tick, shard: u8) -> Input {
@@ -69,8 +72,18 @@ impl Rig {
             closed: false,
         };
         let (machines, mail, heard, store) = Default::default();
-        let mut rig =
-            Rig { now: Time(0), notice, machines, mail, heard, store, shipping: Shipping::Arrived, sent: 0 };
+        let mut rig = Rig {
+            now: Time(0),
+            notice,
+            machines,
+            mail,
+            heard,
+            store,
+            shipping: Shipping::Arrived,
+            sent: 0,
+            shard_pause: 1,
+            held: Vec::new(),
+        };
         (0..3).for_each(|at| rig.start(at));
         rig
     }
@@ -106,6 +119,9 @@ impl Rig {
     fn run(&mut self, millis: u64) {
         for _ in 0..millis {
             self.now = self.now + Duration::from_millis(1);
+            if (self.now.0 / 1000).is_multiple_of(self.shard_pause) {
+                self.mail.extend(self.held.drain(..));
+            }
             let mail = std::mem::take(&mut self.mail);
             (0..3).for_each(|at| self.turn(at, mail.iter().filter(|(_, to, _)| *to == at)));
         }
@@ -180,14 +196,18 @@ impl Rig {
             }
             (Address::Log(Group::Shard(shard), _), Message::PullInputs(pull)) => {
                 let Whose::Sealed { through, .. } = pull.bodies else { panic!("an archive wants all") };
-                let sealed = sealed.min(through).min(pull.from + self.sent as u64 % 4);
+                let sealed = sealed.min(through).min(pull.from + self.sent as u64 % 30);
                 let inputs = pull.from.through(sealed).map(|tick| (tick, vec![input(tick, shard.0)].into()));
                 self.machines[at].pulls += 1;
                 Inputs { tag: pull.tag, index: LogIndex(0), sealed, inputs: inputs.collect() }.into()
             }
             (_, message) => return self.heard.push((at, message)),
         };
-        self.mail.extend([(to, at, answer.clone()), (to, at, answer)]);
+        let twice = [(to, at, answer.clone()), (to, at, answer)];
+        match to {
+            Address::Log(Group::Shard(_), _) => self.held.extend(twice),
+            _ => self.mail.extend(twice),
+        }
     }
 
     fn assert_history_is_whole_and_fresh(&self) {
@@ -257,6 +277,14 @@ fn one_archive_writes_the_history_and_another_takes_over_when_it_dies() {
 
     rig.machines[0].archive = None;
     rig.run(20_000);
+    rig.assert_history_is_whole_and_fresh();
+}
+
+#[test]
+fn history_keeps_up_with_shards_that_are_slow_to_answer() {
+    let mut rig = Rig::new();
+    rig.shard_pause = 200;
+    rig.run(60_000);
     rig.assert_history_is_whole_and_fresh();
 }
 

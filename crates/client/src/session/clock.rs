@@ -24,6 +24,13 @@ impl Sample {
     }
 }
 
+/// The least time that a trip takes, as it was last reckoned.
+#[derive(Clone, Copy, Debug)]
+struct Way {
+    micros: i64,
+    at: Duration,
+}
+
 /// What the samples come to.
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
@@ -46,6 +53,7 @@ pub struct Clock {
     samples: VecDeque<Sample>,
     /// How many of the latest samples were taken since the path last changed.
     on_this_path: usize,
+    way: Option<Way>,
     first_heard: Option<Duration>,
     far_since: Option<Duration>,
     estimate: Option<Estimate>,
@@ -62,6 +70,8 @@ impl Clock {
     const NEW_PATH_AFTER: usize = 3;
     /// How far two good clocks drift apart while the samples are kept.
     const DRIFT_US: i64 = 3_000;
+    const CREEP_US_PER_S: i64 = 1_000;
+    const PLAIN_STEP_US: i64 = 60_000;
     /// Assumed of every path, since a few samples can agree by chance.
     const LEAST_JITTER_US: i64 = 15_000;
 
@@ -91,6 +101,7 @@ impl Clock {
         if self.path_has_changed() {
             self.on_this_path = Self::NEW_PATH_AFTER;
         }
+        self.follow_way(now);
         let mut estimate = self.reckon();
         self.far_since = estimate.is_far.then(|| self.far_since.unwrap_or(now));
         estimate.is_far = self.far_since.is_some_and(|since| now >= since + FAR_AFTER);
@@ -115,6 +126,18 @@ impl Clock {
         trips.take(Self::NEW_PATH_AFTER).all(|trip| !usual.contains(&trip))
     }
 
+    /// A busy computer at either end adds a little to every ping for seconds on end, which must not make a
+    /// near player far. So the way lengthens slowly, unless it has plainly become another.
+    fn follow_way(&mut self, now: Duration) {
+        let least = |trip: fn(Sample) -> i64| self.path().map(trip).min().expect("there is a sample");
+        let measured = (least(|it| it.up) + least(|it| it.down)) / 2;
+        let known = self.way.filter(|way| measured < way.micros + Self::PLAIN_STEP_US);
+        let crept = known.map(|way| {
+            way.micros + Self::CREEP_US_PER_S * now.saturating_sub(way.at).as_millis() as i64 / 1_000
+        });
+        self.way = Some(Way { micros: crept.map_or(measured, |crept| crept.min(measured)), at: now });
+    }
+
     fn reckon(&self) -> Estimate {
         let least = |trips: &mut dyn Iterator<Item = i64>| trips.min().expect("there is a sample");
         // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
@@ -132,7 +155,7 @@ impl Clock {
         // What so few samples may have missed, at either end of the spread.
         let jitter = seen.max(Self::LEAST_JITTER_US);
         let unseen = 2 * jitter / count as i64;
-        let one_way = (ups[0] + offset + least(&mut self.path().map(|it| it.down))) / 2;
+        let one_way = self.way.expect("there is a sample").micros;
 
         // It takes more to become far than to stay so.
         let doubt =

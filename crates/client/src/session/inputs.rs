@@ -46,6 +46,8 @@ struct Unanswered {
 pub struct Inputs {
     pub body: BodyId,
     pub since: Tick,
+    /// The tick in which the player last acted, and what was sent for it.
+    present: Tick,
     last: Stamped,
     /// By number.
     unanswered: VecDeque<Unanswered>,
@@ -59,6 +61,7 @@ impl Inputs {
         Inputs {
             body: welcome.body,
             since: welcome.since,
+            present: Tick(0),
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             unanswered: VecDeque::new(),
             last_chance: NEVER,
@@ -93,18 +96,17 @@ impl Inputs {
         path: &Estimate,
         intent: Intent,
     ) -> Result<Acted, CannotAct> {
-        let present = schedule.tick_at(time);
+        // A new reading may set the clock back a little, and the player's ticks then stand still.
+        let present = not_before(self.present, schedule.tick_at(time));
         if present < self.since {
             return Err(CannotAct::NotYet);
         }
         let number = self.last.number.0.checked_add(1).filter(|_| self.unanswered.len() < MOST_UNANSWERED);
         let number = InputNumber(number.ok_or(CannotAct::Backlogged)?);
 
-        let mut tick = present.max(first_tick_in_reach(time, schedule, path));
-        // A newer intent must not apply before an older one, unless the older stamp came of a wrong clock.
-        if self.last.tick.0 <= tick.0.saturating_add(MAX_LEAD_TICKS) {
-            tick = tick.max(self.last.tick);
-        }
+        self.present = present;
+        // A newer intent must not apply before an older one.
+        let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
         self.last = Stamped { number, tick, intent };
         self.unanswered.push_back(Unanswered { input: self.last, acted: now, again: Duration::ZERO });
 
@@ -157,6 +159,11 @@ impl Inputs {
             self.due = overdue.min(std::mem::replace(&mut self.last_chance, NEVER)).max(soonest);
         }
     }
+}
+
+/// `tick`, or `earlier` if that is later. If it is much later it came of a wrong clock, and is forgotten.
+fn not_before(earlier: Tick, tick: Tick) -> Tick {
+    if earlier.0 <= tick.0.saturating_add(MAX_LEAD_TICKS) { tick.max(earlier) } else { tick }
 }
 
 /// The first tick whose window a far player can reach, with one repeat in case the input is lost.

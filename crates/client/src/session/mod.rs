@@ -19,7 +19,7 @@ pub use self::receive::Event;
 use self::watch::Watch;
 
 const NEVER: Duration = Duration::MAX;
-const HELLO_EVERY: Duration = Duration::from_millis(300);
+const HELLO_EVERY: Duration = Duration::from_millis(150);
 const PING_EVERY: Duration = Duration::from_millis(1_500);
 const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
 /// A ping goes this much early if that lets it share a packet.

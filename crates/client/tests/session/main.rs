@@ -178,3 +178,19 @@ fn a_hiccup_does_not_make_a_near_player_far() {
         assert!(stage.acted.iter().all(|acted| acted.lead == 0), "seed {seed}");
     }
 }
+
+#[test]
+fn a_few_busy_seconds_do_not_make_a_near_player_far_but_a_lasting_change_does() {
+    for seed in 0..50 {
+        let mut stage = Stage::joined(seed, usual(245));
+        stage.play(seconds(20), 30);
+        stage.link.delay_ms += 40;
+        stage.play(seconds(5), 30);
+        assert!(stage.acted.iter().all(|acted| acted.lead == 0), "seed {seed}");
+
+        stage.play(seconds(20), 30);
+        let settled = stage.acted.len();
+        stage.play(seconds(5), 30);
+        assert!(stage.late_share(settled) < 0.01, "seed {seed}");
+    }
+}

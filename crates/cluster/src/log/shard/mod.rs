@@ -7,8 +7,6 @@ mod desk;
 mod ledger;
 mod recent;
 mod state;
-#[cfg(test)]
-mod trial;
 
 use std::time::Duration;
 

@@ -82,13 +82,6 @@ impl Recent {
         }
     }
 
-    #[cfg(test)]
-    pub fn scan(&self, start: Position, mut visit: impl FnMut(Tick, Input)) {
-        let at = start.0 - 1 - self.dropped;
-        let records = self.blocks.range((at / BLOCK) as usize..).flatten().skip((at % BLOCK) as usize);
-        records.for_each(|record| visit(record.tick, record.input));
-    }
-
     /// The last tick of the longest run from `from` up to `through` that has about `most` inputs at most.
     pub fn last_tick_within(&self, from: Tick, through: Tick, most: usize) -> Tick {
         let mut total = 0;

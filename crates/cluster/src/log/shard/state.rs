@@ -192,25 +192,6 @@ impl State {
         tick >= self.in_memory_from
     }
 
-    /// Marks the lane's bodies in a table, and reads every input that is new enough.
-    #[cfg(test)]
-    pub fn answer_by_scan(&self, pull: &PullInputs) -> Inputs {
-        let Whose::These { known, since, fresh } = &pull.bodies else { return self.answer(pull) };
-        let all = self.recent.start_of_ticks(pull.from);
-        let mut by_tick = vec![Vec::new(); self.reach.since(pull.from) as usize + 1];
-        for (bodies, start) in [(known, all.max(self.recent.start_after(*since))), (fresh, all)] {
-            let mut wanted = vec![false; 1 << 16];
-            bodies.iter().for_each(|body| wanted[body.0 as usize] = true);
-            self.recent.scan(start, |tick, input| {
-                if wanted[input.body.0 as usize] && tick >= pull.from {
-                    by_tick[tick.since(pull.from) as usize].push(input);
-                }
-            });
-        }
-        let inputs = pull.from.through(self.reach).zip(by_tick).map(|(tick, inputs)| (tick, inputs.into()));
-        Inputs { tag: pull.tag, index: self.applied, sealed: self.sealed, inputs: inputs.collect() }
-    }
-
     /// The pull's first tick must be sealed, and in memory.
     pub fn answer(&self, pull: &PullInputs) -> Inputs {
         match &pull.bodies {

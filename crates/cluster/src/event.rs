@@ -12,6 +12,8 @@ pub enum Event {
     /// A log replica has become its group's leader, or a director the one that places islands; or it has
     /// stopped being so.
     Leads(bool),
+    /// A log replica has been without a leader for a second, and says what it waits for.
+    Waits(String),
     /// A group's leader has learnt that a seal is committed.
     Sealed { tick: Tick },
 

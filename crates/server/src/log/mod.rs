@@ -4,12 +4,13 @@ mod engine;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Instant;
 use std::{fs, io};
 
 use anyhow::Context;
-use quayside_cluster::Address;
 use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::log::{Replica, Settings};
+use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;
 use crate::process::Precedence;
@@ -25,14 +26,17 @@ pub fn run(shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()>
         venue: config.venue.clone(),
         capacity: config.capacity.unwrap_or(u32::MAX),
     };
+    let began = Instant::now();
     let (replica, disk) = recover(&settings, data)
         .with_context(|| misuse!("cannot go on with the log in {}", data.display()))?;
+    tracing::info!(ms = began.elapsed().as_millis() as u64, "read the log");
     drive(shell, replica, disk, Precedence::Finality)
 }
 
 /// A corrupt log is set aside, and the replica starts empty. That is safe for the same reason that any
 /// start is: it is trusted with nothing until it has caught up.
 pub fn recover(settings: &Settings, data: &Path) -> io::Result<(Replica, EngineDisk)> {
+    claim(settings, data)?;
     let (folder, aside) = (data.join("log"), data.join("log.corrupt"));
     let attempt = || {
         let mut disk = EngineDisk::open(&folder)?;
@@ -49,6 +53,22 @@ pub fn recover(settings: &Settings, data: &Path) -> io::Result<(Replica, EngineD
         fs::rename(&folder, &aside)?;
         attempt()
     })
+}
+
+/// Another replica's log, or one that was sharded otherwise, would read well and give wrong answers.
+fn claim(settings: &Settings, data: &Path) -> io::Result<()> {
+    let Layout { shards, replicas, .. } = settings.layout;
+    let ours = format!(
+        "{} with {shards} shards of {replicas} replicas",
+        Address::Log(settings.group, settings.replica)
+    );
+    match fs::read_to_string(data.join("owner")).unwrap_or_default() {
+        theirs if theirs == ours => Ok(()),
+        theirs if theirs.is_empty() => fs::write(data.join("owner"), ours),
+        theirs => Err(io::Error::other(format!(
+            "it belongs to {theirs}, and this is {ours}; a world keeps its layout for life"
+        ))),
+    }
 }
 
 /// For each group in turn, the replica on the machine that has the fewest leaders so far.

@@ -1,4 +1,3 @@
-use quayside_cluster::Layout;
 use quayside_cluster::log::{Base, Disk, Entry, MemoryDisk, Pledge, Shelf, Write};
 use quayside_world::Venue;
 
@@ -13,6 +12,17 @@ fn contents(disk: &mut impl Disk) -> (Shelf, Vec<Entry>) {
     let shelf = disk.shelf().unwrap();
     let entries = disk.read(shelf.base.as_ref().map_or(0, |base| base.index) + 1, usize::MAX).unwrap();
     (shelf, entries)
+}
+
+fn settings(shards: u8) -> Settings {
+    Settings {
+        layout: Layout { shards, replicas: 3, directors: 1, archives: 1 },
+        group: Group::Control,
+        replica: ReplicaId(0),
+        favourite: ReplicaId(0),
+        venue: Venue::plaza(),
+        capacity: 1,
+    }
 }
 
 fn size_of(folder: &Path) -> u64 {
@@ -66,14 +76,7 @@ fn the_live_log_does_not_grow_with_the_show() {
 #[test]
 fn a_corrupt_log_is_set_aside_and_the_replica_starts_as_a_suspect() {
     let data = tempfile::tempdir().unwrap();
-    let settings = Settings {
-        layout: Layout { shards: 1, replicas: 3, directors: 1, archives: 1 },
-        group: Group::Control,
-        replica: ReplicaId(0),
-        favourite: ReplicaId(0),
-        venue: Venue::plaza(),
-        capacity: 1,
-    };
+    let settings = settings(1);
     let (_, mut disk) = recover(&settings, data.path()).unwrap();
     for index in 1..=9 {
         disk.write(&Write { entries: entries(index..=index, 1, 1000), ..Write::default() }).unwrap();
@@ -89,6 +92,16 @@ fn a_corrupt_log_is_set_aside_and_the_replica_starts_as_a_suspect() {
     assert!(!replica.is_trusted());
     assert_eq!(disk.read(1, 0).unwrap(), []);
     assert!(data.path().join("log.corrupt").exists());
+}
+
+#[test]
+fn a_log_is_refused_under_another_layout() {
+    let data = tempfile::tempdir().unwrap();
+    recover(&settings(2), data.path()).unwrap();
+
+    let error = recover(&settings(3), data.path()).err().unwrap().to_string();
+    assert!(error.contains("belongs to control-0 with 2 shards"), "{error}");
+    recover(&settings(2), data.path()).unwrap();
 }
 
 #[test]

@@ -4,17 +4,16 @@
 use std::time::Duration;
 
 use quayside_wire::Time;
-use raft::{SnapshotStatus, StateRole};
+use raft::StateRole;
 
 use super::Consensus;
-use super::convert::{raft_id, replica};
 use super::pulse::BEAT;
-use crate::Outbox;
 use crate::address::ReplicaId;
 use crate::log::Job;
+use crate::{Address, Event, Outbox};
 
 /// A follower that has heard its leader this lately helps nobody to replace it.
-const LEASE: Duration = Duration::from_millis(30);
+pub const LEASE: Duration = Duration::from_millis(30);
 /// The first in line stands after this much silence, and each of the others one step later.
 const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
 const STEP: Duration = Duration::from_millis(15);
@@ -22,24 +21,17 @@ const STEP: Duration = Duration::from_millis(15);
 const RELUCTANCE: Duration = Duration::from_millis(200);
 /// A ballot needs two syncs in a row, and is given this long. Each that fails doubles it, three times.
 const BALLOT: Duration = Duration::from_millis(60);
-/// A leader that has not heard a majority for this long stands down.
-const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
-/// Nothing can be proposed during a handover, so it is soon given up.
-const HANDOVER_PATIENCE: Duration = Duration::from_millis(40);
-const BETWEEN_HANDOVERS: Duration = Duration::from_millis(200);
 /// A leader that lags by this much hands over to a follower that lags by a third as much.
-const SLOW: Duration = Duration::from_millis(8);
+pub const SLOW: Duration = Duration::from_millis(8);
 /// A replica whose one write has taken this long is unfit to lead.
 const STUCK: Duration = Duration::from_millis(300);
-/// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
-const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
 /// Elections that follow each other show that everyone is slow, and that a new leader is no cure. Each but
 /// the first makes replicas this much more patient, and is forgotten after so long.
 const WARINESS: Duration = Duration::from_millis(50);
 const ELECTION_REMEMBERED: Duration = Duration::from_secs(3);
 const MOST_ELECTIONS_REMEMBERED: u32 = 8;
-const BASE_PATIENCE: Duration = Duration::from_millis(500);
 const BEATS_BETWEEN_STANDINGS: u64 = 5;
+const BEATS_BEFORE_COMPLAINT: u64 = 100;
 
 /// What this replica has noticed of another.
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,12 +55,13 @@ pub struct Election {
     pub ballots: u32,
     pub peers: Vec<Peer>,
     pub draining: bool,
-    handover_began: Time,
-    favourite_ailed: Time,
+    pub handover_began: Time,
+    pub favourite_ailed: Time,
     beats: u64,
+    leaderless_beats: u64,
     /// When every election so far will have been forgotten.
     unsettled_until: Time,
-    wariness: Duration,
+    pub wariness: Duration,
 }
 
 impl Election {
@@ -85,6 +78,7 @@ impl Election {
             handover_began: Time::default(),
             favourite_ailed: Time::default(),
             beats: 0,
+            leaderless_beats: 0,
             unsettled_until: Time::default(),
             wariness: Duration::ZERO,
         }
@@ -102,26 +96,27 @@ impl Election {
         LEASE + self.wariness
     }
 
-    /// Time in which this process did not run, or that its clock jumped, says nothing about the others.
-    fn excuse(&mut self, stall: Duration) {
-        self.quiet_since = self.quiet_since.map(|since| since + stall);
-        self.peers.iter_mut().for_each(|peer| peer.followed = peer.followed + stall);
+    fn beat(&mut self, now: Time, late: Duration) {
+        self.beats += 1;
+        let unsettled = self.unsettled_until.since(now).saturating_sub(ELECTION_REMEMBERED);
+        self.wariness = WARINESS.mul_f64(unsettled.div_duration_f64(ELECTION_REMEMBERED));
+        // Time in which this process did not run, or that its clock jumped, says nothing about the others.
+        if late > BEAT {
+            self.quiet_since = self.quiet_since.map(|since| since + late);
+            self.peers.iter_mut().for_each(|peer| peer.followed = peer.followed + late);
+        }
     }
 }
 
 impl Consensus {
     pub fn keep_time(&mut self, now: Time, out: &mut Outbox<Job>) {
         if let Some(late) = self.pulse.beat(now) {
-            if late > BEAT {
-                self.election.excuse(late);
-            }
-            let unsettled = self.election.unsettled_until.since(now).saturating_sub(ELECTION_REMEMBERED);
-            self.election.wariness = WARINESS.mul_f64(unsettled.div_duration_f64(ELECTION_REMEMBERED));
-            self.election.beats += 1;
+            self.election.beat(now, late);
             if self.election.beats.is_multiple_of(BEATS_BETWEEN_STANDINGS) || self.trust.is_suspect() {
                 self.others().for_each(|other| self.tell_standing(now, other, out));
             }
             self.lead(now);
+            self.complain(now, out);
         }
         if self.term_led().is_some() || !self.trust.is_trusted() {
             self.election.quiet_since = Some(now);
@@ -133,6 +128,28 @@ impl Consensus {
         *since = now.min(*since);
         if self.stands_at().is_some_and(|due| now >= due) {
             self.stand(now);
+        }
+    }
+
+    pub(super) fn has_leader(&self, now: Time) -> bool {
+        self.term_led().is_some() || now.since(self.election.heard_leader) < self.election.lease()
+    }
+
+    fn complain(&mut self, now: Time, out: &mut Outbox<Job>) {
+        self.election.leaderless_beats =
+            if self.has_leader(now) { 0 } else { self.election.leaderless_beats + 1 };
+        if self.election.leaderless_beats == BEATS_BEFORE_COMPLAINT {
+            let unheard = self.others().filter(|&other| self.trust.standing(other).is_none());
+            let unheard: Vec<_> = unheard.map(|other| Address::Log(self.group, other).to_string()).collect();
+            out.note(Event::Waits(match self.trust.is_suspect() {
+                true => format!(
+                    "this replica cannot know that its disk is not old; start {}",
+                    unheard.join(" and ")
+                ),
+                false => {
+                    "this replica's group has no leader; see that a majority of it can talk, and write".into()
+                }
+            }));
         }
     }
 
@@ -170,11 +187,11 @@ impl Consensus {
         (self.trust.is_trusted() && writes && !self.election.draining).then(|| self.pulse.lag_at_worst())
     }
 
-    fn lag_of(&self, other: ReplicaId) -> Option<Duration> {
+    pub(super) fn lag_of(&self, other: ReplicaId) -> Option<Duration> {
         self.trust.standing(other)?.lag
     }
 
-    fn is_far_slower_than(&self, other: ReplicaId) -> bool {
+    pub(super) fn is_far_slower_than(&self, other: ReplicaId) -> bool {
         let lag = self.pulse.lag_at_best();
         lag > SLOW && self.lag_of(other).is_some_and(|theirs| theirs * 3 < lag)
     }
@@ -182,77 +199,5 @@ impl Consensus {
     fn is_slower_than_another(&self) -> bool {
         let mut rivals = self.others().filter(|&other| Some(other) != self.election.last_leader);
         rivals.any(|other| self.is_far_slower_than(other))
-    }
-
-    /// A leader's work in one beat.
-    fn lead(&mut self, now: Time) {
-        let Some(term) = self.term_led() else { return };
-        let patience = QUORUM_PATIENCE + self.election.wariness;
-        let following = self.others().filter(|&other| self.has_followed(now, other, patience)).count();
-        if following < usize::from(self.layout.replicas / 2) {
-            return self.node.raft.become_follower(term, raft::INVALID_ID);
-        }
-        self.node.ping();
-        for other in self.others() {
-            if now.since(self.election.peers[other.index()].based) > BASE_PATIENCE {
-                // Raft ignores this unless it is still waiting to hear that a base has arrived.
-                self.node.report_snapshot(raft_id(other), SnapshotStatus::Failure);
-            }
-        }
-        let since_handover = now.since(self.election.handover_began);
-        if since_handover > HANDOVER_PATIENCE {
-            self.node.raft.abort_leader_transfer();
-        }
-        if let Some(heir) = self.heir(now).filter(|_| since_handover > BETWEEN_HANDOVERS) {
-            self.election.handover_began = now;
-            self.election.favourite_ailed = now;
-            self.node.transfer_leader(raft_id(heir));
-        } else if self.scribe.is_failing() && since_handover > BETWEEN_HANDOVERS {
-            // With no heir to take it, the lead would only pile up entries that cannot be written.
-            self.node.raft.become_follower(term, raft::INVALID_ID);
-        }
-    }
-
-    fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
-        now.since(self.election.peers[other.index()].followed) < within
-    }
-
-    /// The follower that should lead instead of this replica, if one should.
-    fn heir(&mut self, now: Time) -> Option<ReplicaId> {
-        let favourite = self.election.favourite;
-        let own_lag = self.pulse.lag_at_worst();
-        let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(own_lag * 2));
-        if !keeps_up || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
-            self.election.favourite_ailed = now;
-        }
-        let best = self.others().filter(|&other| self.could_take_over(now, other));
-        let best = best.min_by_key(|&other| self.lag_of(other))?;
-        if self.offered_lag(now).is_none() || self.is_far_slower_than(best) {
-            return Some(best);
-        }
-        let proven = now.since(self.election.favourite_ailed) > FAVOURITE_PROVES_ITSELF;
-        (proven && self.could_take_over(now, favourite)).then_some(favourite)
-    }
-
-    fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
-        /// Entries that may simply be on their way.
-        const IN_FLIGHT: u64 = 8;
-        let raft = &self.node.raft;
-        let matched = raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched);
-        let level = matched + IN_FLIGHT >= raft.raft_log.committed;
-        level && self.lag_of(other).is_some() && self.has_followed(now, other, LEASE)
-    }
-
-    /// Who to send a gate to.
-    pub fn leader(&self) -> Option<ReplicaId> {
-        replica(self.node.raft.leader_id)
-    }
-
-    pub fn drain(&mut self) {
-        self.election.draining = true;
-    }
-
-    pub fn is_drained(&self) -> bool {
-        self.term_led().is_none()
     }
 }

@@ -87,10 +87,6 @@ impl Consensus {
         }
     }
 
-    fn has_leader(&self, now: Time) -> bool {
-        self.term_led().is_some() || now.since(self.election.heard_leader) < self.election.lease()
-    }
-
     fn step(&mut self, now: Time, from: ReplicaId, message: eraftpb::Message) {
         let (kind, term) = (message.msg_type, message.term);
         let their_log = LogEnd { term: message.log_term, index: message.index };

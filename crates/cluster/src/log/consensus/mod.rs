@@ -3,6 +3,7 @@
 mod convert;
 mod election;
 mod hearing;
+mod leading;
 mod pulse;
 mod scribe;
 mod store;

@@ -105,6 +105,7 @@ impl Door {
                 }
                 None if notice.closed => Some(Turnaway::Closed),
                 None if inside - state.leaving.len() >= capacity as usize => Some(Turnaway::Full),
+                None if state.last_body.0 > u32::MAX - MOST_JOINS_IN_A_TICK as u32 => Some(Turnaway::Full),
                 None if notice.overloaded || *crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return true,
                 None => match dealer.deal(area, BodyId(state.last_body.0 + 1 + joins.len() as u32)) {

@@ -56,6 +56,7 @@ fn a_rewound_follower_does_not_help_elect_a_leader_that_lacks_acknowledged_input
     rig.heal(behind);
     rig.run_for(seconds(1));
     assert_eq!(rig.leader(SHARD), None);
+    assert!(rig.complaints[&rewound].ends_with(&format!("start {leader}")));
     rig.assert_all_ends_well();
 }
 

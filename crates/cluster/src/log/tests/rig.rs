@@ -95,6 +95,7 @@ pub struct Rig {
     /// When each group first knew each tick to be sealed.
     pub seals: BTreeMap<(Group, Tick), Time>,
     pub elections: Vec<(Time, Address)>,
+    pub complaints: BTreeMap<Address, String>,
     /// To, from, and what.
     mail: BTreeMap<(Time, u64), (Address, Address, Message)>,
     sent: u64,
@@ -120,6 +121,7 @@ impl Rig {
             witness: Witness::new(layout, seed),
             seals: BTreeMap::new(),
             elections: Vec::new(),
+            complaints: BTreeMap::new(),
             mail: BTreeMap::new(),
             sent: 0,
             censor: Box::new(|_, _, _| Fate::Sent),
@@ -266,6 +268,7 @@ impl Rig {
         for event in out.events {
             match event {
                 Event::Sealed { tick } => _ = self.seals.entry((group_of(address), tick)).or_insert(self.now),
+                Event::Waits(what) => _ = self.complaints.insert(address, what),
                 Event::Leads(true) => self.elections.push((self.now, address)),
                 _ => {}
             }

@@ -1,16 +1,18 @@
 //! Faults at random, many at once, in foul weather.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::rig::{Fate, Rig, Weather, group_of};
-use super::{for_each_seed, ms};
+use super::{for_each_seed, ms, seconds};
 use crate::Address;
-use crate::log::MemoryDisk;
+use crate::log::{Disk, MemoryDisk};
 
 /// Anything at all may happen, except that more than a minority of one group have old disks at once.
-fn storm(seed: u64, replicas: u8) -> Rig {
+fn storm(seed: u64, replicas: u8, calm_before: Duration) -> Rig {
     let mut rig = Rig::new(seed, 1, replicas, u32::MAX).with_players(6);
     rig.witness.churn = 0.002;
+    rig.run_for(calm_before);
     let (delay, sync) = (100..rig.rng.u64(200..12_000), 200..rig.rng.u64(500..25_000));
     rig.weather = Weather { delay, sync, mischief: rig.rng.choice([0.0, 0.002, 0.03]).unwrap() };
     let mut backups = BTreeMap::<Address, MemoryDisk>::new();
@@ -69,17 +71,25 @@ fn cut_links(rig: &mut Rig) {
 
 #[test]
 fn a_group_of_three_gives_no_wrong_answer_with_one_old_disk_at_a_time() {
-    for_each_seed(60, |seed| drop(storm(seed, 3)));
+    for_each_seed(60, |seed| drop(storm(seed, 3, Duration::ZERO)));
 }
 
 #[test]
 fn a_group_of_five_gives_no_wrong_answer_with_two_old_disks_at_a_time() {
-    for_each_seed(40, |seed| drop(storm(seed, 5)));
+    for_each_seed(40, |seed| drop(storm(seed, 5, Duration::ZERO)));
+}
+
+#[test]
+fn a_log_that_is_being_cut_gives_no_wrong_answer_either() {
+    for_each_seed(6, |seed| {
+        let mut rig = storm(seed, [3, 3, 5][seed as usize % 3], seconds(70 + seed % 10));
+        assert!(rig.nodes.values_mut().all(|node| node.disk.shelf().unwrap().base.is_some()));
+    });
 }
 
 #[test]
 fn a_seed_repeats_exactly() {
-    let [first, second] = [storm(7, 3), storm(7, 3)];
+    let [first, second] = [7, 7].map(|seed| storm(seed, 3, Duration::ZERO));
     assert!(first.elections.len() > 3);
     assert_eq!(first.messages_sent(), second.messages_sent());
     assert_eq!((first.elections, first.seals), (second.elections, second.seals));

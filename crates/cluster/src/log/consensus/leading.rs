@@ -1,0 +1,94 @@
+//! How a leader keeps its followers, and when it gives way.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+use raft::SnapshotStatus;
+
+use super::Consensus;
+use super::convert::{raft_id, replica};
+use super::election::{LEASE, SLOW};
+use crate::address::ReplicaId;
+
+/// A leader that has not heard a majority for this long stands down.
+const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
+/// Nothing can be proposed during a handover, so it is soon given up.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(40);
+const BETWEEN_HANDOVERS: Duration = Duration::from_millis(200);
+/// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
+const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
+const BASE_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Consensus {
+    /// A leader's work in one beat.
+    pub(super) fn lead(&mut self, now: Time) {
+        let Some(term) = self.term_led() else { return };
+        let patience = QUORUM_PATIENCE + self.election.wariness;
+        let following = self.others().filter(|&other| self.has_followed(now, other, patience)).count();
+        if following < usize::from(self.layout.replicas / 2) {
+            return self.node.raft.become_follower(term, raft::INVALID_ID);
+        }
+        self.node.ping();
+        for other in self.others() {
+            if now.since(self.election.peers[other.index()].based) > BASE_PATIENCE {
+                // Raft ignores this unless it is still waiting to hear that a base has arrived.
+                self.node.report_snapshot(raft_id(other), SnapshotStatus::Failure);
+            }
+        }
+        let since_handover = now.since(self.election.handover_began);
+        if since_handover > HANDOVER_PATIENCE {
+            self.node.raft.abort_leader_transfer();
+        }
+        if let Some(heir) = self.heir(now).filter(|_| since_handover > BETWEEN_HANDOVERS) {
+            self.election.handover_began = now;
+            self.election.favourite_ailed = now;
+            self.node.transfer_leader(raft_id(heir));
+        } else if self.scribe.is_failing() && since_handover > BETWEEN_HANDOVERS {
+            // With no heir to take it, the lead would only pile up entries that cannot be written.
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
+        now.since(self.election.peers[other.index()].followed) < within
+    }
+
+    /// The follower that should lead instead of this replica, if one should.
+    fn heir(&mut self, now: Time) -> Option<ReplicaId> {
+        let favourite = self.election.favourite;
+        let own_lag = self.pulse.lag_at_worst();
+        let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(own_lag * 2));
+        if !keeps_up || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
+            self.election.favourite_ailed = now;
+        }
+        let best = self.others().filter(|&other| self.could_take_over(now, other));
+        let best = best.min_by_key(|&other| self.lag_of(other))?;
+        if self.offered_lag(now).is_none() || self.is_far_slower_than(best) {
+            return Some(best);
+        }
+        let proven = now.since(self.election.favourite_ailed) > FAVOURITE_PROVES_ITSELF;
+        (proven && self.could_take_over(now, favourite)).then_some(favourite)
+    }
+
+    fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
+        /// Entries that may simply be on their way.
+        const IN_FLIGHT: u64 = 8;
+        let raft = &self.node.raft;
+        let matched = raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched);
+        let level = matched + IN_FLIGHT >= raft.raft_log.committed;
+        level && self.lag_of(other).is_some() && self.has_followed(now, other, LEASE)
+    }
+
+    /// Who to send a gate to.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        replica(self.node.raft.leader_id)
+    }
+
+    pub fn drain(&mut self) {
+        self.election.draining = true;
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.term_led().is_none()
+    }
+}

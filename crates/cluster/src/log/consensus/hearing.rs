@@ -79,8 +79,8 @@ impl Consensus {
             MessageType::MsgRequestPreVote => self.trust.may_vote_for(their_log) && !self.has_leader(now),
             MessageType::MsgRequestVote => self.trust.may_vote_for(their_log),
             MessageType::MsgTimeoutNow => self.may_stand(),
-            // They would pile up in memory.
-            MessageType::MsgAppend | MessageType::MsgSnapshot => {
+            // Entries would pile up in memory, and each heartbeat that is answered brings them again.
+            MessageType::MsgAppend | MessageType::MsgSnapshot | MessageType::MsgHeartbeat => {
                 !self.scribe.is_failing() && self.scribe.busy_for(now) < HUNG
             }
             _ => true,

@@ -91,6 +91,13 @@ impl Layout {
     }
 }
 
+impl Address {
+    /// The other parts keep nothing that outlives their process.
+    pub fn has_disk(self) -> bool {
+        matches!(self, Address::Log(..) | Address::Archive(_))
+    }
+}
+
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

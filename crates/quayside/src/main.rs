@@ -14,7 +14,7 @@ mod status;
 mod ticket;
 mod up;
 
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -59,7 +59,10 @@ fn main() -> ExitCode {
         Command::Bots(options) => options.run(),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        // Whoever closed our output, as `head` does, has heard enough.
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+            eprintln!("error: {error:#}");
+        }
         ExitCode::from(if error.is::<Misuse>() { 2 } else { 1 })
     })
 }
@@ -69,10 +72,10 @@ fn start_logging() {
     // A log that cannot be written, as on a full disk, is no reason to stop.
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(io::stderr)
         .log_internal_errors(false);
     match std::env::var_os("QUAYSIDE_LOG_JSON") {
         Some(_) => log.json().init(),
-        None => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        None => log.with_ansi(io::stderr().is_terminal()).init(),
     }
 }

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::thread;
@@ -30,13 +31,13 @@ impl Options {
         let config = Config::load(&self.config)?;
         let survey = Survey::take(&config, &keys::operator_token(&config)?);
         if self.json {
-            println!("{}", serde_json::to_string_pretty(&survey)?);
+            writeln!(stdout(), "{}", serde_json::to_string_pretty(&survey)?)?;
         } else {
             for (part, answer) in &survey.parts {
                 let (name, machine) = (part.to_string(), config.parts[part].machine.0);
-                println!("{name:<12} machine {machine:<4} {}", answer.describe());
+                writeln!(stdout(), "{name:<12} machine {machine:<4} {}", answer.describe())?;
             }
-            println!("{}", survey.summary());
+            writeln!(stdout(), "{}", survey.summary())?;
         }
         Ok(if survey.is_on_time() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

@@ -1,3 +1,4 @@
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -33,7 +34,7 @@ impl Options {
         let area = self.zone.map_or(Area::Anywhere, Area::Zone);
         let expires = wall_time() + Duration::from_secs(self.valid_s.into());
         for player in (self.player..=u64::MAX).take(self.count).map(PlayerId) {
-            println!("{}", issuer.issue(&Ticket { player, area: area.clone(), expires }));
+            writeln!(stdout(), "{}", issuer.issue(&Ticket { player, area: area.clone(), expires }))?;
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -222,8 +222,7 @@ impl Shell {
             Err(error) => tracing::error!("cannot read the sabotage: {error}"),
         }
         // The other parts write nothing but their record, which is not meant to suffer.
-        let has_disk = matches!(self.launch.me, Address::Log(..) | Address::Archive(_));
-        set_disk_full(self.sabotage.disk_full && has_disk);
+        set_disk_full(self.sabotage.disk_full && self.launch.me.has_disk());
     }
 
     fn record(&self, events: &mut Vec<Event>) {

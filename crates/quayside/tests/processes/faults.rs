@@ -1,9 +1,9 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use quayside_cluster::Event;
-use quayside_rehearsal::manifest::{Manifest, RunFolder};
-use quayside_server::recorder;
+use quayside_cluster::{Address, Event};
+use quayside_rehearsal::manifest::{Manifest, RunFolder, Strike};
+use quayside_server::recorder::{self, Recorded};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -16,7 +16,6 @@ const SAFETY: [&str; 7] = ["P1", "P2", "P5", "P6", "P8", "P10", "P11"];
 const CROWD: &str = r#"
 [[crowd]]
 name = "huddlers"
-count = 150
 spawn = [90, 90, 110, 110]
 join_s = [0, 1]
 inputs_per_s = 10
@@ -25,9 +24,9 @@ cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
 "#;
 
 /// Each fault is `at_s`, `do`, `target`, and any other keys.
-fn rehearse_safely(duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (TempDir, Manifest) {
+fn rehearse_safely(players: u32, duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (TempDir, Manifest) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
-    let mut scenario = format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}");
+    let mut scenario = format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}count = {players}\n");
     for (at_s, harm, target, rest) in faults {
         let rest = rest.replace(", ", "\n");
         writeln!(scenario, "[[fault]]\nat_s = {at_s}\ndo = {harm:?}\ntarget = {target:?}\n{rest}").unwrap();
@@ -54,9 +53,15 @@ fn rehearse_safely(duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (Temp
     (folder, manifest)
 }
 
+fn events_of(folder: &TempDir) -> Vec<Recorded> {
+    let records = recorder::read_all(&RunFolder(folder.path().join("run")).events()).unwrap();
+    records.into_values().flatten().collect()
+}
+
 #[test]
 fn no_fault_of_any_kind_makes_an_answer_wrong() {
     rehearse_safely(
+        150,
         26,
         &[
             (2.0, "kill", "log-leader", "for_s = 1"),
@@ -77,10 +82,30 @@ fn no_fault_of_any_kind_makes_an_answer_wrong() {
     );
 }
 
+#[test]
+fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
+    let (folder, manifest) = rehearse_safely(1000, 14, &[
+        (0.0, "kill", "sim", "when = 'handoff', for_s = 1"),
+        (3.0, "pause", "machine", "when = 'handoff', for_s = 1"),
+    ]);
+    let events = events_of(&folder);
+    for Strike { struck, victims, .. } in manifest.strikes {
+        let hits = |node| victims.contains(&Address::Sim(node));
+        let is_its_plan = |recorded: &Recorded| match &recorded.event {
+            Event::Proposed { involves, .. } => involves.iter().copied().any(hits),
+            _ => false,
+        };
+        // A plan is in the log for longer than this before its first tick can be final.
+        let lately = struck.unwrap() - Duration::from_millis(200)..=struck.unwrap();
+        assert!(events.iter().any(|recorded| is_its_plan(recorded) && lately.contains(&recorded.at)));
+    }
+}
+
 /// A fault that did nothing would pass every other test.
 #[test]
 fn a_fault_that_takes_every_replica_stops_finality_until_it_is_undone() {
     let (folder, manifest) = rehearse_safely(
+        150,
         17,
         &[
             (2.0, "cut", "log", "count = 99, for_s = 1.5"),
@@ -89,9 +114,8 @@ fn a_fault_that_takes_every_replica_stops_finality_until_it_is_undone() {
             (12.5, "full", "log", "count = 99, for_s = 1.5"),
         ],
     );
-    let records = recorder::read_all(&RunFolder(folder.path().join("run")).events()).unwrap();
     let announced =
-        records.values().flatten().filter(|recorded| matches!(recorded.event, Event::Announced { .. }));
+        events_of(&folder).into_iter().filter(|recorded| matches!(recorded.event, Event::Announced { .. }));
     let times = Vec::from_iter(announced.map(|recorded| recorded.at));
     for strike in manifest.strikes {
         let (settled, undone) = (strike.struck.unwrap() + Duration::from_secs(1), strike.undone.unwrap());

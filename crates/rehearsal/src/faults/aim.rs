@@ -8,7 +8,7 @@ use quayside_cluster::address::NodeId;
 use quayside_wire::Time;
 
 use crate::run::Stage;
-use crate::scenario::{Fault, Pick, Target};
+use crate::scenario::{Fault, Harm, Pick, Target};
 
 /// What counts as one of a fault's `count`: a process, or all those of a machine.
 pub type Victim = Vec<Address>;
@@ -31,13 +31,15 @@ pub fn choose(
     victims.retain(|victim| victim.iter().any(|&part| stage.is_running(part)));
     let nodes = |victim: &Victim| Vec::from_iter(victim.iter().filter_map(node_of));
     let in_handoff = |victim: &Victim| nodes(victim).iter().any(|node| involved.contains(node));
-    // A fault that hits an idle node, or one that is out already, would show nothing.
+    let is_of_disks = matches!(fault.harm, Harm::Wipe | Harm::Rewind | Harm::Full);
+    // A fault that hits an idle node, one that is out already, or a disk that is not there, would show nothing.
     victims.sort_by_cached_key(|victim| {
         let in_play = !victim.iter().all(|&part| is_out(part));
         let owns = nodes(victim).iter().any(|&node| stage.watch.bodies_of(node, now) > 0);
+        let has_disk = is_of_disks && victim.iter().any(|part| part.has_disk());
         let load: Duration = victim.iter().map(|&part| stage.cpu_lately(part)).sum();
         let load = (fault.pick == Pick::Busiest).then_some(load);
-        Reverse((in_play, in_handoff(victim), owns && fault.target == Target::Sim, load))
+        Reverse((in_play, in_handoff(victim), has_disk, owns && fault.target == Target::Sim, load))
     });
     victims.truncate(fault.count as usize);
     let must_be_involved = fault.in_handoff && matches!(fault.target, Target::Sim | Target::Machine);

@@ -196,7 +196,7 @@ impl Saboteur {
 fn copy_disks(target: Target, index: usize, stage: &Stage) -> Copies {
     let may_be_hit = |part: &Address| match part {
         Address::Log(..) => !matches!(target, Target::Sim | Target::Gate | Target::Director),
-        _ => matches!(target, Target::Machine | Target::All),
+        _ => part.has_disk() && matches!(target, Target::Machine | Target::All),
     };
     let disks = stage.parts().filter(may_be_hit).map(|part| stage.launcher.home.disk(part));
     Copies::begin(disks.collect(), stage.backstage.join(format!("copies-{index}")))

@@ -1,0 +1,30 @@
+# The venue's clock
+
+Ticks are sealed by the clock, and a seal cannot be undone. So one wrong clock must not move the venue's.
+
+The plan was for every process to take the median of the three control replicas' wall clocks. On paper that fails twice.
+With one replica away, there is no median of the other two. And a scenario may skew two replicas, or `all`: a jump of
+half a second forward seals fifteen ticks early, and one backward makes every tick late until it has been slept off. We
+did not build it.
+
+**Wall clocks now set the venue's clock only when no control replica has it.** From then on the replicas agree among
+themselves, carry it on their monotonic clocks, and let the median wall clock steer it by 200 parts in a million, about
+twice the drift of a poor crystal. Everyone else follows the median of the replicas' venue clocks. A real-process test skews
+every part by 800 ms, and a rehearsal with two of three control replicas 5 s off had no late tick from it.
+
+The price: a cluster that starts with a wrong majority stays wrong for long, at 17 s a day. That matters only to the expiry
+of tickets.
+
+## An answer is a span
+
+The time in an answer was read between question and answer. A clock inside that span is left alone, and one outside is
+moved to the edge. So a pause or a slow answer makes a wide span, which moves nothing, and no filter is needed.
+
+The simulated tests caught two wrong guesses:
+
+- Clocks drift to the edge of the span and sit there, and that adds up from replica to follower. With 1 ms each way, five
+  clocks were more than the 2 ms apart that the test allows. Taking half the quickest round trip off each end, as NTP
+  assumes, brought them inside it.
+- With spans that narrow, steering in steps stopped working: each replica was pulled back to what its peers had said a
+  second before, and 300 s after all wall clocks had moved by 20 ms the venue's had not followed. Steering is now a rate,
+  and a replica assumes that its peers' answers have moved at that rate too.

@@ -1,0 +1,23 @@
+# Who goes first when cores are short
+
+On one computer the log, the lanes, the gates and the bots share cores. Our first guess was that a tick waits only for
+the log, the directors and the final lanes, so gates were given a niceness of 7, with the provisional lanes.
+
+That was wrong on its face: a tick is final when gates have heard of it, and an input must get through a gate before its
+seal. In a rehearsal of chaos.toml, three of the five worst episodes were ticks that had been announced in time and
+waited for a gate, by up to 140 ms.
+
+We ran 20 s of club.toml on four cores, with three seeds, alternating. Other work held the computer at a load of about 50
+and shared those cores, most runs were void because the bots fell behind, and the bots were at niceness 0 throughout.
+Finality at p99, in ms:
+
+| Niceness of gates, provisional lanes | Seed 101 | 102 | 103 |
+|---|---|---|---|
+| 0, 0 | 359 | 346 | 348 |
+| 7, 7 | 361 | 407 | 437 |
+| 0, 7 | 339 | 357 | 372 |
+| 3, 10 | 343 | 418 | 382 |
+
+All that this noise supports is that 7 is too much for a gate. Gates and bots are now at 3, and what can be put off is at 8.
+That is a judgement, not a result: at full house gates and bots are most of the load, and the log should get in ahead of
+them. It wants measuring again on a quiet computer at full house, against gates at 0. The steps are in `Precedence`.

@@ -26,5 +26,5 @@ The simulated tests caught two wrong guesses:
   clocks were more than the 2 ms apart that the test allows. Taking half the quickest round trip off each end, as NTP
   assumes, brought them inside it.
 - With spans that narrow, steering in steps stopped working: each replica was pulled back to what its peers had said a
-  second before, and 300 s after all wall clocks had moved by 20 ms the venue's had not followed. Steering is now a rate,
+  second before, and 300 s after all wall clocks had moved by 20 ms the venue's was still more than 3 ms off. Steering is now a rate,
   and a replica assumes that its peers' answers have moved at that rate too.

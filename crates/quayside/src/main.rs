@@ -70,10 +70,8 @@ fn main() -> ExitCode {
 fn start_logging() {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,quayside=info"));
     // A log that cannot be written, as on a full disk, is no reason to stop.
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .log_internal_errors(false);
+    let log =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
     match std::env::var_os("QUAYSIDE_LOG_JSON") {
         Some(_) => log.json().init(),
         None => log.with_ansi(io::stderr().is_terminal()).init(),

@@ -26,7 +26,8 @@ cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
 /// Each fault is `at_s`, `do`, `target`, and any other keys.
 fn rehearse_safely(players: u32, duration_s: u32, faults: &[(f64, &str, &str, &str)]) -> (TempDir, Manifest) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
-    let mut scenario = format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}count = {players}\n");
+    let mut scenario =
+        format!("seed = 11\nduration_s = {duration_s}\nwarmup_s = 1\n{CROWD}count = {players}\n");
     for (at_s, harm, target, rest) in faults {
         let rest = rest.replace(", ", "\n");
         writeln!(scenario, "[[fault]]\nat_s = {at_s}\ndo = {harm:?}\ntarget = {target:?}\n{rest}").unwrap();
@@ -84,10 +85,14 @@ fn no_fault_of_any_kind_makes_an_answer_wrong() {
 
 #[test]
 fn a_crash_or_a_pause_in_a_handoff_neither_loses_nor_doubles_a_body() {
-    let (folder, manifest) = rehearse_safely(1000, 14, &[
-        (0.0, "kill", "sim", "when = 'handoff', for_s = 1"),
-        (3.0, "pause", "machine", "when = 'handoff', for_s = 1"),
-    ]);
+    let (folder, manifest) = rehearse_safely(
+        1000,
+        14,
+        &[
+            (0.0, "kill", "sim", "when = 'handoff', for_s = 1"),
+            (3.0, "pause", "machine", "when = 'handoff', for_s = 1"),
+        ],
+    );
     let events = events_of(&folder);
     for Strike { struck, victims, .. } in manifest.strikes {
         let hits = |node| victims.contains(&Address::Sim(node));

@@ -15,6 +15,8 @@ const REPEAT_GAP: Duration = Duration::from_millis(5);
 const SLOTH: Duration = Duration::from_millis(3);
 /// An answer that takes this much longer than the round trip has probably been lost, or its input has.
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
+/// After a stall, the round trip is believed to be as long as the stall was.
+const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(1);
 const MOST_UNANSWERED: usize = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,7 +144,8 @@ impl Inputs {
         let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
         let send = |it: &mut Unanswered| {
             let in_time = now < it.acted + INPUT_WINDOW;
-            it.again = now + if in_time { REPEAT_GAP } else { round_trip + backoff };
+            it.again =
+                now + if in_time { REPEAT_GAP } else { (round_trip + backoff).min(ASK_AT_LEAST_EVERY) };
             it.input
         };
         let mut wanted = self.unanswered.iter_mut().filter(|it| it.again <= now).peekable();

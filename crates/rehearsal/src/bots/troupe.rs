@@ -149,6 +149,8 @@ impl<'a> Troupe<'a> {
             for ((index, due), bytes) in slot.iter() {
                 self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage)?;
             }
+            // Inputs are timed from `now`, so they must not wait here.
+            self.board.flush();
             for turn in turns {
                 let (tick, index) = self.whose(turn);
                 let player = &mut self.players[index];

@@ -33,6 +33,7 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
         in_window: counts.in_window,
         in_window_accepted_share: share(counts.in_window_accepted, counts.in_window),
         stamped_ahead: counts.stamped_ahead,
+        stamped_ahead_after_lag: counts.stamped_ahead_after_lag,
     };
     let all = total.all_inputs();
     Inputs {

@@ -81,6 +81,9 @@ pub struct InputCounts {
     pub in_window_accepted: u64,
     /// Stamped with a later tick than the one in which the player acted, by its own clock.
     pub stamped_ahead: u64,
+    /// The same, within 2.5 s of a `lag` cue's end, and so not counted above. A player cannot know that its
+    /// path has become shorter until a ping has been there and back.
+    pub stamped_ahead_after_lag: u64,
 }
 
 impl AddAssign for InputCounts {
@@ -93,5 +96,6 @@ impl AddAssign for InputCounts {
         self.in_window += other.in_window;
         self.in_window_accepted += other.in_window_accepted;
         self.stamped_ahead += other.stamped_ahead;
+        self.stamped_ahead_after_lag += other.stamped_ahead_after_lag;
     }
 }

@@ -114,6 +114,8 @@ pub struct DelayBand {
     pub in_window: u64,
     pub in_window_accepted_share: Option<f64>,
     pub stamped_ahead: u64,
+    /// Within 2.5 s of a `lag` cue's end, before the player could know. The guard leaves these out.
+    pub stamped_ahead_after_lag: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]

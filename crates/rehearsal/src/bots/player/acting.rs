@@ -1,6 +1,7 @@
 //! What a player does in its moment of each tick.
 
 use std::io;
+use std::time::Duration;
 
 use quayside_wire::{Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, Intent, TICKS_PER_SECOND, Tick};
@@ -9,10 +10,12 @@ use super::{Player, uptime};
 use crate::bots::abuse;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::troupe::Backstage;
-use crate::bots::watch::Witness;
+use crate::bots::watch::{Lead, Witness};
 use crate::record::{Band, Exact};
 use crate::scenario::{Abuse, Deed, Line, Scenario};
 
+/// From one ping to the next, and that one's round trip.
+const NEW_PATH_KNOWN_AFTER: Duration = Duration::from_millis(2500);
 /// About this many glimpses and exact queries in a run, over the whole crowd.
 const SAMPLES: f64 = 3000.0;
 const MOST_SAMPLES_PER_S: f64 = 20.0;
@@ -75,7 +78,11 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) -> io::Result<()> {
+        let delay = self.link.delay();
         self.link.direct(self.mind.directions());
+        if self.link.delay() < delay {
+            self.lag_ended = now;
+        }
         if self.mind.directions().stalled {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
@@ -87,8 +94,12 @@ impl Player {
 
     fn act(&mut self, now: Time, intent: Intent, backstage: &mut Backstage) {
         if let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) {
-            let band = Band::of(self.link.delay());
-            witness.ledger.made(now, acted.input, band, acted.lead > 0, &mut backstage.watch);
+            let lead = match acted.lead {
+                0 => Lead::None,
+                _ if now < self.lag_ended + NEW_PATH_KNOWN_AFTER => Lead::AheadAfterLag,
+                _ => Lead::Ahead,
+            };
+            witness.ledger.made(now, acted.input, Band::of(self.link.delay()), lead, &mut backstage.watch);
         }
     }
 
@@ -153,7 +164,7 @@ impl Player {
     fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, backstage: &mut Backstage) {
         let Some(Witness { ledger, .. }) = &mut self.witness else { return };
         let input = Stamped { number: ledger.next_number(), tick, intent };
-        ledger.made(at, input, Band::of(self.link.delay()), false, &mut backstage.watch);
+        ledger.made(at, input, Band::of(self.link.delay()), Lead::None, &mut backstage.watch);
         backstage.packet.clear();
         Up::encode_inputs(Seat(0), ledger.body(), [input].into_iter(), &mut backstage.packet);
         self.send_packet(at, self.hookup, backstage);

@@ -47,6 +47,8 @@ pub struct Player {
     /// Its moment in the script's first tick.
     first_moment: Time,
     wake_at: Time,
+    /// When its link last became quicker.
+    lag_ended: Time,
     clock_error_micros: i64,
     mind: Mind,
     session: Session,
@@ -76,6 +78,7 @@ impl Player {
             index,
             first_moment,
             wake_at: Time::NEVER,
+            lag_ended: Time::default(),
             clock_error_micros: role.clock_error_micros,
             mind: Mind::new(&performance.scenario, role),
             session,

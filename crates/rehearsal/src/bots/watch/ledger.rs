@@ -18,6 +18,14 @@ const MOST_KEPT: usize = 8192;
 /// For how long a resend must get the original answer (P2).
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
+/// How an input's stamp stands to the tick in which its player acted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lead {
+    None,
+    Ahead,
+    AheadAfterLag,
+}
+
 /// An answer without its tick, which has to be the stamp.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Outcome {
@@ -38,7 +46,7 @@ struct Entry {
     outcome: Option<Outcome>,
     band: Band,
     arrived: bool,
-    ahead: bool,
+    lead: Lead,
     /// Unless a cue took away the connection on which its answer was to come.
     timed: bool,
 }
@@ -129,7 +137,7 @@ impl Ledger {
         self.entries.back().into_iter().for_each(warm_after);
     }
 
-    pub fn made(&mut self, now: Time, input: Stamped, band: Band, ahead: bool, watch: &mut Watch) {
+    pub fn made(&mut self, now: Time, input: Stamped, band: Band, lead: Lead, watch: &mut Watch) {
         assert_eq!(input.number, self.next_number(), "a body's inputs are numbered without a gap");
         self.entries.push_back(Entry {
             stamp: input.tick,
@@ -140,7 +148,7 @@ impl Ledger {
             outcome: None,
             band,
             arrived: false,
-            ahead,
+            lead,
             timed: true,
         });
         if self.entries.len() > MOST_KEPT {
@@ -287,7 +295,8 @@ impl Watch {
                 unanswered: entry.outcome.is_none().into(),
                 in_window: in_window.into(),
                 in_window_accepted: (in_window && accepted).into(),
-                stamped_ahead: entry.ahead.into(),
+                stamped_ahead: (entry.lead == Lead::Ahead).into(),
+                stamped_ahead_after_lag: (entry.lead == Lead::AheadAfterLag).into(),
             };
         }
     }

@@ -20,6 +20,7 @@ use quayside_world::Tick;
 
 use crate::record::{Band, BreachKind, InputCounts, Record, Sampler, Second, SentInput, Tally};
 use finals::{Finals, OpenTicks};
+pub use ledger::Lead;
 pub use witness::Witness;
 
 #[derive(Debug)]

@@ -42,7 +42,7 @@ fn watched(play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
 fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
     let number = witness.ledger.next_number();
     let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
-    witness.ledger.made(at(0), input, Band(1), false, watch);
+    witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
     witness.ledger.sent(at(millis), [number].into_iter());
     number
 }

@@ -3,12 +3,14 @@
 mod bench;
 mod bots;
 mod check;
+mod demo;
 mod init;
 mod keys;
 mod progress;
 mod rehearse;
 mod replay;
 mod run;
+mod site;
 mod sizing;
 mod status;
 mod ticket;
@@ -28,6 +30,7 @@ use tracing_subscriber::EnvFilter;
 #[derive(Parser)]
 #[command(name = "quayside", version)]
 enum Command {
+    Demo(demo::Options),
     Up(up::Options),
     Rehearse(rehearse::Options),
     Check(check::Options),
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
     let command = Command::parse();
     start_logging();
     let outcome = match command {
+        Command::Demo(options) => options.run(),
         Command::Up(options) => options.run(),
         Command::Rehearse(options) => options.run(),
         Command::Check(options) => options.run(),

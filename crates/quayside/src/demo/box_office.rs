@@ -1,0 +1,72 @@
+//! Stands in for an operator's login service: it gives anybody a ticket, and tells them the way in.
+
+use std::time::Duration;
+
+use quayside_client::transport::Trust;
+use quayside_server::recorder::wall_time;
+use quayside_server::{Config, gate, keys};
+use quayside_wire::{Area, PlayerId, Ticket, TicketIssuer};
+use quayside_world::{Bounds, Venue};
+use serde::{Deserialize, Serialize};
+
+use crate::site::{Reply, Request, Route};
+
+const TICKET_LASTS: Duration = Duration::from_secs(60 * 60);
+/// Bots have the numbers below this.
+const FIRST_VISITOR: u64 = 1 << 32;
+
+pub struct BoxOffice {
+    issuer: TicketIssuer,
+    gates: Vec<String>,
+    certificates: Vec<String>,
+    venue: Venue,
+    landing: Bounds,
+}
+
+#[derive(Deserialize)]
+struct Visitor {
+    /// Chosen by the page, which keeps it so as to come back to the same body.
+    number: u32,
+    /// Where to come in, in metres.
+    area: Option<Vec<f64>>,
+}
+
+/// The `Admission` of the TypeScript client.
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Admission<'a> {
+    ticket: String,
+    gates: &'a [String],
+    certificates: &'a [String],
+    /// A browser can pin a certificate only for WebTransport. Gates take `ws://` from their own computer.
+    plain_web_socket: bool,
+}
+
+impl BoxOffice {
+    pub fn new(config: &Config, landing: Bounds) -> anyhow::Result<BoxOffice> {
+        let certificates = match gate::trust(config)? {
+            Trust::Pinned(hashes) => hashes.iter().map(ToString::to_string).collect(),
+            Trust::Authorities => Vec::new(),
+        };
+        let gates = config.gates().map(|(_, address)| address.to_owned()).collect();
+        let (issuer, venue) = (keys::ticket_issuer(config)?, config.venue.clone());
+        Ok(BoxOffice { issuer, gates, certificates, venue, landing })
+    }
+
+    fn admit(&self, request: &[u8]) -> Result<Reply, String> {
+        let visitor: Visitor = serde_json::from_slice(request).map_err(|error| error.to_string())?;
+        let area = visitor.area.map_or(Ok(self.landing), |corners| self.venue.rect(&corners))?;
+        let player = PlayerId(FIRST_VISITOR + u64::from(visitor.number));
+        let ticket = Ticket { player, area: Area::Rect(area), expires: wall_time() + TICKET_LASTS };
+        let (ticket, gates, certificates) = (self.issuer.issue(&ticket), &self.gates, &self.certificates);
+        Ok(Reply::json(&Admission { ticket, gates, certificates, plain_web_socket: true }))
+    }
+}
+
+impl Route for BoxOffice {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        let refuse = |flaw| Reply::refusal(400, &format!("Change the request: {flaw}."));
+        let is_ours = request.is_post && request.path == "/api/admission";
+        is_ours.then(|| self.admit(&request.body).unwrap_or_else(refuse))
+    }
+}

@@ -1,0 +1,81 @@
+//! The pages that Vite builds from `web/`. Each folder there with an `index.html` is served under its name.
+
+use std::fs;
+use std::path::{Component, Path, PathBuf};
+
+use super::{Reply, Request, Route};
+
+const EMBEDDED: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/pages.rs"));
+
+pub struct Pages {
+    /// Where `/` leads, such as `/venue/`.
+    pub front: &'static str,
+    /// Read at each request, in place of what is embedded.
+    pub folder: Option<PathBuf>,
+}
+
+impl Pages {
+    pub const NOT_BUILT: &str = "This program was built without its web pages. Install Node 20.19 or later, \
+                                 and run ./show in the repository, which builds both.";
+
+    pub fn are_built(&self) -> bool {
+        self.read(&file_name(self.front)).is_some()
+    }
+
+    fn read(&self, name: &str) -> Option<Vec<u8>> {
+        let stays_inside = Path::new(name).components().all(|part| matches!(part, Component::Normal(_)));
+        match &self.folder {
+            Some(folder) => fs::read(stays_inside.then(|| folder.join(name))?).ok(),
+            None => EMBEDDED.iter().find(|file| file.0 == name).map(|file| file.1.to_vec()),
+        }
+    }
+}
+
+impl Route for Pages {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        let (path, name) = (&request.path, file_name(&request.path));
+        match self.read(&name) {
+            Some(content) => Some(Reply::content(content_type(&name), content)),
+            None if !self.are_built() => Some(Reply::refusal(503, Pages::NOT_BUILT)),
+            None if path == "/" => Some(Reply::redirect(self.front)),
+            None => self.read(&format!("{name}/index.html")).map(|_| Reply::redirect(&format!("/{name}/"))),
+        }
+    }
+}
+
+fn file_name(path: &str) -> String {
+    let index = if path.ends_with('/') { "index.html" } else { "" };
+    format!("{}{index}", path.trim_start_matches('/'))
+}
+
+fn content_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("js") => "text/javascript",
+        Some("css") => "text/css",
+        Some("svg") => "image/svg+xml",
+        _ => "application/octet-stream",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get(pages: &Pages, path: &str) -> Option<u16> {
+        pages.answer(&Request { is_post: false, path: path.into(), body: Vec::new() }).map(|it| it.status)
+    }
+
+    #[test]
+    fn only_what_was_built_is_served_and_a_missing_build_says_so() {
+        let folder = tempfile::tempdir().unwrap();
+        let pages = Pages { front: "/venue/", folder: Some(folder.path().join("pages")) };
+        assert_eq!(get(&pages, "/"), Some(503));
+
+        fs::create_dir_all(folder.path().join("pages/venue")).unwrap();
+        fs::write(folder.path().join("pages/venue/index.html"), "").unwrap();
+        fs::write(folder.path().join("secret"), "").unwrap();
+        let statuses = ["/", "/venue", "/venue/", "/../secret"].map(|path| get(&pages, path));
+        assert_eq!(statuses, [Some(302), Some(302), Some(200), None]);
+    }
+}

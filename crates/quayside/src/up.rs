@@ -1,18 +1,22 @@
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use quayside_client::transport::Trust;
 use quayside_cluster::Address;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::{Config, keys, misuse};
+use quayside_server::{Config, gate, keys, misuse};
 use quayside_world::Venue;
 
 use crate::progress::Progress;
 use crate::sizing::Sizing;
 use crate::status::Survey;
+
+const ROUND: Duration = Duration::from_millis(100);
+const ROUNDS_PER_SURVEY: u32 = 10;
 
 /// Starts a cluster on this computer, each part its own process, and stays in front.
 ///
@@ -53,24 +57,19 @@ impl Options {
         config.save()?;
         keys::make_missing(&config)?;
         let token = keys::operator_token(&config)?;
-        introduce(&config, &home);
+        introduce(&config, &home)?;
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());
         let mut supervisor = Supervisor::new(Launcher::new(&std::env::current_exe()?, config, home), parts);
+        supervisor.restarts_the_dead = !self.no_restart;
         let mut progress = Progress::new();
-        supervisor.tend()?;
-        while !interrupt.has_come() {
-            std::thread::sleep(Duration::from_millis(100));
-            match self.no_restart {
-                true => supervisor
-                    .launcher
-                    .reap()
-                    .iter()
-                    .for_each(|(part, how)| progress.say(&format!("{part} ended ({how})"))),
-                false => supervisor.tend()?.iter().for_each(|news| progress.say(news)),
+        for round in (0..ROUNDS_PER_SURVEY).cycle().take_while(|_| !interrupt.has_come()) {
+            supervisor.tend()?.iter().for_each(|news| progress.say(news));
+            std::thread::sleep(ROUND);
+            if round == 0 {
+                progress.show(|| Survey::take(&supervisor.launcher.config, &token).summary());
             }
-            progress.show(|| Survey::take(&supervisor.launcher.config, &token).summary());
         }
         progress.say("Stopping.");
         supervisor.launcher.stop();
@@ -87,9 +86,9 @@ impl Options {
         config.place(size, Ports::local())?;
         for (part, post) in &mut config.parts {
             if let (Address::Gate(gate), Some(public)) = (part, &mut post.public) {
-                let free = public.parse::<std::net::SocketAddr>()?.port();
+                let free = public.parse::<SocketAddr>()?.port();
                 let port = self.port.map_or(free, |first| first.saturating_add(gate.0));
-                *public = std::net::SocketAddr::new(self.listen, port).to_string();
+                *public = SocketAddr::new(self.listen, port).to_string();
             }
         }
         Ok(config)
@@ -104,13 +103,17 @@ impl Options {
     }
 }
 
-fn introduce(config: &Config, home: &Home) {
+fn introduce(config: &Config, home: &Home) -> anyhow::Result<()> {
     println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
     for (gate, public) in config.gates() {
         println!("  {gate}  https://{public}");
+    }
+    if let Trust::Pinned(hashes) = gate::trust(config)? {
+        hashes.iter().for_each(|hash| println!("  SHA-256 {hash} of the gates' certificate"));
     }
     println!("  tickets quayside ticket --config {} --player 1", config.path.display());
     println!("  status  quayside status --config {}", config.path.display());
     println!("  logs    {}", home.logs().display());
     println!("Ctrl-C stops everything.");
+    Ok(())
 }

@@ -16,6 +16,8 @@ use crate::shell::DRAIN_WITHIN;
 /// A part that keeps dying is started no more often than this.
 const RESTART_EVERY: Duration = Duration::from_secs(1);
 
+const OUTSET: Duration = Duration::from_secs(10);
+
 /// Notes Ctrl-C and its like, in place of dying of them.
 pub struct Interrupt(Arc<AtomicUsize>);
 
@@ -39,14 +41,20 @@ impl Interrupt {
 
 pub struct Supervisor {
     pub launcher: Launcher,
-    pub restarts: u32,
+    pub restarts_the_dead: bool,
+    began: Instant,
     next_start: BTreeMap<Address, Instant>,
 }
 
 impl Supervisor {
     pub fn new(launcher: Launcher, parts: impl IntoIterator<Item = Address>) -> Supervisor {
         let now = Instant::now();
-        Supervisor { launcher, restarts: 0, next_start: parts.into_iter().map(|part| (part, now)).collect() }
+        Supervisor {
+            launcher,
+            restarts_the_dead: true,
+            began: now,
+            next_start: parts.into_iter().map(|part| (part, now)).collect(),
+        }
     }
 
     /// Starts whatever is not running, and says what has died. It fails if a part finds fault with its
@@ -54,12 +62,14 @@ impl Supervisor {
     pub fn tend(&mut self) -> anyhow::Result<Vec<String>> {
         let mut news = Vec::new();
         for (part, status) in self.launcher.reap() {
-            if status.code() == Some(2) && self.restarts == 0 {
+            if status.code() == Some(2) && self.began.elapsed() < OUTSET {
                 return Err(misuse!("{part} cannot start:\n{}", self.launcher.last_words(part)).into());
             }
-            self.restarts += 1;
+            if !self.restarts_the_dead {
+                self.next_start.remove(&part);
+            }
             let log = self.launcher.home.log(part);
-            news.push(format!("{part} ended ({status}) and is started again; see {}", log.display()));
+            news.push(format!("{part} ended ({status}); see {}", log.display()));
         }
         let now = Instant::now();
         for (&part, next_start) in &mut self.next_start {

@@ -74,7 +74,7 @@ impl<'a> Troubles<'a> {
             let never = if never > 0 { format!(", and {never} never final") } else { String::new() };
             violations.note(4, run.len() as u64, || {
                 format!(
-                    "{} late from tick {} ({at_s:.1} s), at worst {worst:.0} ms{never}",
+                    "{} late from tick {} ({at_s:.1} s), at worst {worst:.1} ms{never}",
                     run.len(),
                     first.tick
                 )

@@ -87,9 +87,24 @@ pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
             last_of(walk.ownership.peopled(tick).map(|lot| stages.stepped.get(&(tick, lot)).copied()));
         let heard = stages.heard(evidence, tick, due);
         let ends = heard.map_or(record_ends, |(at, _)| at);
-        Passage { tick, due, stages: [sealed, stepped, stages.announced.reached(tick), heard], ends }
+        Passage {
+            tick,
+            due,
+            stages: in_order([sealed, stepped, stages.announced.reached(tick), heard]),
+            ends,
+        }
     };
     walk.calendar.ticks_in(&evidence.script()).into_iter().map(passage).collect()
+}
+
+/// A process that is held up can write a stage down after the next one has already built on it.
+fn in_order(mut stages: [Option<Sighting>; 4]) -> [Option<Sighting>; 4] {
+    let mut latest = Time::NEVER;
+    for (at, _) in stages.iter_mut().rev().flatten() {
+        latest = latest.min(*at);
+        *at = latest;
+    }
+    stages
 }
 
 /// None unless all have happened.

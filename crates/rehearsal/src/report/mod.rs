@@ -146,6 +146,8 @@ pub struct Islands {
     /// Bodies that changed lot.
     pub handoffs_per_s: Option<f64>,
     pub whole_share: Option<f64>,
+    /// How many bodies that is a share of, in the mean tick. It can be few, where one giant island has most.
+    pub whole_share_of: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

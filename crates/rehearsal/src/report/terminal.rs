@@ -88,13 +88,14 @@ impl Report {
             (
                 "islands",
                 format!(
-                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% whole",
+                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of {} whole",
                     count(islands.largest),
                     count(islands.most_pieces),
                     figure(islands.merges_per_s),
                     figure(islands.splits_per_s),
                     figure(islands.handoffs_per_s),
-                    percent(islands.whole_share)
+                    percent(islands.whole_share),
+                    figure(islands.whole_share_of)
                 ),
             ),
             (

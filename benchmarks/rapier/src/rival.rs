@@ -7,6 +7,8 @@ use rapier3d::prelude::*;
 const FRICTION: f32 = 0.2;
 /// Our legs lose a body's speed in about half a second.
 const DAMPING: f32 = 2.0;
+/// Hard capsules rest about where they meet, so a gap this small counts as a contact.
+const TOUCHING_M: f64 = 0.005;
 
 pub struct Rival {
     world: PhysicsWorld,
@@ -58,13 +60,16 @@ impl Rival {
         self.world.step();
     }
 
-    /// How many pairs of bodies touch, and the 99th percentile of their overlaps in metres.
+    /// How many pairs of bodies touch, and the 99th percentile of their overlaps in metres. They are
+    /// measured from the bodies' places, as the depths that Rapier keeps can be those of long ago.
     pub fn contacts(&self) -> (usize, f64) {
-        let is_body = |collider: ColliderHandle| self.world.colliders[collider].parent().is_some();
-        let pairs = self.world.narrow_phase.contact_pairs();
-        let pairs = pairs.filter(|pair| is_body(pair.collider1) && is_body(pair.collider2));
-        let depths = pairs.filter_map(|pair| Some(-f64::from(pair.find_deepest_contact()?.1.dist)));
-        let depths: Vec<f64> = depths.filter(|&depth| depth >= 0.0).collect();
+        let depth = |pair: &ContactPair| {
+            let [a, b] = [pair.collider1, pair.collider2].map(|handle| &self.world.colliders[handle]);
+            let radii = a.shape().as_capsule()?.radius + b.shape().as_capsule()?.radius;
+            Some(f64::from(radii - (a.translation() - b.translation()).with_y(0.0).length()))
+        };
+        let depths = self.world.narrow_phase.contact_pairs().filter_map(depth);
+        let depths: Vec<f64> = depths.filter(|&depth| depth >= -TOUCHING_M).collect();
         (depths.len(), quantile(depths, 0.99))
     }
 }

@@ -59,7 +59,7 @@ def gate(recording, film):
         pen(axes[moment], f"{tracks.name}: at 20 s").scatter(tracks.x[at_20_s], tracks.y[at_20_s], 38, colour, lw=0)
         passage(tracks, axes["e"], axes["f"], axes["g"])
     axes["e"].set(xlabel="seconds", ylabel="people through the gate")
-    axes["f"].set(xlabel="seconds", ylabel="people a square metre, in the box", xlim=(0, 80))
+    axes["f"].set(xlabel="seconds", ylabel="people a square metre, in the box", xlim=(0, 105))
     axes["g"].set(xlabel="speed in the box, 10 to 30 s, m/s", ylabel="share that is slower", xlim=(0, 0.6))
     axes["e"].legend()
     return figure

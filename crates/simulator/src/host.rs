@@ -50,7 +50,6 @@ pub struct Process {
     asked_to_leave: Option<Duration>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "there are a few dozen, and none is ever moved")]
 pub enum Logic {
     Log(Driven<Replica>),
     Sim(Driven<Sim>, Rollback),

@@ -31,7 +31,8 @@ impl Fencing {
                 }
             }
             Message::Scene(scene) if scene.lane == Lane::Provisional && scene.cast < known.id => {
-                if known.role(scene.lot).is_some_and(|role| Address::Sim(role.owner) != from) {
+                let deposed = known.role(scene.lot).is_some_and(|role| Address::Sim(role.owner) != from);
+                if deposed {
                     let dyed = |mut record: Record| {
                         record.0[0] = DYE;
                         record

@@ -121,7 +121,7 @@ impl Turn {
         Slice::of(self.elsewhere, 2, 10)
     }
 
-    /// A handshake costs as much as fifty packets, and a crowd may want one each at the same moment.
+    /// A handshake costs as much as dozens of packets, and a crowd may want one each at the same moment.
     pub fn for_handshakes(self) -> Slice {
         Slice::of(self.elsewhere / 2, 1, 5)
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Eighteen frames. With the longest path's three more trips, the player is still back within 2 s (P7).
+/// Eighteen frames. Much less, and a hiccup of the cluster would send the whole house to other gates.
 const SILENT_AFTER: Duration = Duration::from_millis(600);
 /// Beyond the round trip. It outlasts an election in the log, which no other gate would cure.
 const UNANSWERED_AFTER: Duration = Duration::from_millis(700);

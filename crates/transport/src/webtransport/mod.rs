@@ -2,6 +2,8 @@
 
 mod connection;
 mod http3;
+#[cfg(test)]
+mod tests;
 mod tuning;
 mod udp;
 

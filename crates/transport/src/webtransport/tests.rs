@@ -1,0 +1,132 @@
+//! One connection over a bad path, in virtual time.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::{DatagramEvent, Endpoint};
+
+use super::connection::Connection;
+use super::http3::Http3;
+use super::tuning;
+use crate::{Event, Identity, Route, Trust};
+
+const FRAMES: usize = 1_800;
+const FRAME_EVERY_MS: u64 = 33;
+
+#[derive(Clone, Copy)]
+struct Path {
+    one_way_ms: u64,
+    loss: f64,
+    kbit_per_s: u64,
+}
+
+struct End {
+    endpoint: Endpoint,
+    connection: Option<Connection>,
+    /// What it has sent, with when that arrives.
+    sent: VecDeque<(Instant, Vec<u8>)>,
+    path_free_at: Instant,
+    packets: usize,
+}
+
+impl End {
+    fn new(now: Instant, server: Option<quinn_proto::ServerConfig>) -> End {
+        let endpoint = Endpoint::new(Arc::default(), server.map(Arc::new), false, None);
+        End { endpoint, connection: None, sent: VecDeque::new(), path_free_at: now, packets: 0 }
+    }
+
+    fn hear(&mut self, now: Instant, peer: &mut End, mut tell: impl FnMut(Event<'_>)) {
+        while let Some((_, packet)) = peer.sent.pop_front_if(|(arrives, _)| *arrives <= now) {
+            match self.endpoint.handle(now, address(), None, None, packet[..].into(), &mut Vec::new()) {
+                Some(DatagramEvent::NewConnection(incoming)) => {
+                    let (handle, quic) = self.endpoint.accept(incoming, now, &mut Vec::new(), None).unwrap();
+                    self.connection = Some(Connection::new(now, handle, quic, Http3::answering()));
+                }
+                Some(DatagramEvent::ConnectionEvent(_, event)) => {
+                    self.connection.as_mut().unwrap().on_packet(now, event, packet.len(), &mut tell);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// With nothing to say, a connection that is at ease speaks only as often as acknowledgements must.
+    fn speak(
+        &mut self,
+        now: Instant,
+        ms: u64,
+        message: Option<&[u8]>,
+        path: Path,
+        random: &mut fastrand::Rng,
+    ) {
+        let Some(connection) = &mut self.connection else { return };
+        if let Some(message) = message {
+            connection.send(message);
+        } else if connection.is_at_ease() && !ms.is_multiple_of(tuning::HOLD_ACKS.as_millis() as u64) {
+            return;
+        }
+        connection.on_timeout(now, |event| panic!("{event:?}"));
+        connection.confer(&mut self.endpoint);
+        let mut packet = Vec::new();
+        while connection.transmit(now, &mut packet).is_some() {
+            let sending = Duration::from_micros(8_000 * packet.len() as u64 / path.kbit_per_s);
+            (self.path_free_at, self.packets) = (self.path_free_at.max(now) + sending, self.packets + 1);
+            let arrival =
+                (self.path_free_at + Duration::from_millis(path.one_way_ms), std::mem::take(&mut packet));
+            self.sent.extend((random.f64() >= path.loss).then_some(arrival));
+        }
+    }
+}
+
+fn address() -> SocketAddr {
+    ([127, 0, 0, 1], 443).into()
+}
+
+/// Returns the age of each frame that arrived, beyond the path's own delay, and the player's packets.
+fn watch_over(path: Path) -> (Vec<u64>, usize) {
+    let (identity, start, mut random) =
+        (Identity::self_signed(), Instant::now(), fastrand::Rng::with_seed(1));
+    let (mut gate, mut player) = (End::new(start, Some(tuning::server(&identity))), End::new(start, None));
+    let (config, route) =
+        (tuning::client(&Trust::Pinned(vec![identity.hash()])).unwrap(), Route::from(address()));
+    let (handle, quic) = player.endpoint.connect(start, config, route.address, &route.name).unwrap();
+    player.connection = Some(Connection::new(start, handle, quic, Http3::asking(&route).unwrap()));
+
+    let (mut ages, first_frame_ms) = (Vec::new(), 5_000);
+    for ms in 0..first_frame_ms + FRAMES as u64 * FRAME_EVERY_MS {
+        let now = start + Duration::from_millis(ms);
+        gate.hear(now, &mut player, |_| {});
+        player.hear(now, &mut gate, |event| {
+            if let Event::Message(frame) = event {
+                ages.push(ms - u64::from_le_bytes(*frame.first_chunk().unwrap()) - path.one_way_ms);
+            }
+        });
+        let frame =
+            (ms >= first_frame_ms && ms.is_multiple_of(FRAME_EVERY_MS)).then(|| ms.to_le_bytes().repeat(140));
+        gate.speak(now, ms, frame.as_deref(), path, &mut random);
+        player.speak(now, ms, None, path, &mut random);
+    }
+    ages.sort_unstable();
+    (ages, player.packets)
+}
+
+#[test]
+fn loss_on_a_long_path_costs_only_the_frames_that_are_lost_and_few_acknowledgements() {
+    for (one_way_ms, loss) in [(15, 0.02), (150, 0.02), (300, 0.05)] {
+        let (ages, acknowledgements) = watch_over(Path { one_way_ms, loss, kbit_per_s: 10_000 });
+        let arrived = ages.len() as f64 / FRAMES as f64;
+        assert!((0.97 - loss..1.0 - loss / 2.0).contains(&arrived), "{one_way_ms} ms: {arrived}");
+        assert!(ages[ages.len() * 99 / 100] <= 5, "{one_way_ms} ms: {} ms", ages[ages.len() * 99 / 100]);
+        assert!(acknowledgements < FRAMES / 3, "{one_way_ms} ms: {acknowledgements}");
+    }
+}
+
+#[test]
+fn a_path_that_is_too_narrow_skips_frames_and_builds_no_endless_queue() {
+    let (ages, _) = watch_over(Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 150 });
+    assert!((FRAMES / 2..FRAMES * 2 / 3).contains(&ages.len()), "{}", ages.len());
+    // A full window takes about a second to pass at this rate. Without it, the queue would only grow.
+    assert!(ages[ages.len() - 1] < 1_200, "{} ms", ages[ages.len() - 1]);
+}

@@ -1,0 +1,63 @@
+# Near and far players
+
+## The problem
+
+Two demands meet at 250 ms. A nearer player must never stamp ahead, or rollback would not be real. A farther one must, or
+miss the window: someone who acts at the end of a tick has 267 ms, jitter included. So a client has to know on which side
+it is to within a few milliseconds, from pings that jitter, on computers that sometimes stall.
+
+## What we do
+
+The least trip each way over the last 16 pings gives the clock and the path's length. A player is far only when that length,
+less a doubt for what so few samples may have missed, has been over 250 ms for 700 ms. A far player stamps the first tick
+whose window they can reach with one repeat. An input rides along with later ones, and gets a packet of its own once: at the last moment at which it
+would still be in time, or when its answer is overdue.
+
+In virtual time, with 15 ms of jitter and 0.5% loss, 10 inputs a second, about 30,000 inputs a row
+(`cargo test -p quayside-client --test session -- --nocapture`):
+
+| One way, ms | 15 | 100 | 230 | 249 | 253 | 256 | 260 | 280 | 300 |
+|---|---|---|---|---|---|---|---|---|---|
+| Late, % | 0 | 0 | 0.007 | 0.020 | 0.071 | 0.027 | 0.089 | 0.007 | 0.007 |
+| Mean lead, ticks | 0 | 0 | 0 | 0 | 0.21 | 0.41 | 0.52 | 1.13 | 1.73 |
+| Packets for an input | 1.02 | 1.32 | 1.95 | 2.14 | 2.11 | 2.08 | 2.08 | 2.08 | 2.08 |
+
+Just above 250 ms is the weak place, by choice: in doubt we call a player near. With more jitter than this, players a little
+under 250 ms are late more than once in a thousand, and nothing but stamping ahead could help them.
+
+## Wrong guesses
+
+The first version passed its tests, and then near players stamped ahead 42 times in a rehearsal on an overloaded computer.
+We found three ways for that to happen, each by making a test fail.
+
+1. **Pings that waited together.** Those held up by a handshake or a stall all look slow on the way up, which puts the clock
+   ahead and makes the path look long. They all come back at once, though. So evidence now has to be spread over time: 150 ms
+   before the first estimate, 700 ms before "far".
+2. **A few busy seconds.** Late inputs make the client ping faster, so the 16 samples span under two seconds just when they are worst. The path's
+   length now rises by only 1 ms a second, unless it jumps by 60 ms. The price: a player whose path really goes from 245 to
+   285 ms is often late for some ten seconds.
+3. **The clock set back.** We blamed the rate of that rise and halved it, to no effect. In truth a new sample had set the clock
+   back across a tick's start, and the rule that stamps never decrease then counted as a lead. Now the player's present tick never
+   decreases either.
+
+## Leaving a gate
+
+A dead, a paused and a cut-off gate all say nothing, and a cut-off one even returns pings. So only frames and answers count
+as life: 600 ms without either, or 700 ms beyond the round trip without an answer. Shorter would send the whole house to other gates
+whenever the cluster itself is recovering.
+
+We first added the round trip to the time of the last answer too, and a player at 300 ms took over 2 s to leave a gate that
+still sent frames. On real processes, with 900 players spread evenly over 15 to 300 ms and three gates, from the last frame to
+playing again, in ms:
+
+| The busiest gate is | Players | p50 | max | An earlier run's max |
+|---|---|---|---|---|
+| killed | 300 | 1,240 | 1,647 | 2,052 |
+| paused | 448 | 1,231 | 1,732 | 1,799 |
+| cut off | 687 | 1,214 | 1,712 | 1,860 |
+| cut off one way | 534 | 1,188 | 1,717 | 2,260 |
+
+No tick was late in either. The earlier run repeated its hello every 300 ms rather than 150, and was void because the bots fell
+behind on an overloaded computer; we cannot say how much is due to which. The bots' delay is added above the transport, so their
+handshakes are quick. A real player pays two more round trips, and beyond about 170 ms one way that would miss the 2 s.
+Keeping a second connection ready would cure it, and is not built.

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::{processes_in, quayside, take_turn};
 
 /// The promises that hold however slow the computer is.
-const SAFETY: [&str; 7] = ["P1", "P2", "P5", "P6", "P8", "P10", "P11"];
+pub const SAFETY: [&str; 7] = ["P1", "P2", "P5", "P6", "P8", "P10", "P11"];
 
 /// Islands of these merge and split all the time, so there are handoffs to strike in.
 const CROWD: &str = r#"

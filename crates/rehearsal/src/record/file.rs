@@ -75,3 +75,30 @@ fn find(folder: &Path) -> Result<Vec<PathBuf>, RecordError> {
     found.sort();
     Ok(found)
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::Time;
+    use quayside_world::{Digest, Tick};
+
+    use super::*;
+    use crate::record::{Announced, BreachKind};
+
+    #[test]
+    fn parts_are_joined_only_if_they_are_all_there_and_of_one_run() {
+        let folder = tempfile::tempdir().unwrap();
+        let save = |part: u32, start| {
+            let mut record =
+                Record { parts: vec![part], of: 2, start, players_wanted: 5, ..Record::default() };
+            record.note_announced(Tick(9), Announced { digest: Digest(part.into()), first_heard: start });
+            record.save(&folder.path().join(format!("machine-{part}"))).unwrap();
+            Record::load_all(folder.path())
+        };
+        assert!(matches!(save(0, Time(1)), Err(RecordError::Incomplete { .. })));
+        assert!(matches!(save(1, Time(2)), Err(RecordError::OtherRun(_))));
+
+        let whole = save(1, Time(1)).unwrap();
+        assert_eq!(whole.players_wanted, 10);
+        assert_eq!(whole.breaches.counts[&BreachKind::DigestsDiffer], 1);
+    }
+}

@@ -110,7 +110,7 @@ pub struct RefusedJoin {
 pub struct Outage {
     pub player: PlayerId,
     /// A `reconnect` cue cut it, and this is when the cue let it dial again. Otherwise the venue lost it,
-    /// and this is when it last heard from its gate.
+    /// and this is when it last heard from its gate, or when its own stall ended if that is later.
     pub scripted: bool,
     pub from: Time,
     /// When it was back in and had a frame. This includes what its own link added to the exchange.

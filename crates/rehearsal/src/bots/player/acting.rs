@@ -86,7 +86,7 @@ impl Player {
         if self.mind.directions().stalled {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
-            self.attendance.bear_with_gate(now + 2 * self.link.longest());
+            self.attendance.end_stall(now, 2 * self.link.longest());
             held.iter().try_for_each(|(due, bytes)| self.handle(now, due, bytes, board, backstage))?;
         }
         Ok(())

@@ -45,6 +45,7 @@ pub struct Attendance {
     leaving: Option<(Time, Time)>,
     last_body: Option<BodyId>,
     last_frame: Time,
+    stall_ended: Time,
     outage: Option<Outage>,
     deaf: bool,
     /// What frees its seat at the gate that it is moving from.
@@ -67,6 +68,7 @@ impl Attendance {
             leaving: None,
             last_body: None,
             last_frame: Time::default(),
+            stall_ended: Time::default(),
             outage: None,
             deaf: false,
             old_bye: Vec::new(),
@@ -77,8 +79,14 @@ impl Attendance {
         self.abuses.is_empty()
     }
 
-    pub fn bear_with_gate(&mut self, until: Time) {
-        self.away_until = self.away_until.max(until);
+    /// The gate gets a round trip in which to show that it is there. No venue could have done anything for
+    /// the player until now.
+    pub fn end_stall(&mut self, now: Time, round_trip: Duration) {
+        self.stall_ended = now;
+        self.outage.iter_mut().for_each(|outage| outage.from = outage.from.max(now));
+        if !self.outside {
+            self.away_until = self.away_until.max(now + round_trip);
+        }
     }
 }
 
@@ -106,7 +114,7 @@ impl Player {
             // Half come back through another gate, which has to give the same answers.
             let stays = scripted && self.attendance.tries == 0 && self.rng.bool();
             let gate = if stays { self.attendance.gate } else { self.other_gate(gates) };
-            self.begin_outage(self.attendance.last_frame, false);
+            self.begin_outage(self.attendance.last_frame.max(self.attendance.stall_ended), false);
             self.hang_up(board);
             self.dial(now, gate, board)
         } else {
@@ -156,7 +164,7 @@ impl Player {
     /// For a `reconnect` cue.
     pub(super) fn drop_out(&mut self, until: Time, board: &mut Switchboard) {
         if !self.attendance.outside {
-            self.attendance.outage.take_if(|outage| outage.scripted);
+            self.attendance.outage = None;
             self.begin_outage(until, true);
             self.witness.iter_mut().for_each(|witness| witness.ledger.lose_answers());
             self.hang_up(board);
@@ -183,7 +191,7 @@ impl Player {
     pub(super) fn leave(&mut self, now: Time, rejoin_after: Option<Duration>) {
         let back = rejoin_after.map_or(Time::NEVER, |after| now + after);
         if self.attendance.outside {
-            self.attendance.bear_with_gate(back);
+            self.attendance.away_until = self.attendance.away_until.max(back);
         } else {
             self.session.leave(uptime(now));
             self.attendance.leaving = Some((self.attendance.leaving.map_or(now, |(asked, _)| asked), back));
@@ -311,7 +319,7 @@ impl Player {
         witness.life.left = left;
         witness.close(watch);
         // One who came back only to leave was never going to play again.
-        let outage = self.attendance.outage.take().filter(|_| left.is_none());
+        let outage = self.attendance.outage.take().filter(|_| self.attendance.leaving.is_none());
         watch.record().outages.extend(outage);
     }
 }

@@ -20,7 +20,11 @@ fn view(body: u32, x: u32) -> View {
 
 /// Bodies 1 and 2, each watched on a thread of its own.
 fn watched(play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
-    let scribe = Scribe::new(Record { start: at(0), strangers_stride: 1, ..Record::default() });
+    watched_with_stride(1, play)
+}
+
+fn watched_with_stride(strangers_stride: u32, play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
+    let scribe = Scribe::new(Record { start: at(0), strangers_stride, ..Record::default() });
     let mut pair = [1, 2].map(|body| {
         let mut watch = Watch::new(scribe.clone());
         let welcome = Welcome {
@@ -127,4 +131,14 @@ fn final_views_are_held_against_each_other_and_against_the_truth() {
     assert!(agrees([view(1, 10), view(2, 20), view(513, 30)]));
     assert!(!agrees([view(1, 10), view(2, 20), view(513, 31)]));
     assert!(!agrees([view(1, 10), view(2, 20), view(514, 30)]));
+}
+
+#[test]
+fn between_strides_strangers_are_compared_but_not_recorded() {
+    let record = watched_with_stride(7, |[one, two]| {
+        show(one, 320, Tier::Final { digest: Digest(7) }, &[view(1, 10), view(2, 20), view(3, 30)]);
+        show(two, 321, Tier::Final { digest: Digest(7) }, &[view(2, 20), view(3, 31)]);
+    });
+    assert!(record.final_views.iter().flat_map(|views| &views.bodies).eq([1, 2]));
+    assert_eq!(breaches(&record), [BreachKind::FinalViewsDiffer]);
 }

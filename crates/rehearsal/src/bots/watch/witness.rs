@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Frame, Grid, Scene, Section, Tier, Time, View, Welcome};
+use quayside_wire::{FINAL_WITHIN, Frame, Grid, Scene, Section, Tier, Time, View, Welcome};
 use quayside_world::{BodyId, Digest, Place, Tick};
 
 use super::ledger::Ledger;
@@ -21,6 +21,8 @@ pub struct Witness {
     pub ledger: Ledger,
     sight: Sight,
     last_final: Tick,
+    /// When its first tick has to be final. Until then, there is no rate of final views to hold it to.
+    counted_from: Time,
     /// Since the first frame on the present connection.
     reception: Option<Reception>,
     /// Since the start of the second that `reception` is counting.
@@ -57,6 +59,7 @@ impl Witness {
             ledger: Ledger::new(welcome.body, welcome.last_input, abuses.is_empty()),
             sight: Sight::default(),
             last_final: Tick::OPENING,
+            counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
             bytes: 0,
             glimpse: None,
@@ -109,7 +112,7 @@ impl Witness {
                 let Some(own) = own() else { return };
                 self.ledger.show(now, scene.tick, last_input, watch);
                 if self.sight.see(scene.tick, own.place(), known_from) && self.ledger.honest {
-                    watch.counts.own_provisional += 1;
+                    watch.counts.own_provisional += u64::from(now >= self.counted_from);
                     watch.samplers.provisional_age_ms.record(millis_between(watch.start_of(scene.tick), now));
                 }
             }
@@ -127,7 +130,7 @@ impl Witness {
         let Some(own) = own.filter(|_| scene.tick > self.last_final) else { return };
         self.last_final = scene.tick;
         if self.ledger.honest {
-            watch.counts.own_final += 1;
+            watch.counts.own_final += u64::from(now >= self.counted_from);
             watch.samplers.final_age_ms.record(millis_between(watch.start_of(scene.tick), now));
             if let Some(first) = self.sight.first_place_in(scene.tick) {
                 let moved = Place { x: own.place().x - first.x, y: own.place().y - first.y };
@@ -148,7 +151,7 @@ impl Witness {
     /// Once a tick, while the player is in and connected.
     pub fn tick(&mut self, now: Time, watch: &mut Watch) {
         let Some(reception) = &mut self.reception else { return };
-        watch.counts.player_ticks += u64::from(self.ledger.honest);
+        watch.counts.player_ticks += u64::from(self.ledger.honest && now >= self.counted_from);
         let span = now.since(reception.counted_to);
         if span < SECOND {
             return;

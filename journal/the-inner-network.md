@@ -50,4 +50,5 @@ nodes did. Nearly all of it is heartbeats and pulls; the clock is 3 questions a 
 
 ## Fuzzing
 
-10 million inputs each to the targets for the mesh's frames, players' packets and tickets found nothing.
+10 million inputs each to the targets for the mesh's frames, players' packets, tickets and the archive's files found
+nothing. They began with no corpus, and ran without a sanitizer, with overflow checks on.

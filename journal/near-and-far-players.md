@@ -28,7 +28,7 @@ under 250 ms are late more than once in a thousand, and nothing but stamping ahe
 ## Wrong guesses
 
 The first version passed its tests, and then near players stamped ahead 42 times in a rehearsal on an overloaded computer.
-We found three ways for that to happen, each by making a test fail.
+We found three ways for that to happen, and each now has a test.
 
 1. **Pings that waited together.** Those held up by a handshake or a stall all look slow on the way up, which puts the clock
    ahead and makes the path look long. They all come back at once, though. So evidence now has to be spread over time: 150 ms
@@ -59,5 +59,6 @@ playing again, in ms:
 
 No tick was late in either. The earlier run repeated its hello every 300 ms rather than 150, and was void because the bots fell
 behind on an overloaded computer; we cannot say how much is due to which. The bots' delay is added above the transport, so their
-handshakes are quick. A real player pays two more round trips, and beyond about 170 ms one way that would miss the 2 s.
+handshakes are quick. A real player pays one more round trip with our client and two in a browser, which by arithmetic
+misses the 2 s beyond about 240 and 170 ms one way.
 Keeping a second connection ready would cure it, and is not built.

@@ -43,7 +43,7 @@ and the same code is the client's end. The price is about 130 lines of HTTP/3 on
   packet over loopback, which batching would not save. So we stayed with `quinn-udp`, and wrote no system calls.
 
 With real state, in club.toml with two gates, a gate takes 0.54 cores for 1,000 players: 1,850 for a core, short of the
-2,000 aimed at. No function in its profile is above 3% but the scheduler.
+2,000 aimed at. The profile is flat: apart from the scheduler, no function takes much over 3%.
 
 ## Shared connections
 

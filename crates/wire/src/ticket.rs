@@ -191,6 +191,19 @@ mod tests {
     }
 
     #[test]
+    fn a_ticket_signed_by_node_with_a_key_from_openssl_is_good() {
+        let key = "-----BEGIN PUBLIC KEY-----\n\
+                   MCowBQYDK2VwAyEAz0CXqDaynmxKJmIDPyZiEGJe8QKmhPIzuYc/PeV+YR0=\n\
+                   -----END PUBLIC KEY-----\n";
+        let token = "eyJhbGciOiJFZERTQSJ9.\
+                     eyJzdWIiOiI0MiIsImV4cCI6MTgwMDAwMDA2MCwiaWF0IjoxODAwMDAwMDAwLCJhcmVhIjpbMSwyLDMuNSw0XX0.\
+                     1JN8aRo2Nx1kLONxNipbmaI3L2wIllf-ef0sw_soxlMk3omPft1VFBkIYUfyO1UQbdGcwAXXQaLr1WFJio4aAw";
+        let area = Area::Rect(Bounds::from_metres([1.0, 2.0, 3.5, 4.0]));
+        let expected = Ticket { player: PlayerId(42), ..ticket(area) };
+        assert_eq!(TicketChecker::from_pem(key).unwrap().check(token, NOW), Ok(expected));
+    }
+
+    #[test]
     fn a_ticket_that_is_foreign_altered_or_unsigned_lets_nobody_in() {
         let issuer = TicketIssuer::from_secret([1; 32]);
         let check = |token: &str| issuer.checker().check(token, NOW);

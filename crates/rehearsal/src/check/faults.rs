@@ -23,7 +23,9 @@ pub struct Troubles<'a> {
     passages: &'a [Passage],
     /// When a majority was lost.
     outages: Vec<Range<Time>>,
-    /// When the venue called itself overloaded.
+    /// When the log said that the venue was overloaded, and so let nobody in.
+    pub closures: Vec<Range<Time>>,
+    /// The same, and when any gate said so of itself.
     pub overloads: Vec<Range<Time>>,
 }
 
@@ -38,11 +40,14 @@ impl<'a> Troubles<'a> {
     pub fn new(evidence: &'a Evidence, passages: &'a [Passage]) -> Troubles<'a> {
         let edges = struck(evidence).flat_map(|(_, span)| [span.start, span.end]);
         let outages = spans(edges.map(|at| (at, lacks_majority(evidence, at))));
-        let overloads = spans(evidence.all_events().filter_map(|(_, at, event)| match *event {
+        let closures = spans(evidence.all_events().filter_map(|(_, at, event)| match *event {
             Event::Overloaded(overloaded) => Some((at, overloaded)),
             _ => None,
         }));
-        Troubles { evidence, passages, outages, overloads }
+        let all = Vec::from_iter(closures.iter().cloned().chain(strains(evidence)));
+        let edges = all.iter().flat_map(|span| [span.start, span.end]);
+        let overloads = spans(edges.map(|at| (at, all.iter().any(|span| span.contains(&at)))));
+        Troubles { evidence, passages, outages, closures, overloads }
     }
 
     /// The seconds in which the guards are not judged. A fault disturbs as it begins and as it is undone.
@@ -188,6 +193,18 @@ impl<'a> Troubles<'a> {
 pub fn struck(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
     let strikes = evidence.manifest.strikes.iter();
     strikes.filter_map(|strike| Some((strike, strike.struck?..strike.undone.unwrap_or(Time::NEVER))))
+}
+
+/// When gates said that they could not keep up. One that a fault strikes may never say that it is over.
+fn strains(evidence: &Evidence) -> impl Iterator<Item = Range<Time>> {
+    evidence.events.iter().flat_map(|(gate, events)| {
+        let said = events.iter().filter_map(|recorded| match recorded.event {
+            Event::Strained(strained) => Some((recorded.at, strained)),
+            _ => None,
+        });
+        let strikes = struck(evidence).filter(|(strike, _)| strike.victims.contains(gate));
+        spans(said.chain(strikes.map(|(_, span)| (span.start, false))))
+    })
 }
 
 /// Whether no system could have gone on: a Raft group or the venue's clock lacked a majority, or there was

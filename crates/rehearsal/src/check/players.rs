@@ -134,7 +134,7 @@ fn doors(evidence: &Evidence, ownership: &Ownership, troubles: &Troubles, violat
         .record
         .lives
         .iter()
-        .filter(|life| troubles.overloads.iter().any(|span| is_shut(span, life)))
+        .filter(|life| troubles.closures.iter().any(|span| is_shut(span, life)))
         .count();
     violations.note(9, admitted as u64, || format!("{admitted} players were let in during overload"));
 }

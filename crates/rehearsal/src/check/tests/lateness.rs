@@ -123,14 +123,18 @@ fn a_guard_is_not_judged_in_a_fault_but_its_figure_is_never_softened() {
 
 #[test]
 fn overload_excuses_provisional_state_and_never_final_state() {
-    let mut show = Show::flawless();
-    for (at, overloaded) in [(time(5.0), true), (time(8.0), false)] {
-        show.events(DIRECTOR).push(Recorded { at, venue_time: at, event: Event::Overloaded(overloaded) });
+    for (part, says) in [(DIRECTOR, Event::Overloaded as fn(bool) -> Event), (GATES[1], Event::Strained)] {
+        let mut show = Show::flawless();
+        show.evidence.record.second_mut(6).provisional_age_ms = Samples::from_iter([900.0]);
+        assert_eq!(show.check().verdict, Verdict::Fail);
+        for (at, overloaded) in [(time(5.0), true), (time(8.0), false)] {
+            show.events(part).push(Recorded { at, venue_time: at, event: says(overloaded) });
+        }
+        let report = show.check();
+        assert_eq!((report.verdict, report.overloaded_s), (Verdict::Pass, vec![[5.0, 8.0]]));
+        show.evidence.record.second_mut(6).final_age_ms = Samples::from_iter([900.0]);
+        assert_eq!(show.check().verdict, Verdict::Fail);
     }
-    show.evidence.record.second_mut(6).provisional_age_ms = Samples::from_iter([900.0]);
-    assert_eq!(show.check().verdict, Verdict::Pass);
-    show.evidence.record.second_mut(6).final_age_ms = Samples::from_iter([900.0]);
-    assert_eq!(show.check().verdict, Verdict::Fail);
 }
 
 #[test]

@@ -92,6 +92,11 @@ impl Election {
         (self.last_leader, self.last_term, self.ballots) = (Some(leader), term, 0);
     }
 
+    /// A replica that has started again had really died, so an election was the right cure after all.
+    pub fn note_rebirth(&mut self) {
+        self.unsettled_until = self.unsettled_until - ELECTION_REMEMBERED;
+    }
+
     pub fn lease(&self) -> Duration {
         LEASE + self.wariness
     }

@@ -26,6 +26,7 @@ impl Consensus {
         let news = self.trust.compare(from, &caucus.lives);
         for &other in &news.reborn {
             self.disregard_past_of(other);
+            self.election.note_rebirth();
             self.tell_standing(now, other, out);
         }
         match caucus.word {

@@ -52,6 +52,23 @@ fn a_leader_that_dies_or_stalls_or_is_not_heard_costs_no_late_tick() {
 }
 
 #[test]
+fn leaders_that_die_one_after_another_cost_no_late_tick_either() {
+    for_each_seed(3, |seed| {
+        let mut rig = Rig::small(seed).with_players(8);
+        let start = rig.now;
+        for _ in 0..12 {
+            let leader = rig.leader(SHARD).unwrap();
+            rig.kill(leader);
+            rig.run_for(ms(300));
+            rig.start(leader);
+            rig.run_for(ms(410));
+        }
+        assert!(rig.worst_seal(start) < ms(375), "{:?}", rig.worst_seal(start));
+        rig.assert_all_ends_well();
+    });
+}
+
+#[test]
 fn a_leader_that_is_deaf_or_has_a_tenth_of_a_core_loses_the_lead_within_a_second() {
     for_each_seed(3, |seed| {
         strike_leader(seed, SHARD, |rig, leader| rig.node(leader).deaf = true).0.assert_all_ends_well();

@@ -68,16 +68,5 @@ was left out of the guard. That is not true of any node. With a floor of 1,500 t
 the club's bodies, and its halo fell from 1.3 to 0.7 bodies for each body. The price is uneven lots in small shows,
 and a lower share wherever a giant forms, as it is counted for longer (82% to 71% in the crush, with pairs).
 
-## What "has lasted a second" means
-
-An island keeps its age through its largest heir. That is the hardest reading: when a pit packs, an island of a
-thousand can be as old as the pair that it grew from. Rehearsals on a busy machine, with shared connections:
-
-| Reading | `club.toml` | `crush.toml` |
-|---|---|---|
-| The heir's age, and every body on one node: **what the report gives** | 97.4% of 990,615 body-ticks | 47.1% of 103,337 |
-| Only bodies that have been in the island for a second (`settled_share`) | 99.996% of 850,276 | 94.3% of 8,366 |
-| Only islands most of whose bodies have been in them for a second, and every body on one node | 99.5% of 845,778 | 100% of 646 |
-
-The last two are nearer to rule 4, which gives a contact a second before it must be brought together. But they were
-thought of after the first had been missed, so the first stands, with its miss.
+Every share above is by the heir's age, which was then the guard's reading: see
+[what has lasted a second](what-has-lasted-a-second.md).

@@ -20,7 +20,7 @@ fn main() {
     let mut shows = shows::all();
     shows.retain(|show| names.is_empty() || names.iter().any(|name| name == show.name));
     println!(
-        "| Crowd | Bodies | Whole, % | Settled, % | Counted | Merges/s | Handoffs/s | Largest lot p50, p99 | Halo | Plan, ms |"
+        "| Crowd | Bodies | Whole, % | By heir, % | Counted | Merges/s | Handoffs/s | Largest lot p50, p99 | Halo | Plan, ms |"
     );
     println!("|---|---|---|---|---|---|---|---|---|---|");
     std::thread::scope(|scope| {
@@ -38,7 +38,7 @@ fn row(show: &Show, seed: u64) -> String {
         show.name,
         trial.lots.len(),
         figures.wholeness.share().unwrap_or(f64::NAN) * 100.0,
-        figures.wholeness.settled_share().unwrap_or(f64::NAN) * 100.0,
+        figures.wholeness.share_by_heir().unwrap_or(f64::NAN) * 100.0,
         figures.wholeness.counted / figures.ticks,
         figures.per_second(figures.merges),
         figures.per_second(figures.handoffs as u64),

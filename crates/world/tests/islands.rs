@@ -53,6 +53,15 @@ fn only_islands_that_fit_and_have_lasted_a_second_count_toward_wholeness() {
     assert_eq!(wholeness(&islands).share(), None);
 
     observe(&mut islands, 31, &[&[0, 1], &[2, 3, 4], &[5, 6, 7, 8]]);
-    let expected = Wholeness { counted: 5, whole: 2, settled: 4, settled_whole: 4, most_pieces: 3 };
+    let expected = Wholeness { counted: 5, whole: 2, counted_by_heir: 5, whole_by_heir: 2, most_pieces: 3 };
     assert_eq!(wholeness(&islands), expected);
+}
+
+#[test]
+fn an_island_that_has_just_doubled_is_old_only_as_an_heir() {
+    let mut islands = Islands::default();
+    observe(&mut islands, 1, &[&[0, 1]]);
+    observe(&mut islands, 31, &[&[0, 1, 2, 3]]);
+    let wholeness = islands.wholeness(4, |id| id.0 / 2);
+    assert_eq!((wholeness.share(), wholeness.share_by_heir()), (None, Some(0.0)));
 }

@@ -82,6 +82,7 @@ impl<'a> IslandWatch<'a> {
             splits_per_s: rates.map(|rates| rates.splits),
             handoffs_per_s: rates.map(|rates| rates.handoffs),
             whole_share: wholeness.share(),
+            whole_share_by_heir: wholeness.share_by_heir(),
             whole_share_of: super::share(wholeness.counted, censuses.len() as u64),
         }
     }

@@ -88,14 +88,15 @@ impl Report {
             (
                 "islands",
                 format!(
-                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of {} whole",
+                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of {} whole ({}% by heir)",
                     count(islands.largest),
                     count(islands.most_pieces),
                     figure(islands.merges_per_s),
                     figure(islands.splits_per_s),
                     figure(islands.handoffs_per_s),
                     percent(islands.whole_share),
-                    figure(islands.whole_share_of)
+                    figure(islands.whole_share_of),
+                    percent(islands.whole_share_by_heir)
                 ),
             ),
             (

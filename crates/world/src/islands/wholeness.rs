@@ -9,14 +9,13 @@ use crate::{BodyId, TICKS_PER_SECOND, Tick};
 /// placed wrongly.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wholeness {
-    /// In islands that fit the budget and have lasted a second.
+    /// In islands that fit the budget and have lasted a second: most of their bodies have been in them so long.
     pub counted: u64,
     /// Those of them whose island has one owner. One stranger who brushes past is enough to divide it.
     pub whole: u64,
-    /// Those of the counted who have themselves been in their island for a second.
-    pub settled: u64,
-    /// Those of the settled whose island's settled bodies have one owner.
-    pub settled_whole: u64,
+    /// The same two, if an island is as old as the one that it is heir to, however few of its bodies that had.
+    pub counted_by_heir: u64,
+    pub whole_by_heir: u64,
     /// The most owners that any one island has.
     pub most_pieces: usize,
 }
@@ -32,17 +31,14 @@ impl Islands {
         members.sort_unstable();
         let mut all = Wholeness::default();
         for (island, members) in self.islands.iter().zip(members.chunk_by(|a, b| a.0 == b.0)) {
-            let pieces = || members.chunk_by(|a, b| a.1 == b.1);
-            let most_pieces = pieces().count();
-            all += Wholeness { most_pieces, ..Wholeness::default() };
-            if island.size as usize <= budget && has_lasted(island.since) {
-                let settled = members.iter().filter(|member| member.2).count() as u64;
-                let settled_pieces = pieces().filter(|piece| piece.iter().any(|member| member.2)).count();
-                let counted = u64::from(island.size);
-                let whole = if most_pieces == 1 { counted } else { 0 };
-                let settled_whole = if settled_pieces == 1 { settled } else { 0 };
-                all += Wholeness { counted, whole, settled, settled_whole, most_pieces };
-            }
+            let most_pieces = members.chunk_by(|a, b| a.1 == b.1).count();
+            let fits = island.size as usize <= budget;
+            let old_hands = members.iter().filter(|member| member.2).count();
+            let [counted, counted_by_heir] = [2 * old_hands > members.len(), has_lasted(island.since)]
+                .map(|lasted| if fits && lasted { island.size.into() } else { 0 });
+            let [whole, whole_by_heir] =
+                [counted, counted_by_heir].map(|all| all * u64::from(most_pieces == 1));
+            all += Wholeness { counted, whole, counted_by_heir, whole_by_heir, most_pieces };
         }
         all
     }
@@ -54,9 +50,8 @@ impl Wholeness {
         (self.counted > 0).then(|| self.whole as f64 / self.counted as f64)
     }
 
-    /// The same, if a newcomer to an island is given a second to be handed off.
-    pub fn settled_share(self) -> Option<f64> {
-        (self.settled > 0).then(|| self.settled_whole as f64 / self.settled as f64)
+    pub fn share_by_heir(self) -> Option<f64> {
+        (self.counted_by_heir > 0).then(|| self.whole_by_heir as f64 / self.counted_by_heir as f64)
     }
 }
 
@@ -64,8 +59,8 @@ impl AddAssign for Wholeness {
     fn add_assign(&mut self, other: Wholeness) {
         self.counted += other.counted;
         self.whole += other.whole;
-        self.settled += other.settled;
-        self.settled_whole += other.settled_whole;
+        self.counted_by_heir += other.counted_by_heir;
+        self.whole_by_heir += other.whole_by_heir;
         self.most_pieces = self.most_pieces.max(other.most_pieces);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quayside_cluster::archive::{Done, Job, Parcel, Shipping, Snapshot};
 use quayside_cluster::log::MemoryDisk;
-use quayside_world::Tick;
+use quayside_world::{Body, Tick};
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -28,6 +28,23 @@ impl Disk {
 
     pub fn is_full(&self) -> bool {
         self.log.full
+    }
+
+    /// A log's checksums give it away, and it is set aside. Each checkpoint gets two bodies mixed up.
+    pub fn corrupt(&mut self) {
+        self.log = MemoryDisk::default();
+        for (_, bodies) in self.snapshots.values_mut().flat_map(|snapshot| &mut snapshot.lots) {
+            let mut damaged = bodies.to_vec();
+            if let [first, .., last] = &mut damaged[..] {
+                *first = Body::arrive(first.id, last.place());
+            }
+            *bodies = damaged.into();
+        }
+    }
+
+    /// How many entries of the log, and how many checkpoints.
+    pub fn holds(&self) -> (usize, usize) {
+        (self.log.entries().len(), self.snapshots.len())
     }
 
     /// `on_the_way` is the parcel that this archive has started to send.

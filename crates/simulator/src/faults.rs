@@ -39,9 +39,15 @@ pub enum Harm {
         hears: bool,
         is_heard: bool,
     },
-    /// Killed, and its disk emptied, or put back as it was a while ago.
+    /// Cut off from only some of the others, and from some of those only one way.
+    Fray,
+    /// Its syncs, plans and provisional passes take far longer, and all else is quick.
+    Swamp,
+    /// Killed, and its disk emptied as if its machine had been replaced, or put back as it was a while ago.
     Wipe,
     Rewind,
+    /// Killed, and its files damaged in a way that only an archive does not notice when it reads them.
+    Corrupt,
     Skew {
         ms: i64,
     },
@@ -49,6 +55,8 @@ pub enum Harm {
     Drain,
     /// The object store is away. It has no victim.
     NoStore,
+    /// An operator moves the barrier, and does not move it back. It has no victim.
+    MoveBarrier,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,8 +71,14 @@ pub enum Victim {
     Leader,
     /// A majority of one group.
     Majority,
+    /// Every control replica, and with them the venue's clock.
+    Keepers,
     Director,
+    AllDirectors,
     Archive,
+    MostArchives,
+    /// The last sim node and the last gate. Killed at the very start, they are added during the show.
+    Newcomers,
     Machine,
     /// Each process, with a chance of one in three.
     Many,
@@ -76,45 +90,125 @@ pub enum Victim {
 const BETWEEN_SQUALLS: Duration = Duration::from_millis(4500);
 const LONGEST_SQUALL: Duration = Duration::from_millis(2400);
 
+/// Longer than a lane remembers.
+const SIEGE: Duration = Duration::from_secs(26);
+
+const MINORITIES: [Victim; 9] = {
+    use Victim::*;
+    [Any, Owner, WholeRole, Gate, Replica, Leader, Director, Archive, Machine]
+};
+const SKEWS_MS: [i64; 6] = [-3_600_000, -500, -80, 80, 500, 3_600_000];
+
+/// What faults are drawn from.
+struct Menu {
+    cues: Vec<Cue>,
+    harms: Vec<Harm>,
+    victims: Vec<Victim>,
+}
+
 impl Fault {
     pub fn draw(weather: Weather, length: Duration, dice: &mut Dice) -> Vec<Fault> {
-        use Victim::*;
-        const MINORITIES: [Victim; 9] =
-            [Any, Owner, WholeRole, Gate, Replica, Leader, Director, Archive, Machine];
         match weather {
-            Weather::Calm => Vec::new(),
+            Weather::Calm => housekeeping(dice),
             Weather::Squalls => (0..2)
                 .map(|n| {
                     let at = SETTLED + BETWEEN_SQUALLS * n + up_to(Duration::from_millis(500), dice);
-                    Fault::of(at, &[Cue::None, Cue::None, Cue::Seal], &MINORITIES, LONGEST_SQUALL, dice)
+                    Menu::of_squalls(dice).fault(at, LONGEST_SQUALL, dice)
                 })
                 .collect(),
-            Weather::Storm => (0..dice.random_range(2..length.as_secs() + 2))
-                .map(|_| {
-                    let cues = [Cue::None, Cue::None, Cue::Handoff, Cue::Seal, Cue::Election, Cue::Recovery];
-                    let victims =
-                        [&MINORITIES[..], &[Any, Any, Leader, Majority, Many, AllSims, All]].concat();
-                    let longest =
-                        *[length / 200, length / 20, length / 3].choose(dice).expect("some lengths");
-                    Fault::of(up_to(length, dice), &cues, &victims, longest, dice)
-                })
-                .collect(),
+            Weather::Storm => [storm(length, dice), siege(length, dice), upheaval(length, dice)].concat(),
         }
     }
 
-    fn of(at: Duration, cues: &[Cue], victims: &[Victim], longest: Duration, dice: &mut Dice) -> Fault {
+    pub fn plain(at: Duration, harm: Harm, victim: Victim, lasts: Duration) -> Fault {
+        Fault { at, cue: Cue::None, harm, victim, lasts }
+    }
+}
+
+/// What operators do during a show: they add a node and a gate, drain others, and move a barrier.
+fn housekeeping(dice: &mut Dice) -> Vec<Fault> {
+    let seconds = Duration::from_secs;
+    let mut during = |from| seconds(from) + up_to(seconds(2), dice);
+    let chores = [
+        Fault::plain(Duration::ZERO, Harm::Kill, Victim::Newcomers, during(3)),
+        Fault::plain(during(4), Harm::MoveBarrier, Victim::Any, seconds(1)),
+        Fault::plain(during(6), Harm::Drain, Victim::Owner, seconds(10)),
+        Fault::plain(during(6), Harm::Drain, Victim::Gate, seconds(10)),
+    ];
+    chores.into_iter().filter(|_| dice.random()).collect()
+}
+
+fn storm(length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    let menu = Menu::of_storms(dice);
+    (0..dice.random_range(2..length.as_secs() + 2))
+        .map(|_| {
+            let longest = *[length / 200, length / 20, length / 3].choose(dice).expect("some lengths");
+            menu.fault(up_to(length, dice), longest, dice)
+        })
+        .collect()
+}
+
+/// In most long shows no checkpoint can be kept for a long time, and near its end some lose what they knew.
+fn siege(length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    use Victim::*;
+    if length < SIEGE || dice.random_ratio(1, 4) {
+        return Vec::new();
+    }
+    let (at, second) = (up_to(length - SIEGE, dice), Duration::from_secs(1));
+    let harm = *[Harm::Kill, Harm::Full, Harm::Pause].choose(dice).expect("some harms");
+    let besieged =
+        *[MostArchives, MostArchives, MostArchives, AllSims, AllDirectors].choose(dice).expect("some");
+    let victim =
+        *[Owner, WholeRole, WholeRole, AllSims, AllDirectors, All].choose(dice).expect("some victims");
+    let blow = Fault::plain(at + SIEGE - 4 * second, Harm::Kill, victim, up_to(second, dice));
+    vec![Fault::plain(at, harm, besieged, SIEGE), blow]
+}
+
+/// Now and then the keepers restart while wall clocks are wrong, and so set the venue's clock anew.
+fn upheaval(length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    if !dice.random_ratio(1, 12) {
+        return Vec::new();
+    }
+    let skew = Harm::Skew { ms: *SKEWS_MS.choose(dice).expect("some skews") };
+    let mut faults = vec![Fault::plain(up_to(length / 3, dice), skew, Victim::Majority, length / 2)];
+    for _ in 0..2 {
+        let victim = *[Victim::Keepers, Victim::All].choose(dice).expect("some victims");
+        faults.push(Fault::plain(up_to(length, dice), Harm::Kill, victim, up_to(length / 20, dice)));
+    }
+    faults
+}
+
+impl Menu {
+    fn of_squalls(dice: &mut Dice) -> Menu {
         use Harm::*;
         let cut = |hears, is_heard| Cut { hears, is_heard };
-        let skew =
-            Skew { ms: *[-3_600_000, -500, -80, 80, 500, 3_600_000].choose(dice).expect("some skews") };
+        let skew = Skew { ms: *SKEWS_MS.choose(dice).expect("some skews") };
         let cuts = [cut(false, false), cut(true, false), cut(false, true)];
-        let harms =
-            [&cuts[..], &[Kill, Kill, Kill, Pause, Pause, Slow, Wipe, Rewind, skew, Full, Drain, NoStore]];
+        let others =
+            [Kill, Kill, Kill, Pause, Pause, Slow, Wipe, Rewind, Corrupt, skew, Full, Drain, NoStore];
+        let cues = vec![Cue::None, Cue::None, Cue::Seal];
+        Menu { cues, harms: [&cuts[..], &others].concat(), victims: MINORITIES.into() }
+    }
+
+    /// Most storms have only a few kinds of fault, so that the same ones meet again and again. This is swarm
+    /// testing (Groce and others, 2012).
+    fn of_storms(dice: &mut Dice) -> Menu {
+        use Victim::*;
+        let Menu { mut harms, mut victims, .. } = Menu::of_squalls(dice);
+        harms.extend([Harm::Fray, Harm::Fray, Harm::Swamp, Harm::Swamp, Harm::MoveBarrier]);
+        victims.extend([Any, Any, Leader, Majority, Keepers, AllDirectors, MostArchives, Many, AllSims, All]);
+        let cues = vec![Cue::None, Cue::None, Cue::Handoff, Cue::Seal, Cue::Election, Cue::Recovery];
+        let kinds = *[2, 4, usize::MAX].choose(dice).expect("some counts");
+        let harms = harms.sample(dice, kinds).copied().collect();
+        Menu { cues, harms, victims: victims.sample(dice, kinds).copied().collect() }
+    }
+
+    fn fault(&self, at: Duration, longest: Duration, dice: &mut Dice) -> Fault {
         Fault {
             at,
-            cue: *cues.choose(dice).expect("some cues"),
-            harm: *harms.concat().choose(dice).expect("some harms"),
-            victim: *victims.choose(dice).expect("some victims"),
+            cue: *self.cues.choose(dice).expect("some cues"),
+            harm: *self.harms.choose(dice).expect("some harms"),
+            victim: *self.victims.choose(dice).expect("some victims"),
             lasts: up_to(longest, dice),
         }
     }

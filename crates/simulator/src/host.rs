@@ -25,6 +25,8 @@ use crate::{Dice, Script};
 const DUTY_CYCLE: Duration = Duration::from_millis(100);
 /// Even a turn that does nothing takes time, so that a part that always has more to do cannot stop the clock.
 const TURN: Duration = Duration::from_micros(100);
+/// The longest job of a process that is swamped: several frames.
+const SWAMPED_JOB: Duration = Duration::from_millis(250);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Host {
@@ -33,9 +35,12 @@ pub struct Host {
     pub disk: Disk,
     /// Microseconds by which its wall clock is ahead.
     pub skew: i64,
+    /// Parts in a million by which its monotonic clock is fast.
+    drift_ppm: i64,
     /// How many faults of each kind now hold.
     pub paused: u32,
     pub slow: u32,
+    pub swamped: u32,
     pub process: Option<Process>,
     /// The turn that is on the agenda.
     pub turn_at: Option<Duration>,
@@ -103,9 +108,9 @@ impl<P: Part> Driven<P> {
 }
 
 impl Host {
-    pub fn new(address: Address, machine: MachineId) -> Host {
-        let disk = Disk::default();
-        Host { address, machine, disk, skew: 0, paused: 0, slow: 0, process: None, turn_at: None }
+    pub fn new(address: Address, machine: MachineId, drift_ppm: i64) -> Host {
+        let (disk, skew, paused, slow, swamped, process, turn_at) = Default::default();
+        Host { address, machine, disk, skew, drift_ppm, paused, slow, swamped, process, turn_at }
     }
 
     pub fn start(&mut self, now: Duration, script: &Script, tickets: TicketChecker, dice: &mut Dice) {
@@ -133,6 +138,15 @@ impl Host {
             Some(Process { inbox, logic, started: now, clock, job_ends: None, asked_to_leave: None });
     }
 
+    /// A write that is under way may yet reach the disk, though nobody hears of it.
+    pub fn kill(&mut self, dice: &mut Dice) {
+        if let Some(Process { logic: Logic::Log(mut replica), job_ends: Some(_), .. }) = self.process.take()
+            && let Some(job) = replica.jobs.pop_front_if(|_| dice.random_ratio(1, 3))
+        {
+            self.disk.log.work(job);
+        }
+    }
+
     pub fn ask_to_leave(&mut self, now: Duration) {
         self.process.iter_mut().for_each(|process| _ = process.asked_to_leave.get_or_insert(now));
     }
@@ -150,7 +164,7 @@ impl Host {
         let Process { logic: Logic::Gate(gate), clock, started, .. } = self.process.as_mut()? else {
             return None;
         };
-        Some((clock.now(now - *started)?, &mut gate.part))
+        Some((clock.now(drifted(now - *started, self.drift_ppm))?, &mut gate.part))
     }
 
     pub fn is_trusted_replica(&self) -> bool {
@@ -167,12 +181,12 @@ impl Host {
     ) -> Option<Duration> {
         let process = self.process.as_mut()?;
         let wall = Time(true_time(now).0.saturating_add_signed(self.skew));
-        let local = Local { uptime: now - process.started, wall };
+        let local = Local { uptime: drifted(now - process.started, self.drift_ppm), wall };
         let mut not_the_time =
             |(from, message)| Some((from, process.clock.handle(local, from, message, out)?));
         let inbox = process.inbox.drain(..).filter_map(&mut not_the_time).collect();
         process.clock.wake(local, out);
-        let clock_due = process.started + process.clock.next_wake();
+        let clock_due = now + process.clock.next_wake().saturating_sub(local.uptime).max(TURN);
         let Some(venue_now) = process.clock.now(local.uptime) else { return Some(clock_due) };
 
         let job_ends = process.job_ends.take_if(|ends| *ends <= now).is_some();
@@ -191,9 +205,14 @@ impl Host {
             return None;
         }
         if outcome.has_job && process.job_ends.is_none() {
-            process.job_ends = Some(now + TURN + up_to(longest_job, dice));
+            let longest = if self.swamped > 0 { SWAMPED_JOB } else { longest_job };
+            process.job_ends = Some(now + TURN + up_to(longest, dice));
         }
         let part_due = now + outcome.next_wake.since(venue_now);
         Some(part_due.min(clock_due).min(process.job_ends.unwrap_or(Duration::MAX)).max(now + TURN))
     }
+}
+
+fn drifted(span: Duration, ppm: i64) -> Duration {
+    Duration::from_micros((span.as_micros() as i64 * (1_000_000 + ppm) / 1_000_000) as u64)
 }

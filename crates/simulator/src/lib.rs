@@ -24,3 +24,9 @@ pub fn play(script: &Script) -> Result<Summary, Breach> {
         Err(Breach::new(10, format!("a part panicked: {}", text.unwrap_or("(no message)"))))
     })
 }
+
+fn narrate(wanted: bool, now: std::time::Duration, what: std::fmt::Arguments) {
+    if wanted {
+        println!("{:10.4} {what}", now.as_secs_f64());
+    }
+}

@@ -1,20 +1,21 @@
 //! A small, restless crowd, on the real client's sessions. They run about, so that islands merge and split and
 //! bodies change hands, and they change gates, leave and come back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayside_client::{Event, Session};
 use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
 use quayside_cluster::gate::ConnectionId;
-use quayside_wire::{Area, PlayerId, Seat, Ticket, TicketIssuer, Time};
-use quayside_world::{BodyId, Intent, Stance, Tick};
+use quayside_wire::{Answer, Area, PlayerId, Seat, Ticket, TicketIssuer, Time, Turnaway};
+use quayside_world::{BodyId, InputNumber, Intent, Stance, Tick};
 use rand::RngExt;
 
 use crate::agenda::{Agenda, Happening};
 use crate::network::{Link, up_to};
 use crate::oracle::Oracle;
-use crate::{Breach, Dice, Script};
+use crate::{Breach, Dice, Script, narrate};
 
 /// A connection's id is its player's index, and above that how many connections they have had.
 const INDEX_BITS: u32 = 16;
@@ -24,6 +25,7 @@ pub struct Players {
     all: Vec<Player>,
     gates: u16,
     acting: bool,
+    narrate: bool,
 }
 
 struct Player {
@@ -38,6 +40,25 @@ struct Player {
     /// They have been turned away, or have left, and not yet tried again.
     outside: bool,
     turn_at: Option<Duration>,
+    service: Service,
+    /// When a fault struck their gate, until they are through another.
+    stranded: Option<Duration>,
+    slowest_return: Duration,
+}
+
+/// How far a player has got, since the healing, in showing that the venue works for them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Service {
+    Untried,
+    /// They have sent this input, the first since then, and perhaps later ones.
+    Acted(InputNumber),
+    /// One of those was accepted for this tick, which they have yet to be shown in both lanes.
+    Accepted {
+        tick: Tick,
+        provisional: bool,
+        finally: bool,
+    },
+    Served,
 }
 
 impl Players {
@@ -64,13 +85,44 @@ impl Players {
                 act_at: comes,
                 outside: false,
                 turn_at: Some(comes),
+                service: Service::Served,
+                stranded: None,
+                slowest_return: Duration::ZERO,
             }
         };
-        Players { all: (0..script.players).map(player).collect(), gates: script.gates, acting: true }
+        Players {
+            all: (0..script.players).map(player).collect(),
+            gates: script.gates,
+            acting: true,
+            narrate: script.narrate,
+        }
     }
 
     pub fn link_of(&self, connection: ConnectionId) -> Link {
         self.all[index_of(connection)].link
+    }
+
+    /// A player who is changing gates anyway is not timed.
+    pub fn lose_gates(&mut self, now: Duration, victims: &BTreeSet<Address>) {
+        let hit = |player: &&mut Player| {
+            player.session.is_seated() && victims.contains(&Address::Gate(player.gate))
+        };
+        self.all.iter_mut().filter(hit).for_each(|player| player.stranded = Some(now));
+    }
+
+    /// The longest from a fault of a player's gate to their next welcome.
+    pub fn slowest_return(&self) -> Duration {
+        self.all.iter().map(|player| player.slowest_return).max().unwrap_or_default()
+    }
+
+    pub fn await_service(&mut self) {
+        self.all.iter_mut().for_each(|player| player.service = Service::Untried);
+    }
+
+    /// A venue that refuses every input, or shows nothing, has answered everyone and has not recovered.
+    pub fn unserved(&self) -> Option<String> {
+        let (index, player) = self.all.iter().enumerate().find(|(_, one)| one.service != Service::Served)?;
+        Some(format!("player {index} is not playing again, and has got as far as {:?}", player.service))
     }
 
     pub fn stop_acting(&mut self) {
@@ -97,6 +149,11 @@ impl Players {
             player.gate = GateId((player.gate.0 + 1) % self.gates);
             player.connection.0 += 1 << INDEX_BITS;
             player.session.connected(now);
+            narrate(
+                self.narrate,
+                now,
+                format_args!("player-{index} turns to {}", Address::Gate(player.gate)),
+            );
         }
         let mut packet = Vec::new();
         while player.session.transmit(now, Seat(0), &mut packet) {
@@ -134,6 +191,13 @@ impl Players {
                 }
                 _ => {}
             }
+            let is_news = !matches!(event, Event::Frame(_) | Event::Answered { .. } | Event::Exact { .. });
+            narrate(self.narrate && is_news, now, format_args!("player-{index} {event:?}"));
+            player.service = player.service.after(&event);
+            if let Some(since) = player.stranded.take_if(|_| matches!(event, Event::Resumed | Event::Left(_)))
+            {
+                player.slowest_return = player.slowest_return.max(now - since);
+            }
             oracle.told(now, PlayerId(index as u64), body, &event)?;
         }
         // An ending leaves the body in the venue, and its answers can be had only by joining again.
@@ -143,6 +207,30 @@ impl Players {
         }
         player.book(index, agenda);
         Ok(())
+    }
+}
+
+impl Service {
+    fn after(self, event: &Event) -> Service {
+        match (self, event) {
+            (Service::Served, _) | (_, Event::TurnedAway { reason: Turnaway::Full, .. }) => Service::Served,
+            (_, Event::Joined(_)) => Service::Untried,
+            (Service::Acted(first), &Event::Answered { input, answer: Answer::Accepted(tick) })
+                if input.number >= first =>
+            {
+                Service::Accepted { tick, provisional: false, finally: false }
+            }
+            (Service::Accepted { tick, provisional, finally }, Event::Frame(frame)) => {
+                let shows = |lane| frame.scenes().any(|scene| scene.tick >= tick && scene.is_final() == lane);
+                let (provisional, finally) = (provisional || shows(false), finally || shows(true));
+                if provisional && finally {
+                    Service::Served
+                } else {
+                    Service::Accepted { tick, provisional, finally }
+                }
+            }
+            _ => self,
+        }
     }
 }
 
@@ -163,6 +251,9 @@ impl Player {
                 let intent = self.whim(dice);
                 if let (Ok(acted), Some(body)) = (self.session.act(now, intent), self.session.body()) {
                     oracle.acted(body, acted.input);
+                    if self.service == Service::Untried {
+                        self.service = Service::Acted(acted.input.number);
+                    }
                 }
             }
         }

@@ -17,7 +17,7 @@ pub const SETTLED: Duration = Duration::from_secs(3);
 /// What goes wrong, and so which promises apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
-    /// Nothing. No tick may be late, and no input that is in time refused.
+    /// Nothing but what operators do. No tick may be late, and no input that is in time refused.
     Calm,
     /// One thing at a time, never a majority. Finality must be back within 2 s of each (P7).
     Squalls,
@@ -41,6 +41,8 @@ pub struct Script {
     pub network: Link,
     /// A sync, a pass or a plan takes up to this long.
     pub longest_job: Duration,
+    /// A machine's monotonic clock is off by up to this many parts in a million.
+    pub most_drift_ppm: i64,
     pub faults: Vec<Fault>,
     /// Everything is healed at this time, and players stop acting a little later.
     pub length: Duration,
@@ -66,8 +68,12 @@ impl Script {
         let mut rate = |rates: &[f64]| if storm { *rates.choose(dice).expect("some rates") } else { 0.0 };
         let (loss, duplicate, stray) = (rate(&[0.0, 0.002, 0.05]), rate(&[0.0, 0.02]), rate(&[0.0, 0.003]));
         let jitter = up_to(Duration::from_millis(if storm { 8 } else { 2 }), dice);
-        // Now and then a show is long enough for answers to expire and logs to be compacted.
-        let length = Duration::from_secs(if storm && dice.random_ratio(1, 50) { 80 } else { 11 });
+        // Now and then a show is long enough for a siege, or for answers to expire and logs to be compacted.
+        let length = Duration::from_secs(match dice.random_range(0..50) {
+            0 if storm => 80,
+            1..4 if storm => 30,
+            _ => 11,
+        });
         Script {
             seed,
             weather,
@@ -82,6 +88,7 @@ impl Script {
             players,
             network: Link { delay: Duration::from_micros(100), jitter, loss, duplicate, stray },
             longest_job: Duration::from_millis(dice.random_range(1..if storm { 20 } else { 5 })),
+            most_drift_ppm: if storm { 1000 } else { 50 },
             faults: Fault::draw(weather, length, dice),
             length,
             narrate: false,

@@ -5,7 +5,9 @@ use rayon::prelude::*;
 
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
 /// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
-const ONCE_FAILED: &[u64] = &[121, 394, 557, 654, 839, 1011, 1038];
+const ONCE_FAILED: &[u64] = &[
+    121, 144, 259, 287, 387, 394, 557, 588, 605, 654, 815, 837, 839, 1011, 1018, 1038, 1124, 1229, 1697, 1727,
+];
 
 fn keep_their_promises(seeds: impl Iterator<Item = u64> + Send) -> Vec<Summary> {
     let play = |seed| play(&Script::from_seed(seed)).map_err(|breach| format!("seed {seed}: {breach}"));

@@ -7,14 +7,23 @@ use rayon::prelude::*;
 
 const CUT: Harm = Harm::Cut { hears: false, is_heard: false };
 
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
 fn strike(harm: Harm, victim: Victim) -> Fault {
-    Fault { at: Duration::from_secs(4), cue: Cue::None, harm, victim, lasts: Duration::from_secs(4) }
+    Fault::plain(seconds(4), harm, victim, seconds(4))
 }
 
 /// In squalls the oracle also demands that finality is back within 2 s.
 fn shows(weather: Weather, faults: &[Fault]) -> Vec<(u64, Summary)> {
+    shows_of(seconds(11), weather, faults)
+}
+
+fn shows_of(length: Duration, weather: Weather, faults: &[Fault]) -> Vec<(u64, Summary)> {
     let show = |seed| {
-        let script = Script { weather, faults: faults.to_vec(), ..Script::in_weather(Weather::Calm, seed) };
+        let script =
+            Script { weather, length, faults: faults.to_vec(), ..Script::in_weather(Weather::Calm, seed) };
         let summary = play(&script).unwrap_or_else(|breach| panic!("seed {seed}, {faults:?}: {breach}"));
         assert_eq!(summary.faults, faults.len() as u64, "seed {seed}: a fault never struck");
         (seed, summary)
@@ -83,5 +92,60 @@ fn after_a_power_cut_to_everything_the_same_world_goes_on() {
 
 #[test]
 fn an_object_store_that_is_away_neither_stops_the_show_nor_loses_history() {
-    costs_no_late_tick(Fault { lasts: Duration::from_secs(7), ..strike(Harm::NoStore, Victim::Any) });
+    costs_no_late_tick(Fault { lasts: seconds(7), ..strike(Harm::NoStore, Victim::Any) });
+}
+
+#[test]
+fn nodes_and_gates_are_added_and_drained_and_a_barrier_moved_with_no_late_tick_and_no_input_lost() {
+    let chores = [
+        Fault::plain(seconds(0), Harm::Kill, Victim::Newcomers, seconds(4)),
+        Fault::plain(seconds(5), Harm::MoveBarrier, Victim::Any, seconds(1)),
+        Fault::plain(seconds(7), Harm::Drain, Victim::Owner, seconds(9)),
+        Fault::plain(seconds(7), Harm::Drain, Victim::Gate, seconds(9)),
+    ];
+    assert!(shows(Weather::Calm, &chores).iter().all(|(_, show)| show.moved_barriers == 1));
+}
+
+#[test]
+fn players_of_a_failed_gate_are_back_within_two_seconds() {
+    for harm in [Harm::Kill, Harm::Pause, CUT] {
+        for (seed, show) in shows(Weather::Squalls, &[strike(harm, Victim::Gate)]) {
+            let back = show.slowest_return;
+            assert!(!back.is_zero() && back <= seconds(2), "seed {seed}, {harm:?}: {back:?}");
+        }
+    }
+}
+
+#[test]
+fn in_overload_joins_are_refused_no_tick_is_late_and_the_doors_open_again_by_themselves() {
+    let swamp = Fault::plain(seconds(3), Harm::Swamp, Victim::AllSims, seconds(17));
+    let shows = shows_of(seconds(20), Weather::Calm, &[swamp]);
+    assert!(shows.iter().all(|(_, show)| show.turned_away_in_overload > 0), "{shows:#?}");
+}
+
+#[test]
+fn a_lot_is_recovered_from_a_checkpoint_older_than_its_neighbours_remember() {
+    let siege = Fault::plain(seconds(3), Harm::Kill, Victim::MostArchives, seconds(40));
+    for victim in [Victim::WholeRole, Victim::AllSims, Victim::AllDirectors] {
+        let blow = Fault::plain(seconds(27), Harm::Kill, victim, seconds(1));
+        for (seed, show) in shows_of(seconds(40), Weather::Storm, &[siege, blow]) {
+            assert!(show.deepest_replay > 600, "seed {seed}, {victim:?}: {}", show.deepest_replay);
+            assert!(
+                show.longest_standstill < seconds(10),
+                "seed {seed}, {victim:?}: {:?}",
+                show.longest_standstill
+            );
+        }
+    }
+}
+
+#[test]
+fn disks_hold_no_more_after_four_minutes_than_after_two() {
+    let [short, long] = [120, 240].map(|length| {
+        let script =
+            Script { length: seconds(length), faults: Vec::new(), ..Script::in_weather(Weather::Calm, 1) };
+        play(&script).unwrap_or_else(|breach| panic!("{breach}"))
+    });
+    assert!(long.most_entries <= short.most_entries * 11 / 10, "{short:#?} {long:#?}");
+    assert!(long.most_checkpoints <= 3);
 }

@@ -4,8 +4,8 @@ mod stage;
 
 use std::time::Duration;
 
-use quayside_wire::{Answer, Schedule};
-use quayside_world::Tick;
+use quayside_wire::{Answer, Down, Refusal, Schedule, Seat};
+use quayside_world::{BodyId, Tick};
 
 use self::stage::{Ailment, BODY, Link, Stage, ms};
 
@@ -193,4 +193,17 @@ fn a_few_busy_seconds_do_not_make_a_near_player_far_but_a_lasting_change_does() 
         stage.play(seconds(5), 30);
         assert!(stage.late_share(settled) < 0.01, "seed {seed}");
     }
+}
+
+#[test]
+fn a_stray_answer_to_an_earlier_body_is_not_taken_for_this_ones() {
+    let mut stage = Stage::joined(1, Link { delay_ms: 100, ..Link::default() });
+    stage.act();
+    let answers = [(stage.acted[0].input.number, Answer::Refused(Refusal::Late))];
+    let mut stray = Vec::new();
+    Down::Answers(BodyId(BODY.0 - 1), answers.into_iter().collect()).encode(Seat(0), &mut stray);
+    stage.session.receive(stage.now, &stray, |event| panic!("{event:?}")).unwrap();
+
+    stage.play(seconds(1), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
 }

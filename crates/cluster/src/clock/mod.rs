@@ -5,6 +5,9 @@
 //! So no wall clock that steps can move a show, not even all of them at once. Every process follows the
 //! median of what the keepers say.
 //!
+//! Keepers that all restart set it anew, while others may still have the old time. Nobody's clock can go back,
+//! so of two settings the later wins.
+//!
 //! An answer says only that the time was read between question and answer, and a clock that lies in that
 //! span is left alone. A slow answer, or a pause, therefore makes a wide span and never a wrong one.
 
@@ -16,7 +19,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::address::Group;
-use crate::message::{AskTime, TellTime};
+use crate::message::{AskTime, Setting, TellTime};
 use crate::{Address, Layout, Message, Outbox};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -33,6 +36,8 @@ const SURE_TRANSIT: Duration = Duration::from_millis(2);
 const WAIT_FOR_ALL: Duration = Duration::from_millis(200);
 /// A clock that is ahead loses one part in this many until it is right.
 const FALL_BACK_ONE_IN: i64 = 10;
+/// Clocks of two settings that are further apart than this would take too long to meet in that way.
+const APART: Duration = Duration::from_millis(100);
 /// The wall clocks steer by one part in this many: twice the drift of a poor crystal.
 const STEER_ONE_IN: i64 = 5000;
 
@@ -74,6 +79,7 @@ pub struct Clock {
     /// The latest from each keeper but this one.
     readings: Vec<Option<Reading>>,
     offset: Option<Offset>,
+    setting: Setting,
     /// How far ahead the clock was at `corrected`. It loses that gradually, as it may not run backwards.
     excess: i64,
     /// Which way the wall clocks lie: 1, 0 or -1.
@@ -93,6 +99,7 @@ impl Clock {
             life,
             readings: vec![None; layout.replicas.into()],
             offset: None,
+            setting: Setting::default(),
             excess: 0,
             steering: 0,
             corrected: Duration::ZERO,
@@ -117,7 +124,9 @@ impl Clock {
     ) -> Option<Message> {
         match message {
             Message::AskTime(question) => {
-                out.send(from, TellTime { question, wall: local.wall, venue: self.now(local.uptime) });
+                question.has.into_iter().for_each(|theirs| self.yield_to_later(local, theirs));
+                let (venue, setting) = (self.now(local.uptime), self.setting);
+                out.send(from, TellTime { question, wall: local.wall, venue, setting });
             }
             Message::TellTime(answer) => self.hear(local, from, answer),
             other => return Some(other),
@@ -132,8 +141,9 @@ impl Clock {
         self.correct(local);
         self.hasty_rounds = self.hasty_rounds.saturating_sub(self.offset.is_some().into());
         self.next_round = local.uptime + if self.hasty_rounds > 0 { ASK_EVERY_AT_FIRST } else { ASK_EVERY };
+        let has = self.now(local.uptime).map(|now| (now, self.setting));
         for keeper in self.layout.replicas_of(Group::Control).filter(|&keeper| keeper != self.me) {
-            out.send(keeper, AskTime { life: self.life, asked: local.uptime });
+            out.send(keeper, AskTime { life: self.life, asked: local.uptime, has });
         }
     }
 
@@ -142,7 +152,17 @@ impl Clock {
         self.next_round
     }
 
-    fn hear(&mut self, local: Local, from: Address, TellTime { question, wall, venue }: TellTime) {
+    /// One who is ahead under our own setting has a bad crystal, and moves nobody.
+    fn yield_to_later(&mut self, local: Local, (theirs, setting): (Time, Setting)) {
+        if setting != self.setting && self.now(local.uptime).is_some_and(|ours| theirs > ours + APART) {
+            (self.offset, self.setting) = (Some(theirs.0 as i64 - micros(local.uptime)), setting);
+            (self.excess, self.corrected) = (0, local.uptime);
+            (self.hasty_rounds, self.next_round) = (HASTY_ROUNDS, local.uptime);
+            self.readings.fill(None);
+        }
+    }
+
+    fn hear(&mut self, local: Local, from: Address, TellTime { question, wall, venue, setting }: TellTime) {
         let Address::Log(Group::Control, keeper) = from else { return };
         let Some(latest) = self.readings.get_mut(keeper.index()) else { return };
         let Some(took) = local.uptime.checked_sub(question.asked) else { return };
@@ -151,6 +171,11 @@ impl Clock {
             let transit = latest.map_or(SURE_TRANSIT, |latest| latest.transit).min(took / 2);
             *latest = Some(Reading { asked: question.asked, answered: local.uptime, transit, wall, venue });
             self.correct(local);
+            // Keepers that were each set, and agree, come to name one setting, and the others copy it.
+            let agrees = |(ours, theirs): (Time, Time)| ours.since(theirs).max(theirs.since(ours)) <= APART;
+            if self.now(local.uptime).zip(venue).is_some_and(agrees) {
+                self.setting = if self.is_keeper() { self.setting.max(setting) } else { setting };
+            }
         }
     }
 
@@ -191,7 +216,11 @@ impl Clock {
     fn first_setting(&mut self, local: Local) -> Option<Offset> {
         let walls = self.walls(local, None)?;
         let waited = local.uptime - *self.majority_since.get_or_insert(local.uptime);
-        (waited >= WAIT_FOR_ALL || self.recent(local).count() + 1 == self.readings.len()).then_some(walls)
+        if waited < WAIT_FOR_ALL && self.recent(local).count() + 1 < self.readings.len() {
+            return None;
+        }
+        self.setting = Setting(self.life);
+        Some(walls)
     }
 
     fn recent(&self, local: Local) -> impl Iterator<Item = &Reading> {

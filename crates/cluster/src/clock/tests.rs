@@ -205,3 +205,26 @@ fn keepers_that_were_set_apart_come_together() {
     world.run(10 * SECOND);
     assert!(world.spread() <= 2 * MS);
 }
+
+#[test]
+fn keepers_that_restart_with_wrong_wall_clocks_leave_nobody_on_another_time() {
+    for skew in [3600 * SECOND, -3600 * SECOND, -500 * MS] {
+        let mut world = World::settled(7);
+        for keeper in KEEPERS {
+            world.machines[keeper].skew = skew;
+            world.restart(keeper);
+        }
+        world.run(3 * SECOND);
+        assert!(world.spread() <= 3 * MS, "{skew}");
+    }
+}
+
+#[test]
+fn one_monotonic_clock_that_leaps_ahead_moves_nobody_else() {
+    for index in [0, FOLLOWER] {
+        let mut world = World::settled(8);
+        world.machines[index].started -= 60 * SECOND;
+        world.run(5 * SECOND);
+        assert!([1, 2, 4].iter().all(|&other| world.error(other).unwrap().abs() <= 5 * MS));
+    }
+}

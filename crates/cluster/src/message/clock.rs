@@ -12,7 +12,13 @@ pub struct AskTime {
     pub life: u64,
     /// The asker's uptime.
     pub asked: Duration,
+    /// The asker's venue clock, if it has one, and which setting that goes back to.
+    pub has: Option<(Time, Setting)>,
 }
+
+/// Tells one setting of the venue's clock, from the wall clocks, from another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Setting(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TellTime {
@@ -21,4 +27,5 @@ pub struct TellTime {
     pub wall: Time,
     /// The venue's clock, if the replica has it yet.
     pub venue: Option<Time>,
+    pub setting: Setting,
 }

@@ -32,6 +32,12 @@ struct Outage {
     victims: BTreeSet<Address>,
 }
 
+impl Outage {
+    fn is_felt(&self, at: Duration) -> bool {
+        (self.struck.saturating_sub(FINAL_WITHIN)..self.undone.saturating_add(RECOVERY)).contains(&at)
+    }
+}
+
 impl Deadlines {
     pub fn schedule(&mut self, orders: &Orders) {
         self.schedules.extend(orders.schedule.map(|schedule| (orders.tick, schedule)));
@@ -71,6 +77,9 @@ impl Deadlines {
     pub fn verdict(&self, script: &Script, summary: &mut Summary) -> Result<(), Breach> {
         summary.ticks = self.last_final().0;
         summary.schedule_restarts = self.schedules.len() as u64 - 1;
+        let gaps = self.heard.values().flat_map(|heard| heard.values().zip(heard.values().skip(1)));
+        summary.longest_standstill =
+            gaps.map(|(&one, next)| next.saturating_sub(one)).max().unwrap_or_default();
         if script.weather == Weather::Storm {
             return Ok(());
         }
@@ -91,6 +100,7 @@ impl Deadlines {
                 let excuses = |fault: &Outage| {
                     fault.struck <= starts + FINAL_WITHIN && heard <= fault.struck + RECOVERY
                 };
+                promise!(4, script.weather != Weather::Calm, "tick {tick}, of {starts:.3?}, took {lag:.3?}");
                 promise!(
                     7,
                     self.faults.values().any(excuses),
@@ -101,11 +111,13 @@ impl Deadlines {
         Ok(())
     }
 
+    /// Whether a fault may have cost an input that reached its gate at this time.
+    pub fn is_troubled(&self, at: Duration) -> bool {
+        self.faults.values().any(|fault| fault.is_felt(at))
+    }
+
     /// A gate that is itself a victim hears nothing in time, and its players go elsewhere.
     fn is_out(&self, gate: &Address, tick_starts: Duration) -> bool {
-        self.faults.values().any(|fault| {
-            let span = fault.struck.saturating_sub(FINAL_WITHIN)..fault.undone.saturating_add(RECOVERY);
-            fault.victims.contains(gate) && span.contains(&tick_starts)
-        })
+        self.faults.values().any(|fault| fault.victims.contains(gate) && fault.is_felt(tick_starts))
     }
 }

@@ -1,8 +1,9 @@
 //! P2 and P3: one stable answer for every input, and the right one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use quayside_cluster::control::Orders;
 use quayside_wire::{Answer, Stamped, Up, envelopes};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
@@ -22,6 +23,7 @@ pub type Accepted = BTreeMap<Tick, Vec<Input>>;
 pub struct Inputs {
     all: BTreeMap<(BodyId, InputNumber), Life>,
     last_accepted: Tick,
+    asked_to_leave: BTreeSet<BodyId>,
 }
 
 struct Life {
@@ -38,7 +40,11 @@ impl Inputs {
 
     pub fn reached_gate(&mut self, now: Duration, packet: &[u8]) {
         for envelope in envelopes(packet).flatten() {
-            let Ok(Up::Inputs { body, inputs }) = Up::decode(envelope) else { continue };
+            let message = Up::decode(envelope);
+            if let Ok(Up::Leave { body }) = message {
+                self.asked_to_leave.insert(body);
+            }
+            let Ok(Up::Inputs { body, inputs }) = message else { continue };
             for input in inputs {
                 self.all
                     .get_mut(&(body, input.number))
@@ -90,6 +96,14 @@ impl Inputs {
         self.answered(now, body, input.number, answer)
     }
 
+    /// P9: players who are in stay in. None is ever away for as long as it takes to be shown out.
+    pub fn only_leavers_left<'a>(&self, orders: impl Iterator<Item = &'a Orders>) -> Result<(), Breach> {
+        for (body, _) in orders.flat_map(|orders| &orders.leaves) {
+            promise!(9, self.asked_to_leave.contains(body), "body {body} was taken out unasked");
+        }
+        Ok(())
+    }
+
     pub fn last_accepted(&self) -> Tick {
         self.last_accepted
     }
@@ -112,10 +126,14 @@ impl Inputs {
             let (Some(reached), Some(schedule)) = (life.reached_gate, deadlines.schedule_of(tick)) else {
                 continue;
             };
+            let excused = script.weather == Weather::Squalls && deadlines.is_troubled(reached);
             let (reached, closes) = (true_time(reached), schedule.window_closes(tick));
-            if script.weather == Weather::Calm {
-                let right =
-                    if is_accepted { reached < closes + CLOCK_ERROR } else { reached + CLOCK_ERROR > closes };
+            if script.weather != Weather::Storm {
+                let right = if is_accepted {
+                    reached < closes + CLOCK_ERROR
+                } else {
+                    excused || reached + CLOCK_ERROR > closes
+                };
                 promise!(
                     3,
                     right,

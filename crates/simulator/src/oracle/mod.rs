@@ -14,7 +14,7 @@ use std::time::Duration;
 use quayside_client::Event as Told;
 use quayside_cluster::control::{Cast, Orders};
 use quayside_cluster::{Address, Event, Message};
-use quayside_wire::{Finding, PlayerId, Stamped, Tier};
+use quayside_wire::{Finding, PlayerId, Stamped, Tier, Turnaway};
 use quayside_world::{BodyId, Digest, Tick};
 
 use self::deadlines::Deadlines;
@@ -22,7 +22,7 @@ use self::fencing::Fencing;
 use self::inputs::Inputs;
 use self::truth::Claims;
 use crate::Script;
-use crate::disks::Store;
+use crate::disks::{Disk, Store};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +65,8 @@ pub struct Summary {
     pub ticks: u64,
     pub late_ticks: u64,
     pub worst_lag: Duration,
+    /// The longest that a gate went without a new final tick.
+    pub longest_standstill: Duration,
     pub digest: Digest,
     pub accepted: u64,
     pub refused: u64,
@@ -79,12 +81,22 @@ pub struct Summary {
     pub recasts: u64,
     pub schedule_restarts: u64,
     pub messages: u64,
+    pub moved_barriers: u64,
+    pub turned_away_in_overload: u64,
+    pub slowest_return: Duration,
+    /// The most ticks by which a lane started behind the last final one.
+    pub deepest_replay: u64,
+    /// The most that any one disk held.
+    pub most_entries: usize,
+    pub most_checkpoints: usize,
 }
 
 pub struct Oracle {
     script: Script,
     orders: BTreeMap<Tick, Arc<Orders>>,
     cast: Cast,
+    /// The version of the latest notice, and whether it declares overload.
+    overloaded: (u64, bool),
     inputs: Inputs,
     claims: Claims,
     deadlines: Deadlines,
@@ -94,8 +106,18 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(script: &Script) -> Oracle {
-        let (orders, cast, inputs, claims, deadlines, fencing, summary) = Default::default();
-        Oracle { script: script.clone(), orders, cast, inputs, claims, deadlines, fencing, summary }
+        let (orders, cast, overloaded, inputs, claims, deadlines, fencing, summary) = Default::default();
+        Oracle {
+            script: script.clone(),
+            orders,
+            cast,
+            overloaded,
+            inputs,
+            claims,
+            deadlines,
+            fencing,
+            summary,
+        }
     }
 
     pub fn cast(&self) -> &Cast {
@@ -110,6 +132,9 @@ impl Oracle {
                     let first = self.orders.entry(orders.tick).or_insert_with(|| orders.clone());
                     promise!(10, first == orders, "{from} gave other orders for tick {}", orders.tick);
                     self.deadlines.schedule(orders);
+                }
+                if let Some(notice) = &bulletin.notice {
+                    self.overloaded = self.overloaded.max((notice.version, notice.overloaded));
                 }
                 let casts = bulletin.notice.iter().map(|notice| &notice.cast);
                 if let Some(cast) = casts.into_iter().find(|cast| cast.id > self.cast.id) {
@@ -147,6 +172,10 @@ impl Oracle {
                     "{from} stepped tick {tick} under a plan that is not the log's"
                 );
             }
+            &Event::Restored { tick, .. } => {
+                let behind = self.deadlines.last_final().since(tick);
+                self.summary.deepest_replay = self.summary.deepest_replay.max(behind);
+            }
             Event::Leads(true) => self.summary.elections += 1,
             Event::Recast(_) => self.summary.recasts += 1,
             _ => {}
@@ -174,6 +203,10 @@ impl Oracle {
             Told::Joined(ref welcome) => self.claims.joined(player, welcome)?,
             Told::Answered { input, answer } => {
                 self.inputs.told(now, body.expect("only a body has inputs"), input, answer)?;
+            }
+            Told::Abandoned(input) => promise!(3, false, "{player:?} never got an answer to {input:?}"),
+            Told::TurnedAway { reason: Turnaway::Overloaded, .. } => {
+                self.summary.turned_away_in_overload += 1
             }
             Told::Frame(frame) => {
                 for scene in frame.scenes() {
@@ -204,6 +237,17 @@ impl Oracle {
         self.deadlines.undone(now, index);
     }
 
+    pub fn weighed(&mut self, disk: &Disk) {
+        let (entries, checkpoints) = disk.holds();
+        self.summary.most_entries = self.summary.most_entries.max(entries);
+        self.summary.most_checkpoints = self.summary.most_checkpoints.max(checkpoints);
+    }
+
+    /// P9: the venue recovers by itself.
+    pub fn unrecovered(&self) -> Option<String> {
+        self.overloaded.1.then(|| "the doors are still closed for overload".into())
+    }
+
     /// What has yet to happen for the show to have got over its faults.
     pub fn unsettled(&self, now: Duration, store: &Store) -> Option<String> {
         let (last_final, last_input) = (self.deadlines.last_final(), self.inputs.last_accepted());
@@ -219,6 +263,7 @@ impl Oracle {
 
     pub fn verdict(mut self, store: &Store) -> Result<Summary, Breach> {
         let accepted = self.inputs.verdict(&self.script, &self.deadlines, &mut self.summary)?;
+        self.inputs.only_leavers_left(self.orders.values().map(Arc::as_ref))?;
         self.claims.verdict(&self.script, &self.orders, &accepted, store, &mut self.summary)?;
         self.deadlines.verdict(&self.script, &mut self.summary)?;
         Ok(self.summary)

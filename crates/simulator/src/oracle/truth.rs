@@ -77,6 +77,7 @@ impl Claims {
                 );
             }
 
+            summary.moved_barriers += u64::from(orders.venue.is_some() && tick > Tick(1));
             summary.joins += joins.len() as u64;
             summary.leaves += leaves.len() as u64;
             summary.handoffs +=

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use quayside_cluster::address::Group;
+use quayside_cluster::address::{GateId, Group, NodeId};
+use quayside_cluster::control::Proposal;
 use quayside_cluster::{Address, Event};
+use quayside_world::{Bounds, Place};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -22,6 +24,8 @@ pub struct Havoc {
     armed: Vec<usize>,
     /// Faults that hold, with their victims.
     struck: BTreeMap<usize, (Harm, BTreeSet<Address>)>,
+    /// Each fault that frays, with the senders and receivers that it keeps apart.
+    frayed: BTreeSet<(usize, Address, Address)>,
     backups: BTreeMap<Address, VecDeque<Disk>>,
     /// Disks that have lost something and may not have it back. P10 allows for only so many at a time.
     damaged: BTreeSet<Address>,
@@ -32,8 +36,10 @@ pub struct Havoc {
 impl Havoc {
     /// None stands for the players, who are on the far side of every cut.
     pub fn lets_through(&self, from: Option<Address>, to: Option<Address>) -> bool {
-        self.struck.values().all(|(harm, victims)| {
-            let &Harm::Cut { hears, is_heard } = harm else { return true };
+        self.struck.iter().all(|(&fault, (harm, victims))| {
+            let &Harm::Cut { hears, is_heard } = harm else {
+                return from.zip(to).is_none_or(|(from, to)| !self.frayed.contains(&(fault, from, to)));
+            };
             match [from, to].map(|end| end.is_some_and(|end| victims.contains(&end))) {
                 [true, false] => is_heard,
                 [false, true] => hears,
@@ -71,35 +77,72 @@ impl Show {
             return;
         }
         let (fault, now) = (self.script.faults[index], self.agenda.now);
-        let victims = self.choose(fault.victim, named);
+        let victims = match fault.harm {
+            Harm::NoStore | Harm::MoveBarrier => BTreeSet::new(),
+            _ => self.choose(fault.victim, named),
+        };
         self.narrate(format_args!("FAULT {:?} strikes {:?}", fault.harm, names(&victims)));
         self.oracle.struck(now, index, victims.iter().copied());
         for &address in &victims {
-            let may_damage = matches!(fault.harm, Harm::Wipe | Harm::Rewind) && self.may_damage(address);
+            let may_damage =
+                matches!(fault.harm, Harm::Wipe | Harm::Rewind | Harm::Corrupt) && self.may_damage(address);
             let host = self.hosts.get_mut(&address).expect("a known part");
             match fault.harm {
-                Harm::Kill | Harm::Wipe | Harm::Rewind => {
-                    host.process = None;
+                Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt => {
+                    host.kill(&mut self.dice);
                     self.havoc.leaders.remove(&address);
                 }
                 Harm::Pause => host.paused += 1,
                 Harm::Slow => host.slow += 1,
+                Harm::Swamp => host.swamped += 1,
                 Harm::Skew { ms } => host.skew += ms * 1000,
                 Harm::Full => host.disk.set_full(true),
                 Harm::Drain => host.ask_to_leave(now),
-                Harm::Cut { .. } | Harm::NoStore => {}
+                Harm::Fray => self.fray(index, address),
+                Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier => {}
             }
             if may_damage {
-                let backups = self.havoc.backups.get(&address).filter(|_| fault.harm == Harm::Rewind);
-                let backup = backups.and_then(|backups| backups.iter().choose(&mut self.dice));
-                host.disk = backup.cloned().unwrap_or_default();
-                host.disk.set_full(false);
-                self.havoc.damaged.insert(address);
+                self.damage(address, fault.harm);
             }
         }
+        if fault.harm == Harm::MoveBarrier {
+            self.move_barrier();
+        }
+        self.players.lose_gates(now, &victims);
         self.store.away |= fault.harm == Harm::NoStore;
         self.havoc.struck.insert(index, (fault.harm, victims));
         self.agenda.after(fault.lasts, Happening::Undo(index));
+    }
+
+    fn damage(&mut self, victim: Address, harm: Harm) {
+        let disk = &mut self.hosts.get_mut(&victim).expect("a known part").disk;
+        let backups = self.havoc.backups.get(&victim).into_iter().flatten();
+        match harm {
+            Harm::Corrupt => disk.corrupt(),
+            Harm::Rewind => *disk = backups.choose(&mut self.dice).cloned().unwrap_or_default(),
+            _ => *disk = Disk::default(),
+        }
+        disk.set_full(false);
+        self.havoc.damaged.insert(victim);
+    }
+
+    fn fray(&mut self, fault: usize, victim: Address) {
+        for &other in self.hosts.keys() {
+            let ways = [(fault, victim, other), (fault, other, victim)];
+            let lost = [&[][..], &[], &[], &ways, &ways[..1], &ways[1..]];
+            self.havoc.frayed.extend(*lost.choose(&mut self.dice).expect("some ways"));
+        }
+    }
+
+    /// It comes down wherever it is put, on whoever stands there.
+    fn move_barrier(&mut self) {
+        let mut venue = self.script.venue.clone();
+        let Bounds { min, max } = venue.blocks[0].rect;
+        let x = self.dice.random_range(0..venue.size.x - (max.x - min.x));
+        venue.blocks[0].rect = Bounds { min: Place { x, ..min }, max: Place { x: x + max.x - min.x, ..max } };
+        for to in self.script.layout.replicas_of(Group::Control) {
+            self.send(Address::Gate(GateId(0)), to, Proposal::Venue(venue.clone()).into());
+        }
     }
 
     pub(super) fn undo(&mut self, index: usize) {
@@ -112,10 +155,11 @@ impl Show {
             match harm {
                 Harm::Pause => host.paused -= 1,
                 Harm::Slow => host.slow -= 1,
+                Harm::Swamp => host.swamped -= 1,
                 Harm::Skew { ms } => host.skew -= ms * 1000,
                 Harm::Full => host.disk.set_full(false),
-                Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Drain => self.start(address),
-                Harm::Cut { .. } | Harm::NoStore => {}
+                Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
+                Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier => {}
             }
             self.schedule(address, self.agenda.now);
         }
@@ -132,6 +176,7 @@ impl Show {
             let backups = self.havoc.backups.entry(address).or_default();
             backups.push_front(host.disk.clone());
             backups.truncate(BACKUPS);
+            self.oracle.weighed(&host.disk);
         }
     }
 
@@ -167,6 +212,13 @@ impl Show {
             Victim::Leader => leaders.filter(is_replica).choose(dice).into_iter().collect(),
             Victim::Director => leaders.filter(|one| !is_replica(one)).choose(dice).into_iter().collect(),
             Victim::Archive => layout.archives().choose(dice).into_iter().collect(),
+            Victim::MostArchives => layout.archives().sample(dice, 2).into_iter().collect(),
+            Victim::AllDirectors => layout.directors().collect(),
+            Victim::Keepers => layout.replicas_of(Group::Control).collect(),
+            Victim::Newcomers => {
+                [Address::Sim(NodeId(self.script.nodes - 1)), Address::Gate(GateId(self.script.gates - 1))]
+                    .into()
+            }
             Victim::Majority => {
                 let group = if let Address::Log(group, _) = anyone { group } else { Group::Control };
                 layout

@@ -19,9 +19,9 @@ use crate::oracle::Oracle;
 use crate::players::Players;
 use crate::{Breach, Dice, Script, Summary};
 
-/// After the healing: how long players go on acting, and how long the cluster has to settle everything.
-const ENCORE: Duration = Duration::from_secs(1);
+/// After the healing: how long the cluster has to serve every player again, and then to answer and archive all.
 const TO_SETTLE: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Show {
     script: Script,
@@ -48,7 +48,7 @@ impl Show {
         for (index, fault) in script.faults.iter().enumerate() {
             agenda.at(fault.at, Happening::Strike(index));
         }
-        let (hosts, oracle) = (hosts(&script), Oracle::new(&script));
+        let (hosts, oracle) = (hosts(&script, &mut dice), Oracle::new(&script));
         let (store, connections, sockets, havoc) = Default::default();
         Show { script, dice, agenda, hosts, store, issuer, players, connections, sockets, havoc, oracle }
     }
@@ -60,21 +60,27 @@ impl Show {
             self.back_up_disks();
         }
         self.heal();
-        self.run_until(self.script.length + ENCORE)?;
+        self.players.await_service();
+        self.settle(|show| show.players.unserved().or_else(|| show.oracle.unrecovered()))?;
         self.players.stop_acting();
-        let mut unsettled = None;
-        for step in 1..=TO_SETTLE.as_millis() as u32 / 100 {
-            self.run_until(self.script.length + ENCORE + Duration::from_millis(100) * step)?;
-            unsettled =
-                self.players.unsettled().or_else(|| self.oracle.unsettled(self.agenda.now, &self.store));
-            if unsettled.is_none() {
-                break;
+        self.settle(|show| {
+            show.players.unsettled().or_else(|| show.oracle.unsettled(show.agenda.now, &show.store))
+        })?;
+        let summary = self.oracle.verdict(&self.store)?;
+        Ok(Summary { slowest_return: self.players.slowest_return(), ..summary })
+    }
+
+    /// Runs until `lacking` finds nothing more to wait for.
+    fn settle(&mut self, lacking: impl Fn(&Show) -> Option<String>) -> Result<(), Breach> {
+        let (mut until, end) = (self.agenda.now, self.agenda.now + TO_SETTLE);
+        while let Some(what) = lacking(self) {
+            if until >= end {
+                return Err(Breach::new(10, format!("{TO_SETTLE:?} after everything was healed, {what}")));
             }
+            until += LOOK_EVERY;
+            self.run_until(until)?;
         }
-        match unsettled {
-            Some(what) => Err(Breach::new(10, format!("{TO_SETTLE:?} after everything was healed, {what}"))),
-            None => self.oracle.verdict(&self.store),
-        }
+        Ok(())
     }
 
     fn run_until(&mut self, end: Duration) -> Result<(), Breach> {
@@ -115,9 +121,7 @@ impl Show {
     }
 
     fn narrate(&self, what: std::fmt::Arguments) {
-        if self.script.narrate {
-            println!("{:10.4} {what}", self.agenda.now.as_secs_f64());
-        }
+        crate::narrate(self.script.narrate, self.agenda.now, what);
     }
 
     fn start(&mut self, address: Address) {
@@ -211,7 +215,7 @@ impl Show {
 }
 
 /// Each team is spread over the machines from a different first one, so no machine holds two of a group.
-fn hosts(script: &Script) -> BTreeMap<Address, Host> {
+fn hosts(script: &Script, dice: &mut Dice) -> BTreeMap<Address, Host> {
     let layout = script.layout;
     let groups = layout.shards().map(Group::Shard).chain([Group::Control]);
     let mut teams: Vec<Vec<Address>> = groups.map(|group| layout.replicas_of(group).collect()).collect();
@@ -219,5 +223,8 @@ fn hosts(script: &Script) -> BTreeMap<Address, Host> {
     teams.push((0..script.nodes).map(|node| Address::Sim(NodeId(node))).collect());
     teams.push((0..script.gates).map(|gate| Address::Gate(GateId(gate))).collect());
     let placed = teams.into_iter().zip(0..).flat_map(|(team, first)| team.into_iter().zip(first..));
-    placed.map(|(address, n)| (address, Host::new(address, MachineId(n % script.machines)))).collect()
+    let most = script.most_drift_ppm;
+    let drifts: Vec<i64> = (0..script.machines).map(|_| dice.random_range(-most..=most)).collect();
+    let host = |address, machine: MachineId| Host::new(address, machine, drifts[machine.index()]);
+    placed.map(|(address, n)| (address, host(address, MachineId(n % script.machines)))).collect()
 }

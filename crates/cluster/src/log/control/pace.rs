@@ -12,7 +12,8 @@ use crate::message::Progress;
 pub const ORDERS_AFTER: Duration = Duration::from_millis(100);
 /// Orders are sealed no further than this beyond the slowest shard, so a shard's outage stops the clock.
 const MOST_TICKS_AHEAD: u64 = 45;
-/// A backlog longer than this is not worth stepping through: the schedule starts again instead.
+/// A backlog longer than this is not worth stepping through, nor a tick further off worth waiting for: the
+/// schedule starts again instead.
 const RESTART_BEHIND: Duration = Duration::from_secs(2);
 
 /// The ticks to seal now: those after the last seal, up to `through`.
@@ -54,24 +55,48 @@ impl Pace {
     }
 
     pub fn due(&self, now: Time, sealed: Tick, schedule: Option<Schedule>) -> Option<Due> {
-        let due_at = Some(self.next_seal(sealed, schedule)).filter(|&due_at| due_at <= now)?;
         // A clock that has jumped looks like an outage, so a shard's clock must say the same.
         let witnessed = self.heard.iter().flatten().map(|progress| progress.now).max()?;
         let agreed = now.min(witnessed + ORDERS_AFTER);
+        let restart = Schedule { tick: sealed.next(), starts: agreed - ORDERS_AFTER };
+        let restart = Some(Due { through: sealed.next(), schedule: Some(restart) });
+        // The clock has been set anew, and earlier. The shards are waiting too, so their limit does not hold.
+        if schedule.is_some_and(|schedule| schedule.start_of(sealed) > now.max(witnessed) + RESTART_BEHIND) {
+            return restart;
+        }
+        let due_at = Some(self.next_seal(sealed, schedule)).filter(|&due_at| due_at <= now)?;
         match schedule {
             Some(schedule) if agreed.since(due_at) <= RESTART_BEHIND => {
                 let through = schedule.tick_at(agreed.max(due_at) - ORDERS_AFTER).min(self.limit()?);
                 Some(Due { through, schedule: None })
             }
-            _ => {
-                let schedule = Schedule { tick: sealed.next(), starts: agreed - ORDERS_AFTER };
-                Some(Due { through: sealed.next(), schedule: Some(schedule) })
-            }
+            _ => restart,
         }
     }
 
     /// None until every shard has been heard from.
     fn limit(&self) -> Option<Tick> {
         self.heard.iter().map(|heard| heard.map(|progress| progress.sealed + MOST_TICKS_AHEAD)).min()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_venue_whose_clock_was_set_back_goes_on_at_once_but_not_on_one_clocks_word() {
+        let (then, hour) = (Time(1 << 50), Duration::from_secs(3600));
+        let (sealed, schedule) = (Tick(100), Some(Schedule { tick: Tick(100), starts: then }));
+        let due = |shard_sealed, shard_now| {
+            let mut pace = Pace::new(1);
+            pace.hear(ShardId(0), Progress { sealed: shard_sealed, now: shard_now });
+            pace.due(then - hour, sealed, schedule)
+        };
+        for shard_sealed in [sealed, sealed - MOST_TICKS_AHEAD] {
+            let restarted = due(shard_sealed, then - hour).and_then(|due| due.schedule);
+            assert_eq!(restarted, Some(Schedule { tick: Tick(101), starts: then - hour - ORDERS_AFTER }));
+            assert_eq!(due(shard_sealed, then), None);
+        }
     }
 }

@@ -242,7 +242,11 @@ impl Player {
                 self.session.join(now);
             }
             0 => self.session.leave(now),
-            1..3 => self.session.disconnected(),
+            1..3 => {
+                // Whoever hangs up on a sound gate may well turn back to the failed one, by their own choice.
+                self.stranded = None;
+                self.session.disconnected();
+            }
             3..12 => {
                 let body = BodyId(dice.random_range(0..50));
                 self.session.ask_exact(self.last_final - dice.random_range(0..30), body);

@@ -22,7 +22,7 @@ then for page-table walks. Both guesses were wrong. A pointer chase showed the c
 | ns a load | 6 | 59 | 291 | 398 |
 
 Beyond a core's own 2 MB, this computer has in effect no cache when it is busy. A thread's 2,000 players do not fit that, so every player is
-fetched anew for each thing that happens to it, and some thirty misses in a row were most of the cost. Hence also: players lie in memory
+fetched anew for each thing that happens to it. Thirty misses in a row would account for all of the cost. Hence also: players lie in memory
 in the order in which they act, a ledger entry is 32 bytes, and frames and answers reach a player's session in its own turn, when it is
 in the cache anyway. After prefetching no function is over 9% of the profile.
 

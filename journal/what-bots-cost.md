@@ -26,6 +26,9 @@ fetched anew for each thing that happens to it. Thirty misses in a row would acc
 in the order in which they act, a ledger entry is 32 bytes, and frames and answers reach a player's session in its own turn, when it is
 in the cache anyway. After prefetching no function is over 9% of the profile.
 
+At 10 inputs a second, 20,000 bots took 2.9 cores (4.9 µs a player-tick). Scaled up, a full house's take about 6 cores, and up to 12 at
+its peak, which misses the aim. Neither has been measured on a quiet computer. With a WebTransport connection each, 4,000 took 2.4 cores.
+
 ## Falling behind feeds on itself
 
 In the first large run a thread fell 600 ms behind. Its players then took their gates for dead and dialled others, which put it 4 s

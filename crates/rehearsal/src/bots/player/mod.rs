@@ -2,6 +2,7 @@
 
 mod acting;
 mod attendance;
+mod dialling;
 mod traffic;
 
 use std::io;

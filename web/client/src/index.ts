@@ -1,1 +1,12 @@
-export const VERSION = 1;
+export { type Admission, Client, type Options, type Update, type UpdateOf } from "./client.js";
+export { ADVICE, QuaysideError, type Setback } from "./errors.js";
+export { dial } from "./line/dial.js";
+export type { Dial, Line, Listener, Route, Transport } from "./line/line.js";
+export { Malformed } from "./wire/bytes.js";
+export { type Answer, decode, type Down, type Finding, type Reason, type Turnaway } from "./wire/down.js";
+export type { Cell, Grid, Scene, Section } from "./wire/frame.js";
+export { type Intent, intentOf, type Stance, type Wish, wishOf } from "./wire/intent.js";
+export { INPUT_WINDOW_MS, TICKS_PER_SECOND } from "./wire/time.js";
+export { encode, type Input, type Up } from "./wire/up.js";
+export type { Rect, Venue } from "./wire/venue.js";
+export { type Figure, figureOf, type State, UNITS_PER_METRE, type View, viewOf } from "./wire/view.js";

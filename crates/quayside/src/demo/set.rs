@@ -9,6 +9,8 @@ const PIT_DENSITY: f64 = 3.0;
 const PIT_SHARE: f64 = 0.8;
 /// The pit's width over its depth.
 const PIT_SHAPE: f64 = 1.4;
+/// Pressing with no effort only turns a bot that way. An idle one would look all about.
+const WATCH: &str = "do = 'press', to = [100, 0], effort = 0";
 const SONGS: u32 = 8;
 const SONG_S: u32 = 64;
 
@@ -92,7 +94,7 @@ fn crowd(name: &str, count: u32, spawn: &str, cues: &str) -> String {
     format!(
         "\n[[crowd]]\nname = '{name}'\ncount = {count}\nspawn = {spawn}\njoin_s = [0, 3]\nretry_s = 2\n\
          inputs_per_s = 4\nlink = {{ delay_ms = [15, 300], median_ms = 40, jitter_ms = 10 }}\n\
-         cues = [\n{cues}]\n"
+         cues = [\n  {{ at_s = 0, {WATCH} }},\n{cues}]\n"
     )
 }
 

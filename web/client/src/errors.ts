@@ -1,0 +1,35 @@
+import type { Reason, Turnaway } from "./wire/down.js";
+
+/** `Gone` is for a client that was closed, or whose body is no longer in the venue. */
+export type Setback = Turnaway | Reason | "Backlogged" | "Gone";
+
+const AT_FAULT = "The venue did not understand this client. Update it, and join again.";
+
+/** For each setback, a sentence for the player that says what to do. */
+export const ADVICE: Record<Setback, string> = {
+  Full: "The venue is full. Wait for someone to leave.",
+  Overloaded: "The venue is too busy to let anyone in. Try again in a moment.",
+  Closed: "The doors are closed. Come back when they open.",
+  NoSuchArea: "Your ticket is for an area that this venue does not have. Ask for another.",
+  BadTicket: "Your ticket has expired or is not for this venue. Sign in again for a new one.",
+  Replaced: "You have joined from somewhere else. Carry on there, or join again here.",
+  ShownOut: "You are no longer in the venue. Join again to come back in.",
+  Idle: "The venue heard nothing from you for too long. Join again.",
+  Draining: "This gate is closing. Join again through another.",
+  Version: AT_FAULT,
+  Malformed: AT_FAULT,
+  Forbidden: AT_FAULT,
+  Flood: AT_FAULT,
+  Backlogged: "Too many inputs have no answer. Wait until the venue can be reached.",
+  Gone: "You are not in the venue. Join first.",
+};
+
+export class QuaysideError extends Error {
+  override name = "QuaysideError";
+  readonly reason: Setback;
+
+  constructor(reason: Setback) {
+    super(ADVICE[reason]);
+    this.reason = reason;
+  }
+}

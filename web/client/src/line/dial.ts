@@ -1,0 +1,43 @@
+import { dialWebSocket } from "#websocket";
+import type { Dial, Line } from "./line.js";
+import { dialWebTransport } from "./webtransport.js";
+
+/** A network that drops UDP does not say so, so the fallback cannot wait for the first choice to fail. */
+const HEAD_START_MS = 300;
+
+/** Tries `first`, and also `second` once that has failed or had its head start. The first to open is kept. */
+export function either(first: Dial, second: Dial): Dial {
+  return (route, listener) => {
+    const waiting = [first, second];
+    const racing = new Set<Line>();
+    const headStart = setTimeout(startNext, HEAD_START_MS);
+
+    function startNext() {
+      const line: Line | undefined = waiting.shift()?.(route, {
+        opened(transport) {
+          closeAllBut(line);
+          listener.opened(transport);
+        },
+        received: (packet) => listener.received(packet),
+        closed() {
+          racing.delete(line!);
+          startNext();
+          if (racing.size === 0) listener.closed();
+        },
+      });
+      if (line) racing.add(line);
+    }
+
+    function closeAllBut(kept?: Line) {
+      clearTimeout(headStart);
+      waiting.length = 0;
+      racing.forEach((line) => line !== kept && racing.delete(line) && line.close());
+    }
+
+    startNext();
+    return { send: (packet) => racing.forEach((line) => line.send(packet)), close: () => closeAllBut() };
+  };
+}
+
+/** WebTransport where there is any and the network lets it through, and otherwise a WebSocket. */
+export const dial: Dial = either(dialWebTransport, dialWebSocket);

@@ -1,0 +1,32 @@
+export type Transport = "WebTransport" | "WebSocket";
+
+/** How to reach one gate, and what to trust there. */
+export interface Route {
+  /** `host:port`. */
+  gate: string;
+  /** SHA-256 hashes in hex, of which a self-signed certificate must have one. Empty for a real one. */
+  certificates: string[];
+  plainWebSocket: boolean;
+}
+
+/** What a connection reports. None of these is called before the dial has returned, or after `close`. */
+export interface Listener {
+  opened(transport: Transport): void;
+  received(packet: Uint8Array): void;
+  closed(): void;
+}
+
+/** A connection. What it cannot send at once it drops, as the protocol repeats whatever matters. */
+export interface Line {
+  send(packet: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+}
+
+export type Dial = (route: Route, listener: Listener) => Line;
+
+/** Beyond this much that is waiting to leave, a packet would only be late. */
+export const MOST_BUFFERED_BYTES = 16 << 10;
+
+export function webSocketUrl({ gate, plainWebSocket }: Route): string {
+  return `${plainWebSocket ? "ws" : "wss"}://${gate}/play`;
+}

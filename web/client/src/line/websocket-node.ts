@@ -1,0 +1,34 @@
+import type { TLSSocket } from "node:tls";
+import WebSocket from "ws";
+import { type Dial, MOST_BUFFERED_BYTES, webSocketUrl } from "./line.js";
+
+/** Node's. A pinned certificate is checked before the socket opens, and so before a ticket is shown. */
+export const dialWebSocket: Dial = (route, listener) => {
+  const isPinned = route.certificates.length > 0 && !route.plainWebSocket;
+  const socket = new WebSocket(webSocketUrl(route), {
+    rejectUnauthorized: !isPinned,
+    perMessageDeflate: false,
+  });
+  socket.on("upgrade", (response) => {
+    if (isPinned && !route.certificates.includes(hashAt(response.socket as TLSSocket))) socket.terminate();
+  });
+  socket.onopen = () => listener.opened("WebSocket");
+  socket.onmessage = ({ data }) => listener.received(data as Buffer);
+  socket.onclose = () => listener.closed();
+  // A close follows every error.
+  socket.onerror = () => {};
+  return {
+    send(packet) {
+      if (socket.readyState === socket.OPEN && socket.bufferedAmount < MOST_BUFFERED_BYTES)
+        socket.send(packet);
+    },
+    close() {
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.terminate();
+    },
+  };
+};
+
+function hashAt(socket: TLSSocket): string {
+  return socket.getPeerCertificate().fingerprint256.replaceAll(":", "").toLowerCase();
+}

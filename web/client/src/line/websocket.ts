@@ -1,0 +1,20 @@
+import { type Dial, MOST_BUFFERED_BYTES, webSocketUrl } from "./line.js";
+
+/** A browser's. It cannot pin a certificate. */
+export const dialWebSocket: Dial = (route, listener) => {
+  const socket = new WebSocket(webSocketUrl(route));
+  socket.binaryType = "arraybuffer";
+  socket.onopen = () => listener.opened("WebSocket");
+  socket.onmessage = ({ data }) => listener.received(new Uint8Array(data));
+  socket.onclose = () => listener.closed();
+  return {
+    send(packet) {
+      if (socket.readyState === socket.OPEN && socket.bufferedAmount < MOST_BUFFERED_BYTES)
+        socket.send(packet);
+    },
+    close() {
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+    },
+  };
+};

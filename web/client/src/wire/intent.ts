@@ -1,0 +1,52 @@
+/** What a player wants, as it is sent. It holds until the next, but a jump, shove or emote happens once. */
+export interface Intent {
+  heading: number;
+  facing: number;
+  pace: number;
+  deeds: number;
+}
+
+export const STANCES = ["walk", "press", "surf"] as const;
+export type Stance = (typeof STANCES)[number];
+
+/** An intent in everyday units. Angles are radians, anticlockwise from east. */
+export interface Wish {
+  stance?: Stance;
+  heading?: number;
+  /** Which way to look, and so to shove. Without it, the heading. */
+  facing?: number;
+  /** Metres a second, up to a sprint of 4. When pressing, the effort from 0 to 1. */
+  pace?: number;
+  jump?: boolean;
+  shove?: boolean;
+  /** From 1 to 15, or 0 for none. What each looks like is the client's business. */
+  emote?: number;
+}
+
+const STEPS_PER_RADIAN = 256 / (2 * Math.PI);
+const paceScale = (stance: Stance) => (stance === "press" ? 255 : 50);
+
+export const radians = (angle: number): number => angle / STEPS_PER_RADIAN;
+
+export function intentOf(wish: Wish): Intent {
+  const { stance = "walk", heading = 0, facing = heading, pace = 0, jump, shove, emote = 0 } = wish;
+  return {
+    heading: Math.round(heading * STEPS_PER_RADIAN) & 0xff,
+    facing: Math.round(facing * STEPS_PER_RADIAN) & 0xff,
+    pace: Math.min(255, Math.max(0, Math.round(pace * paceScale(stance)))) & 0xff,
+    deeds: STANCES.indexOf(stance) | (jump ? 4 : 0) | (shove ? 8 : 0) | ((emote & 0xf) << 4),
+  };
+}
+
+export function wishOf({ heading, facing, pace, deeds }: Intent): Required<Wish> {
+  const stance = STANCES[deeds & 3] ?? "walk";
+  return {
+    stance,
+    heading: radians(heading),
+    facing: radians(facing),
+    pace: pace / paceScale(stance),
+    jump: (deeds & 4) !== 0,
+    shove: (deeds & 8) !== 0,
+    emote: deeds >> 4,
+  };
+}

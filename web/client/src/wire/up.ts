@@ -1,0 +1,59 @@
+import { unsigned } from "./bytes.js";
+import type { Intent } from "./intent.js";
+
+export const VERSION = 1;
+/** In one message. */
+export const MAX_INPUTS = 64;
+
+export interface Input {
+  number: number;
+  tick: number;
+  intent: Intent;
+}
+
+/** A message to a gate. */
+export type Up =
+  | { kind: "Hello"; version: number; attempt: number; ticket: string }
+  | { kind: "Ping"; echo: bigint }
+  | { kind: "Inputs"; body: number; inputs: Input[] }
+  | { kind: "Leave"; body: number }
+  | { kind: "AskExact"; tick: number; body: number }
+  | { kind: "AskVenue"; offset: number }
+  | { kind: "Bye"; attempt: number };
+
+const KINDS = { Hello: 1, Ping: 2, Inputs: 3, Leave: 4, AskExact: 5, AskVenue: 6, Bye: 7 };
+
+/** Writes one packet. A player who is alone on a connection has seat 0. */
+export function encode(messages: (Up & { seat?: number })[]): Uint8Array<ArrayBuffer> {
+  const envelopes = messages.flatMap((message) => {
+    const body = contents(message);
+    return [KINDS[message.kind], ...unsigned(2, message.seat ?? 0), ...unsigned(2, body.length), ...body];
+  });
+  return Uint8Array.from(envelopes);
+}
+
+function contents(message: Up): number[] {
+  switch (message.kind) {
+    case "Hello": {
+      const ticket = new TextEncoder().encode(message.ticket);
+      return [...unsigned(2, message.version), ...unsigned(4, message.attempt), ...ticket];
+    }
+    case "Ping":
+      return unsigned(8, message.echo);
+    case "Inputs":
+      return [...unsigned(4, message.body), ...message.inputs.flatMap(input)];
+    case "Leave":
+      return unsigned(4, message.body);
+    case "AskExact":
+      return [...unsigned(8, message.tick), ...unsigned(4, message.body)];
+    case "AskVenue":
+      return unsigned(4, message.offset);
+    case "Bye":
+      return unsigned(4, message.attempt);
+  }
+}
+
+function input({ number, tick, intent }: Input): number[] {
+  const { heading, facing, pace, deeds } = intent;
+  return [...unsigned(4, number), ...unsigned(8, tick), heading, facing, pace, deeds];
+}

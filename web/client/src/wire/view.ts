@@ -1,0 +1,81 @@
+import type { Reader } from "./bytes.js";
+import { type Intent, radians } from "./intent.js";
+
+/** A body as a frame shows it, in the protocol's own integers. {@link figureOf} gives it in metres. */
+export interface View {
+  body: number;
+  x: number;
+  y: number;
+  z: number;
+  facing: number;
+  pose: number;
+}
+
+/** A view in metres and radians. x runs east, y north, and z is the height of the body's lowest point. */
+export interface Figure {
+  x: number;
+  y: number;
+  z: number;
+  facing: number;
+  surfing: boolean;
+  airborne: boolean;
+  shoving: boolean;
+  emote: number;
+}
+
+export function figureOf({ x, y, z, facing, pose }: View): Figure {
+  return {
+    x: x / 128,
+    y: y / 128,
+    z: z / 50,
+    facing: radians(facing),
+    surfing: (pose & 1) !== 0,
+    airborne: (pose & 2) !== 0,
+    shoving: (pose & 4) !== 0,
+    emote: pose >> 4,
+  };
+}
+
+export const UNITS_PER_METRE = 65_536;
+
+/** All that the world knows of a body. Lengths are in units. The protocol's page explains each field. */
+export type State = ReturnType<typeof readState>;
+
+export function readState(from: Reader) {
+  const byte = () => from.unsigned(1);
+  return {
+    id: from.unsigned(4),
+    x: from.signed(4),
+    y: from.signed(4),
+    z: from.signed(4),
+    velocity: [from.signed(2), from.signed(2), from.signed(2)] as const,
+    squeeze: from.unsigned(2),
+    intent: { heading: byte(), facing: byte(), pace: byte(), deeds: byte() } satisfies Intent,
+    lastInput: from.unsigned(4),
+    trail: from.unsigned(4),
+    age: from.unsigned(2),
+    aloft: byte(),
+    jumpWait: byte(),
+    shoveLeft: byte(),
+    emote: byte(),
+    emoteLeft: byte(),
+    recline: byte(),
+    spine: byte(),
+    girth: byte(),
+    stature: byte(),
+    weight: byte(),
+  };
+}
+
+export function viewOf(state: State): View {
+  const across = (units: number) => Math.floor((Math.max(units, 0) + 256) / 512);
+  const [surfing, airborne] = [state.recline >= 16, state.aloft > 0 || state.jumpWait > 0];
+  return {
+    body: state.id,
+    x: across(state.x),
+    y: across(state.y),
+    z: Math.min(255, Math.max(0, Math.floor((50 * state.z + 32_768) / UNITS_PER_METRE))),
+    facing: state.intent.facing,
+    pose: (surfing ? 1 : 0) + (airborne ? 2 : 0) + (state.shoveLeft > 0 ? 4 : 0) + 16 * state.emote,
+  };
+}

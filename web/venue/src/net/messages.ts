@@ -1,0 +1,17 @@
+import type { Admission, Update, Wish } from "quayside-client";
+
+export type ToWorker =
+  { kind: "admit"; admission: Admission; delayMs: number } | { kind: "act"; wish: Wish } | { kind: "leave" };
+
+/** Times are on {@link sharedNow}'s clock. */
+export interface Timing {
+  kind: "timing";
+  tickZero: number;
+  venueOffset: number;
+  roundTripMs: number;
+}
+
+export type FromWorker = Update | Timing;
+
+/** A page and its worker count `performance.now()` from different moments. This is the same in both. */
+export const sharedNow = (): number => performance.timeOrigin + performance.now();

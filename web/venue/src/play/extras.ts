@@ -1,0 +1,54 @@
+import { chance, clamp } from "../maths.js";
+import type { Extra } from "./census.js";
+import { HOP_SECONDS, hopHeight } from "./legs.js";
+import { Gesture, habitOf, Person } from "./person.js";
+import type { Place } from "./prediction.js";
+
+/** Extras within this many metres are drawn in detail, and fade in and out. */
+const NEAR = 9;
+const FADE_SECONDS = 0.4;
+const WALKS_ABOVE = 0.4;
+const SECONDS_PER_BEAT = 0.5;
+
+/** The made-up crowd beyond those who are known one by one. None stands where a real body could be seen. */
+export class Extras {
+  /** These change only in {@link recast}. Their shader makes them dance. */
+  far: Person[] = [];
+  readonly #near = new Map<number, { person: Person; isWanted: boolean }>();
+
+  get near(): Person[] {
+    return Array.from(this.#near.values(), (it) => it.person);
+  }
+
+  recast(extras: Extra[], me: Place, sight: number, stage: { x: number; y: number }): void {
+    this.far = [];
+    this.#near.forEach((it) => (it.isWanted = false));
+    for (const extra of extras) {
+      const distance = Math.hypot(extra.x - me.x, extra.y - me.y);
+      if (distance < sight) continue;
+      const person = this.#near.get(extra.id)?.person ?? cast(extra, stage);
+      // One who only crosses from far to near, or back, does not fade.
+      if (distance > sight + 2) person.presence = 1;
+      if (distance < NEAR) this.#near.set(extra.id, { person, isWanted: true });
+      else (this.#near.delete(extra.id), this.far.push(Object.assign(person, { z: 0, presence: 1 })));
+    }
+  }
+
+  advance(beat: number, energy: number, seconds: number): void {
+    for (const [id, { person, isWanted }] of this.#near) {
+      person.presence = clamp(person.presence + ((isWanted ? 1 : -1) * seconds) / FADE_SECONDS, 0, 1);
+      if (person.presence === 0 && !isWanted) this.#near.delete(id);
+      const aloft = ((beat - 0.4 * chance(~id)) % 1) * SECONDS_PER_BEAT;
+      const hops = person.z > 0 || (aloft < HOP_SECONDS / 4 && chance(id + 1) < energy);
+      person.z = hops ? hopHeight(aloft) : 0;
+      const pose = { facing: person.facing, surfing: false, shoving: false, emote: Gesture.none };
+      person.strike(pose, habitOf(person.seed, beat, energy), seconds);
+    }
+  }
+}
+
+function cast({ id, x, y, vx, vy }: Extra, stage: { x: number; y: number }): Person {
+  const walks = Math.hypot(vx, vy) > WALKS_ABOVE;
+  const ahead = walks ? Math.atan2(vy, vx) : Math.atan2(stage.y - y, stage.x - x);
+  return new Person(id, { x, y, z: 0, facing: ahead + (chance(id + 2) - 0.5) * 0.7 });
+}

@@ -1,0 +1,118 @@
+import { type Figure, type Input, TICKS_PER_SECOND, wishOf } from "quayside-client";
+import { clamp, closing, mix } from "../maths.js";
+import { type Legs, placeAt, standing, type Step, walk } from "./legs.js";
+
+/** A correction fades in about this long. One that is longer than `TOO_FAR` metres is a leap. */
+const CORRECTION_SECONDS = 0.15;
+const TOO_FAR = 4;
+/** How long an input is replayed for. By then the venue has it or has refused it. */
+const KEPT_TICKS = 60;
+/** With no word from the venue for this long, the body stops rather than walks off alone. */
+const MOST_TICKS_AHEAD = 36;
+/** Even in a crush a step shows at once, if only as a lean. */
+const LEAST_FREEDOM = 0.15;
+const JUMP_SHOWN_TICKS = 20;
+
+export interface Place {
+  x: number;
+  y: number;
+  z: number;
+}
+
+interface Sighting {
+  tick: number;
+  lastInput: number;
+  figure: Figure;
+}
+
+/**
+ * Where to draw one's own body, now.
+ *
+ * The venue's word is a round trip old. To it is added what one's legs have done that it does not show yet:
+ * their path with every input up to now, less their path with the inputs that it had, up to its tick. So
+ * pushes from others come from the venue alone, and one's own steps need no answer.
+ */
+export class Prediction {
+  #legs: Legs | undefined;
+  #steps: Step[] = [];
+  #seen: Sighting | undefined;
+  #final: { tick: number; figure: Figure } | undefined;
+  /** The share of what legs would do on empty ground that the crowd has lately let them do. */
+  #freedom = 1;
+  /** A far player's inputs are stamped this many ticks ahead, so their body is drawn as far ahead. */
+  #lead = 0;
+  #floor = 0;
+  #drawn: { tick: number; place: Place } | undefined;
+  readonly #error = { x: 0, y: 0, z: 0 };
+
+  get figure(): Figure | undefined {
+    return this.#seen?.figure;
+  }
+
+  onInput({ number, tick, intent }: Input, now: number): void {
+    this.#steps.push({ number, tick, wish: wishOf(intent) });
+    this.#lead = mix(this.#lead, clamp(tick - Math.floor(now), 0, 12), 0.5);
+  }
+
+  onRefusal(number: number): void {
+    this.#steps = this.#steps.filter((step) => step.number !== number);
+  }
+
+  onProvisional(seen: Sighting): void {
+    if (this.#seen && seen.tick < this.#seen.tick) return;
+    this.#seen = seen;
+    if (!seen.figure.airborne) this.#floor = seen.figure.z;
+    const oldest = seen.tick - KEPT_TICKS;
+    // A tab that has slept has nothing to replay.
+    const from = this.#legs ?? standing(oldest);
+    this.#legs = walk({ ...from, tick: Math.max(from.tick, oldest - 10 * KEPT_TICKS) }, this.#steps, oldest);
+    this.#steps = this.#steps.filter((step) => step.tick > oldest);
+  }
+
+  /** Final ticks are never corrected, so only they give a true speed. */
+  onFinal(tick: number, figure: Figure): void {
+    const before = this.#final;
+    if (before && tick < before.tick + 3) return;
+    this.#final = { tick, figure };
+    if (!before || !this.#legs || before.tick < this.#legs.tick) return;
+    const [from, to] = [
+      placeAt(this.#legs, this.#steps, before.tick),
+      placeAt(this.#legs, this.#steps, tick),
+    ];
+    const [dx, dy, seconds] = [to.x - from.x, to.y - from.y, (tick - before.tick) / TICKS_PER_SECOND];
+    const made = (figure.x - before.figure.x) * dx + (figure.y - before.figure.y) * dy;
+    const isTrying = Math.hypot(dx, dy) > 0.4 * seconds;
+    const freedom = isTrying ? clamp(made / (dx * dx + dy * dy), LEAST_FREEDOM, 1) : 1;
+    this.#freedom = mix(this.#freedom, freedom, closing(seconds, isTrying ? 0.3 : 3));
+  }
+
+  /** Call it for each picture, with a tick that has its fraction. */
+  place(now: number): Place | undefined {
+    if (!this.#seen) return;
+    const [error, drawn, place] = [this.#error, this.#drawn, this.#reckon(now)];
+    if (drawn) {
+      // What has been learnt since the last picture would have moved that one by this much.
+      const revised = this.#reckon(drawn.tick);
+      const kept = 1 - closing(Math.max(0, now - drawn.tick) / TICKS_PER_SECOND, CORRECTION_SECONDS);
+      for (const axis of AXES) error[axis] = (error[axis] + drawn.place[axis] - revised[axis]) * kept;
+      if (Math.hypot(error.x, error.y) > TOO_FAR) error.x = error.y = error.z = 0;
+    }
+    this.#drawn = { tick: now, place };
+    return { x: place.x + error.x, y: place.y + error.y, z: Math.max(0, place.z + error.z) };
+  }
+
+  #reckon(now: number): Place {
+    const [legs, { tick, lastInput, figure }] = [this.#legs!, this.#seen!];
+    const known = this.#steps.filter((step) => step.number <= lastInput);
+    const shown = placeAt(legs, known, tick);
+    const meant = placeAt(legs, this.#steps, Math.min(now + this.#lead, tick + MOST_TICKS_AHEAD));
+    const isOwnJump = tick < meant.jumpedAt + JUMP_SHOWN_TICKS && Math.abs(figure.z - this.#floor) < 0.4;
+    return {
+      x: figure.x + (meant.x - shown.x) * this.#freedom,
+      y: figure.y + (meant.y - shown.y) * this.#freedom,
+      z: isOwnJump ? this.#floor + meant.z : figure.z,
+    };
+  }
+}
+
+const AXES = ["x", "y", "z"] as const;

@@ -1,0 +1,77 @@
+import { figureOf, type Section, type Venue, type Wish } from "quayside-client";
+import type { News } from "../net/link.js";
+import { Census } from "./census.js";
+import { Neighbours } from "./neighbours.js";
+import { Gesture, Person } from "./person.js";
+import { Prediction } from "./prediction.js";
+
+const SHOVE_TICKS = 9;
+const EMOTE_TICKS = 45;
+
+/** All that the page believes about the venue. */
+export class World {
+  venue: Venue | undefined;
+  census: Census | undefined;
+  me: Person | undefined;
+  readonly neighbours = new Neighbours();
+  #body = 0;
+  #prediction = new Prediction();
+  #pose = { facing: -Math.PI / 2, shovedAt: -Infinity, emote: 0, emotedAt: -Infinity };
+
+  /** `now` is the present tick. */
+  hear(news: News, now: number): void {
+    if (news.kind === "venue") [this.venue, this.census] = [news.venue, new Census(news.venue)];
+    if (news.kind === "acted") this.#prediction.onInput(news.input, now);
+    if (news.kind === "answer" && news.answer !== "Accepted") this.#prediction.onRefusal(news.number);
+    if (news.kind === "frame") news.sections.forEach((section) => this.#see(section, now));
+    if (news.kind === "connected" && !news.resumed) {
+      [this.#body, this.#prediction, this.me] = [news.body, new Prediction(), undefined];
+    }
+  }
+
+  /** Turning, shoving and emotes show before they are even sent. */
+  intend({ facing = 0, shove, emote }: Wish, now: number): void {
+    this.#pose.facing = facing;
+    if (shove) this.#pose.shovedAt = now;
+    if (emote) Object.assign(this.#pose, { emote, emotedAt: now });
+  }
+
+  advance(now: number, beat: number, seconds: number): void {
+    const [place, figure] = [this.#prediction.place(now), this.#prediction.figure];
+    if (!place || !figure) return;
+    const me = (this.me ??= Object.assign(new Person(this.#body, figure), { presence: 1 }));
+    me.moveTo(...keepOutOfWalls(place, figure.z, this.venue), place.z, seconds);
+    const { facing, shovedAt, emote, emotedAt } = this.#pose;
+    const deeds = { shoving: now < shovedAt + SHOVE_TICKS, emote: now < emotedAt + EMOTE_TICKS ? emote : 0 };
+    me.strike({ facing, surfing: figure.surfing, ...deeds }, Gesture.none, seconds);
+    this.neighbours.advance(now, beat, seconds, me);
+  }
+
+  #see(section: Section, now: number): void {
+    if (section.section === "Grid") return this.census?.learn(section);
+    const { tick, views } = section;
+    const own = views.find((view) => view.body === this.#body);
+    if (section.section === "Final") return own && this.#prediction.onFinal(tick, figureOf(own));
+    if (section.section === "Own" && own) {
+      this.#prediction.onProvisional({ tick, lastInput: section.lastInput, figure: figureOf(own) });
+    }
+    const others = views.filter((view) => view !== own);
+    this.neighbours.see(tick, others, now);
+  }
+}
+
+const RADIUS = 0.17;
+
+/** The prediction knows nothing of walls. */
+function keepOutOfWalls({ x, y }: { x: number; y: number }, z: number, venue?: Venue): [number, number] {
+  if (!venue) return [x, y];
+  for (const { rect, height } of venue.blocks) {
+    const depths = [x - rect[0], y - rect[1], rect[2] - x, rect[3] - y].map((depth) => depth + RADIUS);
+    const least = Math.min(...depths);
+    if (least <= 0 || z > height - 0.3) continue;
+    const side = depths.indexOf(least);
+    [x, y] = [x + least * [-1, 0, 1, 0][side]!, y + least * [0, -1, 0, 1][side]!];
+  }
+  const within = (at: number, size: number) => Math.min(size - RADIUS, Math.max(RADIUS, at));
+  return [within(x, venue.size[0]), within(y, venue.size[1])];
+}

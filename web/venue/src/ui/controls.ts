@@ -1,0 +1,153 @@
+import { intentOf, type Wish } from "quayside-client";
+import { clamp } from "../maths.js";
+
+const WALK = 1.6;
+const RUN = 4;
+/** Once a tick is as often as it is worth steering. */
+const STEER_EVERY_MS = 34;
+const STICK_PIXELS = 56;
+const RADIANS_PER_PIXEL = 0.005;
+const CLICK_WITHIN_PIXELS = 5;
+
+const WAYS: Record<string, [right: number, ahead: number]> = {
+  KeyW: [0, 1],
+  KeyS: [0, -1],
+  KeyA: [-1, 0],
+  KeyD: [1, 0],
+  ArrowUp: [0, 1],
+  ArrowDown: [0, -1],
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  RightMouse: [0, 1],
+};
+
+/** Where the camera is, about the player. Yaw is the way that it looks. */
+export interface Look {
+  yaw: number;
+  pitch: number;
+  distance: number;
+}
+
+/** Turns keys, the mouse and fingers into wishes. A button on the page stands for the key in its `data-key`. */
+export class Controls {
+  readonly look: Look = { yaw: -Math.PI / 2, pitch: 0.2, distance: 4 };
+  readonly #act: (wish: Wish) => void;
+  readonly #held = new Set<string>();
+  #stick: [right: number, ahead: number] = [0, 0];
+  #facing = this.look.yaw;
+  #surfs = false;
+  #sent = "";
+
+  constructor(surface: HTMLElement, act: (wish: Wish) => void) {
+    this.#act = act;
+    addEventListener("keydown", (event) => {
+      if (event.ctrlKey || event.metaKey || event.altKey) return;
+      if (event.code === "Space" || event.code in WAYS) event.preventDefault();
+      if (!event.repeat) this.#press(event.code);
+    });
+    addEventListener("keyup", (event) => this.#release(event.code));
+    addEventListener("blur", () => [...this.#held].forEach((key) => this.#release(key)));
+    for (const button of document.querySelectorAll<HTMLElement>("[data-key]")) {
+      const key = button.dataset.key!;
+      button.onpointerdown = (down) => (
+        this.#press(key),
+        drag(button, down, { end: () => this.#release(key) })
+      );
+    }
+    surface.onpointerdown = (down) => this.#onPointer(surface, down);
+    surface.oncontextmenu = (event) => event.preventDefault();
+    surface.onwheel = ({ deltaY }) =>
+      (this.look.distance = clamp(this.look.distance * 1.001 ** deltaY, 2, 60));
+    setInterval(() => this.#send(), STEER_EVERY_MS);
+  }
+
+  /** For when the venue does not hold what was last sent: a refusal, or a new body. */
+  sendAgain(): void {
+    this.#sent = "";
+  }
+
+  #press(key: string): void {
+    this.#held.add(key);
+    if (key === "KeyE") this.#surfs = !this.#surfs;
+    const emote = Number(/^Digit([1-5])$/.exec(key)?.[1] ?? 0);
+    this.#send({ jump: key === "Space", shove: key === "KeyF", emote });
+    this.#light(key);
+  }
+
+  #release(key: string): void {
+    this.#held.delete(key);
+    this.#send();
+    this.#light(key);
+  }
+
+  #light(key: string): void {
+    const isOn = key === "KeyE" ? this.#surfs : this.#held.has(key);
+    document.querySelector(`[data-key="${key}"]`)?.classList.toggle("on", isOn);
+  }
+
+  #send(deeds: Pick<Wish, "jump" | "shove" | "emote"> = {}): void {
+    const wish = this.#steer(deeds.shove ?? false);
+    const held = JSON.stringify(intentOf(wish));
+    if (held !== this.#sent || Object.values(deeds).some(Boolean)) this.#act({ ...wish, ...deeds });
+    this.#sent = held;
+  }
+
+  #steer(shoves: boolean): Wish {
+    let [right, ahead] = this.#stick;
+    for (const [dx, dy] of [...this.#held].map((key) => WAYS[key] ?? [0, 0]))
+      [right, ahead] = [right + dx!, ahead + dy!];
+    const [push, presses] = [Math.min(1, Math.hypot(right, ahead)), this.#held.has("KeyQ")];
+    const heading = this.look.yaw - Math.atan2(right, ahead);
+    if (push > 0 || presses || shoves || this.#surfs) this.#facing = heading;
+    const runs =
+      this.#held.has("ShiftLeft") || this.#held.has("ShiftRight") || Math.hypot(...this.#stick) > 1.3;
+    const way = { heading: this.#facing, facing: this.#facing };
+    if (this.#surfs) return { ...way, stance: "surf", pace: push > 0 ? 1 : 0.4 };
+    return presses ? { ...way, stance: "press", pace: 1 } : { ...way, pace: push * (runs ? RUN : WALK) };
+  }
+
+  #onPointer(surface: HTMLElement, down: PointerEvent): void {
+    if (down.pointerType === "touch" && down.clientX < innerWidth / 2) return this.#holdStick(surface, down);
+    if (down.button === 2) this.#press("RightMouse");
+    let [last, travelled] = [down, 0];
+    drag(surface, down, {
+      move: (event) => {
+        const [dx, dy] = [event.clientX - last.clientX, event.clientY - last.clientY];
+        this.look.yaw -= dx * RADIANS_PER_PIXEL;
+        this.look.pitch = clamp(this.look.pitch + dy * RADIANS_PER_PIXEL, 0, 1.4);
+        [last, travelled] = [event, travelled + Math.hypot(dx, dy)];
+      },
+      end: () => {
+        if (down.button === 2) this.#release("RightMouse");
+        else if (down.pointerType === "mouse" && travelled < CLICK_WITHIN_PIXELS) this.#send({ shove: true });
+      },
+    });
+  }
+
+  /** A thumb anywhere on the left is a stick. Pushed past its ring, it runs. */
+  #holdStick(surface: HTMLElement, down: PointerEvent): void {
+    const ring = document.getElementById("stick")!;
+    const move = (event: PointerEvent) => {
+      const [dx, dy] = [event.clientX - down.clientX, event.clientY - down.clientY];
+      this.#stick = [dx / STICK_PIXELS, -dy / STICK_PIXELS];
+      const reach = Math.min(1, (1.4 * STICK_PIXELS) / Math.hypot(dx, dy));
+      ring.style.cssText = `left:${down.clientX}px; top:${down.clientY}px; --x:${dx * reach}px; --y:${dy * reach}px`;
+    };
+    move(down);
+    drag(surface, down, { move, end: () => ((this.#stick = [0, 0]), (ring.style.cssText = "")) });
+  }
+}
+
+/** Follows one pointer until it is lifted. */
+function drag(
+  element: HTMLElement,
+  down: PointerEvent,
+  on: { move?(event: PointerEvent): void; end(): void },
+) {
+  const over = new AbortController();
+  const listen = (type: "pointermove" | "lostpointercapture", listener: (event: PointerEvent) => void) =>
+    element.addEventListener(type, (event) => event.pointerId === down.pointerId && listener(event), over);
+  element.setPointerCapture(down.pointerId);
+  listen("pointermove", (event) => on.move?.(event));
+  listen("lostpointercapture", () => (over.abort(), on.end()));
+}

@@ -28,3 +28,9 @@ The simulated tests caught two wrong guesses:
 - With spans that narrow, steering in steps stopped working: each replica was pulled back to what its peers had said a
   second before, and 300 s after all wall clocks had moved by 20 ms the venue's was still more than 3 ms off. Steering is now a rate,
   and a replica assumes that its peers' answers have moved at that rate too.
+
+A third came from restarting 416 processes at once on a busy computer, after which one run had inputs accepted past their
+window. A new clock took the *earliest* time that agreed with its first answer, and first answers are slow. Two control replicas
+that start behind outvote the one that is right, and steering then takes minutes to mend it. A test with slow first answers
+showed this; that run's record was not kept, so it is the likely cause and not a proven one. A process now starts from its own
+wall clock if that lies inside the span.

@@ -31,7 +31,7 @@ const SAY_LASTS: Duration = Duration::from_millis(3500);
 /// An answer that took longer is no basis for setting the clock.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
 /// Half of the quickest round trip is taken to be spent each way, but no more than this.
-const SURE_TRANSIT: Duration = Duration::from_millis(2);
+const SURE_TRANSIT: Duration = Duration::from_millis(1);
 /// How long a majority of keepers waits for the others, one of which may have the time already.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(200);
 /// A clock that is ahead loses one part in this many until it is right.
@@ -63,11 +63,20 @@ struct Reading {
 }
 
 impl Reading {
-    /// The offset nearest to `ours` that agrees with `told`. With none of ours, the earliest that does.
-    fn nearest(&self, told: Time, ours: Option<Offset>) -> Offset {
+    /// The offset nearest to `ours` that agrees with `told`. With none of ours, that of our wall clock if it
+    /// agrees, as first answers are slow and their spans wide; or else the earliest that does.
+    fn nearest(&self, told: Time, ours: Option<Offset>, local: Local) -> Offset {
         let offset_at = |uptime| (told.0 as i64).saturating_sub(micros(uptime));
-        ours.unwrap_or(Offset::MIN)
-            .clamp(offset_at(self.answered - self.transit), offset_at(self.asked + self.transit))
+        let (earliest, latest) =
+            (offset_at(self.answered - self.transit), offset_at(self.asked + self.transit));
+        let guess = Some(local.wall_offset()).filter(|&wall| wall <= offset_at(self.asked));
+        ours.or(guess).unwrap_or(earliest).clamp(earliest, latest)
+    }
+}
+
+impl Local {
+    fn wall_offset(self) -> Offset {
+        self.wall.0 as i64 - micros(self.uptime)
     }
 }
 
@@ -197,7 +206,7 @@ impl Clock {
         let told = self.recent(local).filter_map(|reading| {
             // The other keepers have been steered as we have, since they answered.
             let steered = self.steered(local.uptime - reading.answered);
-            Some(reading.nearest(Time(reading.venue?.0.saturating_add_signed(steered)), ours))
+            Some(reading.nearest(Time(reading.venue?.0.saturating_add_signed(steered)), ours, local))
         });
         let offsets = sorted(told.chain(ours.filter(|_| self.is_keeper())));
         offsets.get(offsets.len() / 2).copied()
@@ -206,9 +215,9 @@ impl Clock {
     /// For a keeper that hears a majority, the median of their wall clocks. Of two the earlier, as time
     /// that has been sealed cannot be taken back.
     fn walls(&self, local: Local, ours: Option<Offset>) -> Option<Offset> {
-        let own = local.wall.0 as i64 - micros(local.uptime);
+        let own = local.wall_offset();
         let offsets =
-            sorted(self.recent(local).map(|reading| reading.nearest(reading.wall, ours)).chain([own]));
+            sorted(self.recent(local).map(|reading| reading.nearest(reading.wall, ours, local)).chain([own]));
         (self.is_keeper() && 2 * offsets.len() > self.readings.len())
             .then(|| offsets[(offsets.len() - 1) / 2])
     }

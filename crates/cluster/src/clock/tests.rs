@@ -228,3 +228,15 @@ fn one_monotonic_clock_that_leaps_ahead_moves_nobody_else() {
         assert!([1, 2, 4].iter().all(|&other| world.error(other).unwrap().abs() <= 5 * MS));
     }
 }
+
+#[test]
+fn a_start_on_busy_machines_does_not_set_the_clock_behind() {
+    for seed in 0..10 {
+        let mut world = World::new(seed);
+        world.most_delay = 100 * MS;
+        assert!(world.run(2 * SECOND) <= 3 * MS, "seed {seed}");
+        world.most_delay = MS;
+        assert!(world.run(10 * SECOND) <= 3 * MS, "seed {seed}");
+        assert!(world.spread() <= 2 * MS);
+    }
+}

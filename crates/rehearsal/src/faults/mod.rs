@@ -12,7 +12,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_server::launcher::Signal;
+use quayside_server::launcher::{Signal, sims_last};
 use quayside_server::recorder::wall_time;
 use quayside_wire::Time;
 
@@ -186,8 +186,9 @@ impl Saboteur {
     }
 
     fn tend_patients(&mut self, stage: &mut Stage) -> anyhow::Result<Time> {
-        let mut tended =
-            self.patients.iter_mut().map(|(&part, patient)| patient.tend(part, wall_time(), stage));
+        let mut tended = sims_last(&mut self.patients)
+            .into_iter()
+            .map(|(part, patient)| patient.tend(part, wall_time(), stage));
         tended.try_fold(Time::NEVER, |next, tended| Ok(next.min(tended?)))
     }
 }

@@ -20,6 +20,13 @@ use crate::{Config, misuse, process};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 
+/// Starting hundreds of sim nodes takes a while, and nothing can happen without the other parts.
+pub fn sims_last<T>(parts: &mut BTreeMap<Address, T>) -> Vec<(Address, &mut T)> {
+    let mut parts = Vec::from_iter(parts.iter_mut().map(|(&part, value)| (part, value)));
+    parts.sort_by_key(|(part, _)| matches!(part, Address::Sim(_)));
+    parts
+}
+
 /// Where things are in the folder that `up`, `run` or `rehearse` is given.
 #[derive(Clone, Debug)]
 pub struct Home(pub PathBuf);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use quayside_cluster::Address;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use super::{Launcher, STOP_WITHIN, Signal};
+use super::{Launcher, STOP_WITHIN, Signal, sims_last};
 use crate::misuse;
 use crate::shell::DRAIN_WITHIN;
 
@@ -72,7 +72,7 @@ impl Supervisor {
             news.push(format!("{part} ended ({status}); see {}", log.display()));
         }
         let now = Instant::now();
-        for (&part, next_start) in &mut self.next_start {
+        for (part, next_start) in sims_last(&mut self.next_start) {
             if *next_start <= now && self.launcher.child(part).is_none() {
                 *next_start = now + RESTART_EVERY;
                 self.launcher.start(part)?;

@@ -71,7 +71,7 @@ pub struct Director {
     contact: (Option<Tick>, Time, Time),
     next_chase: Time,
     next_beat: Time,
-    next_round: Time,
+    next_wake: Time,
 }
 
 impl Director {
@@ -97,7 +97,7 @@ impl Director {
             contact: Default::default(),
             next_chase: Time::default(),
             next_beat: Time::default(),
-            next_round: Time::default(),
+            next_wake: Time::default(),
         }
     }
 
@@ -274,12 +274,11 @@ impl Part for Director {
             self.lead_or_stand_by(now, &notice, out);
         }
         self.control.wake(now, out);
-        self.next_round = now + ROUND;
-        self.stalls.expect(now, self.next_wake());
+        self.next_wake = self.stalls.expect(now, self.control.next_wake().min(now + ROUND));
     }
 
     fn next_wake(&self) -> Time {
-        self.next_round.min(self.control.next_wake())
+        self.next_wake
     }
 
     fn drain(&mut self) {

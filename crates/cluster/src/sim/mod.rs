@@ -273,8 +273,7 @@ impl Part for Sim {
         if now >= self.next_pulse {
             self.send_pulse(now, out);
         }
-        self.next_wake = if unfinished { now } else { self.timers(now) };
-        self.stalls.expect(now, self.next_wake);
+        self.next_wake = self.stalls.expect(now, if unfinished { now } else { self.timers(now) });
     }
 
     fn next_wake(&self) -> Time {

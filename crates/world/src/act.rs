@@ -19,9 +19,11 @@ const PRESSER_HALVES: f32 = 110.0;
 /// A walker stops at this squeeze, and as much again for each metre a second of pace. Past it, they give way.
 const WALKER_STOPS: f32 = 42.0;
 /// Metres a second: the fastest that they do.
-const GIVES_WAY: f32 = 0.7;
+const GIVES_WAY: f32 = 1.3;
+/// Metres a second: the fastest pace that is not a run.
+const BRISK: f32 = 1.4;
 const PRESSER: Manner = Manner { jostles: 1.3, digs_in: 0.0 };
-const WALKER: Manner = Manner { jostles: 0.7, digs_in: 0.2 };
+const WALKER: Manner = Manner { jostles: 0.7, digs_in: 0.5 };
 /// Metres a second. Even the idle shift when squeezed, which is what parts two who join on the very same spot.
 const FIDGET: f32 = 0.02;
 const WHIM_TICKS: u32 = 14;
@@ -40,8 +42,8 @@ const EMOTE_TICKS: u8 = 45;
 struct Manner {
     /// Metres a second, this way and that.
     jostles: f32,
-    /// How much harder than usual they resist being moved, for each metre a second of pace. Without it,
-    /// a deep crowd of runners sloshes to and fro.
+    /// How much harder than usual they resist being moved, for each metre a second by which they run.
+    /// Without it, a deep crowd of runners sloshes to and fro. Walkers who did it would clog a gate.
     digs_in: f32,
 }
 
@@ -81,7 +83,7 @@ impl Body {
 
     #[inline]
     fn count_tick(&mut self) {
-        self.age = self.age.wrapping_add(1);
+        self.age = self.age.checked_add(1).unwrap_or(Body::GROWN);
         self.jump_wait = self.jump_wait.saturating_sub(1);
         self.shove_left = self.shove_left.saturating_sub(1);
         self.emote_left = self.emote_left.saturating_sub(1);
@@ -141,7 +143,8 @@ impl Body {
         };
         let ahead = (speed * will).max(-GIVES_WAY) * (1.0 - squeeze * (1.0 / PINNED)).max(0.0);
         let (stuck, keen) = ((1.0 - will).min(1.0), (speed * (1.0 / PRESS_SPEED)).min(1.0));
-        let (aside, back) = ((manner.jostles * keen + FIDGET) * stuck, manner.digs_in * speed * stuck);
+        let aside = (manner.jostles * keen + FIDGET) * stuck;
+        let back = manner.digs_in * (speed - BRISK).max(0.0) * stuck;
         let (heading, whim) = (si::direction(self.intent.heading), si::direction(self.whim()));
         [0, 1].map(|axis| heading[axis] * ahead + whim[axis] * aside - si::speed(self.velocity[axis]) * back)
     }

@@ -33,7 +33,8 @@ pub struct Body {
     pub(crate) last_input: InputNumber,
     /// A hash of every input applied and of its moment, so that even one that moves nothing shows in the digest.
     pub(crate) trail: u32,
-    /// Ticks since it arrived, wrapping.
+    /// Counts ticks from its arrival, and wraps round to [`Body::GROWN`]. Below that it is also the body's
+    /// size, and runs faster or slower as there is room to grow.
     pub(crate) age: u16,
     /// Ticks for which its feet have been off the ground, saturating.
     pub(crate) aloft: u8,
@@ -77,11 +78,23 @@ impl Body {
 
     pub(crate) const MIN_RADIUS: i32 = units(0.17);
     pub(crate) const FLAT: u8 = 32;
+    pub(crate) const GROWN: u16 = 64;
 
-    /// A body that stands still on the floor. Its build follows from its id.
+    /// A newcomer: a speck on the floor, which grows to the build that follows from its id.
+    ///
+    /// Bodies are round below, so a speck is inside nobody, however packed the place is.
     pub fn arrive(id: BodyId, place: Place) -> Body {
         let [x, y] = [place.x, place.y].map(|at| at.clamp(0, FURTHEST));
         Body { id, x, y, build: Build::of(id), ..Body::zeroed() }
+    }
+
+    /// A body that has been there for a while, and stands still on the floor.
+    pub fn grown(id: BodyId, place: Place) -> Body {
+        Body { age: Body::GROWN, ..Body::arrive(id, place) }
+    }
+
+    pub fn is_grown(&self) -> bool {
+        self.age >= Body::GROWN
     }
 
     pub fn place(&self) -> Place {
@@ -131,11 +144,32 @@ impl Body {
         self.squeeze.into()
     }
 
+    /// As it is now: a newcomer's is less than it will be.
+    #[inline]
     pub fn radius(&self) -> i32 {
+        if self.is_grown() { self.full_radius() } else { self.scaled(self.full_radius()) }
+    }
+
+    /// As it is now. A newcomer starts out round, so that it slips out from under others and does not spear them.
+    #[inline]
+    pub fn height(&self) -> i32 {
+        if self.is_grown() {
+            return self.full_height();
+        }
+        2 * self.radius() + self.scaled(self.scaled(self.full_height() - 2 * self.full_radius()))
+    }
+
+    fn scaled(&self, length: i32) -> i32 {
+        length * i32::from(self.age) / i32::from(Body::GROWN)
+    }
+
+    #[inline]
+    pub(crate) fn full_radius(&self) -> i32 {
         Body::MIN_RADIUS + i32::from(self.build.girth) * ((MAX_RADIUS - Body::MIN_RADIUS) / 255)
     }
 
-    pub fn height(&self) -> i32 {
+    #[inline]
+    fn full_height(&self) -> i32 {
         MIN_HEIGHT + i32::from(self.build.stature) * ((MAX_HEIGHT - MIN_HEIGHT) / 255)
     }
 

@@ -40,4 +40,4 @@ pub use venue::{Block, FileError, Flaw, JOINS_PER_SQUARE_METRE, Lattice, Venue, 
 pub use world::{Events, Moved, World};
 
 /// Changes whenever the same log would give other bits. The log records it.
-pub const RULES_VERSION: u32 = 1;
+pub const RULES_VERSION: u32 = 2;

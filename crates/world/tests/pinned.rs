@@ -5,7 +5,7 @@ use quayside_world::{Body, Digest, RULES_VERSION, Solver, StateSum, act_all, sce
 
 /// Whoever has to change the digest, other than for a change to the scene, has changed the rules, and
 /// raises their version with it.
-const PINNED: (u32, &str) = (1, "8a37af953806133a");
+const PINNED: (u32, &str) = (2, "14d2f04fed54572f");
 
 /// Plain scalar code, and each set of SIMD instructions that this processor has.
 fn levels() -> Vec<Level> {
@@ -31,6 +31,7 @@ fn a_riot_steps_to_the_pinned_digest_with_and_without_simd() {
         let (mut scene, mut solver) = (scenes::riot(1500, 1), Solver::at_level(level));
         let (mut digest, mut poses) = (Digest::default(), 0);
         (0..3).for_each(|_| scene.add(scene.bodies[0].place(), scene.roles[0]));
+        (0..60).for_each(|near| scene.join(scene.bodies[near / 2].place(), scene.roles[near]));
         for _ in 0..300 {
             scene.script();
             let (everyone, inputs) = (scene.bodies.len(), scene.inputs().to_vec());

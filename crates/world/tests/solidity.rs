@@ -72,6 +72,13 @@ fn the_guards_hold_when_a_whole_pit_runs_at_one_spot_of_the_stage() {
 }
 
 #[test]
+fn the_guards_hold_when_a_whole_pit_walks_at_one_spot_of_the_stage() {
+    let mut scene = scenes::pressing_on_stage(8000);
+    scene.roles.fill(Movement::Walk { to: Place { x: scene.venue.size.x / 2, y: units(9.0) } }.into());
+    assert_guards_hold(scene, 25);
+}
+
+#[test]
 fn two_crowds_that_charge_each_other_do_not_interleave() {
     let mut scene = scene([60.0, 10.0], &[]);
     let goal = |x: f64| Movement::Mosh { area: Bounds::from_metres([x, 4.0, x + 1.0, 6.0]) }.into();
@@ -110,7 +117,7 @@ fn a_kerb_is_stepped_onto_and_a_bench_is_not() {
 }
 
 #[test]
-fn hundreds_who_join_on_one_spot_are_eased_apart() {
+fn hundreds_who_are_heaped_on_one_spot_are_eased_apart() {
     let mut scene = scene([40.0, 40.0], &[]);
     (0..300).for_each(|_| scene.add(Place::from_metres(20.0, 20.0), Role::default()));
     for _ in 0..240 {
@@ -140,12 +147,12 @@ fn whoever_a_block_is_built_on_gets_out_gently() {
 #[test]
 fn the_checks_see_a_body_that_goes_through_something() {
     let ground = scene([10.0, 10.0], &[([5.0, 0.0, 5.1, 5.0], 1.0)]).ground;
-    let at = |x, y| Body::arrive(BodyId(1), Place::from_metres(x, y));
+    let at = |x, y| Body::grown(BodyId(1), Place::from_metres(x, y));
     assert!(ground.crossed(&at(4.8, 2.0), &at(5.3, 2.0)));
     assert!(!ground.crossed(&at(4.9, 4.95), &at(5.1, 5.2)));
     assert!((0.05..0.12).contains(&metres(ground.depth_in_solid(&at(4.9, 2.0)))));
 
-    let still = Body::arrive(BodyId(2), Place::from_metres(2.0, 2.0));
+    let still = Body::grown(BodyId(2), Place::from_metres(2.0, 2.0));
     assert!(passed_through([&at(1.7, 2.0), &still], [&at(2.1, 2.05), &still]));
     assert!(!passed_through([&at(1.7, 2.3), &still], [&at(2.1, 2.4), &still]));
 }

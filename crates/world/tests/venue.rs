@@ -90,7 +90,7 @@ fn more_than_fit_land_on_different_spots_and_never_in_a_solid() {
     for area in [[0.0, 0.0, 10.0, 10.0], [-5.0, 2.0, 4.0, 99.0], [9.9, 9.9, 10.0, 10.0], [8.0, 8.0, 1.0, 1.0]]
     {
         for (id, place) in (0..).zip(dealt(&hall, area, 3000)) {
-            assert!(ground.depth_in_solid(&Body::arrive(BodyId(id), place)) <= 0, "{place:?} of {area:?}");
+            assert!(ground.depth_in_solid(&Body::grown(BodyId(id), place)) <= 0, "{place:?} of {area:?}");
         }
     }
     assert!(least_gap_m(dealt(&hall, [4.0, 4.0, 9.0, 9.0], 280)) > 0.05);

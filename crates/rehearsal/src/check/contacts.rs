@@ -109,7 +109,7 @@ mod tests {
 
     fn trespasses(before: &[[f64; 2]], after: &[[f64; 2]]) -> u64 {
         let state = |places: &[[f64; 2]]| {
-            let body = |(id, &[x, y]): (u32, &[f64; 2])| Body::arrive(BodyId(id), Place::from_metres(x, y));
+            let body = |(id, &[x, y]): (u32, &[f64; 2])| Body::grown(BodyId(id), Place::from_metres(x, y));
             let venue = Arc::new((Venue::plaza(), Ground::new(&Venue::plaza())));
             Arc::new(State { bodies: (0..).zip(places).map(body).collect(), berths: Vec::new(), venue })
         };

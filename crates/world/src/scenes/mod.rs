@@ -41,7 +41,14 @@ impl Scene {
         }
     }
 
+    /// Adds someone who is there already.
     pub fn add(&mut self, place: Place, role: Role) {
+        self.bodies.push(Body::grown(BodyId(self.bodies.len() as u32 + 1), place));
+        self.roles.push(role);
+    }
+
+    /// Adds a newcomer, as a join does.
+    pub fn join(&mut self, place: Place, role: Role) {
         self.bodies.push(Body::arrive(BodyId(self.bodies.len() as u32 + 1), place));
         self.roles.push(role);
     }

@@ -12,12 +12,20 @@ pub const LANES: usize = 8;
 /// A chest gives 40 mm under 300 N, and stiffens with depth: `SOFT * d + STIFF * d^4` newtons.
 const SOFT: f32 = 3500.0;
 const STIFF: f32 = 6.25e7;
-/// The spring gains nothing past this depth, so bodies that join on one spot are eased apart.
-const DEEPEST: f32 = 0.08;
+/// The spring gains nothing past this depth, so that a heap is eased apart. It must hold more than several
+/// growing newcomers can push with together, or whoever is between them would be forced into a neighbour.
+const DEEPEST: f32 = 0.11;
 /// What is deeper is undone in about this long.
 const EASING_SECONDS: f32 = 0.08;
-/// No collision goes this deep. Bodies that are have joined on top of each other.
+/// No collision goes this deep. Bodies that are have been heaped up, as by a block that was built on them.
 const TANGLED: f32 = 0.1;
+/// A newcomer grows more slowly past this depth, which is that of a hard crush.
+const TIGHT: f32 = 0.045;
+/// The radii of two who are grown add up to more than this.
+const SLIGHTEST_PAIR: f32 = 0.339;
+/// For each metre that they fall short of it, an overlap counts this many times more. If the small
+/// gave as far as the large, a crush would push them right through each other.
+const FIRMING: f32 = 4.0;
 /// Flesh springs back slowly: the faster two bodies part the less they push, and at this speed not at all.
 const REBOUND_SPEED: f32 = 0.25;
 /// People brace for a collision, so as to have stopped at this depth.
@@ -42,9 +50,10 @@ pub struct Load {
     pub ballast: i32,
     /// How many it is tangled with.
     pub tangles: i32,
+    /// Units by which its contacts, together, are too deep for it to grow freely.
+    pub tight: i32,
     /// How many hold it up, if it surfs.
     pub bearers: i32,
-    unused: i32,
 }
 
 impl Load {
@@ -121,7 +130,7 @@ impl Block {
         let reverse = i32x8::load_array(simd, [-1, -1, -1, 0, 0, 0, 0, 0]);
         for start in (0..a.len()).step_by(LANES) {
             let mut columns = [i32x8::splat(simd, 0); 8];
-            for (column, field) in columns.iter_mut().zip(&self.0[..6]) {
+            for (column, field) in columns.iter_mut().zip(&self.0[..7]) {
                 *column = i32x8::from_slice(simd, &field[start..start + LANES]);
             }
             for (lane, load) in transpose(columns).into_iter().enumerate() {
@@ -145,7 +154,10 @@ fn forces<S: Simd>(simd: S, gaps: [S::i32s; 8]) -> [S::i32s; 8] {
     let apart = Vector::<S>::scaled([x, y, z], METRES_PER_UNIT);
     let distance = apart.dot(apart).sqrt();
     let normal = apart.times(distance.max(METRES_PER_UNIT).recip());
-    let depth = radii.to_float::<S::f32s>() * METRES_PER_UNIT - distance;
+    let radii = radii.to_float::<S::f32s>() * METRES_PER_UNIT;
+    let overlap = radii - distance;
+    let firmness = (radii - SLIGHTEST_PAIR).min(0.0) * -FIRMING + 1.0;
+    let depth = overlap * firmness;
     let approach = Vector::<S>::scaled([vx, vy, vz], -SPEED_PER_UNIT);
     let closing = approach.dot(normal);
 
@@ -162,12 +174,13 @@ fn forces<S: Simd>(simd: S, gaps: [S::i32s; 8]) -> [S::i32s; 8] {
     let force = normal.times(pressure - drag * closing).plus(approach.times(drag));
 
     let damping = spring * (1.0 / REBOUND_SPEED) + drag + (brace * 100.0).min(BRACE);
-    let ballast = (damping + stiffening * (2.0 * SUBSTEP_SECONDS)) * (0.6 * SUBSTEP_SECONDS);
+    let ballast = (damping + stiffening * firmness * (2.0 * SUBSTEP_SECONDS)) * (0.6 * SUBSTEP_SECONDS);
     let zero = S::i32s::splat(simd, 0);
     let tangles = depth.simd_gt(TANGLED).select(zero + 1, zero);
-    let depth = (depth * (1.0 / METRES_PER_UNIT)).to_int();
+    let tight = ((depth - TIGHT).max(0.0) * (1.0 / METRES_PER_UNIT)).to_int();
+    let overlap = (overlap * (1.0 / METRES_PER_UNIT)).to_int();
     let sum = sum::<S>;
-    [sum(force.0), sum(force.1), sum(force.2), sum(pressure), sum(ballast), tangles, zero, depth]
+    [sum(force.0), sum(force.1), sum(force.2), sum(pressure), sum(ballast), tangles, tight, overlap]
 }
 
 /// Newtons with which two bodies at rest push each other apart when they overlap by `depth` units.

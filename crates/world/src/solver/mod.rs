@@ -156,7 +156,11 @@ impl Solver {
 /// one's axis was inside the other.
 pub fn passed_through(before: [&Body; 2], after: [&Body; 2]) -> bool {
     let apart = |[a, b]: [&Body; 2]| [f64::from(a.x) - f64::from(b.x), f64::from(a.y) - f64::from(b.y)];
-    let level = |[a, b]: [&Body; 2]| a.z.abs_diff(b.z) < a.height().min(b.height()).unsigned_abs() / 2;
+    // A small newcomer can pass beneath another's rounded foot, and never come near its axis.
+    let reaches = |a: &Body, b: &Body| a.z.saturating_add(a.height()) > b.z.saturating_add(b.radius());
+    let level = |[a, b]: [&Body; 2]| {
+        a.z.abs_diff(b.z) < a.height().min(b.height()).unsigned_abs() / 2 && reaches(a, b) && reaches(b, a)
+    };
     let ([x0, y0], [x1, y1]) = (apart(before), apart(after));
     let core = f64::from(before[0].radius().min(before[1].radius()));
     // Bodies that joined on one spot have no sides to change.

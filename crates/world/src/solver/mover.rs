@@ -4,9 +4,10 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::{i32x8, prelude::*};
 
 use super::{HALO_DEPTH, Load, SUBSTEP_SECONDS, arms};
+use crate::digest::mix;
 use crate::ground::Disc;
 use crate::si::{GRAVITY, SPEED_PER_UNIT};
-use crate::{Body, Ground, MAX_MOVE, Place};
+use crate::{Body, Ground, MAX_MOVE, Place, units};
 
 const SUBSTEPS: i32 = HALO_DEPTH as i32;
 /// Units a tick that are gained in a substep: from gravity, and from one newton on each kilogram.
@@ -15,6 +16,10 @@ const GAIN: f32 = SUBSTEP_SECONDS / SPEED_PER_UNIT;
 /// The top speed of a tangled body, along any axis. Without it the speeds at which the layers of a pile
 /// part would add up, and fling its rim.
 const UNTANGLING: i32 = (1.0 / SPEED_PER_UNIT) as i32;
+/// The extra steps that a newcomer grows in a tick when it is free to. It is then grown in about half a second.
+const SPURT: u16 = 3;
+/// So much more tightness halves a newcomer's chance to grow in a tick.
+const HALVING: i32 = units(0.008);
 
 /// What a neighbour sees of a body: a capsule, in units and units a tick.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -39,7 +44,8 @@ pub struct Walker {
 impl Walker {
     #[inline(always)]
     pub fn of(body: &Body, ground: &Ground) -> Walker {
-        let clearance = body.radius() + arms::half_spine(body);
+        // A newcomer keeps its full distance, or it could step through a thin wall.
+        let clearance = body.full_radius() + arms::half_spine(body);
         let clearance = (!ground.is_open(body.place(), clearance + MAX_MOVE)).then_some(clearance);
         Walker { mass: body.mass_sixteenths(), clearance, landed: false }
     }
@@ -126,5 +132,19 @@ impl Mover {
         body.velocity = [self.velocity[0] as i16, self.velocity[1] as i16, self.velocity[2] as i16];
         body.squeeze = (load.pressure as u32 / (2 * Load::SCALE as u32)).min(u16::MAX.into()) as u16;
         body.aloft = if walker.landed { 0 } else { body.aloft.saturating_add(1) };
+        if !body.is_grown() {
+            pace_growth(body, load);
+        }
+    }
+}
+
+/// A newcomer grows a step as each tick is counted. It hurries while it touches nobody. In a tight spot it
+/// mostly waits for those around it to make room, but never for good, as the front of a deep pit is always tight.
+fn pace_growth(body: &mut Body, load: &Load) {
+    let luck = mix(u64::from(body.x as u32) << 32 | u64::from(body.y as u32));
+    if (luck.trailing_zeros() as i32) < load.tight / HALVING {
+        body.age = body.age.saturating_sub(1);
+    } else if load.ballast == 0 {
+        body.age += SPURT;
     }
 }

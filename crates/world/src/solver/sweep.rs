@@ -25,7 +25,7 @@ impl Sweep {
         let travel = x.max(y) + x.min(y) / 2;
         Sweep {
             centre: Place { x: body.x.wrapping_add(east), y: body.y.wrapping_add(north) },
-            radius: body.radius() + SKIN + travel + arms::span(body),
+            radius: body.full_radius() + SKIN + travel + arms::span(body),
         }
     }
 

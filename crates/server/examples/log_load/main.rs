@@ -2,9 +2,10 @@
 //! and an archive.
 //!
 //! ```sh
-//! cargo build --release && cargo run --release --example log_load -- DIR SECONDS INPUTS_A_SECOND [FAULT]
+//! cargo build --release && cargo run --release --example log_load -- DIR SECONDS SHARDS INPUTS_A_SECOND [FAULT]
 //! ```
 //!
+//! Each shard has 10,000 bodies, so a full house at its peak is `4 1200000`, and one shard of it `1 300000`.
 //! FAULT is `kill`, `pause` or `wipe`. It strikes the leader of shard 0 every three seconds.
 
 mod stand_ins;
@@ -27,12 +28,12 @@ const WARM_UP: Duration = Duration::from_secs(4);
 
 fn main() -> anyhow::Result<()> {
     let args: Vec<String> = env::args().skip(1).collect();
-    let [folder, seconds, rate, fault @ ..] = &args[..] else {
-        bail!("give DIR SECONDS INPUTS_A_SECOND [FAULT]")
+    let [folder, seconds, shards, rate, fault @ ..] = &args[..] else {
+        bail!("give DIR SECONDS SHARDS INPUTS_A_SECOND [FAULT]")
     };
     let home = Home(folder.into());
     let _lock = home.occupy()?;
-    let size = Size { nodes: LANES, gates: GATES, shards: 4, machines: 15 };
+    let size = Size { nodes: LANES, gates: GATES, shards: shards.parse()?, machines: 15 };
     let mut config = Config::new(home.config(), size.layout());
     config.place(size, Ports::local())?;
     config.save()?;
@@ -71,7 +72,7 @@ fn main() -> anyhow::Result<()> {
         }
         println!(
             "faults: {struck}; elections after the first in each group: {}",
-            elections(&home)?.len() - 5
+            elections(&home)?.len() - 1 - usize::from(size.shards)
         );
         anyhow::Ok(())
     })?;

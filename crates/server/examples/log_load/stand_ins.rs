@@ -17,9 +17,9 @@ use rustc_hash::FxHashMap;
 
 pub const GATES: u16 = 8;
 pub const LANES: u16 = 100;
-const BODIES: u32 = 40_000;
-/// With its halo. A twentieth of them are new to it in each tick.
-const BODIES_IN_A_LANE: u32 = 2500;
+const BODIES_IN_A_SHARD: u32 = 10_000;
+/// Of each shard, with its halo. A twentieth of them are new to it in each tick.
+const BODIES_IN_A_LANE: u32 = 625;
 const TURN: Duration = Duration::from_millis(2);
 const PATIENCE: Duration = Duration::from_millis(30);
 
@@ -53,7 +53,9 @@ impl Load {
     pub fn stand_in(&self, mut shell: Shell) {
         let layout = shell.launch.config.layout;
         let mut act: Box<dyn FnMut(Turn) -> Time> = match shell.launch.me {
-            Address::Gate(gate) => Box::new(submit(gate.0.into(), self.inputs_a_second / u64::from(GATES))),
+            Address::Gate(gate) => {
+                Box::new(submit(gate.0.into(), layout, self.inputs_a_second / u64::from(GATES)))
+            }
             Address::Sim(lane) => Box::new(pull(Some(lane.0.into()))),
             _ => Box::new(pull(None)),
         };
@@ -93,12 +95,12 @@ impl Load {
 }
 
 /// Each input is stamped up to seven ticks before the present.
-fn submit(gate: u32, rate: u64) -> impl FnMut(Turn) -> Time {
-    let players = BODIES / u32::from(GATES);
+fn submit(gate: u32, layout: Layout, rate: u64) -> impl FnMut(Turn) -> Time {
+    let players = BODIES_IN_A_SHARD * u32::from(layout.shards) / u32::from(GATES);
     let (mut began, mut made, mut next_turn, mut next_resend) = (None, 0, Time(0), Time(0));
     let mut leaders = FxHashMap::default();
     let mut unanswered = FxHashMap::<_, (Time, Submitted)>::default();
-    move |Turn { now, layout, schedule, arrivals, out, figures, .. }| {
+    move |Turn { now, schedule, arrivals, out, figures, .. }| {
         for (from, message) in arrivals {
             let (Address::Log(group, replica), Message::Answers(answers)) = (from, message) else { continue };
             leaders.insert(group, replica);
@@ -201,9 +203,11 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
 }
 
 fn bodies_of(lane: u32, layout: Layout, shard: ShardId, tap: &Tap) -> Whose {
-    let bodies = (0..BODIES_IN_A_LANE).map(|nth| BodyId(1 + (lane * 400 + nth * 13) % BODIES));
+    let shards = u32::from(layout.shards);
+    let bodies = (0..BODIES_IN_A_LANE * shards)
+        .map(|nth| BodyId(1 + (lane * 400 + nth * 13) % (BODIES_IN_A_SHARD * shards)));
     let ours = bodies.filter(|&body| layout.shard_of(body) == shard);
     let (fresh, known): (Vec<_>, Vec<_>) =
-        ours.partition(|body| (u64::from(body.0 / 4) + tap.from.0).is_multiple_of(20));
+        ours.partition(|body| (u64::from(body.0 / shards) + tap.from.0).is_multiple_of(20));
     Whose::These { known: known.into(), since: tap.since, fresh: fresh.into() }
 }

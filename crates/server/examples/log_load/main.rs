@@ -111,7 +111,8 @@ fn strike(fault: &str, launcher: &mut Launcher, until: Instant) -> anyhow::Resul
 fn report(Figures { sent, accepted, answer_times, deliveries }: Figures) {
     let spread = |mut spans: Vec<Duration>| {
         spans.sort_unstable();
-        let at = |share: f64| spans[((spans.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
+        let nth = |share: f64| spans.get((spans.len().saturating_sub(1) as f64 * share) as usize);
+        let at = |share| nth(share).map_or(f64::NAN, |span| span.as_secs_f64() * 1e3);
         format!("p50 {:.1}, p99 {:.1}, max {:.1} ms", at(0.5), at(0.99), at(1.0))
     };
     let late = deliveries.values().filter(|&&after| after > Duration::from_millis(100)).count();

@@ -21,7 +21,7 @@ const FIRST_TICK_CODE: u16 = 1 + REFUSALS.len() as u16;
 const TICK_CODES: u64 = (1 << 16) - FIRST_TICK_CODE as u64;
 const _: () = assert!(4 * (REMEMBERED_TICKS + SUMMARY_EVERY + MOST_TICKS_AHEAD) < TICK_CODES);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Page {
     /// Its numbers, divided by [`PAGE_NUMBERS`].
     key: u32,
@@ -31,9 +31,6 @@ struct Page {
 }
 
 impl Page {
-    fn is_blank(&self) -> bool {
-        self.codes.iter().all(|&code| code == UNANSWERED)
-    }
     /// The latest tick that has this code and could have been accepted by now.
     fn tick(&self, code: u16) -> Tick {
         let latest = self.written + MOST_TICKS_AHEAD;
@@ -43,9 +40,7 @@ impl Page {
 
 #[derive(Debug, Default)]
 pub struct Ledger {
-    /// The page of the highest number. Nearly every answer goes here, so it is not behind a pointer.
-    open: Page,
-    /// The others, by key.
+    /// By key.
     pages: VecDeque<Page>,
     pub highest: InputNumber,
     /// A number up to this one that has no answer here may have had one. None is below 1.
@@ -57,7 +52,8 @@ impl Ledger {
         if number > self.highest {
             return None;
         }
-        match self.page(number).map(|page| (page, page.codes[(number.0 % PAGE_NUMBERS) as usize])) {
+        let page = self.find(number).ok().map(|at| &self.pages[at]);
+        match page.map(|page| (page, page.codes[(number.0 % PAGE_NUMBERS) as usize])) {
             None | Some((_, UNANSWERED)) => (number <= self.floor).then_some(Answer::TooOldToTell),
             Some((page, code @ FIRST_TICK_CODE..)) => Some(Answer::Accepted(page.tick(code))),
             Some((_, code)) => Some(Answer::Refused(REFUSALS[usize::from(code) - 1])),
@@ -65,13 +61,13 @@ impl Ledger {
     }
 
     pub fn pages_left(&self) -> usize {
-        MOST_PAGES.saturating_sub(1 + self.pages.len())
+        MOST_PAGES.saturating_sub(self.pages.len())
     }
 
     /// True for the next few numbers without a look at the pages, which are seldom in the cache.
     pub fn has_room_for(&self, number: InputNumber) -> bool {
         let is_next = (1..=PAGE_NUMBERS).contains(&number.0.saturating_sub(self.highest.0));
-        (is_next && self.pages_left() > 2) || self.page(number).is_some()
+        (is_next && self.pages_left() > 2) || self.find(number).is_ok()
     }
 
     pub fn accept(&mut self, number: InputNumber, tick: Tick, sealed: Tick) {
@@ -91,9 +87,6 @@ impl Ledger {
     /// that had been answered by then.
     pub fn forget(&mut self, sealed: Tick, floor: InputNumber) {
         self.floor = self.floor.max(floor);
-        if self.open.written < sealed {
-            self.open.codes.fill(UNANSWERED);
-        }
         // Those who count up have their oldest pages first. Looking at all of everyone's would cost a tick.
         while self.pages.pop_front_if(|page| page.written < sealed).is_some() {}
         if self.pages.len() > MOST_PAGES / 2 {
@@ -105,7 +98,15 @@ impl Ledger {
     }
 
     fn write(&mut self, number: InputNumber, code: u16, sealed: Tick) {
-        let page = self.page_to_write(number.0 / PAGE_NUMBERS);
+        let at = self.find(number).unwrap_or_else(|at| {
+            if self.pages.len() == self.pages.capacity() {
+                self.pages.reserve_exact(1 + self.pages.len() / 4);
+            }
+            let codes = [UNANSWERED; PAGE_NUMBERS as usize];
+            self.pages.insert(at, Page { key: number.0 / PAGE_NUMBERS, written: sealed, codes });
+            at
+        });
+        let page = &mut self.pages[at];
         // A slow writer can keep a page alive for half an hour, in which the codes come round.
         if page.written.0 / (TICK_CODES / 4) != sealed.0 / (TICK_CODES / 4) {
             let stale = |code| code >= FIRST_TICK_CODE && sealed.since(page.tick(code)) > TICK_CODES / 4;
@@ -118,37 +119,13 @@ impl Ledger {
         self.highest = self.highest.max(number);
     }
 
-    fn page(&self, number: InputNumber) -> Option<&Page> {
+    fn find(&self, number: InputNumber) -> Result<usize, usize> {
         let key = number.0 / PAGE_NUMBERS;
-        if key >= self.open.key {
-            return Some(&self.open).filter(|open| open.key == key);
+        match self.pages.back() {
+            Some(last) if last.key == key => Ok(self.pages.len() - 1),
+            Some(last) if last.key < key => Err(self.pages.len()),
+            _ => self.pages.binary_search_by_key(&key, |page| page.key),
         }
-        self.pages.binary_search_by_key(&key, |page| page.key).ok().map(|at| &self.pages[at])
-    }
-
-    fn page_to_write(&mut self, key: u32) -> &mut Page {
-        if key > self.open.key {
-            let full = std::mem::replace(&mut self.open, Page { key, ..Page::default() });
-            if !full.is_blank() {
-                self.file(self.pages.len(), full);
-            }
-        }
-        if key == self.open.key {
-            return &mut self.open;
-        }
-        let at = self.pages.binary_search_by_key(&key, |page| page.key).unwrap_or_else(|at| {
-            self.file(at, Page { key, ..Page::default() });
-            at
-        });
-        &mut self.pages[at]
-    }
-
-    /// Doubling would leave half of a full house's memory unused.
-    fn file(&mut self, at: usize, page: Page) {
-        if self.pages.len() == self.pages.capacity() {
-            self.pages.reserve_exact(1 + self.pages.len() / 4);
-        }
-        self.pages.insert(at, page);
     }
 }
 

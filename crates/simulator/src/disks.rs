@@ -10,6 +10,8 @@ use quayside_world::{Body, Tick};
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: MemoryDisk,
+    /// A fault has at some time made it lose what was synced.
+    pub damaged: bool,
     snapshots: BTreeMap<Tick, Snapshot>,
 }
 

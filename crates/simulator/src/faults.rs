@@ -1,10 +1,12 @@
 //! What goes wrong, to whom, and when.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
-use quayside_cluster::{Address, Event};
+use quayside_cluster::address::{Group, ShardId};
+use quayside_cluster::{Address, Event, Layout};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::network::up_to;
 use crate::script::SETTLED;
@@ -63,6 +65,7 @@ pub enum Harm {
 pub enum Victim {
     /// Whoever the cue named, or anyone.
     Any,
+    Part(Address),
     Owner,
     /// Every node that is cast for one lot.
     WholeRole,
@@ -107,7 +110,7 @@ struct Menu {
 }
 
 impl Fault {
-    pub fn draw(weather: Weather, length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    pub fn draw(weather: Weather, layout: Layout, length: Duration, dice: &mut Dice) -> Vec<Fault> {
         match weather {
             Weather::Calm => housekeeping(dice),
             Weather::Squalls => (0..2)
@@ -116,7 +119,13 @@ impl Fault {
                     Menu::of_squalls(dice).fault(at, LONGEST_SQUALL, dice)
                 })
                 .collect(),
-            Weather::Storm => [storm(length, dice), siege(length, dice), upheaval(length, dice)].concat(),
+            Weather::Storm => [
+                storm(length, dice),
+                siege(length, dice),
+                upheaval(length, dice),
+                ambush(layout, length, dice),
+            ]
+            .concat(),
         }
     }
 
@@ -176,6 +185,26 @@ fn upheaval(length: Duration, dice: &mut Dice) -> Vec<Fault> {
         faults.push(Fault::plain(up_to(length, dice), Harm::Kill, victim, up_to(length / 20, dice)));
     }
     faults
+}
+
+/// Now and then a minority of a group falls behind. Then one of the others forgets what they missed, and the
+/// rest go away: a majority is left, in which nobody holds what was acknowledged.
+fn ambush(layout: Layout, length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    if !dice.random_ratio(1, 8) {
+        return Vec::new();
+    }
+    let group = *[Group::Control, Group::Shard(ShardId(0))].choose(dice).expect("some groups");
+    let mut replicas: Vec<_> = layout.replicas_of(group).map(Victim::Part).collect();
+    replicas.shuffle(dice);
+    let (at, span) = (up_to(length * 2 / 3, dice), up_to(Duration::from_secs(2), dice));
+    let forgets = *[Harm::Wipe, Harm::Rewind].choose(dice).expect("some harms");
+    let cut = Harm::Cut { hears: false, is_heard: false };
+    let fault = |(place, replica): (u8, Victim)| match place.cmp(&(layout.replicas / 2)) {
+        Ordering::Less => Fault::plain(at, cut, replica, span),
+        Ordering::Equal => Fault::plain(at + span, forgets, replica, span / 10),
+        Ordering::Greater => Fault::plain(at + span, cut, replica, span),
+    };
+    (0..).zip(replicas).map(fault).collect()
 }
 
 impl Menu {

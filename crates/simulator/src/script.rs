@@ -74,10 +74,11 @@ impl Script {
             1..4 if storm => 30,
             _ => 11,
         });
+        let layout = Layout { shards: dice.random_range(1..=2), replicas, directors: 3, archives: 3 };
         Script {
             seed,
             weather,
-            layout: Layout { shards: dice.random_range(1..=2), replicas, directors: 3, archives: 3 },
+            layout,
             machines: dice.random_range(u16::from(replicas)..=5),
             nodes: dice.random_range(5..=9),
             gates: dice.random_range(2..=3),
@@ -89,7 +90,7 @@ impl Script {
             network: Link { delay: Duration::from_micros(100), jitter, loss, duplicate, stray },
             longest_job: Duration::from_millis(dice.random_range(1..if storm { 20 } else { 5 })),
             most_drift_ppm: if storm { 1000 } else { 50 },
-            faults: Fault::draw(weather, length, dice),
+            faults: Fault::draw(weather, layout, length, dice),
             length,
             narrate: false,
         }

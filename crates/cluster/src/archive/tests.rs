@@ -307,3 +307,13 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         assert_eq!(on_duty.count(), 1);
     }
 }
+
+#[test]
+fn later_checkpoints_do_not_crowd_out_the_one_that_a_replay_has_reached() {
+    let mut rig = Rig::new();
+    for tick in (20..20 + vault::MOST_SHELVES as u64).chain([1]).map(|n| n * 30) {
+        rig.offer(0, tick);
+        rig.run(10);
+    }
+    assert!(rig.has_stored(0, 30));
+}

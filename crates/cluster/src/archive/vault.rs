@@ -27,6 +27,8 @@ pub(super) struct Vault {
     id: ArchiveId,
     kept: Tick,
     shelves: BTreeMap<Tick, Shelf>,
+    /// Counts deposits and requests to keep.
+    uses: u64,
     /// One job at a time, so that a slow disk grows no queue.
     disk_busy: bool,
     landmark: Option<Snapshot>,
@@ -44,6 +46,7 @@ struct Shelf {
     /// When to ask again for what is missing, or to try the disk again.
     retry_at: Time,
     asked: usize,
+    last_use: u64,
 }
 
 impl Vault {
@@ -54,6 +57,7 @@ impl Vault {
             id,
             kept: Tick::OPENING,
             shelves,
+            uses: 0,
             disk_busy: false,
             landmark: None,
             next_wake: Time::NEVER,
@@ -62,7 +66,7 @@ impl Vault {
 
     pub fn deposit(&mut self, Deposit { tick, lot, bodies }: Deposit) {
         if tick >= self.kept {
-            self.shelves.entry(tick).or_default().put(lot, bodies);
+            self.shelf(tick).put(lot, bodies);
             self.make_room();
         }
     }
@@ -72,7 +76,7 @@ impl Vault {
         if self.shelves.get(&tick).is_some_and(|shelf| shelf.stored) {
             out.send(from, Stored { tick });
         } else if tick >= self.kept {
-            self.shelves.entry(tick).or_default().label(now, checkpoint);
+            self.shelf(tick).label(now, checkpoint);
             self.make_room();
         }
     }
@@ -132,10 +136,20 @@ impl Vault {
         out.begin(Job::DiscardBefore(self.kept));
     }
 
+    fn shelf(&mut self, tick: Tick) -> &mut Shelf {
+        self.uses += 1;
+        let shelf = self.shelves.entry(tick).or_default();
+        shelf.last_use = self.uses;
+        shelf
+    }
+
+    /// By use and not by tick: a cluster that replays a long stretch wants early ticks kept, and not those
+    /// that it had got to before.
     fn make_room(&mut self) {
         while self.shelves.len() > MOST_SHELVES {
-            let oldest = self.shelves.keys().copied().find(|&tick| tick != self.kept);
-            self.shelves.remove(&oldest.expect("only one shelf is the kept one"));
+            let others = self.shelves.iter().filter(|&(&tick, _)| tick != self.kept);
+            let idlest = others.min_by_key(|(_, shelf)| shelf.last_use).map(|(&tick, _)| tick);
+            self.shelves.remove(&idlest.expect("only one shelf is the kept one"));
         }
     }
 

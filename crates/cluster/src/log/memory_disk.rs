@@ -3,6 +3,9 @@
 use std::collections::VecDeque;
 use std::io;
 
+use quayside_world::{BodyId, InputNumber};
+
+use super::shard::Batch;
 use super::{Disk, Entry, Shelf, Write};
 
 /// Holds exactly what has been synced. To crash a replica, drop it with its unfinished jobs; to wipe its
@@ -18,6 +21,13 @@ pub struct MemoryDisk {
 impl MemoryDisk {
     pub fn entries(&self) -> impl ExactSizeIterator<Item = &Entry> {
         self.entries.iter()
+    }
+
+    /// On a shard's disk: whether the entry that is `back` before the last accepts this input, if there is one.
+    pub fn accepts(&self, back: usize, body: BodyId, number: InputNumber) -> Option<bool> {
+        let batch = Batch::of(self.entries.iter().nth_back(back)?);
+        let mut inputs = batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter());
+        Some(inputs.any(|input| (input.body, input.number) == (body, number)))
     }
 
     fn count_before(&self, index: u64) -> usize {

@@ -79,7 +79,7 @@ pub enum RaftKind {
     TimeoutNow,
 }
 
-/// A shard's leader to every control replica, a few times a second.
+/// Each trusted replica of a shard to every control replica, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub sealed: Tick,

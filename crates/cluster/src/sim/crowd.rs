@@ -58,8 +58,13 @@ impl Crowd {
 pub fn members(lot: LotId, orders: &Orders, held: &[Body]) -> Vec<BodyId> {
     let given = given(lot, orders);
     let kept = held.iter().map(|body| body.id).filter(|body| given.binary_search(body).is_err());
-    let joined = orders.joins.iter().filter(|join| join.lot == lot).map(|join| join.body);
-    kept.chain(taken(lot, orders)).chain(joined).collect()
+    kept.chain(arrivals(lot, orders)).collect()
+}
+
+/// The bodies that `lot` takes, or that join it, in this tick.
+pub fn arrivals(lot: LotId, orders: &Orders) -> impl Iterator<Item = BodyId> {
+    let joined = orders.joins.iter().filter(move |join| join.lot == lot).map(|join| join.body);
+    taken(lot, orders).into_iter().chain(joined)
 }
 
 /// Shows the leavers out, and lets in those joiners that belong here. `bodies` stays in order of id.

@@ -21,6 +21,8 @@ const ASK_ANOTHER: Duration = Duration::from_millis(10);
 const SLOWEST_ASKING: Duration = Duration::from_millis(100);
 /// A lane further behind than this takes its inputs in portions.
 const PORTION_TICKS: u64 = 90;
+/// How many ticks follow the first in one portion.
+pub const PORTION: u64 = PORTION_TICKS / 3;
 const LOT_SHIFT: u32 = 48;
 
 /// Inputs by tick, in batches as they came. An input may be in several.
@@ -70,7 +72,7 @@ impl Feed {
         self.aim == Some(tick)
     }
 
-    /// Sets out to get the sealed inputs of `own` for `tick`. Those of `rim` only serve prediction.
+    /// Sets out to get the sealed inputs of `own` for `tick`. Those of `rim` serve prediction, or save a later pull.
     pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], stage: &Stage) {
         self.aim = Some(tick);
         self.batches = self.batches.split_off(&(tick - 1));
@@ -99,7 +101,11 @@ impl Feed {
             stage.out.send(Address::Log(Group::Shard(shard), tap.replica), pull.message.clone());
             pull.tries += 1;
             let expected = stage.notice.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
-            let patience = (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING);
+            // A portion may be read from disk, and asking the others too would keep all their disks busy.
+            let patience = match pull.message.bodies {
+                Whose::Sealed { .. } => SLOWEST_ASKING,
+                _ => (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING),
+            };
             // The cap is for a clock that is behind, and for a schedule that has restarted.
             pull.again = expected.clamp(stage.now + patience, stage.now + SLOWEST_ASKING);
         }
@@ -156,7 +162,7 @@ impl Tap {
         let tag = u64::from(lot.0) << LOT_SHIFT | hash.0 >> (u64::BITS - LOT_SHIFT);
 
         let bodies = if far_behind {
-            Whose::Sealed { through: from + PORTION_TICKS / 3, only: Some(fresh.into()) }
+            Whose::Sealed { through: from + PORTION, only: Some(fresh.into()) }
         } else {
             Whose::These { known: known.into(), since, fresh: fresh.into() }
         };

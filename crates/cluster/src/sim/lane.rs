@@ -8,7 +8,7 @@ use quayside_world::{Body, BodyId, Ground, Input, Roster, StateSum, Tick, act_al
 
 use super::Stage;
 use super::crowd::{self, Crowd};
-use super::feed::Feed;
+use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
 use super::provisional::Provisional;
@@ -114,7 +114,14 @@ impl Lane {
     fn step(&mut self, orders: &Orders, stage: &mut Stage) -> bool {
         let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
         if !self.feed.is_aimed_at(orders.tick) {
-            let rim: Vec<BodyId> = self.duties.iter().flat_map(|duties| duties.provisional.rim()).collect();
+            let mut rim: Vec<BodyId> =
+                self.duties.iter().flat_map(|duties| duties.provisional.rim()).collect();
+            // A lane that is replaying knows who will come, and need not ask the log again for each of them.
+            if stage.control.orders(orders.tick + PORTION).is_some() {
+                let later =
+                    orders.tick.through(orders.tick + PORTION).filter_map(|tick| stage.control.orders(tick));
+                rim.extend(later.flat_map(|later| crowd::arrivals(self.lot, later)));
+            }
             self.feed.aim(orders.tick, &crowd::members(self.lot, orders, &held), &rim, stage);
         }
         self.feed.wake(stage);

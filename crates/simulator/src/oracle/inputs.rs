@@ -55,6 +55,10 @@ impl Inputs {
         }
     }
 
+    pub fn has_answer(&self, body: BodyId, number: InputNumber) -> bool {
+        self.all.get(&(body, number)).is_some_and(|life| life.answer.is_some())
+    }
+
     /// By a shard, whether or not the answer ever reaches the player.
     pub fn answered(
         &mut self,

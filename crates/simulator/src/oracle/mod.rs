@@ -4,6 +4,7 @@
 mod deadlines;
 mod fencing;
 mod inputs;
+mod saved;
 mod truth;
 
 use std::collections::BTreeMap;
@@ -13,8 +14,9 @@ use std::time::Duration;
 
 use quayside_client::Event as Told;
 use quayside_cluster::control::{Cast, Orders};
+use quayside_cluster::log::MemoryDisk;
 use quayside_cluster::{Address, Event, Message};
-use quayside_wire::{Finding, PlayerId, Stamped, Tier, Turnaway};
+use quayside_wire::{Answer, Finding, PlayerId, Stamped, Tier, Turnaway};
 use quayside_world::{BodyId, Digest, Tick};
 
 use self::deadlines::Deadlines;
@@ -124,7 +126,14 @@ impl Oracle {
         &self.cast
     }
 
-    pub fn sent(&mut self, now: Duration, from: Address, message: &Message) -> Result<(), Breach> {
+    /// `disk_of` gives a replica's disk, unless a fault has ever damaged it.
+    pub fn sent<'a>(
+        &mut self,
+        now: Duration,
+        from: Address,
+        message: &Message,
+        disk_of: impl Fn(Address) -> Option<&'a MemoryDisk>,
+    ) -> Result<(), Breach> {
         self.summary.messages += 1;
         match message {
             Message::Bulletin(bulletin) => {
@@ -142,7 +151,12 @@ impl Oracle {
                 }
             }
             Message::Answers(answers) => {
+                let Address::Log(shard, _) = from else { panic!("only the log answers") };
+                let disks: Vec<_> = self.script.layout.replicas_of(shard).map(disk_of).collect();
                 for &(body, number, answer) in &answers.answers {
+                    if matches!(answer, Answer::Accepted(_)) && !self.inputs.has_answer(body, number) {
+                        saved::check(&disks, body, number)?;
+                    }
                     self.inputs.answered(now, body, number, answer)?;
                 }
             }

@@ -123,6 +123,7 @@ impl Show {
             _ => *disk = Disk::default(),
         }
         disk.set_full(false);
+        disk.damaged = true;
         self.havoc.damaged.insert(victim);
     }
 
@@ -203,6 +204,7 @@ impl Show {
         let leaders = self.havoc.leaders.iter().copied();
         match victim {
             Victim::Any => [anyone].into(),
+            Victim::Part(address) => [address].into(),
             Victim::Owner => role.map(|role| Address::Sim(role.owner)).into_iter().collect(),
             Victim::WholeRole => role.into_iter().flat_map(|role| role.nodes()).map(Address::Sim).collect(),
             Victim::Gate => {

@@ -158,7 +158,9 @@ impl Show {
         self.send_packets(address);
 
         for (to, message) in out.messages {
-            self.oracle.sent(now, address, &message)?;
+            let disk_of =
+                |replica| Some(&self.hosts[&replica].disk).filter(|disk| !disk.damaged).map(|disk| &disk.log);
+            self.oracle.sent(now, address, &message, disk_of)?;
             self.send(address, to, message);
         }
         for event in out.events {

@@ -20,9 +20,7 @@ use crate::address::{Group, ReplicaId, ShardId};
 use crate::follower::Follower;
 use crate::message::{Answers, NotLeader, Progress, Submit};
 use crate::{Address, Event, Layout, Message, Outbox};
-#[cfg(test)]
-pub use batch::Batch;
-pub use batch::recall;
+pub use batch::{Batch, recall};
 use counter::Counter;
 use desk::Desk;
 use state::State;
@@ -196,8 +194,7 @@ impl Machine for Shard {
         let mut due = self.propose(now, log);
         if log.is_trusted() {
             due = due.min(self.counter.serve(now, &self.state, log, out));
-        }
-        if self.desk.is_some() {
+            // Followers too, or one broken link between two leaders would stop the show.
             if now >= self.next_progress {
                 self.tell_progress(now, out);
             }

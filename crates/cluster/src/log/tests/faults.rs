@@ -1,6 +1,6 @@
 //! One fault at a time, each with its deadline (P7, P10).
 
-use super::rig::Rig;
+use super::rig::{Fate, Rig};
 use super::{SHARD, for_each_seed, ms, seconds};
 use crate::address::Group;
 use crate::log::{Disk, MemoryDisk};
@@ -190,4 +190,13 @@ fn while_the_archive_is_away_every_tick_can_still_be_read() {
     rig.witness.archiving = true;
     rig.run_for(seconds(2));
     assert!(rig.nodes.values_mut().all(|node| node.disk.shelf().unwrap().base.is_some()));
+}
+
+#[test]
+fn one_broken_link_between_two_groups_leaders_does_not_stop_the_show() {
+    let mut rig = Rig::small(1).with_players(8);
+    let (link, struck) = ((rig.leader(SHARD).unwrap(), rig.leader(Group::Control).unwrap()), rig.now);
+    rig.censor(move |from, to, _| if (from, to) == link { Fate::Lost } else { Fate::Sent });
+    rig.run_for(seconds(4));
+    assert!(rig.worst_seal(struck) < ms(375), "{:?}", rig.worst_seal(struck));
 }

@@ -40,7 +40,7 @@ pub enum Fate {
     Held,
 }
 
-/// From, to, and the kind of Raft's word, or none for a standing.
+/// From, to, and the kind of Raft's word, or none for a standing or a shard's progress.
 type Censor = Box<dyn Fn(Address, Address, Option<RaftKind>) -> Fate>;
 
 #[derive(Default)]
@@ -296,7 +296,7 @@ impl Rig {
             Message::Caucus(Caucus { word: Word::Raft(word), .. }) => {
                 (self.censor)(from, to, Some(word.kind))
             }
-            Message::Caucus(_) => (self.censor)(from, to, None),
+            Message::Caucus(_) | Message::Progress(_) => (self.censor)(from, to, None),
             _ => Fate::Sent,
         };
         if fate != Fate::Sent {

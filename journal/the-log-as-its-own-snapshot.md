@@ -30,7 +30,7 @@ very peak we miss the aim of 2 s.** With 3,000 players a shard had a leader 250 
 matters, the cure is a local copy of the ledgers that only speeds up a start, and that nothing else depends on.
 
 Most of a replay is in writing each answer to its page. We guessed at misses in the address cache, and kept each body's
-newest page inside its account (ce4d3d0). Replaying about 7 million inputs took 1.1 to 1.6 s against 1.2 to 1.7 s, alternated, on
+newest page inside its account (e07e9ed). Replaying about 7 million inputs took 1.1 to 1.6 s against 1.2 to 1.7 s, alternated, on
 a busy computer. That is no gain that we can show, so it went again.
 
 In the same run of 95 s a shard's replica held 163 to 189 MB of memory at most.

@@ -11,8 +11,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("usage: walk GATE CERTIFICATE_HASH TICKET".into());
     };
     let mut client = Client::join(&[gate], &Trust::Pinned(vec![hash.parse()?]), ticket).await?;
-    let Answer::Accepted(started) = client.act(Intent::new(Stance::Walk, 0, 65)).await? else {
-        return Err("the input was refused".into());
+    let started = loop {
+        if let Answer::Accepted(tick) = client.act(Intent::new(Stance::Walk, 0, 65)).await? {
+            break tick;
+        }
     };
     loop {
         if let Update::Scene { tick, tier: Tier::Final { .. }, views } = client.next().await?

@@ -5,7 +5,7 @@ import { Gesture, habitOf, Person } from "./person.js";
 import type { Place } from "./prediction.js";
 
 /** Nothing says that a body has gone out of sight. */
-const FORGET_AFTER_TICKS = 18;
+const FORGET_AFTER_TICKS = 24;
 const FADE_SECONDS = 0.3;
 const MOST_GUESSED_SECONDS = 0.25;
 const TOP_SPEED = 5;
@@ -50,8 +50,9 @@ export class Neighbours {
     );
   }
 
-  /** Within this distance of `me`, everybody is known. */
-  sight(me: Place): number {
+  /** Within this distance of `me`, everybody is known. `total` is how many the venue holds. */
+  sight(me: Place, total: number): number {
+    if (total <= ALWAYS_SHOWN) return Infinity;
     const distances = Array.from(this.#known.values(), ({ figure }) => distance(figure, me));
     return distances.sort((a, b) => a - b)[Math.min(ALWAYS_SHOWN, distances.length - 1)] ?? 0;
   }

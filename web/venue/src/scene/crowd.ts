@@ -1,4 +1,16 @@
-import { Group } from "three";
+import {
+  type Camera,
+  Color,
+  ConeGeometry,
+  Frustum,
+  Group,
+  Matrix4,
+  Mesh,
+  MeshBasicMaterial,
+  Sphere,
+  Vector3,
+} from "three";
+import type { Extra } from "../play/census.js";
 import { Extras } from "../play/extras.js";
 import type { Person } from "../play/person.js";
 import type { World } from "../play/world.js";
@@ -13,15 +25,22 @@ const RECAST_EVERY_SECONDS = 0.25;
 /** The grid comes every 2 s. */
 const RECOUNT_EVERY_SECONDS = 1;
 
-/** Everybody, in two draw calls. */
+/** Everybody, in three draw calls. */
 export class Crowd extends Group {
   /** The share of the far crowd that is drawn. */
   farShare = 1;
+  /** Metres from the camera. */
+  fineWithin = Infinity;
   readonly #lighting: Lighting;
-  readonly #near: Instances;
+  readonly #fine: Instances;
+  readonly #coarse: Instances;
   readonly #far: Instances;
+  readonly #marker = new Mesh(
+    new ConeGeometry(0.055, 0.12, 4).rotateX(-Math.PI / 2),
+    new MeshBasicMaterial({ color: new Color(2.2, 1.4, 0.15), depthTest: false, transparent: true }),
+  );
   readonly #extras = new Extras();
-  #counted: Parameters<Extras["recast"]>[0] = [];
+  #counted: Extra[] = [];
   #sinceRecast = Infinity;
   #sinceRecount = Infinity;
 
@@ -29,27 +48,48 @@ export class Crowd extends Group {
     super();
     const material = (defines = {}) => lighting.material("figure", "figure", { energy: 0 }, { defines });
     this.#lighting = lighting;
-    this.#near = new Instances(fineFigure(), material(), MOST_NEAR, COLUMNS);
+    this.#fine = new Instances(fineFigure(), material(), MOST_NEAR, COLUMNS);
+    this.#coarse = new Instances(coarseFigure(), material(), MOST_NEAR, COLUMNS);
     this.#far = new Instances(coarseFigure(), material({ FAR: true }), MOST_FAR, COLUMNS);
-    this.add(this.#near, this.#far);
+    this.add(this.#fine, this.#coarse, this.#far, this.#marker);
   }
 
-  advance({ me, neighbours, census }: World, band: Person[], beat: number, seconds: number): void {
+  advance({ me, neighbours, census }: World, beat: number, seconds: number): void {
     if (census && (this.#sinceRecount += seconds) > RECOUNT_EVERY_SECONDS) {
       [this.#counted, this.#sinceRecount] = [census.extras(), 0];
     }
     if (me && (this.#sinceRecast += seconds) > RECAST_EVERY_SECONDS) {
       this.#sinceRecast = 0;
-      this.#extras.recast(this.#counted, me, neighbours.sight(me), this.#lighting.uniforms.stageAt.value);
+      this.#extras.recast(
+        this.#counted,
+        me,
+        neighbours.sight(me, census?.total ?? 0),
+        this.#lighting.uniforms.stageAt.value,
+      );
       // Thinning starts at a distance, where it does not show.
       const isDrawn = (it: Person) => it.seed < this.farShare || Math.hypot(it.x - me.x, it.y - me.y) < 25;
       this.#far.fill(this.#extras.far.filter(isDrawn), row);
     }
     this.#extras.advance(beat, neighbours.energy, seconds);
     this.#far.material.uniforms.energy!.value = neighbours.energy;
-    const people = [...(me ? [me] : []), ...band, ...neighbours.people, ...this.#extras.near];
-    const seen = people.filter((person) => person.presence > 0);
-    this.#near.fill(seen, (person) => row(person, person === me));
+  }
+
+  pose({ me, neighbours }: World, band: Person[], camera: Camera): void {
+    if (!me) return;
+    const view = new Frustum().setFromProjectionMatrix(
+      new Matrix4().multiplyMatrices(camera.projectionMatrix, camera.matrixWorldInverse),
+    );
+    const reach = new Sphere(new Vector3(), 1.4);
+    const [fine, coarse]: [Person[], Person[]] = [[me, ...band], []];
+    for (const person of [...neighbours.people, ...this.#extras.near]) {
+      reach.center.set(person.x, person.y, person.z + 1);
+      if (person.presence === 0 || !view.intersectsSphere(reach)) continue;
+      (reach.center.distanceTo(camera.position) < this.fineWithin ? fine : coarse).push(person);
+    }
+    this.#fine.fill(fine, (person) => row(person, person === me));
+    this.#coarse.fill(coarse, row);
+    this.#marker.position.set(me.x, me.y, me.z + 2.08 - 1.3 * me.recline);
+    this.#marker.scale.setScalar(Math.max(1, this.#marker.position.distanceTo(camera.position) / 5));
   }
 }
 

@@ -65,10 +65,12 @@ export class Grounds extends Group {
 
   #festoon(from: Vector3, to: Vector3): BufferGeometry[] {
     const spans = Math.min(MOST_POLES_A_SIDE, Math.ceil(from.distanceTo(to) / 14));
+    const outward = new Vector3(to.y - from.y, from.x - to.x, 0).setLength(2);
     const at = (span: number, z: number) =>
       from
         .clone()
         .lerp(to, span / spans)
+        .add(outward)
         .setZ(z);
     for (const span of range(spans * 10).map((bulb) => bulb / 10)) {
       this.lanterns.push({

@@ -27,14 +27,14 @@ import { Quality } from "./quality.js";
 import { Stage } from "./stage.js";
 
 /** The camera turns about a point just over the head, and looks this much above it, to take in the rig. */
-const PIVOT_HEIGHT = 2.05;
-const LOOKS_UP = 0.24;
+const PIVOT_HEIGHT = 1.85;
+const LOOKS_UP = 0.28;
 
 /** Draws a {@link World}. */
 export class Picture {
   readonly #renderer: WebGLRenderer;
   readonly #composer: EffectComposer;
-  readonly #bloom = new UnrealBloomPass(new Vector2(), 0.32, 0.6, 0.75);
+
   readonly #scene = new Scene();
   readonly #camera = new PerspectiveCamera(62, 1, 0.2, 1.5 * HORIZON_METRES);
   readonly #lighting = new Lighting();
@@ -48,7 +48,8 @@ export class Picture {
     this.#renderer = new WebGLRenderer({ canvas, powerPreference: "high-performance" });
     this.#renderer.toneMapping = ACESFilmicToneMapping;
     this.#composer = new EffectComposer(this.#renderer, new WebGLRenderTarget(1, 1, { type: HalfFloatType }));
-    [new RenderPass(this.#scene, this.#camera), this.#bloom, new OutputPass()].forEach((it) =>
+    const bloom = new UnrealBloomPass(new Vector2(), 0.32, 0.6, 0.75);
+    [new RenderPass(this.#scene, this.#camera), bloom, new OutputPass()].forEach((it) =>
       this.#composer.addPass(it),
     );
     this.#camera.up.set(0, 0, 1);
@@ -68,7 +69,8 @@ export class Picture {
     this.#lighting.advance(beat);
     this.#scenery.grounds.surround(this.#camera.position);
     this.#scenery.lamps.advance(this.#camera.position);
-    this.#crowd.advance(world, this.#scenery.stage.band, beat, seconds);
+    this.#crowd.advance(world, beat, seconds);
+    this.#crowd.pose(world, this.#scenery.stage.band, this.#camera);
     this.#composer.render();
   }
 
@@ -78,11 +80,13 @@ export class Picture {
     this.#height = mix(this.#height, me.z - me.recline, closing(seconds, 0.3));
     const eye = this.#camera.position.set(me.x, me.y, this.#height + PIVOT_HEIGHT);
     eye.addScaledVector(way(-pitch), -distance);
-    this.#camera.lookAt(way(LOOKS_UP - pitch).add(eye));
+    // From far back the player is kept in the middle.
+    this.#camera.lookAt(way(LOOKS_UP * Math.min(1, 12 / distance) - pitch).add(eye));
+    this.#camera.updateMatrixWorld();
   }
 
   #fit(): void {
-    const { mostPixels, samples, bloom, farShare } = this.#quality.grade;
+    const { mostPixels, samples, fineWithin, farShare } = this.#quality.grade;
     const scale = Math.min(devicePixelRatio, Math.sqrt(mostPixels / (innerWidth * innerHeight)));
     const [width, height] = [Math.ceil(innerWidth * scale), Math.ceil(innerHeight * scale)];
     for (const target of [this.#composer.renderTarget1, this.#composer.renderTarget2]) {
@@ -90,7 +94,7 @@ export class Picture {
     }
     this.#renderer.setSize(width, height, false);
     this.#composer.setSize(width, height);
-    [this.#bloom.enabled, this.#crowd.farShare] = [bloom, farShare];
+    Object.assign(this.#crowd, { fineWithin, farShare });
     Object.assign(this.#camera, {
       aspect: width / height,
       fov: width < height ? 78 : 62,

@@ -1,9 +1,9 @@
 /** From the least to the most that a computer is asked to draw. */
 export const GRADES = [
-  { mostPixels: 0.25e6, samples: 0, bloom: false, farShare: 0.15 },
-  { mostPixels: 0.9e6, samples: 0, bloom: true, farShare: 0.35 },
-  { mostPixels: 1.6e6, samples: 2, bloom: true, farShare: 0.7 },
-  { mostPixels: 3.7e6, samples: 4, bloom: true, farShare: 1 },
+  { mostPixels: 0.5e6, samples: 0, fineWithin: 5, farShare: 0.15 },
+  { mostPixels: 1e6, samples: 0, fineWithin: 7, farShare: 0.35 },
+  { mostPixels: 1.6e6, samples: 2, fineWithin: 10, farShare: 0.7 },
+  { mostPixels: 3.7e6, samples: 4, fineWithin: 16, farShare: 1 },
 ] as const;
 
 /** Just under 30 pictures a second, at which a laptop that saves power holds them. */
@@ -33,9 +33,10 @@ export class Quality {
     if (this.#gaps.length < FEWEST_JUDGED || this.#gaps.reduce((sum, gap) => sum + gap) < JUDGED_OVER_SECONDS)
       return false;
     // The median takes no notice of a shader being compiled, or of the time that the tab was hidden.
-    const isSlow = this.#gaps.sort((a, b) => a - b)[this.#gaps.length >> 1]! > TOO_SLOW_SECONDS;
+    const usual = this.#gaps.sort((a, b) => a - b)[this.#gaps.length >> 1]!;
     this.#gaps = [];
-    if (isSlow) this.#grade -= 1;
-    return isSlow;
+    if (usual <= TOO_SLOW_SECONDS) return false;
+    this.#grade = Math.max(0, this.#grade - (usual > 4 * TOO_SLOW_SECONDS ? 2 : 1));
+    return true;
   }
 }

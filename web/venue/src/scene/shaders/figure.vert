@@ -9,7 +9,7 @@ varying vec2 vShown; // presence, whether it is the player
 
 const vec3 SHIRTS[10] = vec3[](
   vec3(0.02), vec3(0.03, 0.03, 0.04), vec3(0.75), vec3(0.5, 0.04, 0.05), vec3(0.04, 0.12, 0.4),
-  vec3(0.7, 0.42, 0.04), vec3(0.04, 0.25, 0.17), vec3(0.2), vec3(0.55, 0.16, 0.35), vec3(0.1, 0.35, 0.5));
+  vec3(0.25, 0.1, 0.4), vec3(0.04, 0.25, 0.17), vec3(0.2), vec3(0.55, 0.16, 0.35), vec3(0.1, 0.35, 0.5));
 const vec3 HAIRS[5] = vec3[](
   vec3(0.012), vec3(0.03, 0.015, 0.008), vec3(0.09, 0.04, 0.015), vec3(0.42, 0.27, 0.08), vec3(0.22, 0.05, 0.015));
 
@@ -94,11 +94,13 @@ void main() {
   // Wristbands light up in waves that run out from the stage.
   float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
   vec3 band = mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave);
+  // The player is followed by a spot, and so is whoever is above the crowd: a surfer, or the band.
+  vec3 followSpot = vec3(1.0, 0.85, 0.7) * (0.4 * own + 0.8 * smoothstep(0.8, 2.0, place.z));
   bool shines = paint == 4 || paint == 6;
-  vLight = !shines ? spotlight(vAt) + own * 0.45 : paint == 4 ? band : vec3(5.0, 4.6, 4.0);
+  vLight = !shines ? spotlight(vAt) + followSpot : paint == 4 ? band : vec3(2.2, 2.0, 1.8);
   if (shines) vAlbedo = vec3(-1);
   // Whoever is up against the camera is seen through.
-  float clear = smoothstep(0.9, 1.5, distance(place.xyz + vec3(0, 0, 1.6 - 1.4 * recline), cameraPosition));
+  float clear = smoothstep(1.3, 1.6, distance(place.xyz + vec3(0, 0, 1.6 - 1.4 * recline), cameraPosition));
   vShown = vec2(manner.w * max(own, clear), own);
   gl_Position = projectionMatrix * viewMatrix * vec4(vAt, 1);
 }

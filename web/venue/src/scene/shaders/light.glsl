@@ -64,6 +64,6 @@ vec3 lit(vec3 albedo, vec3 at, vec3 normal, vec3 spots) {
   wash += vec3(1.0, 0.62, 0.3) * blinder * max(0.0, dot(normal, left + right));
   float rim = pow(1.0 - max(0.0, dot(normal, eye)), 3.0);
   vec3 fill = mix(vec3(0.05, 0.055, 0.12), cool, 0.04) * (0.9 + 0.6 * normal.z + 0.6 * dot(normal, stageAhead));
-  vec3 above = spots * max(0.0, 0.25 + 0.75 * normal.z);
+  vec3 above = spots * max(0.0, 0.45 + 0.55 * normal.z);
   return albedo * (fill + wash * reach * 1.3 + above * 1.6) + (wash * reach + above) * (0.02 + 0.75 * rim);
 }

@@ -8,8 +8,8 @@ varying vec2 vUv;
 
 // The sun, going down over water.
 vec3 sunset(vec2 at) {
-  float horizon = -0.42, radius = 0.92 + 0.03 * pulse;
-  vec2 fromSun = at - vec2(0, horizon + 0.32);
+  float horizon = -0.62, radius = 0.92 + 0.03 * pulse;
+  vec2 fromSun = at - vec2(0, horizon + 0.5);
   if (at.y < horizon) {
     float depth = 0.25 / (horizon - at.y + 0.06), ripple = noise(vec2(at.x * depth * 2.5, depth * 9.0 + beat));
     return cool * 0.1 * ripple + warm * smoothstep(0.35, 0.8, ripple) * below(abs(at.x), 0.7, 0.5);
@@ -18,7 +18,7 @@ vec3 sunset(vec2 at) {
   float rays = step(0.0, sin(atan(fromSun.y, fromSun.x) * 18.0 + beat * PI * 0.25));
   float rings = pow(fract(length(fromSun) * 1.2 - beat * 0.5), 5.0);
   vec3 sky = cool * (0.05 + 0.16 * rays + 0.6 * rings * drive) + warm * 0.3 * exp(-2.2 * length(fromSun) + 1.0);
-  vec3 sun = mix(warm, vec3(1.0, 0.7, 0.2), smoothstep(-0.2, 1.0, fromSun.y)) * 1.15;
+  vec3 sun = mix(warm, vec3(1.0, 0.7, 0.2), smoothstep(-0.2, 1.0, fromSun.y)) * 0.95;
   return mix(sky, sun, below(length(fromSun), radius, 0.01) * slat);
 }
 

@@ -1,0 +1,42 @@
+# What ./show, ./test and .ci/run share. It is sourced, from the repository's root.
+
+target=${CARGO_TARGET_DIR:-target}
+
+stop() {
+  echo "$1" >&2
+  exit 2
+}
+
+has() { command -v "$1" >/dev/null; }
+
+# Whether version $1 is at least version $2.
+is_at_least() { [ "$(printf '%s\n' "$1" "$2" | sort -V | head -n 1)" = "$2" ]; }
+
+check_tools() {
+  local rust node=20.19
+  rust=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+  [ "$(uname)" = Linux ] || stop "Quayside's server runs on Linux. Use a Linux machine, a virtual one, or WSL 2."
+  has cargo || stop "Rust is not installed. Install it from https://rustup.rs, and run this again."
+  is_at_least "$(rustc --version | cut -d ' ' -f 2)" "$rust" ||
+    stop "Quayside needs Rust $rust or later. Run \`rustup update\`, and then this again."
+  has cc || stop "There is no C compiler. Install one (apt-get install build-essential), and run this again."
+  has node && has npm && is_at_least "$(node --version | tr -d v)" $node ||
+    stop "The pages need Node $node or later, with npm. Install it from https://nodejs.org, and run this again."
+}
+
+find_chromium() {
+  local name
+  for name in "${CHROMIUM:-chromium}" chromium-browser google-chrome; do
+    command -v "$name" && return
+  done
+}
+
+# Pages that are up to date are left alone, as new ones make cargo link the program again.
+build_pages() {
+  [ web/node_modules/.package-lock.json -nt web/package-lock.json ] || npm --prefix web ci --no-audit --no-fund
+  local built=web/dist/pages/venue/index.html
+  if [ ! -e $built ] || [ -n "$(find web -name dist -prune -o -name node_modules -prune -o -type f -newer $built -print)" ]; then
+    echo "Building the pages."
+    npm --prefix web run --silent build
+  fi
+}

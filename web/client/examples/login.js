@@ -1,0 +1,14 @@
+// The part of a login service that issues tickets. It needs nothing but Node.
+import { sign } from "node:crypto";
+
+/**
+ * @param {string} key The Ed25519 private key, as PEM.
+ * @param {bigint} player The same number leads back to the same body.
+ * @param {string} area A zone's name.
+ */
+export function issueTicket(key, player, area) {
+  const claims = { sub: String(player), exp: Math.floor(Date.now() / 1000) + 3600, area };
+  const parts = [{ alg: "EdDSA", typ: "JWT" }, claims].map((part) => Buffer.from(JSON.stringify(part)));
+  const signed = parts.map((part) => part.toString("base64url")).join(".");
+  return `${signed}.${sign(null, Buffer.from(signed), key).toString("base64url")}`;
+}

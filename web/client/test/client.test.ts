@@ -1,0 +1,132 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { type Admission, Client, type Dial, type Listener } from "../src/index.js";
+import { either } from "../src/line/dial.js";
+import { Reader, unsigned } from "../src/wire/bytes.js";
+
+const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
+/** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
+const AHEAD_MS = 5_000_000;
+const BODY = unsigned(4, 7);
+const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...unsigned(4, 0)];
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
+
+/** Gates that keep the protocol's window, behind a link with delay and loss, in simulated time. */
+class Gates {
+  readonly dead = new Set<string>();
+  readonly dialled: string[] = [];
+  isFull = false;
+  readonly #verdicts = new Map<number, number[]>();
+  #packets = 0;
+
+  constructor(
+    readonly delayMs: number,
+    readonly losesEvery = Infinity,
+  ) {}
+
+  readonly dial: Dial = ({ gate }, listener) => {
+    let isOpen = true;
+    const carry = (arrive: () => void) => {
+      const isLost = ++this.#packets % this.losesEvery === 0 || this.dead.has(gate);
+      if (!isLost) setTimeout(() => isOpen && arrive(), this.delayMs + ((this.#packets * 7) % 15));
+    };
+    const reply = (kind: number, contents: number[]) =>
+      carry(() => listener.received(Uint8Array.of(kind, 0, 0, ...unsigned(2, contents.length), ...contents)));
+    const frames = setInterval(() => reply(134, [0, 0, 0, 0, 0, 0]), 33);
+    this.dialled.push(gate);
+    setTimeout(() => isOpen && listener.opened("WebSocket"), 2 * this.delayMs);
+    return {
+      send: (packet) => carry(() => this.#hear(new Reader(packet), reply)),
+      close: () => ((isOpen = false), clearInterval(frames)),
+    };
+  };
+
+  #hear(packet: Reader, reply: (kind: number, contents: number[]) => void): void {
+    const now = performance.now() + AHEAD_MS;
+    while (packet.left > 0) {
+      const kind = packet.take(3)[0];
+      const contents = packet.take(packet.unsigned(2));
+      const [attempt, micros] = [contents.subarray(2, 6), unsigned(8, now * 1000)];
+      if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
+      else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
+      if (kind === 2) reply(131, [...contents, ...micros, ...micros, ...TERMS]);
+      const inputs = new Reader(kind === 3 ? contents.subarray(4) : new Uint8Array());
+      while (inputs.left > 0) {
+        const [number, tick] = [inputs.unsigned(4), inputs.unsigned(8), inputs.take(4)];
+        const verdict = this.#verdicts.get(number) ?? (now <= tick / 0.03 + 300 ? [0, ...step(tick)] : [1]);
+        this.#verdicts.set(number, verdict);
+        reply(132, [...BODY, ...step(number), ...verdict]);
+      }
+    }
+  }
+}
+
+function step(value: number, zigzag = 2 * value): number[] {
+  return zigzag < 128 ? [zigzag] : [(zigzag & 127) | 128, ...step(value, zigzag >> 7)];
+}
+
+async function joined(gates: Gates): Promise<Client> {
+  const client = Client.join(ADMISSION, gates);
+  await pass(4_000);
+  return client;
+}
+
+/** Gives each input's answer, and by how many ticks it was stamped ahead. */
+async function play(client: Client, inputs: number) {
+  const outcomes = [];
+  while (outcomes.length < inputs) {
+    const present = Math.floor(client.tick()!);
+    outcomes.push(client.act({}).then((it) => ({ ...it, lead: "tick" in it ? it.tick - present : 0 })));
+    await pass(107);
+  }
+  await pass(5_000);
+  return Promise.all(outcomes);
+}
+
+test.each([
+  { delayMs: 15, mostLead: 0 },
+  { delayMs: 200, mostLead: 0 },
+  { delayMs: 300, mostLead: 3 },
+])("at $delayMs ms and 1 loss in 20, every input is accepted, at most $mostLead ticks ahead", async (it) => {
+  const client = await joined(new Gates(it.delayMs, 20));
+  expect(Math.abs(client.venueTime()! - performance.now() - AHEAD_MS)).toBeLessThan(8);
+
+  const outcomes = await play(client, 200);
+  expect(outcomes.filter(({ answer, lead }) => answer !== "Accepted" || lead > it.mostLead)).toEqual([]);
+});
+
+test("a gate that falls silent is left for another within 2 s, and every input is answered", async () => {
+  const gates = new Gates(100);
+  const client = await joined(gates);
+  gates.dead.add(gates.dialled[0]!);
+  const [diedAt, back] = [performance.now(), client.next("connected").then(() => performance.now())];
+
+  const outcomes = await play(client, 30);
+  expect((await back) - diedAt).toBeLessThan(2_000);
+  expect(new Set(gates.dialled)).toEqual(new Set(ADMISSION.gates));
+  expect([outcomes[0]!.answer, outcomes.at(-1)!.answer]).toEqual(["Late", "Accepted"]);
+});
+
+test("joining a full venue says so, and a client that waits gets in when there is room", async () => {
+  const gates = Object.assign(new Gates(20), { isFull: true });
+  const refusal = expect(Client.join(ADMISSION, gates)).rejects.toThrow("The venue is full");
+  const patient = new Client(ADMISSION, gates);
+  await pass(4_000);
+  await refusal;
+  expect([patient.body, gates.dialled.length]).toEqual([undefined, 2]);
+
+  gates.isFull = false;
+  await pass(2_000);
+  expect(patient.body).toBe(7);
+});
+
+test("a first choice of transport that never answers is given up for the second", async () => {
+  const [hungUp, opened] = [vi.fn(), vi.fn()];
+  const silent: Dial = () => ({ send() {}, close: hungUp });
+  const listener: Listener = { opened, received() {}, closed() {} };
+  either(silent, new Gates(20).dial)({ gate: "a:1", certificates: [], plainWebSocket: false }, listener);
+  await pass(400);
+  expect([opened.mock.calls, hungUp.mock.calls.length]).toEqual([[["WebSocket"]], 1]);
+});

@@ -1,0 +1,85 @@
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { Client, dial, viewOf } from "quayside-client";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { issueTicket } from "../client/examples/login.js";
+import { BUILD, Demo, PATIENCE_MS } from "./demo.js";
+
+vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
+let demo: Demo;
+beforeAll(async () => void (demo = await Demo.start(0)));
+afterAll(() => demo?.stop());
+
+async function accepted(client: Client): Promise<number> {
+  for (;;) {
+    const answer = await client.act({ pace: 1 });
+    if (answer.answer === "Accepted") return answer.tick;
+  }
+}
+
+test.each([
+  ["TypeScript", process.execPath, [join(import.meta.dirname, "../client/examples/walk.js")], 1],
+  ["Rust", join(BUILD, "examples/walk"), [], 2],
+])("the %s example joins, walks and leaves", async (_, program, script, player) => {
+  // A cluster that has only just started is no fault of the example's.
+  await (await Client.join(await demo.admit(100 + player))).leave();
+  const { gates, certificates, ticket } = await demo.admit(player);
+  const { stdout } = await promisify(execFile)(program, [...script, gates[0]!, certificates![0]!, ticket]);
+  expect(stdout).toMatch(/^a second later I am at \D?\d/);
+});
+
+test("a ticket from the example login service lets its holder in, where it says", async () => {
+  const key = readFileSync(join(demo.folder, "keys/tickets.key"), "utf8");
+  const client = await Client.join({ ...(await demo.admit(0)), ticket: issueTicket(key, 7n, "west") });
+  const { sections } = await client.next("frame", (it) => it.sections.some((it) => it.section === "Own"));
+  expect(sections.find((it) => it.section === "Own")!.views[0]!.x / 128).toBeLessThan(65);
+  await client.leave();
+});
+
+test("a forged ticket is refused with a sentence that says what to do", async () => {
+  const [admission, other] = [await demo.admit(3), await demo.admit(4)];
+  const ticket = admission.ticket.replace(/[^.]+$/, other.ticket.split(".")[2]!);
+  await expect(Client.join({ ...admission, ticket })).rejects.toThrow("Sign in again");
+});
+
+test("a gate whose certificate is not the pinned one is never opened", async () => {
+  const { gates, certificates } = await demo.admit(5);
+  await (await Client.join(await demo.admit(5))).leave();
+  const opens = (certificates: string[]) =>
+    new Promise((resolve) => {
+      const listener = {
+        opened: () => (line.close(), resolve(true)),
+        received() {},
+        closed: () => resolve(false),
+      };
+      const line = dial({ gate: gates[0]!, certificates, plainWebSocket: false }, listener);
+    });
+  expect(await Promise.all([certificates!, ["00".repeat(32)], []].map(opens))).toEqual([true, false, false]);
+});
+
+test.each(["SIGKILL", "SIGTERM"] as const)(
+  "after %s to its gate a client keeps its body and gets every answer",
+  async (signal) => {
+    const client = new Client(await demo.admit(6));
+    const { gate, body } = await client.next("connected");
+    await accepted(client);
+
+    const back = client.next("connected");
+    demo.signalGate(gate, signal);
+    const answers = await Promise.all(Array.from({ length: 100 }, () => client.act({ jump: true })));
+    expect(await back).toMatchObject({ body, resumed: true });
+    expect(new Set(answers.map((it) => it.number)).size).toBe(100);
+    expect(answers.map((it) => it.answer)).not.toContain("TooOldToTell");
+
+    for (const tick = await accepted(client); ;) {
+      const final = (await client.next("frame")).sections.find((it) => it.section === "Final");
+      const found = final && final.tick >= tick && (await client.exact(final.tick, body));
+      if (!found || found.finding !== "Found") continue;
+      expect([found.digest, viewOf(found.state)]).toEqual([final.digest, final.views[0]]);
+      expect(found.state.lastInput).toBeGreaterThan(101);
+      return client.leave();
+    }
+  },
+);

@@ -1,0 +1,64 @@
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import type { Admission } from "quayside-client";
+
+/** These tests assert safety, never speed. The only deadline is there so that one that fails also ends. */
+export const PATIENCE_MS = 240_000;
+
+/** Cargo's folder for one profile. */
+export const BUILD = process.env.QUAYSIDE_BUILD ?? join(import.meta.dirname, "../../target/debug");
+
+/** A real cluster, as `quayside demo` starts it. */
+export class Demo {
+  private constructor(
+    private readonly child: ChildProcess,
+    readonly folder: string,
+    readonly url: string,
+  ) {}
+
+  static async start(bots: number): Promise<Demo> {
+    const options = ["demo", "--port", "0", "--nodes", "2", "--players", String(bots)];
+    // With this it cannot outlive the test.
+    const env = { ...process.env, QUAYSIDE_PARENT: String(process.pid) };
+    const child = spawn(join(BUILD, "quayside"), options, { env, stdio: ["ignore", "pipe", "pipe"] });
+    return new Promise((resolve, reject) => {
+      let said = "";
+      const hear = (words: Buffer) => {
+        const found = /, in (\S+)\.\s+Open (\S+)\s/.exec((said += words));
+        if (found) resolve(new Demo(child, found[1]!, found[2]!));
+      };
+      [child.stdout, child.stderr].forEach((stream) => stream.on("data", hear));
+      child.on("error", reject).on("close", () => reject(new Error(`the demo ended: ${said}`)));
+    });
+  }
+
+  async admit(number: number): Promise<Admission> {
+    const response = await fetch(`${this.url}/api/admission`, {
+      method: "POST",
+      body: JSON.stringify({ number }),
+    });
+    return response.json();
+  }
+
+  /** Signals the process of the gate at a public address. The demo starts it again when it ends. */
+  signalGate(address: string, signal: NodeJS.Signals): void {
+    const tables = readFileSync(join(this.folder, "cluster.toml"), "utf8").split("[parts.");
+    const name = tables.find((table) => table.includes(`public = "${address}"`))!.split("]")[0];
+    const isIt = (id: string) => commandLine(id).includes(`\0run\0${name}\0--config\0${this.folder}/`);
+    process.kill(Number(readdirSync("/proc").find(isIt)), signal);
+  }
+
+  async stop(): Promise<void> {
+    if (this.child.kill("SIGINT")) await once(this.child, "close");
+  }
+}
+
+function commandLine(id: string): string {
+  try {
+    return readFileSync(`/proc/${id}/cmdline`, "utf8");
+  } catch {
+    return "";
+  }
+}

@@ -1,0 +1,20 @@
+import { expect, test } from "vitest";
+import type { News } from "../src/net/link.js";
+import { Status } from "../src/ui/status.js";
+
+const CONNECTED: News = { kind: "connected", body: 1, resumed: false, gate: "a:1", transport: "WebSocket" };
+const LATE: News = { kind: "answer", number: 1, answer: "Late" };
+
+test.each<[string, News[], number]>([
+  ["300 ms from the venue, so you see others late · WebSocket", [CONNECTED], 0],
+  ["too late, and did not count", [CONNECTED, LATE], 1_000],
+  ["Trying another; your place is kept", [CONNECTED, { kind: "reconnecting" }], 1_000],
+  ["No gate answers. Check your network", [{ kind: "reconnecting" }], 10_000],
+  ["The venue is full", [{ kind: "turnedAway", reason: "Full", retryMs: 5_000 }], 0],
+  ["Sign in again", [{ kind: "ended", reason: "BadTicket", why: "" }], 0],
+])("the player is told: %s", (words, story, laterMs) => {
+  const status = new Status();
+  story.forEach((news) => status.hear(news, 0));
+  const { line, notice } = status.words(laterMs, 600);
+  expect(`${line} ${notice}`).toContain(words);
+});

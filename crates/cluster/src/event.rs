@@ -1,5 +1,6 @@
 //! What parts tell about themselves: the stuff of reports, metrics and logs. No part ever reads one.
 
+use quayside_wire::{Answer, Refusal};
 use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -50,4 +51,30 @@ pub enum Event {
     Strained(bool),
     /// A gate has heard, for the first time, that a tick is final.
     HeardFinal { tick: Tick, digest: Digest },
+    /// A gate, each second: how many players it has, and what it has told them in that second.
+    Served { players: u32, verdicts: Verdicts },
+    /// A director has announced a tick in which this many bodies changed lots.
+    HandedOff { tick: Tick, bodies: u32 },
+}
+
+/// Answers to inputs and to joins, by kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdicts {
+    pub accepted: u32,
+    /// Inputs that missed their window.
+    pub late: u32,
+    /// Inputs that were refused for any other reason.
+    pub unfit: u32,
+    /// Joins that were refused.
+    pub turned_away: u32,
+}
+
+impl Verdicts {
+    pub fn count(&mut self, answer: Answer) {
+        match answer {
+            Answer::Accepted(_) => self.accepted += 1,
+            Answer::Refused(Refusal::Late) => self.late += 1,
+            Answer::Refused(_) | Answer::TooOldToTell => self.unfit += 1,
+        }
+    }
 }

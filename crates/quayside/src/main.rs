@@ -3,9 +3,11 @@
 mod bench;
 mod bots;
 mod check;
+mod console;
 mod demo;
 mod init;
 mod keys;
+mod operate;
 mod progress;
 mod rehearse;
 mod replay;
@@ -36,6 +38,8 @@ enum Command {
     Check(check::Options),
     Replay(replay::Options),
     Status(status::Options),
+    Console(console::Options),
+    Operate(operate::Options),
     Ticket(ticket::Options),
     Init(init::Options),
     Keys(keys::Options),
@@ -55,6 +59,8 @@ fn main() -> ExitCode {
         Command::Check(options) => options.run(),
         Command::Replay(options) => options.run(),
         Command::Status(options) => options.run(),
+        Command::Console(options) => options.run(),
+        Command::Operate(options) => options.run(),
         Command::Ticket(options) => options.run(),
         Command::Init(options) => options.run(),
         Command::Keys(options) => options.run(),

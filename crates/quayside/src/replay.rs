@@ -6,9 +6,13 @@ use quayside_rehearsal::replay;
 use quayside_server::misuse;
 use quayside_world::Tick;
 
+use crate::console::{self, Recording};
+
 /// Recomputes a history from its archived log in one process, and compares every tick's digest.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  quayside replay runs/club --pieces 37")]
+#[command(
+    after_help = "Examples:\n  quayside replay runs/club --pieces 37\n  quayside replay runs/club --serve"
+)]
 pub struct Options {
     /// The --out folder of `rehearse`, the --data folder of `up`, or an object store: a folder or s3://bucket/prefix
     dir: PathBuf,
@@ -18,10 +22,18 @@ pub struct Options {
     /// Start from the last archived checkpoint at or before this tick
     #[arg(long, value_name = "TICK", default_value_t = 0)]
     from: u64,
+    /// Open it in the console's page, with seeking
+    #[arg(long, conflicts_with_all = ["pieces", "from"])]
+    serve: bool,
+    #[command(flatten)]
+    page: console::Page,
 }
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        if self.serve {
+            return self.page.serve(|| Ok((Recording::open(&self.dir)?, None)));
+        }
         let options = replay::Options { pieces: self.pieces.map(|n| n.get().into()), from: Tick(self.from) };
         let outcome = replay::open(&self.dir).and_then(|history| replay::replay(&history, options, |_| ()));
         let outcome = outcome.map_err(|error| misuse!("{error}"))?;

@@ -2,17 +2,13 @@ use std::collections::BTreeMap;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::thread;
 
 use quayside_cluster::Address;
 use quayside_server::config::by_name;
-use quayside_server::monitor::{Status, ask_status};
-use quayside_server::{Config, keys};
+use quayside_server::monitor::Status;
+use quayside_server::{Config, Operator};
 use quayside_wire::FINAL_WITHIN;
 use serde::Serialize;
-
-/// A dead machine takes a time-out to find, so many parts are asked at once.
-const ASKERS: usize = 16;
 
 /// Asks every part of a running cluster how it is. Exits 1 unless ticks are becoming final in time.
 #[derive(clap::Args)]
@@ -29,7 +25,7 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
-        let survey = Survey::take(&config, &keys::operator_token(&config)?);
+        let survey = Survey::take(&Operator::new(config.clone())?);
         if self.json {
             writeln!(stdout(), "{}", serde_json::to_string_pretty(&survey)?)?;
         } else {
@@ -61,20 +57,12 @@ enum Answer {
 }
 
 impl Survey {
-    pub fn take(config: &Config, token: &str) -> Survey {
-        let monitored =
-            config.parts.iter().filter_map(|(&part, post)| Some((part, post.monitor.as_deref()?)));
-        let monitored = Vec::from_iter(monitored);
-        let ask = |&(part, address): &(Address, &str)| match ask_status(address, token) {
-            Ok(status) => (part, Answer::Given(status)),
-            Err(error) => (part, Answer::None { unreachable: error.to_string() }),
-        };
-        let parts: BTreeMap<_, _> = thread::scope(|scope| {
-            let shares = monitored.chunks(monitored.len().div_ceil(ASKERS).max(1));
-            let askers =
-                Vec::from_iter(shares.map(|share| scope.spawn(|| Vec::from_iter(share.iter().map(ask)))));
-            askers.into_iter().flat_map(|asker| asker.join().expect("asking does not panic")).collect()
+    pub fn take(operator: &Operator) -> Survey {
+        let parts = operator.ask_all(|part| match operator.status(part) {
+            Ok(status) => Answer::Given(status),
+            Err(error) => Answer::None { unreachable: error.to_string() },
         });
+        let config = &operator.config;
         let directors = || config.layout.directors().filter_map(|director| parts.get(&director)?.status());
         Survey {
             final_tick: directors().filter_map(|status| Some(status.tick?.0)).max(),
@@ -115,7 +103,8 @@ impl Answer {
         };
         let state = match (status.ready, status.healthy) {
             (true, _) => "ready",
-            (false, true) => "starting or leaving",
+            (false, true) if status.draining => "draining",
+            (false, true) => "starting",
             (false, false) => "hung",
         };
         let facts = [

@@ -8,10 +8,12 @@ use quayside_client::transport::Trust;
 use quayside_cluster::Address;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::{Config, gate, keys, misuse};
+use quayside_server::{Config, Operator, gate, keys, misuse};
 use quayside_world::Venue;
 
+use crate::console::{self, Live};
 use crate::progress::Progress;
+use crate::site::Site;
 use crate::sizing::Sizing;
 use crate::status::Survey;
 
@@ -44,6 +46,9 @@ pub struct Options {
     /// The first gate's port; the other gates take the next ones [default: as last time, or any free]
     #[arg(long)]
     port: Option<u16>,
+    /// The console's port, on loopback [default: any free]
+    #[arg(long, value_name = "PORT", default_value_t = 0, hide_default_value = true)]
+    console_port: u16,
     /// Leave a part that dies dead
     #[arg(long)]
     no_restart: bool,
@@ -56,8 +61,10 @@ impl Options {
         let config = self.plan(&home)?;
         config.save()?;
         keys::make_missing(&config)?;
-        let token = keys::operator_token(&config)?;
-        introduce(&config, &home)?;
+        let operator = Operator::new(config.clone())?;
+        let site = Site::bind(Some(self.console_port))?.with(Live::new(operator.clone(), None));
+        let address = site.with(console::pages(None)).open()?;
+        introduce(&config, &home, &console::link(address, Some(&operator.token)))?;
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());
@@ -68,7 +75,7 @@ impl Options {
             supervisor.tend()?.iter().for_each(|news| progress.say(news));
             std::thread::sleep(ROUND);
             if round == 0 {
-                progress.show(|| Survey::take(&supervisor.launcher.config, &token).summary());
+                progress.show(|| Survey::take(&operator).summary());
             }
         }
         progress.say("Stopping.");
@@ -103,7 +110,7 @@ impl Options {
     }
 }
 
-fn introduce(config: &Config, home: &Home) -> anyhow::Result<()> {
+fn introduce(config: &Config, home: &Home, console: &str) -> anyhow::Result<()> {
     println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
     for (gate, public) in config.gates() {
         println!("  {gate}  https://{public}");
@@ -112,6 +119,7 @@ fn introduce(config: &Config, home: &Home) -> anyhow::Result<()> {
         hashes.iter().for_each(|hash| println!("  SHA-256 {hash} of the gates' certificate"));
     }
     println!("  tickets quayside ticket --config {} --player 1", config.path.display());
+    println!("  console {console}");
     println!("  status  quayside status --config {}", config.path.display());
     println!("  logs    {}", home.logs().display());
     println!("Ctrl-C stops everything.");

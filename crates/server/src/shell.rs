@@ -7,19 +7,21 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use std::{io, vec};
 
 use anyhow::Context;
 use mio::event::Event as Readiness;
 use mio::{Events, Poll, Registry, Token, Waker};
+use quayside_cluster::address::Group;
 use quayside_cluster::clock::{Clock, Local};
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
 
 use crate::alarm::Alarm;
 use crate::mesh::{FIRST_TOKEN, Mesh};
-use crate::monitor::Monitor;
+use crate::monitor::{Call, Monitor};
 use crate::recorder::{Recorder, wall_time};
 use crate::sabotage::{Sabotage, set_disk_full};
 use crate::signals::Signals;
@@ -58,10 +60,12 @@ pub struct Shell {
     started: Instant,
     recorder: Option<Recorder>,
     monitor: Monitor,
+    calls: Receiver<Call>,
     sabotage: Sabotage,
     arrivals: Vec<(Address, Message)>,
     /// The clock's, to go out with the part's.
     outbox: Outbox<()>,
+    asked_to_drain: bool,
     asked_to_leave: Option<Instant>,
 }
 
@@ -92,19 +96,23 @@ impl Shell {
             Recorder::open(folder, launch.me)
                 .with_context(|| misuse!("cannot record in {}", folder.display()))
         });
+        let waker = Arc::new(Waker::new(poll.registry(), NUDGE)?);
+        let (monitor, calls) = Monitor::open(&launch, waker.clone())?;
         Ok(Shell {
             events: Events::with_capacity(1024),
-            waker: Waker::new(poll.registry(), NUDGE)?.into(),
+            waker,
             alarm: Alarm::new(poll.registry(), NUDGE)?,
             signals: Signals::catch(poll.registry(), NUDGE)?,
             mesh: Mesh::open(&launch.config, launch.me, poll.registry())?,
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
             started: Instant::now(),
             recorder: recorder.transpose()?,
-            monitor: Monitor::open(&launch)?,
+            monitor,
+            calls,
             sabotage: Sabotage::default(),
             arrivals: Vec::new(),
             outbox: Outbox::default(),
+            asked_to_drain: false,
             asked_to_leave: None,
             poll,
             launch,
@@ -159,7 +167,7 @@ impl Shell {
 
     /// Whether the part should hand its work to others.
     pub fn is_draining(&self) -> bool {
-        self.asked_to_leave.is_some()
+        self.asked_to_drain || self.asked_to_leave.is_some()
     }
 
     /// Whether the loop should end, given whether the part has drained.
@@ -189,6 +197,7 @@ impl Shell {
             self.mesh.hang_up();
         }
         self.heed_signals();
+        self.heed_calls();
         self.receive();
         Ok(())
     }
@@ -212,6 +221,20 @@ impl Shell {
         if self.asked_to_leave.is_none() && self.signals.must_leave() {
             tracing::info!("asked to leave");
             self.asked_to_leave = Some(Instant::now());
+        }
+    }
+
+    fn heed_calls(&mut self) {
+        for call in self.calls.try_iter() {
+            tracing::info!(?call, "an operator calls");
+            match call {
+                Call::Drain => self.asked_to_drain = true,
+                Call::Leave => _ = self.asked_to_leave.get_or_insert_with(Instant::now),
+                Call::Propose(proposal) => {
+                    let replicas = self.launch.config.layout.replicas_of(Group::Control);
+                    replicas.for_each(|replica| self.outbox.send(replica, proposal.clone()));
+                }
+            }
         }
     }
 

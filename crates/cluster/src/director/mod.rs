@@ -164,6 +164,10 @@ impl Director {
                 out.send(to, announcement.clone());
             }
             out.note(Event::Announced { tick: next, digest: announcement.digest });
+            let handoffs = self.control.orders(next).into_iter().flat_map(|orders| &orders.handoffs);
+            if let bodies @ 1.. = handoffs.map(|handoff| handoff.bodies.len() as u32).sum() {
+                out.note(Event::HandedOff { tick: next, bodies });
+            }
             self.overload.announced(now.since(notice.schedule.start_of(next)));
             checkpoint.into_iter().for_each(|checkpoint| self.keeper.add(checkpoint));
         }

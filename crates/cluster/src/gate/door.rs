@@ -131,6 +131,7 @@ impl Gate {
         }
         for (player, reason) in ushered.turned_away {
             if let Some(Caller { outlet, seat, attempt }) = self.take_caller(player) {
+                self.verdicts.turned_away += 1;
                 let refusal = TurnedAway { attempt, reason, retry_ms: retry_ms(reason, player) };
                 self.end_seat(outlet.connection, seat, Ending::TurnedAway(refusal));
             }

@@ -53,6 +53,7 @@ impl Gate {
         relay.follow(leader);
         for (body, number, answer) in answers {
             let Some(arrived) = relay.settle(now, body, number) else { continue };
+            self.verdicts.count(answer);
             let Some(player) = self.players.get(body) else { continue };
             player.remember(number, answer);
             let latest = arrived + if player.shares { ANSWER_SHARED_WITHIN } else { ANSWER_WITHIN };

@@ -47,6 +47,7 @@ use self::rounds::Rounds;
 use self::seats::Line;
 use crate::address::{GateId, Group};
 use crate::control::Notice;
+use crate::event::Verdicts;
 use crate::finality::Announcement;
 use crate::follower::Follower;
 use crate::message::{Lane, NotLeader, Subscribe};
@@ -96,6 +97,8 @@ pub struct Gate {
     subscribed: Time,
     next_sweep: Time,
     sweeps: u64,
+    /// Since the last sweep.
+    verdicts: Verdicts,
     drain: Option<Drain>,
 }
 
@@ -136,6 +139,7 @@ impl Gate {
             subscribed: Time::default(),
             next_sweep: Time::default(),
             sweeps: 0,
+            verdicts: Verdicts::default(),
             drain: None,
         }
     }
@@ -188,6 +192,8 @@ impl Gate {
     fn sweep(&mut self, now: Time, out: &mut Out) {
         (self.next_sweep, self.sweeps) = (now + SWEEP_EVERY, self.sweeps + 1);
         self.sweep_seats();
+        let verdicts = std::mem::take(&mut self.verdicts);
+        out.note(Event::Served { players: self.players.count() as u32, verdicts });
         if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
             self.call_the_roll(out);
         }

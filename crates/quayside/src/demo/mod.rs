@@ -5,16 +5,18 @@ mod set;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::{Config, keys, misuse};
+use quayside_server::{Config, Operator, keys, misuse};
 
 use self::box_office::BoxOffice;
 use self::crowd::Crowd;
 use self::set::Set;
+use crate::console::Live;
 use crate::progress::Progress;
 use crate::site::{Pages, Site};
 use crate::status::Survey;
@@ -22,6 +24,8 @@ use crate::status::Survey;
 /// Cluster and bots together leave most of the computer to the browser.
 const PLAYERS_PER_CORE: u32 = 300;
 const MOST_PLAYERS_UNASKED: u32 = 6_000;
+/// Long enough to see the show go on without it.
+const KILLED_FOR: Duration = Duration::from_secs(10);
 
 /// Starts a local cluster and a crowd of bots sized to this computer, and prints the address to open.
 ///
@@ -56,7 +60,9 @@ impl Options {
         let _lock = home.occupy()?;
         let set = Set { players: self.players.unwrap_or_else(players_for_this_computer) };
         let config = self.plan(&home, set.players)?;
-        let token = keys::operator_token(&config)?;
+        let operator = Operator::new(config.clone())?;
+        let (kills, victims) = mpsc::sync_channel(16);
+        let site = site.with(Live::new(operator.clone(), Some(kills)));
         let address = site.with(BoxOffice::new(&config, set.landing())?).with(pages).open()?;
 
         println!(
@@ -65,15 +71,17 @@ impl Options {
             set.players,
             home.0.display()
         );
-        println!("\n    Open http://{address}\n\nCtrl-C stops everything.");
+        println!("\n    Open http://{address}\n");
+        println!("The console is at http://{address}/console/#{}\nCtrl-C stops everything.", operator.token);
         let parts = Vec::from_iter(config.parts.keys().copied());
         let launcher = Launcher::new(&std::env::current_exe()?, config, home.clone());
         let (mut supervisor, mut crowd) = (Supervisor::new(launcher, parts), Crowd::new(set, home));
         let mut progress = Progress::new();
         while !interrupt.has_come() {
+            victims.try_iter().for_each(|part| supervisor.knock_out(part, KILLED_FOR));
             supervisor.tend()?.iter().for_each(|news| progress.say(news));
             crowd.tend()?;
-            progress.show(|| Survey::take(&supervisor.launcher.config, &token).summary());
+            progress.show(|| Survey::take(&operator).summary());
             thread::sleep(Duration::from_millis(100));
         }
         progress.say("Stopping.");

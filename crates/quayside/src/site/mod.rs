@@ -27,9 +27,14 @@ pub trait Route: Send + Sync {
     fn answer(&self, request: &Request) -> Option<Reply>;
 }
 
+#[derive(Default)]
 pub struct Request {
     pub is_post: bool,
     pub path: String,
+    /// What follows the `?`.
+    pub query: String,
+    /// The token of an `Authorization: Bearer` header.
+    pub bearer: String,
     pub body: Vec<u8>,
 }
 
@@ -113,11 +118,18 @@ fn read(incoming: &mut tiny_http::Request) -> Result<Request, Reply> {
     if !is_our_own(header("Host").unwrap_or_default(), header("Origin")) {
         return Err(Reply::refusal(403, "Open this site at 127.0.0.1 or localhost."));
     }
+    let bearer = header("Authorization").and_then(|it| it.strip_prefix("Bearer ")).unwrap_or_default().into();
     let mut body = Vec::new();
     let read = incoming.as_reader().take(MOST_BODY_BYTES).read_to_end(&mut body);
     read.map_err(|_| Reply::refusal(400, "The request was cut short. Send it again."))?;
-    let path = incoming.url().split('?').next().unwrap_or_default().to_owned();
-    Ok(Request { is_post: *incoming.method() == Method::Post, path, body })
+    let (path, query) = incoming.url().split_once('?').unwrap_or((incoming.url(), ""));
+    Ok(Request {
+        is_post: *incoming.method() == Method::Post,
+        path: path.into(),
+        query: query.into(),
+        bearer,
+        body,
+    })
 }
 
 /// A stranger's page can send requests to loopback, and can point its own name there. The first shows in

@@ -63,7 +63,7 @@ mod tests {
     use super::*;
 
     fn get(pages: &Pages, path: &str) -> Option<u16> {
-        pages.answer(&Request { is_post: false, path: path.into(), body: Vec::new() }).map(|it| it.status)
+        pages.answer(&Request { path: path.into(), ..Request::default() }).map(|it| it.status)
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Recomputes a history from its archived log, in one process, and compares every tick's digest (P8).
 
 mod difference;
+mod projector;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -16,6 +17,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use difference::Difference;
+pub use projector::{Projector, Still};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {

@@ -13,6 +13,7 @@ use quayside_world::Venue;
 use serde::{Deserialize, Serialize};
 
 pub use self::plan::{Ports, Size};
+pub use self::venue::venue_to_toml;
 use crate::{Misuse, misuse};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,16 @@ struct WrittenBlock {
     height: f64,
 }
 
+/// A venue file.
+pub fn venue_to_toml(venue: &Venue) -> String {
+    toml::to_string(&written(venue)).expect("it is plain data")
+}
+
 pub fn serialize<S: Serializer>(venue: &Venue, to: S) -> Result<S::Ok, S::Error> {
+    written(venue).serialize(to)
+}
+
+fn written(venue: &Venue) -> Written<'_> {
     let corners = |Bounds { min, max }| [min.x, min.y, max.x, max.y].map(metres);
     let blocks = venue
         .blocks
@@ -30,7 +39,6 @@ pub fn serialize<S: Serializer>(venue: &Venue, to: S) -> Result<S::Ok, S::Error>
         zones: zones.collect(),
         blocks: blocks.collect(),
     }
-    .serialize(to)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Venue, D::Error> {

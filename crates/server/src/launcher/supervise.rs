@@ -81,6 +81,12 @@ impl Supervisor {
         Ok(news)
     }
 
+    /// Kills a part, and leaves it dead for a while.
+    pub fn knock_out(&mut self, part: Address, span: Duration) {
+        self.launcher.kill(part);
+        self.next_start.entry(part).and_modify(|start| *start = Instant::now() + span);
+    }
+
     /// Lets every part hand its work to other machines first.
     pub fn drain(&mut self) {
         self.launcher.stop_by(Signal::TERM, DRAIN_WITHIN + STOP_WITHIN);

@@ -1,22 +1,29 @@
 //! How a part looks from outside: its health, its readiness, its metrics and its status.
 //!
 //! All of it is worked out from the part's events, and served from another thread, so that a part that
-//! hangs is reported as hung.
+//! hangs is reported as hung. It is also where the console looks, and where an operator's calls come in.
 
+mod ask;
+mod glimpses;
 mod http;
 mod metrics;
 
 use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use quayside_cluster::{Event, Message};
+use mio::Waker;
+use quayside_cluster::control::Proposal;
+use quayside_cluster::{Address, Event, Message};
 use quayside_wire::{Schedule, Time};
 use quayside_world::Tick;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-pub use self::http::ask_status;
+pub use self::ask::{Refused, ask, ask_status};
+pub use self::glimpses::Diary;
+use self::glimpses::Glimpses;
 use self::metrics::Metrics;
 use crate::{Launch, keys};
 
@@ -24,6 +31,7 @@ use crate::{Launch, keys};
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 /// How far back "lately" goes.
 const LATELY: Duration = Duration::from_secs(5);
+const MOST_CALLS_WAITING: usize = 16;
 const OWNING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +40,8 @@ pub struct Status {
     pub healthy: bool,
     /// It is healthy, has the venue's time, and has not been asked to leave.
     pub ready: bool,
+    /// It has been asked to hand its work over.
+    pub draining: bool,
     /// It leads its Raft group, or places the islands.
     pub leads: bool,
     /// The last that it sealed, stepped, announced or heard to be final, whichever is its job.
@@ -47,8 +57,19 @@ pub struct Status {
     pub cpu_s: f64,
 }
 
+/// What an operator asks of a part.
+#[derive(Clone, Debug)]
+pub(crate) enum Call {
+    /// Hand the work over, and stay.
+    Drain,
+    /// Hand the work over, and end.
+    Leave,
+    Propose(Proposal),
+}
+
 #[derive(Default)]
 struct Vitals {
+    glimpses: Glimpses,
     status: Status,
     turned: Option<(Instant, Option<Time>)>,
     schedule: Option<Schedule>,
@@ -57,16 +78,23 @@ struct Vitals {
     owned_at: Time,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Monitor {
+    me: Address,
+    calls: SyncSender<Call>,
+    waker: Arc<Waker>,
     vitals: Arc<Mutex<Vitals>>,
     pub metrics: Metrics,
 }
 
 impl Monitor {
-    /// Serves at the part's `monitor` address, if it has one.
-    pub fn open(Launch { config, me, .. }: &Launch) -> anyhow::Result<Monitor> {
-        let monitor = Monitor::default();
+    /// Serves at the part's `monitor` address, if it has one. Each call wakes the part's loop.
+    pub fn open(
+        Launch { config, me, .. }: &Launch,
+        waker: Arc<Waker>,
+    ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
+        let (calls, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
+        let monitor = Monitor { me: *me, calls, waker, vitals: Arc::default(), metrics: Metrics::default() };
         if let Some(address) = &config.post(*me)?.monitor {
             let listener = crate::mesh::listen_blocking(address, &format!("parts.{me}.monitor"))?;
             let (token, monitor) = (keys::operator_token(config)?, monitor.clone());
@@ -74,12 +102,15 @@ impl Monitor {
                 .name("monitor".into())
                 .spawn(move || http::serve(&listener, &token, &monitor))?;
         }
-        Ok(monitor)
+        Ok((monitor, called))
     }
 
     /// Lag is counted from the schedule, which comes to the part in the control group's notices.
     pub fn overhear(&self, message: &Message) {
         self.metrics.messages_received.inc();
+        if Glimpses::cares_for(self.me, message) {
+            self.vitals().glimpses.overhear(message);
+        }
         if let Message::Bulletin(bulletin) = message
             && let Some(notice) = &bulletin.notice
         {
@@ -94,7 +125,9 @@ impl Monitor {
         let mut vitals = self.vitals();
         vitals.turned = Some((Instant::now(), now));
         vitals.status.ready = now.is_some() && !draining;
+        vitals.status.draining = draining;
         for event in events {
+            vitals.glimpses.note(now.unwrap_or_default(), event);
             let lag = vitals.note(now.unwrap_or_default(), event);
             self.metrics.count(event, lag);
         }
@@ -102,6 +135,20 @@ impl Monitor {
 
     fn status(&self) -> Status {
         self.vitals().status()
+    }
+
+    fn diary(&self, after: Time) -> Diary {
+        let vitals = self.vitals();
+        Diary { status: vitals.status(), now: vitals.now(), events: vitals.glimpses.events_after(after) }
+    }
+
+    /// The part's loop takes this lock too, so `look` must only copy pointers.
+    fn glimpse<T>(&self, look: impl FnOnce(&Glimpses) -> T) -> T {
+        look(&self.vitals().glimpses)
+    }
+
+    fn pass_on(&self, call: Call) -> bool {
+        self.calls.try_send(call).is_ok() && self.waker.wake().is_ok()
     }
 
     fn vitals(&self) -> MutexGuard<'_, Vitals> {
@@ -134,9 +181,13 @@ impl Vitals {
         None
     }
 
+    fn now(&self) -> Time {
+        self.turned.map_or(Time::default(), |(turned, time)| time.unwrap_or_default() + turned.elapsed())
+    }
+
     fn status(&self) -> Status {
-        let Some((turned, time)) = self.turned else { return Status::default() };
-        let (healthy, now) = (turned.elapsed() < HUNG_AFTER, time.unwrap_or_default() + turned.elapsed());
+        let Some((turned, _)) = self.turned else { return Status::default() };
+        let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
         let awaited = self
             .schedule
             .zip(self.status.tick)

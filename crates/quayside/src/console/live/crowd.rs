@@ -1,0 +1,45 @@
+//! Follows the crowd: by the leading director's surveys, and an archive's checkpoints.
+
+use std::time::Duration;
+
+use quayside_cluster::message::Deposit;
+use quayside_server::Operator;
+
+use super::Pace;
+use crate::console::overview::Overview;
+
+const DEPOSITS_EVERY: Duration = Duration::from_millis(900);
+
+#[derive(Default)]
+pub struct Crowd {
+    pub surveyed: Pace,
+    pub overview: Overview,
+    pressed: Pace,
+    deposits: Vec<Deposit>,
+    /// Those that were of use last time. A dead one costs a time-out, and only once.
+    director: usize,
+    archive: usize,
+}
+
+impl Crowd {
+    /// If the leader cannot be had, the last picture stays.
+    pub fn survey(&mut self, operator: &Operator) {
+        let directors = Vec::from_iter(operator.config.layout.directors());
+        let asked = directors[self.director % directors.len()];
+        self.director = operator.notice_at(asked).map_or(self.director + 1, |notice| notice.director.index());
+        if directors.get(self.director) == Some(&asked)
+            && let Ok(surveys) = operator.surveys(asked)
+        {
+            self.overview = Overview::of_surveys(surveys);
+        }
+    }
+
+    pub fn press(&mut self, operator: &Operator) {
+        if self.pressed.is_due(DEPOSITS_EVERY) {
+            let archive = operator.config.layout.archives().cycle().nth(self.archive);
+            self.deposits = archive.and_then(|archive| operator.deposits(archive).ok()).unwrap_or_default();
+            self.archive += usize::from(self.deposits.is_empty());
+        }
+        self.overview.press(&self.deposits);
+    }
+}

@@ -1,0 +1,129 @@
+//! The console of a running cluster. It asks the parts only while a page is open, and no more often for
+//! many pages than for one.
+
+mod crowd;
+mod watch;
+
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use quayside_server::operator::Rebuild;
+use quayside_server::{Config, Misuse, Operator, misuse};
+use serde::Deserialize;
+use subtle::ConstantTimeEq;
+
+use self::crowd::Crowd;
+use self::watch::Watch;
+use super::{BOARD, CALL, OVERVIEW, bytes, failure};
+use crate::site::{Reply, Request, Route};
+
+/// Each a little under the page's own pace, so that one page is never given the same thing twice.
+const PARTS_EVERY: Duration = Duration::from_millis(900);
+const SURVEYS_EVERY: Duration = Duration::from_millis(150);
+
+pub struct Live {
+    operator: Mutex<Arc<Operator>>,
+    /// To whoever started the parts, if they may be killed.
+    kills: Option<SyncSender<Address>>,
+    watch: Mutex<Watch>,
+    crowd: Mutex<Crowd>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Call {
+    Drain(String),
+    Restart(String),
+    Kill(String),
+    Closed(bool),
+    Rebuild(Rebuild),
+}
+
+#[derive(Default)]
+pub struct Pace(Option<Instant>);
+
+impl Pace {
+    fn is_due(&mut self, every: Duration) -> bool {
+        self.0.take_if(|last| last.elapsed() >= every);
+        self.0.is_none() && self.0.replace(Instant::now()).is_none()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+impl Live {
+    pub fn new(operator: Operator, kills: Option<SyncSender<Address>>) -> Live {
+        Live {
+            operator: Mutex::new(operator.into()),
+            kills,
+            watch: Mutex::default(),
+            crowd: Mutex::default(),
+        }
+    }
+
+    fn operator(&self) -> Arc<Operator> {
+        lock(&self.operator).clone()
+    }
+
+    fn board(&self) -> anyhow::Result<Reply> {
+        let mut watch = lock(&self.watch);
+        if watch.asked.is_due(PARTS_EVERY) {
+            // Nodes and gates are added to the file during a show.
+            if let Ok(operator) = Config::load(&self.operator().config.path).map(Operator::new) {
+                *lock(&self.operator) = operator?.into();
+            }
+            watch.look(&self.operator());
+        }
+        Ok(Reply::json(&watch.board(&self.operator().config, self.kills.is_some())))
+    }
+
+    fn overview(&self, with_pressure: bool) -> Reply {
+        let (operator, mut crowd) = (self.operator(), lock(&self.crowd));
+        if crowd.surveyed.is_due(SURVEYS_EVERY) {
+            crowd.survey(&operator);
+        }
+        if with_pressure {
+            crowd.press(&operator);
+        }
+        bytes(crowd.overview.encode(false))
+    }
+
+    fn call(&self, request: &[u8]) -> anyhow::Result<Reply> {
+        let operator = self.operator();
+        let part = |name: String| name.parse().map_err(Misuse);
+        match serde_json::from_slice(request).map_err(|error| misuse!("that is no call: {error}"))? {
+            Call::Drain(name) => operator.drain(part(name)?)?,
+            Call::Restart(name) => operator.restart(part(name)?)?,
+            Call::Kill(name) => {
+                let kills = self.kills.as_ref().context(misuse!("only the demo's console can kill"))?;
+                kills.try_send(part(name)?)?;
+            }
+            Call::Closed(closed) => operator.set_doors(closed)?,
+            Call::Rebuild(change) => operator.rebuild(&change)?,
+        }
+        // The page asks at once, to show what it has done.
+        lock(&self.watch).asked = Pace::default();
+        Ok(Reply::json(&()))
+    }
+}
+
+impl Route for Live {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        let is_operator = bool::from(request.bearer.as_bytes().ct_eq(self.operator().token.as_bytes()));
+        let reply = match request.path.as_str() {
+            BOARD | OVERVIEW | CALL if !is_operator => {
+                Ok(Reply::refusal(401, "Give the operator's token, from the cluster's keys/operator.token."))
+            }
+            BOARD => self.board(),
+            OVERVIEW => Ok(self.overview(request.query == "pressure")),
+            CALL if request.is_post => self.call(&request.body),
+            _ => return None,
+        };
+        Some(reply.unwrap_or_else(failure))
+    }
+}

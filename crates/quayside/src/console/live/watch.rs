@@ -1,0 +1,123 @@
+//! Follows the parts' diaries and the notice.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quayside_cluster::Address;
+use quayside_cluster::control::Notice;
+use quayside_server::monitor::{Diary, Status};
+use quayside_server::{Config, Operator};
+use quayside_wire::Time;
+
+use super::Pace;
+use crate::console::board::{self, Board, FloorPlan, Health, Part, Source};
+use crate::console::chronicle::Chronicle;
+
+#[derive(Default)]
+pub struct Watch {
+    pub asked: Pace,
+    chronicle: Chronicle,
+    notice: Option<Arc<Notice>>,
+    now: Time,
+    parts: BTreeMap<Address, Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// None if it did not answer.
+    status: Option<Status>,
+    at: Time,
+    /// Its events up to this time are in the chronicle.
+    read: Time,
+    cores: Option<f64>,
+}
+
+impl Watch {
+    pub fn look(&mut self, operator: &Operator) {
+        let read = |part| self.parts.get(&part).map_or(Time::default(), |seen| seen.read);
+        let diaries = operator.ask_all(|part| operator.diary(part, read(part)).ok());
+        let clocks = diaries.values().flatten().map(|diary| diary.now);
+        self.now = clocks.fold(self.now, Time::max);
+        let answered =
+            operator.config.layout.directors().filter(|it| matches!(diaries.get(it), Some(Some(_))));
+        for notice in answered.filter_map(|director| operator.notice_at(director).ok()) {
+            self.post(notice);
+        }
+        self.parts.retain(|part, _| diaries.contains_key(part));
+        diaries.into_iter().for_each(|(part, diary)| self.read(part, diary));
+        self.chronicle.forget_before(self.chronicle.tick_at(self.now));
+    }
+
+    fn read(&mut self, part: Address, diary: Option<Diary>) {
+        let was = self.parts.get(&part).map(Seen::health);
+        let seen = self.parts.entry(part).or_default();
+        let before = seen.status.take();
+        if let Some(Diary { status, now, events }) = diary {
+            events.iter().for_each(|(at, event)| self.chronicle.hear(part, *at, event));
+            let cores = before.map(|before| (status.cpu_s - before.cpu_s) / now.since(seen.at).as_secs_f64());
+            let read = events.last().map_or(seen.read, |&(at, _)| at);
+            *seen = Seen { status: Some(status), at: now, read, cores: cores.filter(|&cores| cores >= 0.0) };
+        }
+        let news = match seen.health() {
+            health if was.is_none_or(|was| was == health) => return,
+            Health::Ready => "is ready",
+            Health::Draining => "is draining",
+            Health::Hung => "hangs",
+            Health::Down => "does not answer",
+            Health::Starting | Health::Unknown => return,
+        };
+        self.chronicle.report(self.now, format!("{part} {news}"));
+    }
+
+    fn post(&mut self, notice: Arc<Notice>) {
+        self.chronicle.keep_time_by(notice.schedule);
+        if let Some(old) = &self.notice {
+            if old.version >= notice.version {
+                return;
+            }
+            let doors = if notice.closed { "The doors are closed" } else { "The doors are open" };
+            let mut news = board::recastings(&old.cast, &notice.cast);
+            news.extend((old.closed != notice.closed).then(|| doors.into()));
+            news.extend((old.venue != notice.venue).then(|| board::REBUILT.into()));
+            news.into_iter().for_each(|news| self.chronicle.report(self.now, news));
+        }
+        self.notice = Some(notice);
+    }
+
+    pub fn board(&self, config: &Config, may_kill: bool) -> Board {
+        let notice = self.notice.as_deref();
+        let lags =
+            config.layout.directors().filter_map(|it| self.parts.get(&it)?.status.as_ref()?.worst_lag_ms);
+        let describe = |(&part, seen): (&Address, &Seen)| Part {
+            machine: config.parts.get(&part).map(|post| post.machine.0),
+            leads: seen.status.as_ref().is_some_and(|status| status.leads),
+            cores: seen.cores.filter(|_| seen.status.is_some()),
+            alarm: seen.status.as_ref().and_then(|status| status.alarm.clone()),
+            ..Part::new(part, seen.health())
+        };
+        Board {
+            source: Source::Live {
+                closed: notice.is_some_and(|notice| notice.closed),
+                overloaded: notice.is_some_and(|notice| notice.overloaded),
+                may_kill,
+                worst_lag_ms: lags.min_by(f64::total_cmp),
+            },
+            venue: FloorPlan::of(notice.map_or(&config.venue, |notice| &notice.venue)),
+            cast: notice.map(|notice| board::names(&notice.cast)).unwrap_or_default(),
+            parts: self.parts.iter().map(describe).collect(),
+            past: self.chronicle.past(self.chronicle.tick_at(self.now)),
+        }
+    }
+}
+
+impl Seen {
+    fn health(&self) -> Health {
+        match &self.status {
+            None => Health::Down,
+            Some(status) if !status.healthy => Health::Hung,
+            Some(status) if status.draining => Health::Draining,
+            Some(status) if status.ready => Health::Ready,
+            Some(_) => Health::Starting,
+        }
+    }
+}

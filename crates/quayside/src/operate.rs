@@ -1,0 +1,88 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quayside_cluster::Address;
+use quayside_server::operator::Rebuild;
+use quayside_server::{Config, Operator};
+use quayside_world::metres;
+
+/// Makes an operator's call on a running cluster, as the console does. It needs keys/operator.token.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  quayside operate --config show/cluster.toml drain sim-3
+  quayside operate --config show/cluster.toml close-doors
+  quayside operate --config show/cluster.toml add-barrier 80 30 120 30.5")]
+pub struct Options {
+    /// The cluster's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[command(subcommand)]
+    call: Call,
+}
+
+#[derive(clap::Subcommand)]
+enum Call {
+    /// Have a part hand its work over and stay idle, until it is restarted
+    Drain { part: Address },
+    /// Have a part hand its work over and end, for its supervisor to start it again
+    Restart { part: Address },
+    /// Refuse new joins. Those who are inside stay, and can reconnect
+    CloseDoors,
+    /// Let players in again
+    OpenDoors,
+    /// List the venue's blocks, with their numbers
+    Barriers,
+    /// Put up a new block
+    AddBarrier {
+        #[command(flatten)]
+        rect: Rect,
+        /// In metres [default: 1.2]
+        #[arg(long)]
+        height: Option<f64>,
+    },
+    /// Give a block another rectangle
+    MoveBarrier {
+        /// Its number, from `barriers`
+        block: usize,
+        #[command(flatten)]
+        rect: Rect,
+    },
+    /// Take a block away. Those after it move up a number
+    RemoveBarrier { block: usize },
+}
+
+#[derive(clap::Args)]
+struct Rect {
+    /// The south-west and north-east corners, in metres
+    #[arg(required = true, num_args = 4, value_names = ["X0", "Y0", "X1", "Y1"])]
+    corners: Vec<f64>,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let operator = Operator::new(Config::load(&self.config)?)?;
+        let rebuild = |change| operator.rebuild(&change).and_then(|()| list_blocks(&operator));
+        let report = match self.call {
+            Call::Drain { part } => operator.drain(part).map(|()| format!("{part} takes no more work.")),
+            Call::Restart { part } => operator.restart(part).map(|()| format!("{part} is leaving.")),
+            Call::CloseDoors => operator.set_doors(true).map(|()| "The doors are closed.".into()),
+            Call::OpenDoors => operator.set_doors(false).map(|()| "The doors are open.".into()),
+            Call::Barriers => list_blocks(&operator),
+            Call::AddBarrier { rect, height } => rebuild(Rebuild::Add { rect: rect.corners, height }),
+            Call::MoveBarrier { block, rect } => rebuild(Rebuild::Move { block, rect: rect.corners }),
+            Call::RemoveBarrier { block } => rebuild(Rebuild::Remove { block }),
+        };
+        println!("{}", report?);
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn list_blocks(operator: &Operator) -> anyhow::Result<String> {
+    let mut table = "block        x0        y0        x1        y1    height".to_owned();
+    for (number, block) in operator.notice()?.venue.blocks.iter().enumerate() {
+        let (min, max) = (block.rect.min, block.rect.max);
+        let cells = [min.x, min.y, max.x, max.y, block.height].map(|at| format!("{:10.2}", metres(at)));
+        table += &format!("\n{number:5}{}", cells.concat());
+    }
+    Ok(table)
+}

@@ -1,0 +1,77 @@
+//! Shows any tick of a history, by stepping on from where it is or from the nearest checkpoint.
+
+use quayside_cluster::control::LotId;
+use quayside_server::archive::{Entry, History};
+use quayside_world::{Body, BodyId, Digest, Tick, Touch, World};
+use rustc_hash::FxHashMap;
+
+use super::{ReplayError, step, world_at};
+
+pub struct Projector {
+    history: History,
+    landmarks: Vec<Tick>,
+    world: World,
+    lots: FxHashMap<BodyId, LotId>,
+    /// The rest of the segment in hand.
+    ahead: std::vec::IntoIter<Entry>,
+}
+
+/// One tick, when it is over.
+pub struct Still {
+    pub digest: Digest,
+    /// By id.
+    pub bodies: Vec<Body>,
+    /// Of each body.
+    pub lots: Vec<LotId>,
+    pub touches: Vec<Touch>,
+}
+
+impl Projector {
+    pub fn new(history: History) -> Result<Projector, ReplayError> {
+        Ok(Projector {
+            landmarks: history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect(),
+            world: world_at(&history, Tick::OPENING)?,
+            lots: FxHashMap::default(),
+            ahead: Default::default(),
+            history,
+        })
+    }
+
+    /// Who touches whom is found by the next step, so the history must hold the tick after this one.
+    pub fn show(&mut self, tick: Tick) -> Result<Still, ReplayError> {
+        let landmark = self.landmarks.iter().copied().rfind(|&landmark| landmark <= tick).unwrap_or_default();
+        if !(landmark..=tick).contains(&self.world.tick()) {
+            self.jump_to(landmark)?;
+        }
+        while self.world.tick() < tick {
+            self.step()?;
+        }
+        let (digest, bodies) = (self.world.digest(), self.world.bodies().to_vec());
+        let lots = bodies.iter().map(|body| self.lots.get(&body.id).copied().unwrap_or_default()).collect();
+        Ok(Still { digest, bodies, lots, touches: self.step()? })
+    }
+
+    fn jump_to(&mut self, landmark: Tick) -> Result<(), ReplayError> {
+        let lots = match landmark {
+            Tick::OPENING => Vec::new(),
+            _ => self.history.checkpoint(landmark)?.lots,
+        };
+        (self.world, self.ahead) = (world_at(&self.history, landmark)?, Default::default());
+        self.lots = lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(|body| (body.id, *lot))).collect();
+        Ok(())
+    }
+
+    fn step(&mut self) -> Result<Vec<Touch>, ReplayError> {
+        let tick = self.world.tick().next();
+        if self.ahead.len() == 0 {
+            self.ahead = self.history.segment(tick)?.entries.into_iter();
+        }
+        let entry = self.ahead.next().ok_or(ReplayError::Gap(tick))?;
+        for handoff in &entry.orders.handoffs {
+            self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
+        }
+        self.lots.extend(entry.orders.joins.iter().map(|join| (join.body, join.lot)));
+        entry.orders.leaves.iter().for_each(|(body, _)| _ = self.lots.remove(body));
+        step(&mut self.world, &entry, None)
+    }
+}

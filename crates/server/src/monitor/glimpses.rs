@@ -1,0 +1,84 @@
+//! What a part keeps for the console, out of what passes through it anyway. Nothing is sent for the
+//! console's sake, and the crowd is held by reference: the part's loop pays for a pointer, not for a copy.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_cluster::control::{LotId, Notice};
+use quayside_cluster::message::{Deposit, Survey};
+use quayside_cluster::{Address, Event, Message};
+use quayside_wire::Time;
+use quayside_world::{TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::Status;
+
+const EVENTS_LAST: Duration = Duration::from_secs(15);
+const MOST_EVENTS: usize = 4096;
+
+/// How a part is, and what it has told since it was last asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Diary {
+    pub status: Status,
+    /// All times are by the venue's clock.
+    pub now: Time,
+    pub events: Vec<(Time, Event)>,
+}
+
+#[derive(Default)]
+pub(super) struct Glimpses {
+    pub notice: Option<Arc<Notice>>,
+    events: VecDeque<(Time, Event)>,
+    /// Each lot's latest. Only the leading director gets surveys, and only archives get every deposit.
+    surveys: BTreeMap<LotId, Survey>,
+    deposits: BTreeMap<LotId, Deposit>,
+}
+
+impl Glimpses {
+    pub fn cares_for(me: Address, message: &Message) -> bool {
+        match message {
+            Message::Bulletin(bulletin) => bulletin.notice.is_some(),
+            Message::Survey(_) => true,
+            Message::Deposit(_) => matches!(me, Address::Archive(_)),
+            _ => false,
+        }
+    }
+
+    pub fn overhear(&mut self, message: &Message) {
+        match message {
+            Message::Bulletin(bulletin) => {
+                let notices = self.notice.take().into_iter().chain(bulletin.notice.clone());
+                self.notice = notices.max_by_key(|notice| notice.version);
+            }
+            Message::Survey(survey) => _ = self.surveys.insert(survey.lot, survey.clone()),
+            Message::Deposit(deposit) => _ = self.deposits.insert(deposit.lot, deposit.clone()),
+            _ => {}
+        }
+    }
+
+    pub fn note(&mut self, now: Time, event: &Event) {
+        while self.events.pop_front_if(|(at, _)| now.since(*at) > EVENTS_LAST).is_some() {}
+        if self.events.len() == MOST_EVENTS {
+            self.events.pop_front();
+        }
+        self.events.push_back((now, event.clone()));
+    }
+
+    pub fn events_after(&self, time: Time) -> Vec<(Time, Event)> {
+        self.events.range(self.events.partition_point(|&(at, _)| at <= time)..).cloned().collect()
+    }
+
+    pub fn surveys(&self) -> Vec<Survey> {
+        self.surveys.values().filter(|survey| self.is_fresh(survey.tick)).cloned().collect()
+    }
+
+    pub fn deposits(&self) -> Vec<Deposit> {
+        self.deposits.values().filter(|deposit| self.is_fresh(deposit.tick)).cloned().collect()
+    }
+
+    /// A lot that has been emptied just stops telling. One that is changing owners is silent for less.
+    fn is_fresh(&self, tick: Tick) -> bool {
+        self.notice.as_ref().is_some_and(|notice| tick + TICKS_PER_SECOND >= notice.kept.tick)
+    }
+}

@@ -1,0 +1,187 @@
+//! What an operator can see of a running cluster, and do to it. It all goes through the parts' monitors, so
+//! it takes the configuration file and the operator's token, and no place among the parts.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use quayside_cluster::Address;
+use quayside_cluster::control::Notice;
+use quayside_cluster::message::{Deposit, Survey};
+use quayside_wire::Time;
+use quayside_world::{Block, Venue, units};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::config::venue_to_toml;
+use crate::monitor::{Diary, Refused, Status, ask, ask_status};
+use crate::{Config, Misuse, keys, misuse};
+
+/// A dead machine takes a time-out to find, so many parts are asked at once.
+const ASKERS: usize = 16;
+const SETTLES_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const USUAL_HEIGHT_M: f64 = 1.2;
+
+#[derive(Clone)]
+pub struct Operator {
+    pub config: Config,
+    pub token: String,
+}
+
+/// A change to the venue's blocks, in metres. They are numbered from 0.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rebuild {
+    Add { rect: Vec<f64>, height: Option<f64> },
+    Move { block: usize, rect: Vec<f64> },
+    Remove { block: usize },
+}
+
+impl Operator {
+    pub fn new(config: Config) -> anyhow::Result<Operator> {
+        Ok(Operator { token: keys::operator_token(&config)?, config })
+    }
+
+    /// Puts a question to each part that has a monitor.
+    pub fn ask_all<T: Send>(&self, question: impl Fn(Address) -> T + Sync) -> BTreeMap<Address, T> {
+        let monitored = self.config.parts.iter().filter(|(_, post)| post.monitor.is_some());
+        let parts = Vec::from_iter(monitored.map(|(&part, _)| part));
+        let ask = |share: &[Address]| Vec::from_iter(share.iter().map(|&part| (part, question(part))));
+        thread::scope(|scope| {
+            let shares = parts.chunks(parts.len().div_ceil(ASKERS).max(1));
+            let askers = Vec::from_iter(shares.map(|share| scope.spawn(|| ask(share))));
+            askers.into_iter().flat_map(|asker| asker.join().expect("asking does not panic")).collect()
+        })
+    }
+
+    pub fn status(&self, part: Address) -> anyhow::Result<Status> {
+        ask_status(self.monitor(part)?, &self.token)
+    }
+
+    pub fn diary(&self, part: Address, after: Time) -> anyhow::Result<Diary> {
+        self.get(part, &format!("/diary?after={}", after.0))
+    }
+
+    /// Only the leading director has any.
+    pub fn surveys(&self, director: Address) -> anyhow::Result<Vec<Survey>> {
+        self.get(director, "/surveys")
+    }
+
+    pub fn deposits(&self, archive: Address) -> anyhow::Result<Vec<Deposit>> {
+        self.get(archive, "/deposits")
+    }
+
+    pub fn notice_at(&self, part: Address) -> anyhow::Result<Arc<Notice>> {
+        self.get::<Option<_>>(part, "/notice")?.context("the venue has not opened yet")
+    }
+
+    pub fn notice(&self) -> anyhow::Result<Arc<Notice>> {
+        Ok(self.best_informed()?.1)
+    }
+
+    /// Returns once the log holds it. Those who are inside stay, and can still reconnect.
+    pub fn set_doors(&self, closed: bool) -> anyhow::Result<()> {
+        let path = if closed { "/doors/close" } else { "/doors/open" };
+        self.propose(path, "", |notice| notice.closed == closed)
+    }
+
+    /// Returns once the log holds it.
+    pub fn rebuild(&self, change: &Rebuild) -> anyhow::Result<()> {
+        let venue = change.applied_to(&self.notice()?.venue).map_err(Misuse)?;
+        self.propose("/venue", &venue_to_toml(&venue), |notice| *notice.venue == venue)
+    }
+
+    /// The part hands its work over, and then idles. If it ended, whatever supervises it would start it again,
+    /// and it would get its work back. Returns once a sim node is out of the cast, or a leader is none.
+    pub fn drain(&self, part: Address) -> anyhow::Result<()> {
+        self.monitor(part)?;
+        let stands_in = |other| match (part, other) {
+            (Address::Log(group, _), Address::Log(theirs, _)) => group == theirs,
+            _ => discriminant(&part) == discriminant(&other),
+        };
+        let can_take_over = |other| stands_in(other) && self.status(other).is_ok_and(|status| status.ready);
+        if !self.ask_all(|other| other != part && can_take_over(other)).into_values().any(|can| can) {
+            bail!("no other part is ready to take over from {part}; start or restart one first");
+        }
+        self.post(part, "/drain", "")?;
+        settle(&format!("{part} is draining, but nobody has taken its work yet"), || match part {
+            Address::Sim(node) => Ok(self.notice()?.cast.lots().all(|(_, role)| !role.has(node))),
+            _ => self.status(part).map(|status| status.draining && !status.leads),
+        })
+    }
+
+    /// Like SIGTERM. Whatever supervises the part starts it again, which is also how a drain is ended.
+    pub fn restart(&self, part: Address) -> anyhow::Result<()> {
+        self.post(part, "/leave", "")
+    }
+
+    /// Only the notice tells whether a proposal was taken, and making one twice is safe.
+    fn propose(&self, path: &str, body: &str, holds: impl Fn(&Notice) -> bool) -> anyhow::Result<()> {
+        settle("the log has not confirmed the change, though it still may", || {
+            let (director, notice) = self.best_informed()?;
+            if !holds(&notice) {
+                self.post(director, path, body)?;
+            }
+            Ok(holds(&notice))
+        })
+    }
+
+    /// A director that is cut off has an old notice.
+    fn best_informed(&self) -> anyhow::Result<(Address, Arc<Notice>)> {
+        let answers = self.config.layout.directors().map(|part| anyhow::Ok((part, self.notice_at(part)?)));
+        let best = answers.max_by_key(|answer| answer.as_ref().ok().map(|(_, notice)| notice.version));
+        best.expect("a layout has a director").context("no director tells how things stand")
+    }
+
+    fn get<T: DeserializeOwned>(&self, part: Address, path: &str) -> anyhow::Result<T> {
+        let bytes = ask(self.monitor(part)?, &self.token, &format!("GET {path}"), "")?;
+        postcard::from_bytes(&bytes).context("its answer cannot be read; run the same build as the cluster")
+    }
+
+    fn post(&self, part: Address, path: &str, body: &str) -> anyhow::Result<()> {
+        let answer = ask(self.monitor(part)?, &self.token, &format!("POST {path}"), body);
+        answer.map(drop).with_context(|| format!("{part} did not take the call"))
+    }
+
+    fn monitor(&self, part: Address) -> Result<&str, Misuse> {
+        let missing = || misuse!("parts.{part} has no `monitor` address; give it one, and restart it");
+        self.config.post(part)?.monitor.as_deref().ok_or_else(missing)
+    }
+}
+
+/// Tries until it is done. A part that does not answer may be back in a moment; one that refuses will again.
+fn settle(otherwise: &str, mut is_done: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {
+    let began = Instant::now();
+    loop {
+        let is_late = began.elapsed() > SETTLES_WITHIN;
+        match is_done() {
+            Ok(true) => return Ok(()),
+            Err(error) if is_late || error.is::<Refused>() || error.is::<Misuse>() => return Err(error),
+            _ if is_late => bail!("{otherwise}; see `quayside status`"),
+            _ => thread::sleep(LOOK_EVERY),
+        }
+    }
+}
+
+impl Rebuild {
+    fn applied_to(&self, old: &Venue) -> Result<Venue, String> {
+        let mut venue = old.clone();
+        let known = |block: usize| match old.blocks.len() {
+            count if block < count => Ok(block),
+            count => Err(format!("there is no block {block}: the venue has {count}, numbered from 0")),
+        };
+        match self {
+            Rebuild::Add { rect, height } => {
+                let height = units(height.unwrap_or(USUAL_HEIGHT_M));
+                venue.blocks.push(Block { rect: old.rect(rect)?, height });
+            }
+            Rebuild::Move { block, rect } => venue.blocks[known(*block)?].rect = old.rect(rect)?,
+            Rebuild::Remove { block } => _ = venue.blocks.remove(known(*block)?),
+        }
+        Venue::from_toml("", &venue_to_toml(&venue)).map_err(|error| error.problem)
+    }
+}

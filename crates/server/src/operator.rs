@@ -1,7 +1,7 @@
 //! What an operator can see of a running cluster, and do to it. It all goes through the parts' monitors, so
 //! it takes the configuration file and the operator's token, and no place among the parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::thread;
@@ -98,14 +98,18 @@ impl Operator {
     /// The part hands its work over, and then idles. If it ended, whatever supervises it would start it again,
     /// and it would get its work back. Returns once a sim node is out of the cast, or a leader is none.
     pub fn drain(&self, part: Address) -> anyhow::Result<()> {
-        self.monitor(part)?;
         let stands_in = |other| match (part, other) {
             (Address::Log(group, _), Address::Log(theirs, _)) => group == theirs,
             _ => discriminant(&part) == discriminant(&other),
         };
+        self.status(part).with_context(|| format!("{part} did not take the call"))?;
         let can_take_over = |other| stands_in(other) && self.status(other).is_ok_and(|status| status.ready);
-        if !self.ask_all(|other| other != part && can_take_over(other)).into_values().any(|can| can) {
-            bail!("no other part is ready to take over from {part}; start or restart one first");
+        let others = self.ask_all(|other| other != part && can_take_over(other));
+        let ready = others.into_iter().filter(|&(_, can)| can).map(|(other, _)| other);
+        let machines = BTreeSet::from_iter(ready.map(|other| self.config.parts[&other].machine));
+        // Every lot needs an owner, and an understudy on another machine.
+        if machines.len() < if matches!(part, Address::Sim(_)) { 2 } else { 1 } {
+            bail!("too few other parts are ready to take over from {part}; add or restart one first");
         }
         self.post(part, "/drain", "")?;
         settle(&format!("{part} is draining, but nobody has taken its work yet"), || match part {

@@ -3,6 +3,7 @@
 
 mod cues;
 mod faults;
+mod operator;
 mod players;
 mod up;
 mod usage;

@@ -12,9 +12,13 @@ use quayside_world::{BodyId, Intent};
 use crate::up::{Up, act, final_state};
 use crate::{PATIENCE, take_turn};
 
-fn with_venue(story: impl AsyncFnOnce(&Up)) {
+pub fn with_venue(story: impl AsyncFnOnce(&Up)) {
+    with_nodes(2, story);
+}
+
+pub fn with_nodes(nodes: usize, story: impl AsyncFnOnce(&Up)) {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
-    let up = Up::start(folder.path(), 2);
+    let up = Up::start(folder.path(), nodes);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(PATIENCE, story(&up)).await }).unwrap();
     up.stop(Signal::INT);

@@ -2,7 +2,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use quayside_client::{Client, Update};
+use quayside_client::{Client, Error, Update};
 use quayside_server::launcher::{Child, Home, Signal};
 use quayside_server::monitor::ask_status;
 use quayside_server::{Config, gate, keys, process};
@@ -34,16 +34,19 @@ impl Up {
         Up { process, config: Config::load(&home.config()).unwrap() }
     }
 
-    async fn join(&self) -> (Client, BodyId) {
-        let ticket =
-            quayside(self.config.path.parent().unwrap(), "ticket --config cluster.toml --player 7").stdout;
+    pub async fn join(&self) -> (Client, BodyId) {
+        self.join_as(7).await.unwrap()
+    }
+
+    pub async fn join_as(&self, player: u64) -> Result<(Client, BodyId), Error> {
+        let line = format!("ticket --config cluster.toml --player {player}");
+        let ticket = quayside(self.config.path.parent().unwrap(), &line).stdout;
         let ticket = String::from_utf8(ticket).unwrap();
         let gates = Vec::from_iter(self.config.gates().map(|(_, address)| address));
-        let mut client =
-            Client::join(&gates, &gate::trust(&self.config).unwrap(), ticket.trim()).await.unwrap();
+        let mut client = Client::join(&gates, &gate::trust(&self.config).unwrap(), ticket.trim()).await?;
         loop {
-            if let Update::Connected { body, .. } = client.next().await.unwrap() {
-                return (client, body);
+            if let Update::Connected { body, .. } = client.next().await? {
+                return Ok((client, body));
             }
         }
     }

@@ -8,13 +8,13 @@ mod glimpses;
 mod http;
 mod metrics;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use mio::Waker;
-use quayside_cluster::control::Proposal;
+use quayside_cluster::control::{LotId, Proposal};
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::{Schedule, Time};
 use quayside_world::Tick;
@@ -75,7 +75,8 @@ struct Vitals {
     schedule: Option<Schedule>,
     /// When each recent tick became final, and its lag.
     lags: VecDeque<(Time, Duration)>,
-    owned_at: Time,
+    /// Each lot's bodies, and when it was last stepped as its owner.
+    owned: BTreeMap<LotId, (u32, Time)>,
 }
 
 #[derive(Clone)]
@@ -162,11 +163,9 @@ impl Vitals {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
             Event::Sealed { tick, .. } => self.status.tick = Some(tick),
-            Event::Stepped { tick, bodies, owner, .. } => {
+            Event::Stepped { tick, lot, bodies, owner, .. } => {
                 self.status.tick = Some(tick);
-                if owner {
-                    (self.status.bodies, self.owned_at) = (bodies, now);
-                }
+                self.owned.insert(lot, (if owner { bodies } else { 0 }, now));
             }
             Event::Alarm { ref what, .. } => self.status.alarm = Some(what.clone()),
             Event::Announced { tick, .. } | Event::HeardFinal { tick, .. } => {
@@ -194,6 +193,7 @@ impl Vitals {
             .map(|(schedule, tick)| now.since(schedule.start_of(tick + 1)));
         let worst =
             self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
+        let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
         Status {
             healthy,
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
@@ -201,7 +201,7 @@ impl Vitals {
                 .as_secs_f64(),
             ready: healthy && self.status.ready,
             worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
-            bodies: if now.since(self.owned_at) < OWNING_LASTS { self.status.bodies } else { 0 },
+            bodies: owned.map(|(bodies, _)| bodies).sum(),
             ..self.status.clone()
         }
     }

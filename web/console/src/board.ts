@@ -1,0 +1,55 @@
+// The shapes of crates/quayside/src/console/{board,chronicle}.rs.
+
+export const TICKS_PER_SECOND = 30;
+export const WINDOW_MS = 300;
+export const FINAL_WITHIN_MS = 400;
+
+/** West, south, east and north, in metres. */
+export type Rect = [number, number, number, number];
+
+export interface Board {
+  source: Live | { kind: "recording"; last: number };
+  venue: FloorPlan;
+  /** By lot: its owner, and then its understudies. */
+  cast: string[][];
+  parts: Part[];
+  past: Past;
+}
+
+export interface Live {
+  kind: "live";
+  closed: boolean;
+  overloaded: boolean;
+  mayKill: boolean;
+  worstLagMs: number | null;
+}
+
+export interface FloorPlan {
+  size: [number, number];
+  zones: Record<string, Rect>;
+  blocks: Rect[];
+}
+
+export interface Part {
+  name: string;
+  machine: number | null;
+  health: "ready" | "starting" | "draining" | "hung" | "down" | "unknown";
+  leads: boolean;
+  cores: number | null;
+  alarm: string | null;
+}
+
+export interface Past {
+  first: number;
+  stages: (number | null)[][];
+  rollback: number[];
+  handoffs: number[];
+  verdicts: [number, { accepted: number; late: number; unfit: number; turned_away: number }][];
+  news: [number, string][];
+}
+
+export type Rebuild =
+  { add: { rect: Rect } } | { move: { block: number; rect: Rect } } | { remove: { block: number } };
+
+export type Call =
+  { drain: string } | { restart: string } | { kill: string } | { closed: boolean } | { rebuild: Rebuild };

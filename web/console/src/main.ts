@@ -1,0 +1,44 @@
+import { fetchBoard, fetchOverview } from "./api";
+import { TICKS_PER_SECOND } from "./board";
+import { Playhead } from "./playhead";
+import { pronounce, Screen } from "./screen";
+
+const BOARD_EVERY_MS = 1000;
+/** As often as lots are surveyed. */
+const CROWD_EVERY_MS = 200;
+const REPLAY_EVERY_MS = 66;
+
+const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+const complain = (error: Error) => pronounce(["bad", error.message]);
+
+/** One request at a time, and none from a page that nobody can see. */
+async function repeat(everyMs: number, work: () => Promise<void>): Promise<never> {
+  for (;;) await Promise.all([sleep(everyMs), document.hidden || work().catch(complain)]);
+}
+
+function followLive(screen: Screen) {
+  void repeat(BOARD_EVERY_MS, async () => screen.showBoard(await fetchBoard()));
+  void repeat(CROWD_EVERY_MS, async () => {
+    screen.showCrowd(await fetchOverview(screen.map.colouring === "pressure" ? "pressure" : ""));
+  });
+}
+
+function playRecording(screen: Screen, playhead: Playhead) {
+  let [crowdTick, boardTick] = [0, 0];
+  void repeat(REPLAY_EVERY_MS, async () => {
+    const tick = playhead.advance();
+    const isStill = tick === crowdTick;
+    if (!isStill) screen.showCrowd(await fetchOverview(`tick=${tick}`));
+    crowdTick = tick;
+    if (Math.abs(tick - boardTick) >= (isStill ? 1 : TICKS_PER_SECOND / 5)) {
+      screen.showBoard(await fetchBoard(`tick=${tick}`));
+      boardTick = tick;
+    }
+  });
+}
+
+fetchBoard().then((board) => {
+  const screen = new Screen(board);
+  if (board.source.kind === "live") followLive(screen);
+  else playRecording(screen, new Playhead(board.source.last));
+}, complain);

@@ -1,0 +1,78 @@
+import { call } from "./api";
+import { type Board, FINAL_WITHIN_MS, type Live, TICKS_PER_SECOND } from "./board";
+import { showCharts, worstLag } from "./charts";
+import { byId, clock, count, make, write } from "./dom";
+import { VenueMap } from "./map";
+import { NOBODY, type Overview } from "./overview";
+import { Parts } from "./parts";
+
+type Verdict = [tone: "good" | "warn" | "bad" | "plain", words: string];
+
+/** As far back as the parts' own `worst_lag_ms` goes. */
+const LATELY_TICKS = 5 * TICKS_PER_SECOND;
+
+/** The whole page. It does not know where its boards and overviews come from. */
+export class Screen {
+  readonly map: VenueMap;
+  private readonly parts = new Parts((node) => this.map.light(node));
+  private overview = NOBODY;
+
+  constructor(private board: Board) {
+    document.body.dataset.source = board.source.kind;
+    this.map = new VenueMap(board);
+    this.showBoard(board);
+  }
+
+  showBoard(board: Board) {
+    this.board = board;
+    this.map.showBoard(board);
+    this.parts.show(board, this.map.lots);
+    showCharts(board.past);
+    const news = board.past.news.map(([tick, words]) => make("li", make("time", clock(tick)), words));
+    byId("news").replaceChildren(...news);
+    if (board.source.kind === "live") offerDoors(board.source.closed);
+    pronounce(judge(board, this.overview));
+  }
+
+  showCrowd(overview: Overview) {
+    const [wasEmpty, { ids, sizes, cuts, tick }] = [this.map.lots.size === 0, overview];
+    this.overview = overview;
+    this.map.showCrowd(overview);
+    if (wasEmpty) this.parts.show(this.board, this.map.lots);
+    const islands = sizes.filter((size) => size > 1);
+    write("bodies", count(ids.length));
+    write("islands", count(islands.length));
+    write("largest", count(islands.reduce((a, b) => Math.max(a, b), 0)));
+    write("cuts", count(cuts.length / 2));
+    write("tick", tick ? count(tick) : "–");
+  }
+}
+
+export function pronounce([tone, words]: Verdict) {
+  byId("verdict").dataset.tone = tone;
+  write("verdict", words);
+}
+
+function offerDoors(closed: boolean) {
+  const done = closed ? "The doors are open." : "The doors are closed. Those inside can stay.";
+  write("doors", closed ? "Open the doors" : "Close the doors");
+  byId("doors").onclick = () => call({ closed: !closed }, done);
+}
+
+function judge(board: Board, overview: Overview): Verdict {
+  if (board.source.kind === "live") return judgeLive(board, board.source);
+  return overview.differs ? ["bad", "This replay differs from the log's digest"] : ["plain", "Recording"];
+}
+
+function judgeLive({ parts, past }: Board, { worstLagMs, overloaded, closed }: Live): Verdict {
+  const alarmed = parts.find((part) => part.alarm);
+  if (alarmed) return ["bad", `Alarm from ${alarmed.name}: ${alarmed.alarm}`];
+  if (parts.every((part) => part.health === "down"))
+    return ["bad", "No part answers. Is the cluster running?"];
+  if (worstLagMs === null) return ["warn", "No tick is final yet"];
+  // The directors count a tick that is still awaited. The stages count the gates too.
+  const lag = Math.ceil(Math.max(worstLagMs, worstLag(past.stages.slice(-LATELY_TICKS)) ?? 0));
+  const notes = `${overloaded ? " · overloaded" : ""}${closed ? " · doors closed" : ""}`;
+  if (lag > FINAL_WITHIN_MS) return ["bad", `Late · worst of the last 5 s: ${count(lag)} ms${notes}`];
+  return [notes ? "warn" : "good", `On time · worst of the last 5 s: ${lag} ms${notes}`];
+}

@@ -32,7 +32,7 @@ pub use groups::Groups;
 pub use halo::halo;
 pub use ids::{BodyId, TICKS_PER_SECOND, Tick};
 pub use input::{Input, InputNumber, Intent, Stance};
-pub use islands::{Churn, Island, Islands, Wholeness};
+pub use islands::{Churn, Count, Island, Islands, Wholeness};
 pub use piece::Piece;
 pub use solver::{HALO_DEPTH, REACH, Solver, Touch, may_touch, passed_through};
 pub use space::{Axis, Bounds, Place, UNITS_PER_METRE, metres, units};

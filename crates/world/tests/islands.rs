@@ -1,6 +1,6 @@
 //! Islands, and how they are followed from tick to tick.
 
-use quayside_world::{Body, BodyId, Churn, Island, Islands, Place, Tick, Touch, Wholeness};
+use quayside_world::{Body, BodyId, Churn, Count, Island, Islands, Place, Tick, Touch, Wholeness};
 
 /// Each chain is of ids that touch one after another. Bodies are given in another order in each tick.
 fn observe(islands: &mut Islands, tick: u64, chains: &[&[u32]]) -> Churn {
@@ -50,10 +50,11 @@ fn only_islands_that_fit_and_have_lasted_a_second_count_toward_wholeness() {
     let wholeness = |islands: &Islands| islands.wholeness(3, |id| id.0 / 2);
     observe(&mut islands, 1, &[&[0, 1], &[2, 3], &[5, 6, 7, 8]]);
     observe(&mut islands, 30, &[&[0, 1], &[2, 3], &[5, 6, 7, 8]]);
-    assert_eq!(wholeness(&islands).share(), None);
+    assert_eq!(wholeness(&islands).by_heir.share(), None);
 
     observe(&mut islands, 31, &[&[0, 1], &[2, 3, 4], &[5, 6, 7, 8]]);
-    let expected = Wholeness { counted: 5, whole: 2, counted_by_heir: 5, whole_by_heir: 2, most_pieces: 3 };
+    let (by_all, by_most) = (Count { counted: 2, whole: 2 }, Count { counted: 5, whole: 2 });
+    let expected = Wholeness { by_all, by_most, by_heir: by_most, most_pieces: 3 };
     assert_eq!(wholeness(&islands), expected);
 }
 
@@ -63,5 +64,5 @@ fn an_island_that_has_just_doubled_is_old_only_as_an_heir() {
     observe(&mut islands, 1, &[&[0, 1]]);
     observe(&mut islands, 31, &[&[0, 1, 2, 3]]);
     let wholeness = islands.wholeness(4, |id| id.0 / 2);
-    assert_eq!((wholeness.share(), wholeness.share_by_heir()), (None, Some(0.0)));
+    assert_eq!((wholeness.by_most.share(), wholeness.by_heir.share()), (None, Some(0.0)));
 }

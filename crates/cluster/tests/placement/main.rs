@@ -30,8 +30,10 @@ fn peopled(trial: &Trial) -> usize {
 #[test]
 fn islands_stay_whole_through_churn_for_far_fewer_handoffs_than_merges() {
     let figures = played("churn", 12);
-    assert!(figures.per_second(figures.merges) > 500.0 && figures.wholeness.counted / figures.ticks > 500);
-    assert!(figures.wholeness.share() >= Some(0.95), "{:?}", figures.wholeness);
+    assert!(
+        figures.per_second(figures.merges) > 500.0 && figures.wholeness.by_heir.counted / figures.ticks > 500
+    );
+    assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{:?}", figures.wholeness);
     assert!(figures.handoffs * 2 < figures.merges as usize, "{} handoffs", figures.handoffs);
     assert!(quantile(figures.imbalances, 0.5) < 1.35);
 }

@@ -63,6 +63,7 @@ pub fn all() -> Vec<Show> {
         show("churn", 12, &[(3000, [60.0, 80.0, 140.0, 130.0], churn)]),
         show("club", 8, &[(1200, [90.0, 10.0, 110.0, 25.0], pit), (800, BACK, back)]),
         show("crush", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], pit)]),
+        show("gig", 12, &[(3000, [85.0, 10.0, 115.0, 40.0], gig)]),
         show("mosh", 8, &[(2500, FLOOR, |_, _, _| mosh(FLOOR))]),
         show("throng", 16, &[(9000, PIT, |_, _, _| wander(PIT))]),
         show("standing", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], |n, at, _| sway(n, at))]),
@@ -99,6 +100,16 @@ fn pit(n: usize, at: Place, second: u64) -> Role {
         _ => Movement::Press { to },
     };
     Role { movement, jumps_a_minute, shoves_a_minute }
+}
+
+/// Presses, while a fifth mosh at the back and others jump.
+fn gig(n: usize, _: Place, second: u64) -> Role {
+    let press = Role::from(Movement::Press { to: Place::from_metres(100.0, 10.0) });
+    match n % 10 {
+        0..2 if second >= 3 => mosh([92.0, 28.0, 108.0, 40.0]),
+        2..5 if second >= 3 => Role { jumps_a_minute: 128, ..press },
+        _ => press,
+    }
 }
 
 fn back(n: usize, _: Place, second: u64) -> Role {

@@ -8,7 +8,7 @@ mod wholeness;
 use std::cmp::Reverse;
 
 use crate::{Body, BodyId, Groups, Tick, Touch};
-pub use wholeness::Wholeness;
+pub use wholeness::{Count, Wholeness};
 
 /// Two or more bodies in contact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rehearses a scenario over many machines. See docs/many-machines.md.
+"""Rehearses a scenario over many machines. See docs/running.md.
 
   arrange   once, anywhere: writes the show's folder, to be copied to every machine
   play      on every machine: runs its parts, and the bots of its gates, and then offers its record over HTTP

@@ -10,12 +10,13 @@ const BODY_RADIUS = 0.17;
 
 interface Story {
   wishes: Record<number, Wish>;
+  neighbours?: Place[];
   /** The venue's say in where the body is, given where its legs would have it. */
   crowd?(tick: number, x: number): number;
 }
 
 /** Draws two pictures a tick, for 6 s, against a venue that knows only the inputs that have reached it. */
-function drawn({ wishes, crowd = (_, x) => x }: Story): Place[] {
+function drawn({ wishes, neighbours = [], crowd = (_, x) => x }: Story): Place[] {
   const [prediction, steps, places] = [new Prediction(), [] as Step[], [] as Place[]];
   const figure = (tick: number, known: Step[]) => {
     const { x, y, z } = placeAt(standing(0), known, tick);
@@ -24,8 +25,8 @@ function drawn({ wishes, crowd = (_, x) => x }: Story): Place[] {
   for (let now = START; now < START + 180; now++) {
     const [tick, wish] = [now - DELAY_TICKS, wishes[now - START]];
     const known = steps.filter((step) => step.tick + DELAY_TICKS <= tick);
-    prediction.onProvisional({ tick, lastInput: known.length, figure: figure(tick, known) });
-    prediction.onFinal(tick - 11, figure(tick - 11, steps));
+    prediction.onProvisional({ tick, lastInput: known.length, figure: figure(tick, known), neighbours });
+
     if (wish) {
       const input = { number: steps.length + 1, tick: now, intent: intentOf(wish) };
       steps.push({ ...input, wish: wishOf(input.intent) });
@@ -54,6 +55,8 @@ test("a correction of half a metre is spread over many pictures, and is made in 
 });
 
 test("someone who walks into a crowd that does not give is not drawn far inside it", () => {
-  const places = drawn({ wishes: { 0: { pace: 1.6 } }, crowd: () => 0 });
+  const grid = [-3, -2, -1, 0, 1, 2, 3].map((nth) => 0.38 * nth);
+  const neighbours = grid.flatMap((x) => grid.map((y) => ({ x, y, z: 0 }))).filter(({ x, y }) => x || y);
+  const places = drawn({ wishes: { 0: { pace: 1.6 } }, neighbours, crowd: () => 0 });
   expect(places.at(-1)!.x).toBeLessThan(BODY_RADIUS);
 });

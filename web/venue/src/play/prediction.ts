@@ -9,8 +9,9 @@ const TOO_FAR = 4;
 const KEPT_TICKS = 60;
 /** With no word from the venue for this long, the body stops rather than walks off alone. */
 const MOST_TICKS_AHEAD = 36;
-/** Even in a crush a step shows at once, if only as a lean. */
-const LEAST_FREEDOM = 0.15;
+/** A neighbour counts as 1 at no distance, and as 0 from this one on. This many of them halve a step. */
+const IN_THE_WAY_WITHIN = 1.5;
+const CROWDING_THAT_HALVES = 3;
 const JUMP_SHOWN_TICKS = 20;
 
 export interface Place {
@@ -23,6 +24,7 @@ interface Sighting {
   tick: number;
   lastInput: number;
   figure: Figure;
+  neighbours: Place[];
 }
 
 /**
@@ -36,8 +38,8 @@ export class Prediction {
   #legs: Legs | undefined;
   #steps: Step[] = [];
   #seen: Sighting | undefined;
-  #final: { tick: number; figure: Figure } | undefined;
-  /** The share of what legs would do on empty ground that the crowd has lately let them do. */
+
+  /** The share of what legs would do on empty ground that the crowd around will let them do. */
   #freedom = 1;
   /** A far player's inputs are stamped this many ticks ahead, so their body is drawn as far ahead. */
   #lead = 0;
@@ -61,29 +63,16 @@ export class Prediction {
   onProvisional(seen: Sighting): void {
     if (this.#seen && seen.tick < this.#seen.tick) return;
     this.#seen = seen;
+    const nearness = ({ x, y }: Place) =>
+      1 - Math.hypot(x - seen.figure.x, y - seen.figure.y) / IN_THE_WAY_WITHIN;
+    const crowding = seen.neighbours.reduce((sum, it) => sum + Math.max(0, nearness(it)), 0);
+    this.#freedom = 1 / (1 + crowding / CROWDING_THAT_HALVES);
     if (!seen.figure.airborne) this.#floor = seen.figure.z;
     const oldest = seen.tick - KEPT_TICKS;
     // A tab that has slept has nothing to replay.
     const from = this.#legs ?? standing(oldest);
     this.#legs = walk({ ...from, tick: Math.max(from.tick, oldest - 10 * KEPT_TICKS) }, this.#steps, oldest);
     this.#steps = this.#steps.filter((step) => step.tick > oldest);
-  }
-
-  /** Final ticks are never corrected, so only they give a true speed. */
-  onFinal(tick: number, figure: Figure): void {
-    const before = this.#final;
-    if (before && tick < before.tick + 3) return;
-    this.#final = { tick, figure };
-    if (!before || !this.#legs || before.tick < this.#legs.tick) return;
-    const [from, to] = [
-      placeAt(this.#legs, this.#steps, before.tick),
-      placeAt(this.#legs, this.#steps, tick),
-    ];
-    const [dx, dy, seconds] = [to.x - from.x, to.y - from.y, (tick - before.tick) / TICKS_PER_SECOND];
-    const made = (figure.x - before.figure.x) * dx + (figure.y - before.figure.y) * dy;
-    const isTrying = Math.hypot(dx, dy) > 0.4 * seconds;
-    const freedom = isTrying ? clamp(made / (dx * dx + dy * dy), LEAST_FREEDOM, 1) : 1;
-    this.#freedom = mix(this.#freedom, freedom, closing(seconds, isTrying ? 0.3 : 3));
   }
 
   /** Call it for each picture, with a tick that has its fraction. */

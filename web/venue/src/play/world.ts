@@ -49,14 +49,15 @@ export class World {
 
   #see(section: Section, now: number): void {
     if (section.section === "Grid") return this.census?.learn(section);
+    if (section.section === "Final") return;
     const { tick, views } = section;
-    const own = views.find((view) => view.body === this.#body);
-    if (section.section === "Final") return own && this.#prediction.onFinal(tick, figureOf(own));
-    if (section.section === "Own" && own) {
-      this.#prediction.onProvisional({ tick, lastInput: section.lastInput, figure: figureOf(own) });
-    }
-    const others = views.filter((view) => view !== own);
+    const others = views.filter((view) => view.body !== this.#body);
     this.neighbours.see(tick, others, now);
+    const own = views.find((view) => view.body === this.#body);
+    if (section.section === "Own" && own) {
+      const [figure, neighbours] = [figureOf(own), others.map(figureOf)];
+      this.#prediction.onProvisional({ tick, lastInput: section.lastInput, figure, neighbours });
+    }
   }
 }
 

@@ -1,0 +1,1 @@
+"""A black-box audit of Quayside, written from its documents alone."""

@@ -1,0 +1,204 @@
+"""Ways to doctor a record, each named for what it makes up, with the check that must then find more breaches."""
+
+from . import deadlines, safety, strength, wire
+from .record import VIEW, Fault
+from .wire import MS, SECOND
+
+DOCTORS = []
+
+
+def caught_by(check):
+    return lambda doctor: DOCTORS.append((doctor, check)) or doctor
+
+
+def middle(items):
+    items = list(items)
+    return items[len(items) // 2]
+
+
+def an_input(record, answer=wire.ACCEPTED):
+    """One whose tick its body was seen in, and was the last of that tick."""
+    last = {(body, entry.tick): number for (body, number), entry in record.inputs.items()}
+    for (body, number), entry in reversed(record.inputs.items()):
+        if entry.answers and entry.answers[0].answer == answer and number > 10 and last[body, entry.tick] == number:
+            if all(any(view.body == body for view in record.final_views(entry.tick + n)) for n in (0, 1)):
+                return (body, number), entry
+    raise LookupError("no such input")
+
+
+def answer_with(entry, answer, tick):
+    entry.answers[:] = [entry.answers[0]._replace(answer=answer, tick=tick)]
+
+
+def alter_state(record, at, wanted=lambda exact: True):
+    n = middle(n for n, exact in enumerate(record.exacts) if exact.finding == wire.FOUND and wanted(exact))
+    state = bytearray(record.exacts[n].state)
+    state[at] ^= 64
+    record.exacts.append(record.exacts[n]._replace(state=bytes(state)))
+
+
+def a_calm_tick(record):
+    moments = range(-SECOND, 2 * SECOND, 250 * MS)
+    return middle(t for t in record.views if all(deadlines.calm(record, record.start(t) + m) for m in moments))
+
+
+@caught_by(safety.every_input_is_answered)
+def an_input_dropped_in_silence(record):
+    an_input(record)[1].answers.clear()
+
+
+@caught_by(safety.answers_are_stable)
+def a_second_answer(record):
+    answers = an_input(record)[1].answers
+    answers.append(answers[0]._replace(answer=wire.LATE, tick=None))
+
+
+@caught_by(safety.answers_are_stable)
+def an_answer_forgotten_after_59_s(record):
+    entry = an_input(record)[1]
+    entry.answers.append(entry.answers[0]._replace(heard=entry.sent + 59 * SECOND, answer=wire.TOO_OLD))
+
+
+@caught_by(safety.answers_are_stable)
+def an_input_postponed(record):
+    entry = an_input(record)[1]
+    answer_with(entry, wire.ACCEPTED, entry.tick + 1)
+
+
+@caught_by(safety.final_views_show_just_the_accepted_inputs)
+def an_acknowledged_input_lost(record):
+    entry = an_input(record, wire.LATE)[1]
+    answer_with(entry, wire.ACCEPTED, entry.tick)
+
+
+@caught_by(safety.final_views_show_just_the_accepted_inputs)
+def a_refused_input_applied(record):
+    answer_with(an_input(record)[1], wire.LATE, None)
+
+
+@caught_by(safety.final_views_show_just_the_accepted_inputs)
+def an_input_applied_a_tick_off(record):
+    key, entry = an_input(record)
+    record.inputs[key] = entry._replace(tick=entry.tick + 1)
+
+
+@caught_by(safety.exact_state_shows_just_the_accepted_inputs)
+def an_input_applied_twice(record):
+    bodies, seen = safety.applied(record), {}
+    for n, exact in enumerate(record.exacts):
+        if exact.finding == wire.FOUND and exact.body in bodies:
+            if seen.setdefault((exact.body, safety.count_by(bodies[exact.body], exact.tick)), exact.tick) != exact.tick:
+                return alter_state(record, 32, lambda other: other is exact)
+
+
+@caught_by(safety.nothing_outside_the_window_is_accepted)
+def a_late_input_accepted(record):
+    key, entry = an_input(record)
+    record.inputs[key] = entry._replace(sent=record.start(entry.tick) + (304 if record.timed else 501) * MS)
+
+
+@caught_by(safety.clients_agree)
+def a_final_view_changed(record):
+    view = next(record.final_views(tick := middle(record.views)))
+    record.views[tick] += VIEW.pack(*view._replace(x=view.x + 1))
+
+
+@caught_by(safety.clients_agree)
+def a_digest_changed(record):
+    record.digests[middle(record.views)].add(1)
+
+
+@caught_by(safety.queries_agree_with_the_stream_and_each_other)
+def an_exact_state_changed(record):
+    alter_state(record, 4)
+
+
+@caught_by(safety.replay_agrees)
+def another_history_replayed(record):
+    record.digests[next(run["ticks"] for run in record.replays[1:] if run["ticks"] in record.digests)] = {1}
+
+
+@caught_by(safety.replay_agrees)
+def a_state_that_the_replay_never_had(record):
+    alter_state(record, 4, lambda exact: exact.tick in record.checkpoints)
+
+
+@caught_by(safety.players_keep_their_bodies)
+def one_body_given_to_two(record):
+    heard, player, welcome = record.welcomes[0]
+    record.welcomes.append((heard, 7, welcome._replace(player=7)))
+
+
+@caught_by(safety.players_keep_their_bodies)
+def a_new_body_after_reconnecting(record):
+    heard, player, welcome = record.welcomes[-1]
+    record.welcomes.append((heard, player, welcome._replace(body=2**31)))
+
+
+@caught_by(safety.bodies_are_conserved)
+def a_body_lost(record):
+    staying = {welcome.body for _, _, welcome in record.welcomes} - record.leaves.keys()
+    record.exacts.append(middle(e for e in safety.found(record) if e.body in staying)._replace(finding=wire.ABSENT))
+
+
+@caught_by(safety.bodies_are_conserved)
+def a_body_that_stays_after_leaving(record):
+    record.views[max(record.views)] += VIEW.pack(middle(record.lefts), 0, 0, 0, 0, 0)
+
+
+@caught_by(safety.a_full_venue_refuses_only_newcomers)
+def one_too_many_let_in(record):
+    record.capacity = (record.others or 0) + len({w.body for _, _, w in record.welcomes} - record.leaves.keys()) - 1
+
+
+@caught_by(safety.a_full_venue_refuses_only_newcomers)
+def a_player_who_was_in_turned_away(record):
+    heard, player, _ = record.welcomes[-1]
+    record.turned_away.append((heard + 1, player, wire.FULL))
+
+
+@caught_by(safety.the_venue_goes_on)
+def a_process_that_died(record):
+    polls = next(iter(record.polls.values()))
+    polls += [(record.ended + n * 60 * SECOND, {"cpu_s": 1e9 / n, "alarm": None}) for n in (1, 2)]
+
+
+@caught_by(safety.nobody_intrudes)
+def an_intruder_let_in(record):
+    record.intrusions.append(("doctoring", False, True))
+
+
+@caught_by(deadlines.ticks_are_final_in_time)
+def a_tick_late_by_a_millisecond(record):
+    asked = record.start(tick := a_calm_tick(record)) + 401 * MS
+    for gate in range(len(record.gates)):
+        record.exacts.append(record.exacts[0]._replace(asked=asked, heard=asked, gate=gate, tick=tick, finding=wire.NOT_FINAL_YET))
+
+
+@caught_by(deadlines.the_schedule_is_kept)
+def a_schedule_that_slips(record):
+    terms, tick = record.schedules[0], max(record.views)
+    record.schedules.insert(0, wire.Terms(terms.version + 1, tick, wire.start_of(terms, tick) + 10 * MS, 0))
+
+
+@caught_by(deadlines.players_are_served_again_in_time)
+def a_player_left_waiting(record):
+    start, finals = record.start(a_calm_tick(record)), middle(record.finals.values())
+    record.finals[7] = [n for pair in deadlines.pairs(finals) if not start < pair[0] < start + 2001 * MS for n in pair]
+
+
+@caught_by(deadlines.guards_hold)
+def everything_refused_or_slow(record):
+    for entry in record.inputs.values():
+        entry.answers[:] = [a._replace(heard=a.heard + 50 * MS, answer=wire.LATE) for a in entry.answers]
+    record.traffic = {key: 37_501 for key in record.traffic}
+
+
+@caught_by(strength.the_load_was_heavy_enough)
+def a_light_load(record):
+    record.inputs = dict(list(record.inputs.items())[:100])
+
+
+@caught_by(strength.every_fault_struck)
+def a_fault_that_missed(record):
+    record.faults.append(Fault("kill", record.gates[:1], record.ended - SECOND // 2, record.ended, False))

@@ -1,0 +1,96 @@
+"""The faults of a local audit, struck one after another by signals and on the parts' folders."""
+
+import shutil
+import time
+from signal import SIGCONT, SIGSTOP
+
+from .watch import wait_for
+from .wire import now
+
+# Not a deadline: only how long to wait before calling the venue stuck.
+STUCK_S = 90
+
+
+class Saboteur:
+    def __init__(self, cluster, watch, rest_ticks):
+        self.cluster, self.watch, self.rest_ticks, self.faults = cluster, watch, rest_ticks, []
+
+    def strike(self, do, parts, begin, end, seconds=2.5, majority_lost=False):
+        print(f"  {do}: {' '.join(parts)}", flush=True)
+        struck = now()
+        begin()
+        time.sleep(seconds)
+        # On a busy computer the witness may need longer.
+        wait_for(lambda: all(self.watch.polls[name][-1][0] > struck for name in parts), 10)
+        undone = now()
+        end()
+        self.faults.append({"do": do, "parts": parts, "struck": struck, "undone": undone, "majority_lost": majority_lost})
+        if not self.watch.advances(self.rest_ticks, STUCK_S):
+            raise TimeoutError(f"the venue did not go on after {do} of {' '.join(parts)}")
+
+    def kill(self, parts, do="kill", meanwhile=lambda: None, **options):
+        def begin():
+            self.cluster.kill(parts)
+            meanwhile()
+
+        self.strike(do, parts, begin, lambda: self.cluster.start(parts), **options)
+
+    def freeze(self, do, parts, processes, **options):
+        signal = self.cluster.signal
+        self.strike(do, parts, lambda: signal(processes, SIGSTOP), lambda: signal(processes, SIGCONT), **options)
+
+    def pause(self, parts, **options):
+        self.freeze("pause", parts, parts, **options)
+
+    def cut(self, machine):
+        """Players still reach the machine's gate, which can do nothing for them."""
+        self.freeze("cut", self.cluster.venue.on_machine(machine), self.cluster.relays(machine), seconds=3.5)
+
+    def wipe(self, parts):
+        self.kill(parts, "wipe", lambda: [shutil.rmtree(self.cluster.disk(name)) for name in parts])
+
+    def old_disk(self, name):
+        """Copies a part's folder while it is paused. Returns what puts the copy back."""
+        disk, copy = self.cluster.disk(name), self.cluster.disk(f"{name}.old")
+
+        def begin():
+            self.cluster.signal([name], SIGSTOP)
+            time.sleep(0.2)
+            shutil.copytree(disk, copy)
+
+        def put_back():
+            shutil.rmtree(disk)
+            copy.rename(disk)
+
+        self.strike("pause", [name], begin, lambda: self.cluster.signal([name], SIGCONT))
+        return put_back
+
+    def leader(self, group):
+        return self.watch.most(group, "leads")
+
+    def machine_of(self, name):
+        return self.cluster.venue.parts[name]["machine"]
+
+    def run(self, thorough):
+        """No group has two old disks at once: only one replica of each ever gets one."""
+        venue, owner = self.cluster.venue, lambda: self.watch.most("sim", "bodies")
+        control, shard = self.leader("control"), self.leader("shard1" if thorough else "shard0")
+        rewind_control, rewind_shard = self.old_disk(control), self.old_disk(shard)
+        self.kill(venue.on_machine(self.machine_of(owner())))
+        self.cut(self.machine_of(self.leader("shard0") if thorough else "gate-0"))
+        self.wipe([self.leader("shard0") if thorough else shard, "archive-0"])
+        self.kill([shard], "rewind", rewind_shard)
+        self.pause([owner(), self.leader("director"), venue.gates[0]])
+        self.kill(list(venue.parts), "power", rewind_control, majority_lost=True)
+        if not thorough:
+            return
+        self.kill([owner()])
+        self.kill([self.leader("director")])
+        self.kill([venue.gates[1]])
+        self.kill([self.leader("control")])
+        self.pause(venue.on_machine(self.machine_of(self.leader("control"))))
+        self.cut(self.machine_of(self.leader("control")))
+        self.wipe([control])
+        self.kill([name for name in venue.parts if name.startswith("sim")][1:])
+        self.pause(["shard0-0", "shard0-1"], seconds=4, majority_lost=True)
+        self.kill(list(venue.parts), "power", majority_lost=True)

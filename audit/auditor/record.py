@@ -1,0 +1,172 @@
+"""Reads the tapes and the notes into one record. Nothing is judged here, and only exact repeats are dropped."""
+
+import bisect
+import json
+import multiprocessing
+import statistics
+import struct
+from array import array
+from collections import Counter, defaultdict, namedtuple
+from functools import cache
+
+from . import history, wire
+from .crowd import read_tape
+from .wire import SECOND
+
+VIEW = struct.Struct("<IiiBBB")
+Answer = namedtuple("Answer", "heard gate answer tick")
+# `asked` is when the player first asked that, so the gate answered no sooner.
+Exact = namedtuple("Exact", "asked heard gate tick body finding digest state")
+# `resent` is when it was last sent with other contents.
+Input = namedtuple("Input", "player sent tick intent answers resent")
+Fault = namedtuple("Fault", "do parts struck undone majority_lost")
+
+
+@cache
+def records_of(width, length):
+    return struct.Struct(f"{width}s" * (length // width)).unpack
+
+
+def numbers():
+    return array("q")
+
+
+class Record:
+    LISTS = "welcomes turned_away closes pongs exacts bad_scenes strays".split()
+    BY_PLAYER = "inputs leaves lefts finals provisionals traffic".split()
+
+    def __init__(self):
+        self.__dict__ |= {name: [] for name in self.LISTS} | {name: {} for name in self.BY_PLAYER}
+        self.terms, self.digests, self.views = set(), defaultdict(set), {}
+
+    def final_views(self, tick):
+        return map(wire.View._make, VIEW.iter_unpack(self.views.get(tick, b"")))
+
+    def start(self, tick):
+        """When a tick starts on the auditor's clock, by the newest terms that cover it."""
+        terms = next((t for t in self.schedules if t.tick <= tick), self.schedules[-1])
+        start = wire.start_of(terms, tick)
+        return start - self.ahead[max(bisect.bisect(self.ahead, (start,)) - 1, 0)][1]
+
+    def set_clock(self):
+        """The venue's clock against the auditor's, by the quickest pings of each 5 s."""
+        self.schedules = sorted(self.terms, reverse=True)
+        spans = defaultdict(list)
+        for heard, trip, ahead in self.pongs:
+            spans[heard - heard % (5 * SECOND)].append((trip, ahead))
+        quickest = {span: sorted(pongs)[:9] for span, pongs in sorted(spans.items()) if len(pongs) >= 30}
+        self.ahead = [(span, int(statistics.median(a for _, a in pongs))) for span, pongs in quickest.items()] or [(0, 0)]
+
+
+class TapeReader:
+    def __init__(self):
+        self.record, self.bodies, self.asked, self.seen = Record(), {}, {}, defaultdict(set)
+        self.record.finals, self.record.provisionals = defaultdict(numbers), defaultdict(numbers)
+        self.record.traffic = Counter()
+
+    def sent(self, time, player, kind, contents):
+        record, body = self.record, int.from_bytes(contents[:4], "little")
+        if kind == wire.INPUTS:
+            for number, tick, intent in wire.INPUT.iter_unpack(contents[4:]):
+                first = record.inputs.setdefault((body, number), Input(player, time, tick, intent, [], None))
+                if first.intent != intent:
+                    record.inputs[body, number] = first._replace(resent=time)
+        elif kind == wire.LEAVE:
+            record.leaves.setdefault(body, time)
+        elif kind == wire.ASK_EXACT:
+            self.asked.setdefault((player, *struct.unpack("<QI", contents)), time)
+
+    def heard(self, time, player, gate, kind, contents):
+        record = self.record
+        if kind == wire.FRAME:
+            for scene in wire.read_frame(contents):
+                self.scene(time, player, scene)
+        elif kind == wire.ANSWERS:
+            body, entries = wire.read_answers(contents)
+            for number, answer, tick in entries:
+                known = record.inputs.get((body, number))
+                if known and known.player == player:
+                    known.answers.append(Answer(time, gate, answer, tick))
+                else:
+                    record.strays.append((player, body, number))
+        elif kind == wire.EXACT:
+            tick, body, *rest = wire.read_exact(contents)
+            record.exacts.append(Exact(self.asked[player, tick, body], time, gate, tick, body, *rest))
+        elif kind == wire.PONG:
+            trip, ahead, terms = wire.read_pong(contents, time)
+            record.pongs.append((time, trip, ahead))
+            record.terms.add(terms)
+        elif kind == wire.WELCOME:
+            welcome = wire.read_welcome(contents)
+            record.welcomes.append((time, player, welcome))
+            record.terms.add(welcome.terms)
+            self.bodies.setdefault(player, set()).add(welcome.body)
+        elif kind == wire.LEFT:
+            record.lefts.setdefault(int.from_bytes(contents, "little"), time)
+        elif kind in (wire.TURNED_AWAY, wire.CLOSE):
+            (record.closes if kind == wire.CLOSE else record.turned_away).append((time, player, contents[4]))
+
+    def scene(self, time, player, scene):
+        record = self.record
+        if scene.section == wire.OWN:
+            record.provisionals[player].extend((time, scene.tick))
+        if scene.section != wire.FINAL:
+            return
+        record.finals[player].extend((time, scene.tick))
+        record.digests[scene.tick].add(scene.note)
+        views = records_of(scene.width, len(scene.records))(scene.records)
+        # A frame may overtake the first Welcome.
+        own = player not in self.bodies or (views and wire.read_view(views[0], scene.anchor).body in self.bodies[player])
+        if not own or len(set(views)) != len(views):
+            record.bad_scenes.append((time, player, scene.tick, "a body twice" if own else "not its own body first"))
+        # A record reads the same from any anchor within 200 m, so a coarse one lets repeats be dropped unread.
+        self.seen[scene.tick, scene.anchor[0] & ~8191, scene.anchor[1] & ~8191].update(views)
+
+    def read(self, path):
+        for time, player, gate, sent, packet in read_tape(path):
+            if not sent:
+                self.record.traffic[player, time // SECOND] += len(packet)
+            for kind, contents in wire.split(packet):
+                if sent:
+                    self.sent(time, player, kind, contents)
+                else:
+                    self.heard(time, player, gate, kind, contents)
+        for (tick, *anchor), views in self.seen.items():
+            packed = b"".join(VIEW.pack(*wire.read_view(view, anchor)) for view in views)
+            self.record.views[tick] = self.record.views.get(tick, b"") + packed
+        return self.record
+
+
+def read(path):
+    return TapeReader().read(path)
+
+
+def declared(path, machines):
+    for line in filter(str.strip, path.read_text().splitlines()):
+        fault = json.loads(line)
+        parts = fault.get("parts", []) + [name for name, m in machines.items() if m in fault.get("machines", [])]
+        yield Fault(fault["do"], parts, int(fault["struck"]), int(fault["undone"]), fault.get("majority_lost", False))
+
+
+def load(folder, faults, program, store):
+    record = Record()
+    record.__dict__ |= json.loads((folder / "notes.json").read_text())
+    record.faults = [Fault(**fault) for fault in record.faults] + list(declared(faults, record.machines) if faults else [])
+    with multiprocessing.Pool(min(multiprocessing.cpu_count(), 12)) as pool:
+        tapes = pool.map(read, sorted(folder.glob("*.tape")))
+    for tape in tapes:
+        for name in Record.LISTS:
+            getattr(record, name).extend(getattr(tape, name))
+        for name in ("leaves", "lefts", "finals", "provisionals", "traffic", "terms"):
+            getattr(record, name).update(getattr(tape, name))
+        record.inputs.update(tape.inputs)
+        for tick, digests in tape.digests.items():
+            record.digests[tick] |= digests
+    for tick in sorted(record.digests):
+        views = {view for tape in tapes for (view,) in struct.iter_unpack(f"{VIEW.size}s", tape.views.get(tick, b""))}
+        record.views[tick] = b"".join(views)
+    record.welcomes.sort()
+    record.set_clock()
+    record.replays = history.replays(program, store, min(record.digests, default=0), max(record.digests, default=0))
+    record.checkpoints = history.checkpoints(store)
+    return record

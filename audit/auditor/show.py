@@ -1,0 +1,89 @@
+"""Puts on the show, and writes down what the tapes cannot: the faults, the monitors' words, the intrusions."""
+
+import asyncio
+import json
+import time
+
+from .cluster import Cluster
+from .crowd import Crowd
+from .faults import STUCK_S, Saboteur
+from .intruder import come_in, intrude
+from .player import Phase
+from .venue import Venue
+from .watch import Watch, wait_for
+from .wire import now
+
+SPARE_PLACES, TOO_MANY = 3, 3
+
+
+def must(condition, what, seconds=STUCK_S):
+    if not wait_for(condition, seconds):
+        raise TimeoutError(f"gave up waiting for {what}")
+
+
+def play(venue, watch, options, others, trouble):
+    """Returns the notes of a show in which `trouble` is called once everyone is in."""
+    room = (venue.capacity or 0) - others - options.players
+    latecomers = room + TOO_MANY if 0 <= room <= 100 and not options.others_vary else 0
+    notes = {"gates": venue.gates, "players": options.players, "timed": not options.safety, "stuck": [], "intrusions": []}
+    notes |= {"others": None if options.others_vary else others, "capacity": venue.capacity if latecomers else None}
+    notes |= {"machines": {name: part["machine"] for name, part in venue.parts.items()}, "began": now()}
+    # Far from the bots' numbers, and from those of an earlier audit of the same world.
+    intruder = 2**62 + now()
+    crowd = Crowd(venue, options.out, options.players, latecomers, options.area, options.seed, intruder + 1)
+    try:
+        # The intruder takes its body early, as a busy venue may rightly refuse newcomers, and for a long time.
+        asyncio.run(come_in(venue, intruder))
+        must(lambda: crowd.decided(options.players), "the players to be let in", 4 * STUCK_S)
+        crowd.phase.value = Phase.PLAY
+        notes["began"] = now() + 2_000_000
+        notes["intrusions"] = asyncio.run(intrude(venue, intruder, crowd.first, crowd.bodies[0]))
+        print(f"{options.players} players are in, beside {others} others. Faults may begin.", flush=True)
+        (options.out / "ready").touch()
+        trouble()
+        crowd.phase.value = Phase.STAY
+        time.sleep(1)
+        must(crowd.nobody_leaving, "the last leave")
+        watch.advances(60, STUCK_S)
+        crowd.phase.value = Phase.DOORS
+        must(crowd.decided, "latecomers to be let in or turned away")
+        watch.advances(60, STUCK_S)
+        crowd.phase.value = Phase.SETTLE
+        time.sleep(1)
+        must(lambda: not any(crowd.waiting), "the last answers")
+        watch.advances(45, STUCK_S)
+    except TimeoutError as error:
+        notes["stuck"].append(str(error))
+    finally:
+        notes |= {"ended": now(), "census": watch.bodies()}
+        notes["clients_ended_well"] = crowd.stop()
+    # The archive is a few seconds behind.
+    watch.advances(150, 20)
+    watch.stop()
+    return notes | {"polls": watch.polls}
+
+
+def local(options):
+    capacity = options.bots + options.players + SPARE_PLACES
+    cluster = Cluster(options.program, options.out / "cluster", capacity, small=options.safety)
+    try:
+        cluster.open()
+        watch = Watch(cluster.venue)
+        must(lambda: watch.advances(1, 1), "the cluster to start")
+        if options.bots:
+            cluster.start_bots(options.bots, options.area)
+            must(lambda: watch.bodies() >= options.bots, "the bots to be let in")
+        saboteur = Saboteur(cluster, watch, rest_ticks=45 if options.safety else 135)
+        notes = play(cluster.venue, watch, options, options.bots, lambda: saboteur.run(thorough=not options.safety))
+    finally:
+        cluster.close()
+    notes |= {"deaths": cluster.deaths, "faults": saboteur.faults}
+    (options.out / "notes.json").write_text(json.dumps(notes))
+
+
+def attached(options):
+    venue = Venue(options.attach)
+    watch = Watch(venue)
+    must(lambda: watch.advances(30, 5), "every part to be ready")
+    notes = play(venue, watch, options, watch.bodies(), lambda: time.sleep(options.seconds))
+    (options.out / "notes.json").write_text(json.dumps(notes | {"deaths": [], "faults": []}))

@@ -1,0 +1,62 @@
+"""Whether the run was hard enough to mean anything."""
+
+from . import wire
+from .safety import accepted, found
+from .wire import SECOND
+
+
+def answered_again(record):
+    return [e for e in record.inputs.values() if e.resent and e.answers and e.answers[-1].heard > e.resent]
+
+
+def counts(record):
+    """What the record holds, and the least that it must."""
+    players, entries, again = record.players, record.inputs.values(), answered_again(record)
+    seconds = (record.ended - record.began) // SECOND
+    restarts = [fault for fault in record.faults if fault.do == "power"]
+    verdicts = [entry.answers[0].answer for entry in entries if entry.answers]
+    across = sum(any(e.answers[0].heard < f.struck and f.undone < e.resent for f in restarts) for e in again)
+    return {
+        "players": (len(record.finals), 200 if record.timed else 20),
+        "accepted inputs": (sum(map(accepted, entries)), players * (5 * seconds if record.timed else 50)),
+        "inputs refused as late": (verdicts.count(wire.LATE), players),
+        "inputs refused as early": (verdicts.count(wire.EARLY), players // 4),
+        "answers given again by another gate": (sum(len({a.gate for a in e.answers}) > 1 for e in again), players),
+        "answers given again after a power cut": (across, players if restarts else 0),
+        "final ticks": (len(record.views), 20 * seconds if record.timed else 300),
+        "final scenes": (sum(map(len, record.finals.values())) // 2, players * (15 * seconds if record.timed else 200)),
+        "exact states": (sum(1 for _ in found(record)), players * 10),
+        "exact states held against a checkpoint": (sum(e.tick in record.checkpoints for e in found(record)), players // 4),
+        "replays that end in a tick that clients saw": (sum(run["ticks"] in record.digests for run in record.replays[1:]), 2),
+        "leaves": (len(record.lefts), players // 20),
+        "joins refused": (len(record.turned_away), 1 if record.capacity else 0),
+        # A slow computer may rightly say that it is overloaded before it is full.
+        "joins refused as full": (sum(r == wire.FULL for *_, r in record.turned_away), 1 if record.capacity and record.timed else 0),
+        "attempts to intrude": (sum(not should for _, should, _ in record.intrusions), 50),
+        "faults": (len(record.faults), 1),
+    }
+
+
+def the_load_was_heavy_enough(record):
+    yield from (f"only {count} {name}, of {least}" for name, (count, least) in counts(record).items() if count < least)
+    yield from (f"an honest attempt failed too: {name}" for name, should, did in record.intrusions if should and not did)
+    if not record.clients_ended_well:
+        yield "a client broke down, perhaps on a packet that docs/protocol.md does not allow"
+
+
+def every_fault_struck(record):
+    """Its victims fell silent or were started again, or, if cut off, heard of no more ticks."""
+    for fault in record.faults:
+        silent, stalled = set(), False
+        for name in fault.parts:
+            polls = record.polls.get(name, [])
+            during = [status for asked, status in polls if fault.struck - SECOND < asked < fault.undone + SECOND]
+            used = [status["cpu_s"] for status in during if status]
+            if None in during or used != sorted(used):
+                silent.add(name)
+            ticks = [status["tick"] for asked, status in polls if status and fault.struck + SECOND < asked < fault.undone]
+            stalled |= len(ticks) > 1 and ticks[0] is not None and ticks[0] == ticks[-1]
+        if not record.began - 2 * SECOND < fault.struck < record.ended:
+            yield f"{fault} was outside the show"
+        elif not fault.parts or (silent != set(fault.parts) and not (fault.do == "cut" and stalled)):
+            yield f"nothing shows that {fault} struck"

@@ -1,0 +1,149 @@
+"""The players' protocol, from docs/protocol.md."""
+
+import struct
+import time
+from collections import namedtuple
+
+HELLO, PING, INPUTS, LEAVE, ASK_EXACT = 1, 2, 3, 4, 5
+CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE = range(128, 139)
+ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
+FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
+OWN, OTHERS, FINAL, GRID = 1, 2, 3, 4
+FULL, OVERLOADED = 1, 2
+MS, SECOND = 1_000, 1_000_000
+
+INPUT = struct.Struct("<IQ4s")
+Terms = namedtuple("Terms", "version tick starts venue")
+Welcome = namedtuple("Welcome", "attempt player body since last_input terms")
+View = namedtuple("View", "body x y z facing pose")
+# `note` is the last input of an Own section, and the digest of a Final one.
+Scene = namedtuple("Scene", "section note tick width records anchor")
+State = namedtuple("State", "view intent last_input trail age")
+
+
+def now():
+    """The auditor's own clock, in microseconds since 1970."""
+    return time.time_ns() // 1000
+
+
+def start_of(terms, tick):
+    return terms.starts - (terms.tick - tick) * SECOND // 30
+
+
+def tick_at(terms, moment):
+    return terms.tick + (moment - terms.starts) * 30 // SECOND
+
+
+def message(kind, contents, seat=0):
+    return struct.pack("<BHH", kind, seat, len(contents)) + contents
+
+
+def hello(attempt, ticket, version=1):
+    return message(HELLO, struct.pack("<HI", version, attempt) + ticket.encode())
+
+
+def ping(echo):
+    return message(PING, struct.pack("<Q", echo))
+
+
+def inputs(body, entries, seat=0):
+    return message(INPUTS, struct.pack("<I", body) + b"".join(INPUT.pack(*e) for e in entries), seat)
+
+
+def leave(body, seat=0):
+    return message(LEAVE, struct.pack("<I", body), seat)
+
+
+def ask_exact(tick, body):
+    return message(ASK_EXACT, struct.pack("<QI", tick, body))
+
+
+def split(packet):
+    """Each message's kind and contents."""
+    at = 0
+    while at < len(packet):
+        kind, _seat, length = struct.unpack_from("<BHH", packet, at)
+        at += 5 + length
+        if at > len(packet) or length > 1145:
+            raise ValueError("a message is longer than its packet, or than 1,150 bytes")
+        yield kind, packet[at - length : at]
+
+
+def read_welcome(contents):
+    fields = struct.unpack("<IQIQIQQQI", contents)
+    return Welcome(*fields[:5], Terms(*fields[5:]))
+
+
+def read_pong(contents, arrived):
+    """The round trip, how far the venue's clock is ahead, and the terms."""
+    echo, received, sent, *terms = struct.unpack("<QQQQQQI", contents)
+    return arrived - echo - (sent - received), (received - echo + sent - arrived) // 2, Terms(*terms)
+
+
+def _step(contents, at):
+    z = shift = 0
+    while True:
+        byte = contents[at]
+        z, shift, at = z | (byte & 127) << shift, shift + 7, at + 1
+        if byte < 128:
+            return (-(z + 1) // 2 if z & 1 else z // 2), at
+
+
+def read_answers(contents):
+    """The body, and for each entry its number, its answer and, if accepted, its tick."""
+    at, number, tick, entries = 4, 0, 0, []
+    while at < len(contents):
+        step, at = _step(contents, at)
+        number, answer, at = (number + step) % 2**32, contents[at], at + 1
+        if answer > TOO_OLD:
+            raise ValueError("an unknown answer")
+        if answer == ACCEPTED:
+            step, at = _step(contents, at)
+            tick = (tick + step) % 2**64
+        entries.append((number, answer, tick if answer == ACCEPTED else None))
+    return struct.unpack_from("<I", contents)[0], entries
+
+
+def read_frame(contents):
+    """A frame's scenes. The grid is stepped over."""
+    anchor = int.from_bytes(contents[:3], "little"), int.from_bytes(contents[3:6], "little")
+    at, scenes = 6, []
+    while at < len(contents):
+        section = contents[at]
+        if section == GRID:
+            at += 10 + 4 * contents[at + 9]
+            continue
+        body = at + {OWN: 5, OTHERS: 1, FINAL: 9}[section]
+        note = int.from_bytes(contents[at + 1 : body], "little")
+        tick, width, count = struct.unpack_from("<QBB", contents, body)
+        at = body + 10 + width * count
+        scenes.append(Scene(section, note, tick, width, contents[body + 10 : at], anchor))
+    if at != len(contents):
+        raise ValueError("a section is longer than its frame")
+    return scenes
+
+
+def read_view(record, anchor):
+    z, facing, pose, x, y = struct.unpack_from("<BBBHH", record)
+    if len(record) == 13:
+        x, y = x | record[11] << 16, y | record[12] << 16
+    else:
+        x = anchor[0] + (x - anchor[0] + 32768) % 65536 - 32768
+        y = anchor[1] + (y - anchor[1] + 32768) % 65536 - 32768
+    return View(int.from_bytes(record[7:11], "little"), x, y, z, facing, pose)
+
+
+def read_exact(contents):
+    """The tick, the body, the finding and, if found, the digest and the 48 bytes."""
+    tick, body, finding = struct.unpack_from("<QIB", contents)
+    digest, state = struct.unpack("<Q48s", contents[13:]) if finding == FOUND else (None, None)
+    return tick, body, finding, digest, state
+
+
+def read_state(state):
+    body, x, y, z, intent, last_input, trail, age = struct.unpack_from("<Iiii8x4sIIH", state)
+    aloft, jump_wait, shove_left, emote, _, recline = state[38:44]
+    pose = (recline >= 16) + 2 * (aloft > 0 or jump_wait > 0) + 4 * (shove_left > 0) + 16 * emote
+    height = min(max((50 * z + 32768) // 65536, 0), 255)
+    view = View(body, (max(x, 0) + 256) // 512, (max(y, 0) + 256) // 512, height, intent[1], pose)
+    return State(view, intent, last_input, trail, age)

@@ -43,13 +43,15 @@ def parse():
 
 def main():
     options = parse()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     keep = options.check or options.out
     options.out = (keep or Path(tempfile.mkdtemp(prefix="quayside-audit-"))).resolve()
     if not options.check:
         options.out.mkdir(parents=True, exist_ok=True)
         print(f"Recording in {options.out}, with seed {options.seed}.", flush=True)
+        # So that the cluster is stopped too. The checker's workers must not inherit this, or they may hang at their end.
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
         (show.attached if options.attach else show.local)(options)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
     if options.attach and not (options.faults and options.history):
         print(f"Recorded, not checked. Now: audit/run --check {options.out} --faults FILE --history DIR")
         return 0

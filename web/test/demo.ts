@@ -18,8 +18,8 @@ export class Demo {
     readonly url: string,
   ) {}
 
-  static async start(bots: number): Promise<Demo> {
-    const options = ["demo", "--port", "0", "--nodes", "2", "--players", String(bots)];
+  static async start(bots: number, nodes = 2): Promise<Demo> {
+    const options = ["demo", "--port", "0", "--nodes", String(nodes), "--players", String(bots)];
     // With this it cannot outlive the test.
     const env = { ...process.env, QUAYSIDE_PARENT: String(process.pid) };
     const child = spawn(join(BUILD, "quayside"), options, { env, stdio: ["ignore", "pipe", "pipe"] });

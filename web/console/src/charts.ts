@@ -27,8 +27,8 @@ export function showCharts(past: Past) {
   write("rollback-words", isTimed ? `up to ${most(past.rollback)} ticks stepped again in a pass` : "");
 
   drawStrip("handoffs", buckets(ticks(past.handoffs), last, TICKS_PER_SECOND).map(sum), "#38a6e8", 10);
-  const rate = (sum(past.handoffs) / past.handoffs.length) * TICKS_PER_SECOND;
-  write("handoffs-words", `${count(rate)} bodies a second change lots`);
+  const second = past.handoffs.slice(-2 * TICKS_PER_SECOND, -TICKS_PER_SECOND);
+  write("handoffs-words", `${count(sum(second))} bodies changed lots in a second`);
 
   const refused = past.verdicts.map(([tick, it]): [number, number] => [
     tick,

@@ -8,6 +8,8 @@ import { drawBlocks, drawCuts, drawFloor, drawOwners, drawRuler } from "./drawin
 import { extent, type Lot, lotsOf, match, NOBODY, type Overview } from "./overview";
 
 const GRAB_SLACK_PX = 4;
+/** With fewer bodies than this, the page opens on the whole venue. */
+const A_CROWD = 100;
 const LONGEST_GLIDE_MS = 400;
 
 /** The venue from above. It draws only when something has changed. */
@@ -53,6 +55,7 @@ export class VenueMap {
         if (was >= 0) from.set(this.places.subarray(2 * was, 2 * was + 2), 2 * body);
       });
     }
+    if (before === NOBODY && overview.ids.length >= A_CROWD) this.fit(extent(overview));
     this.glide = { from, began, ms: Math.min(began - this.glide.began, LONGEST_GLIDE_MS) };
     [this.overview, this.places, this.lots] = [overview, from.slice(), lotsOf(overview)];
     this.paint();

@@ -99,13 +99,17 @@ impl Chronicle {
     }
 
     /// Keeps only what [`Chronicle::past`] needs for this tick and later ones.
-    pub fn forget_before(&mut self, tick: Tick) {
-        self.ticks = self.ticks.split_off(&(tick - TICKS_SHOWN));
+    pub fn move_on_to(&mut self, tick: Tick) {
+        self.forget_before(tick - TICKS_SHOWN);
         let oldest = self.start_of(tick - TICKS_SHOWN).unwrap_or_default();
         self.served.retain(|&(at, _), _| at >= oldest);
         while self.news.len() > MOST_NEWS {
             self.news.pop_first();
         }
+    }
+
+    pub fn forget_before(&mut self, tick: Tick) {
+        self.ticks = self.ticks.split_off(&tick);
     }
 
     pub fn past(&self, last: Tick) -> Past {

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Status;
 
-const EVENTS_LAST: Duration = Duration::from_secs(15);
 const MOST_EVENTS: usize = 4096;
 
 /// How a part is, and what it has told since it was last asked.
@@ -24,6 +23,11 @@ pub struct Diary {
     /// All times are by the venue's clock.
     pub now: Time,
     pub events: Vec<(Time, Event)>,
+}
+
+impl Diary {
+    /// How far back it can go.
+    pub const SPAN: Duration = Duration::from_secs(15);
 }
 
 #[derive(Default)]
@@ -58,7 +62,7 @@ impl Glimpses {
     }
 
     pub fn note(&mut self, now: Time, event: &Event) {
-        while self.events.pop_front_if(|(at, _)| now.since(*at) > EVENTS_LAST).is_some() {}
+        while self.events.pop_front_if(|(at, _)| now.since(*at) > Diary::SPAN).is_some() {}
         if self.events.len() == MOST_EVENTS {
             self.events.pop_front();
         }

@@ -37,7 +37,8 @@ impl Watch {
         let read = |part| self.parts.get(&part).map_or(Time::default(), |seen| seen.read);
         let diaries = operator.ask_all(|part| operator.diary(part, read(part)).ok());
         let clocks = diaries.values().flatten().map(|diary| diary.now);
-        self.now = clocks.fold(self.now, Time::max);
+        let last_look = self.now;
+        self.now = clocks.fold(last_look, Time::max);
         let answered =
             operator.config.layout.directors().filter(|it| matches!(diaries.get(it), Some(Some(_))));
         for notice in answered.filter_map(|director| operator.notice_at(director).ok()) {
@@ -45,7 +46,11 @@ impl Watch {
         }
         self.parts.retain(|part, _| diaries.contains_key(part));
         diaries.into_iter().for_each(|(part, diary)| self.read(part, diary));
-        self.chronicle.forget_before(self.chronicle.tick_at(self.now));
+        self.chronicle.move_on_to(self.chronicle.tick_at(self.now));
+        // Of a tick at a diary's edge we may have only a lane's going over it again, which would look late.
+        if self.now.since(last_look) > Diary::SPAN {
+            self.chronicle.forget_before(self.chronicle.tick_at(self.now - Diary::SPAN).next());
+        }
     }
 
     fn read(&mut self, part: Address, diary: Option<Diary>) {

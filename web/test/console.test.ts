@@ -1,0 +1,171 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { type Browser, chromium, type Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import type { Board } from "../console/src/board.js";
+import { BUILD, Demo, PATIENCE_MS } from "./demo.js";
+
+const BOTS = 300;
+const SEGMENTS_TO_A_CHECKPOINT = 5;
+
+vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
+let demo: Demo, browser: Browser, token: string;
+beforeAll(async () => {
+  demo = await Demo.start(BOTS, 4);
+  token = readFileSync(join(demo.folder, "keys/operator.token"), "utf8").trim();
+  const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
+  browser = await chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
+});
+afterAll(() => Promise.all([browser?.close(), demo?.stop()]));
+
+const eventually = <T>(look: () => T | Promise<T>) =>
+  expect.poll(look, { timeout: PATIENCE_MS / 2, interval: 200 });
+const figure = async (page: Page, id: string) => Number((await page.innerText(`#${id}`)).replaceAll(",", ""));
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+
+/** The test fails if the page has an error, or fetches anything from elsewhere. */
+async function open(url: string): Promise<Page> {
+  const [page, complaints] = [
+    await browser.newPage({ viewport: { width: 1000, height: 600 } }),
+    [] as string[],
+  ];
+  page.setDefaultTimeout(PATIENCE_MS / 2);
+  page.on("pageerror", (error) => complaints.push(String(error)));
+  page.on("request", (it) => it.url().startsWith(new URL(url).origin) || complaints.push(it.url()));
+  onTestFinished(() => page.close().then(() => expect(complaints).toEqual([])));
+  await page.goto(url);
+  return page;
+}
+
+/** Runs a command that serves the console until the test is over, and gives the address that it prints. */
+async function serve(...command: string[]): Promise<string> {
+  const env = { ...process.env, QUAYSIDE_PARENT: String(process.pid) };
+  const child = spawn(join(BUILD, "quayside"), [...command, "--port", "0"], { env });
+  onTestFinished(() => void child.kill("SIGINT"));
+  return /Open (\S+)/.exec(String(await once(child.stdout, "data")))![1]!;
+}
+
+function ask(site: string, path: string, bearer: string, call?: unknown) {
+  const post = call ? { method: "POST", body: JSON.stringify(call) } : {};
+  return fetch(new URL(`/api/console/${path}`, site), {
+    headers: { Authorization: `Bearer ${bearer}` },
+    ...post,
+  });
+}
+
+const board = async (): Promise<Board> => (await ask(demo.url, "board", token)).json();
+
+test("a console opens from the configuration file, only to the operator's token, and cannot kill", async () => {
+  const site = await serve("console", "--config", join(demo.folder, "cluster.toml"));
+  expect(site).not.toContain(token);
+  for (const bearer of ["", "guess"]) {
+    const asked = [
+      ask(site, "board", bearer),
+      ask(site, "overview", bearer),
+      ask(site, "call", bearer, { closed: true }),
+    ];
+    expect((await Promise.all(asked)).map((it) => it.status)).toEqual([401, 401, 401]);
+  }
+  expect(await (await ask(site, "call", token, { kill: "sim-0" })).text()).toContain("only the demo");
+
+  const page = await open(site);
+  await page.fill("#token", "guess");
+  await press(page, "Open the console");
+  await page.getByText("not this cluster's token").waitFor();
+  await page.fill("#token", token);
+  await press(page, "Open the console");
+  await eventually(() => figure(page, "bodies")).toBe(BOTS);
+
+  // No stage can end before the window has closed, nor before the one before it.
+  const timed = async () => (await board()).past.stages.filter((it) => !it.includes(null)) as number[][];
+  await eventually(async () => (await timed()).length).toBeGreaterThan(60);
+  for (const [sealed, , announced, heard] of await timed()) {
+    expect(250 < sealed! && sealed! <= announced! && announced! <= heard!).toBe(true);
+  }
+  await page.getByText(/late inputs/).waitFor();
+  await page.getByText(/up to [1-9]\d* ticks stepped again/).waitFor();
+});
+
+test("an operator closes the doors, and draws, moves and removes a barrier", async () => {
+  const page = await open(`${demo.url}/console/#${token}`);
+  await press(page, "Close the doors");
+  await page.getByText("doors closed").waitFor();
+  await press(page, "Open the doors");
+  await page.getByRole("button", { name: "Close the doors" }).waitFor();
+
+  const drag = async (from: [number, number], to: [number, number]) => {
+    await page.mouse.move(...from);
+    await page.mouse.down();
+    await page.mouse.move(...to);
+    await page.mouse.up();
+  };
+  const barrier = async () => (await board()).venue.blocks[1];
+  await eventually(() => figure(page, "bodies")).toBe(BOTS);
+  await press(page, "Fit venue");
+  await press(page, "New barrier");
+  await drag([200, 250], [260, 260]);
+  expect(await barrier()).toBeUndefined();
+  await press(page, "Apply");
+  await page.getByText("A barrier has changed").waitFor();
+  const drawn = (await barrier())!;
+
+  await drag([230, 255], [230, 300]);
+  await press(page, "Apply");
+  await page.getByText("A barrier has changed").nth(1).waitFor();
+  const moved = (await barrier())!;
+  expect([moved[0], moved[1] < drawn[1] - 10]).toEqual([drawn[0], true]);
+
+  await page.mouse.click(230, 300);
+  await press(page, "Remove");
+  await eventually(barrier).toBeUndefined();
+});
+
+test("the crowd carries on when an owner is killed, and when one is drained", async () => {
+  const page = await open(`${demo.url}/console/#${token}`);
+  for (const [deed, health] of [
+    ["Kill", "down"],
+    ["Drain", "draining"],
+  ] as const) {
+    await eventually(async () => (await board()).parts.every((it) => it.health === "ready")).toBe(true);
+    const owner = await page.locator("#parts button", { hasText: "bodies" }).first().getAttribute("value");
+    await page.click(`#parts button[value="${owner}"]`);
+    await press(page, deed);
+    await page.locator(`#parts button[value="${owner}"][data-health="${health}"]`).waitFor();
+    await page.getByText(`over from ${owner}`).first().waitFor();
+    const tick = await figure(page, "tick");
+    await eventually(() => figure(page, "tick")).toBeGreaterThan(tick + 60);
+    await eventually(() => figure(page, "bodies")).toBe(BOTS);
+  }
+});
+
+test("a recording shows the same picture of a tick however it is reached", async () => {
+  const segments = () => readdirSync(join(demo.folder, "history/segments")).length;
+  await eventually(segments).toBeGreaterThan(2 * SEGMENTS_TO_A_CHECKPOINT);
+  const page = await open(await serve("replay", demo.folder, "--serve"));
+  await eventually(() => figure(page, "tick")).toBeGreaterThan(10);
+  await press(page, "Pause");
+  await press(page, "Pressure");
+  const style = "#marks, .tools { display: none }";
+  const picture = async () => (await page.locator("#map").screenshot({ style })).toString("base64");
+  const seek = async (tick: number) => {
+    await page.fill("#seek", `${tick}`);
+    await eventually(() => figure(page, "tick")).toBe(tick);
+  };
+  const last = Number(await page.getAttribute("#seek", "max"));
+
+  await seek(last);
+  await eventually(() => figure(page, "bodies")).toBe(BOTS);
+  // Bodies glide to their places.
+  await page.waitForTimeout(2000);
+  const before = await picture();
+  await seek(1);
+  await eventually(() => figure(page, "bodies")).toBe(0);
+  await eventually(async () => (await picture()) === before).toBe(false);
+  await seek(last - 299);
+  await seek(last);
+  await eventually(async () => (await picture()) === before).toBe(true);
+  expect(await page.innerText("#verdict")).toBe("Recording");
+  expect(await page.isVisible("#doors")).toBe(false);
+});

@@ -6,14 +6,20 @@ type Rgb = readonly [number, number, number];
 /** A body that touches nobody, or has no owner yet. */
 const GREY: Rgb = [74, 86, 108];
 const GOLDEN_ANGLE = 137.508;
+/** Lightness and saturation. They tell apart those whose hues come round to nearly the same. */
+const TONES = [
+  [0.62, 0.75],
+  [0.76, 0.8],
+  [0.52, 0.5],
+] as const;
 
 /** Numbers that are close get hues that are far apart. */
 const PALETTE = Array.from({ length: 89 }, (_, index): Rgb => {
-  const [hue, lightness] = [205 + index * GOLDEN_ANGLE, [0.62, 0.68, 0.6][index % 3]!];
+  const [hue, [lightness, saturation]] = [205 + index * GOLDEN_ANGLE, TONES[index % TONES.length]!];
   const channel = (phase: number) => {
     const sector = (phase + hue / 30) % 12;
     const wave = Math.max(-1, Math.min(sector - 3, 9 - sector, 1));
-    return Math.round(255 * (lightness - 0.68 * (1 - lightness) * wave));
+    return Math.round(255 * (lightness - saturation * (1 - lightness) * wave));
   };
   return [channel(0), channel(8), channel(4)];
 });

@@ -67,7 +67,7 @@ impl Options {
 impl Crowd {
     fn packed(self, bodies: usize) -> Scene {
         let mut scene = match self {
-            Crowd::Press => scenes::pressing_on_stage(bodies),
+            Crowd::Press => scenes::gathered_at_stage(bodies),
             Crowd::Riot => scenes::riot(bodies, 1),
             Crowd::Wander => scenes::wandering(bodies),
         };

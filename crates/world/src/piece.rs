@@ -38,7 +38,9 @@ impl Piece {
             (lower as usize) < self.own
         };
         let ours = solver.touches().filter(is_ours);
-        self.touches = ours.map(|touch| Touch { a: index(touch.a), b: index(touch.b), ..touch }).collect();
+        self.touches.clear();
+        self.touches.reserve(4 * self.own);
+        ours.for_each(|touch| self.touches.push(Touch { a: index(touch.a), b: index(touch.b), ..touch }));
     }
 
     /// Its own bodies, each with its index in the crowd.

@@ -1,6 +1,7 @@
 //! The scenes themselves.
 
 use super::{Movement, Role, Scene};
+use crate::digest::mix;
 use crate::si::{self, TICK_SECONDS};
 use crate::{Block, Body, Bounds, Place, Stance, Tick, Venue, metres, units};
 
@@ -24,6 +25,31 @@ fn pit(count: usize, seed: u64) -> (Scene, Place) {
 pub fn pressing_on_stage(count: usize) -> Scene {
     let (mut scene, to) = pit(count, 1);
     scene.roles.fill(Movement::Press { to }.into());
+    scene
+}
+
+/// The same pit, started in the half disc that it ends in. A large one then packs in seconds, where it would
+/// take minutes to walk there.
+pub fn gathered_at_stage(count: usize) -> Scene {
+    /// Metres between rows and columns, for 9.6 to the square metre.
+    const PITCH: [f64; 2] = [0.347, 0.3];
+    let (Scene { venue, .. }, to) = pit(count, 1);
+    let (reach, middle) = ((count as f64).sqrt() as i32 + 2, metres(to.x));
+    let grid = (0..reach).flat_map(|row| (-reach..reach).map(move |column| (row, column)));
+    let mut spots = Vec::from_iter(grid.map(|(row, column)| {
+        // Out of line by a few centimetres, or it would set as a crystal.
+        let [dx, dy, ..] = mix((row << 16 ^ column) as u64).to_le_bytes().map(|by| f64::from(by) / 1020.0);
+        let x = f64::from(column) + f64::from(row % 2) / 2.0 + dx;
+        [x * PITCH[0], (f64::from(row) + 0.6 + dy) * PITCH[1]]
+    }));
+    spots.retain(|[x, _]| x.abs() < middle - 0.2);
+    spots.sort_by(|[ax, ay], [bx, by]| (ax * ax + ay * ay).total_cmp(&(bx * bx + by * by)));
+    spots.truncate(count);
+    spots.sort_by_key(|[x, y]| mix(x.to_bits() ^ mix(y.to_bits())));
+    let mut scene = Scene::new(venue, 1);
+    for [x, y] in spots {
+        scene.add(Place::from_metres(middle + x, 10.0 + y), Movement::Press { to }.into());
+    }
     scene
 }
 

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use fearless_simd::{f32x8, i32x8, prelude::*, u32x8};
 
+use super::fetch::{self, AHEAD};
 use super::sweep::within_pair_reach;
 use super::vicinity::Member;
 use super::{LANES, arms};
@@ -37,6 +38,19 @@ impl Pairs {
         (0..self.len).map(|pair| (self.a[pair], self.b[pair], self.depths[pair]))
     }
 
+    /// Moves those from `from` on that pass `test` ahead of the rest, and returns where they end.
+    #[inline(always)]
+    pub fn sift(&mut self, from: usize, test: impl Fn(usize, usize) -> bool) -> usize {
+        let (a, b, mut end) = (&mut self.a[..self.len], &mut self.b[..self.len], from);
+        for pair in from..a.len() {
+            let passes = test(a[pair] as usize, b[pair] as usize);
+            a.swap(end, pair);
+            b.swap(end, pair);
+            end += usize::from(passes);
+        }
+        end
+    }
+
     /// Adds `a` paired with each of the first `count` of `others`.
     #[inline(always)]
     fn add(&mut self, a: u32, others: [u32; LANES], count: usize) {
@@ -63,6 +77,9 @@ pub struct Grid {
     starts: Vec<u32>,
     mask: usize,
     row_step: usize,
+    /// By member: its cell, and then its slot.
+    slots: Vec<u32>,
+    sorted: Vec<Member>,
     /// By slot: which body it is.
     indices: Vec<u32>,
     /// By slot, with a batch of padding: the sweeps.
@@ -83,26 +100,42 @@ impl Grid {
         (self.mask, self.row_step) = (cells - 1, (cells as f64 * 0.618_034) as usize | 1);
         self.starts.clear();
         self.starts.resize(cells + 1, 0);
-        for member in members {
-            let cell = self.cell(member.sweep.centre);
-            self.starts[cell] += 1;
+        // Each pass goes to one random place for a body, and no pass waits for what it has just fetched.
+        let mut slots = std::mem::take(&mut self.slots);
+        slots.clear();
+        slots.extend(members.iter().map(|member| self.cell(member.sweep.centre) as u32));
+        for &cell in &slots {
+            self.starts[cell as usize] += 1;
         }
         let mut total = 0;
         for start in &mut self.starts {
             total += *start;
             *start = total;
         }
-
-        self.indices.resize(members.len(), 0);
-        for column in [&mut self.xs, &mut self.ys, &mut self.radii] {
-            column.resize(members.len() + LANES, 0);
+        for slot in &mut slots {
+            let start = &mut self.starts[*slot as usize];
+            *start -= 1;
+            *slot = *start;
         }
-        for &Member { index, sweep } in members {
-            let cell = self.cell(sweep.centre);
-            self.starts[cell] -= 1;
-            let slot = self.starts[cell] as usize;
-            (self.indices[slot], self.radii[slot]) = (index, sweep.radius);
-            (self.xs[slot], self.ys[slot]) = (sweep.centre.x, sweep.centre.y);
+        self.sorted.resize(members.len(), Member::default());
+        for (at, (&slot, &member)) in slots.iter().zip(members).enumerate() {
+            fetch::soon(&self.sorted, slots.get(at + AHEAD).map_or(0, |&slot| slot as usize));
+            self.sorted[slot as usize] = member;
+        }
+        self.slots = slots;
+        self.spread();
+    }
+
+    /// From records to columns.
+    #[inline(always)]
+    fn spread(&mut self) {
+        self.indices.resize(self.sorted.len(), 0);
+        for column in [&mut self.xs, &mut self.ys, &mut self.radii] {
+            column.resize(self.sorted.len() + LANES, 0);
+        }
+        let columns = self.xs.iter_mut().zip(&mut self.ys).zip(self.radii.iter_mut().zip(&mut self.indices));
+        for (&Member { index, sweep }, ((x, y), (radius, which))) in self.sorted.iter().zip(columns) {
+            (*x, *y, *radius, *which) = (sweep.centre.x, sweep.centre.y, sweep.radius, index);
         }
     }
 

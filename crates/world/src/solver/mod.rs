@@ -5,10 +5,12 @@
 
 mod arms;
 mod contact;
+mod fetch;
 mod grid;
 mod lanes;
 mod mover;
 mod sweep;
+mod tiles;
 mod vicinity;
 
 use fearless_simd::{Level, Simd, dispatch};
@@ -18,10 +20,12 @@ use crate::si::TICK_SECONDS;
 use crate::{Body, Ground};
 pub use contact::chest_force;
 use contact::{LANES, Load};
+use fetch::AHEAD;
 use grid::{Grid, Pairs};
 use mover::{Mover, Walker};
 pub use sweep::may_touch;
 use sweep::{PAIR_REACH, Sweep};
+use tiles::{FEWEST_TILED, Tiles};
 use vicinity::Vicinity;
 
 /// How many stages of a tick read a neighbour: a body's next state depends on bodies this many pairs away.
@@ -46,12 +50,15 @@ pub struct Touch {
 pub struct Solver {
     level: Level,
     own: usize,
+    tiles: Tiles,
     vicinity: Vicinity,
     grid: Grid,
     /// Pairs of upright bodies with their arms down, which is nearly all of them.
     plain: Pairs,
     /// Pairs in which one shoves or surfs.
     armed: Pairs,
+    /// By slot: whether where it is after the first substep may matter.
+    felt: Vec<bool>,
     movers: Vec<Mover>,
     walkers: Vec<Walker>,
     loads: Vec<Load>,
@@ -69,10 +76,12 @@ impl Solver {
         Solver {
             level,
             own: 0,
+            tiles: Tiles::default(),
             vicinity: Vicinity::default(),
             grid: Grid::default(),
             plain: Pairs::default(),
             armed: Pairs::default(),
+            felt: Vec::new(),
             movers: Vec::new(),
             walkers: Vec::new(),
             loads: Vec::new(),
@@ -81,15 +90,29 @@ impl Solver {
 
     /// Moves `bodies[..own]`. The rest are only read, and may be any superset of the halo, in any order.
     pub fn advance(&mut self, ground: &Ground, bodies: &mut [Body], own: usize) {
+        self.tiles.pairs.clear();
+        if own < bodies.len() || own < FEWEST_TILED {
+            return self.advance_at_once(ground, bodies, own);
+        }
+        let mut tiles = std::mem::take(&mut self.tiles);
+        tiles.advance(bodies, |tile, pairs| {
+            self.advance_at_once(ground, &mut tile.bodies, tile.own);
+            self.near().filter_map(|pair| tile.claim(pair)).for_each(|pair| pairs.push(pair));
+        });
+        (self.tiles, self.own, self.plain.len, self.armed.len) = (tiles, own, 0, 0);
+    }
+
+    fn advance_at_once(&mut self, ground: &Ground, bodies: &mut [Body], own: usize) {
         self.own = own;
         dispatch!(self.level, simd => {
             self.find_pairs(simd, bodies);
+            let inner = self.prune(simd);
             self.load(simd, ground, bodies);
-            for substep in 0..HALO_DEPTH {
-                self.push(simd, bodies, substep == 0);
-                self.step(simd, ground);
-            }
-            self.store(simd, bodies);
+            self.push(simd, bodies, true);
+            self.step(simd, ground);
+            self.plain.len = inner;
+            self.push(simd, bodies, false);
+            self.finish(simd, ground, &mut bodies[..own]);
         });
     }
 
@@ -98,12 +121,13 @@ impl Solver {
         self.near().filter(|pair| pair.depth >= 0 && (pair.a.min(pair.b) as usize) < self.own)
     }
 
-    /// The pairs that might have touched during the last advance. Those that did not at its start have
-    /// a negative depth.
+    /// The pairs that might have touched during the last advance: all with an own body, and perhaps others.
+    /// Those that did not at its start have a negative depth.
     pub fn near(&self) -> impl Iterator<Item = Touch> {
         let index = |slot: u32| self.grid.indices()[slot as usize];
         let all = self.plain.iter().chain(self.armed.iter());
         all.map(move |(a, b, depth)| Touch { a: index(a), b: index(b), depth })
+            .chain(self.tiles.pairs.iter().copied())
     }
 
     #[simd]
@@ -112,21 +136,41 @@ impl Solver {
         self.grid.find_pairs(simd, bodies, &mut self.plain, &mut self.armed);
     }
 
+    /// Drops the pairs that cannot bear on its own bodies. Returns how many plain ones, which then come
+    /// first, have an own body in them: the last substep needs no others.
+    #[simd]
+    fn prune<S: Simd>(&mut self, _: S) -> usize {
+        let (indices, own) = (self.grid.indices(), self.own as u32);
+        if indices.len() == self.own {
+            return self.plain.len;
+        }
+        let inner = self.plain.sift(0, |a, b| indices[a].min(indices[b]) < own);
+        self.felt.clear();
+        self.felt.resize(indices.len(), false);
+        for (a, b, _) in self.plain.iter().take(inner).chain(self.armed.iter()) {
+            (self.felt[a as usize], self.felt[b as usize]) = (true, true);
+        }
+        self.plain.len = self.plain.sift(inner, |a, b| self.felt[a] | self.felt[b]);
+        inner
+    }
+
     #[simd]
     fn load<S: Simd>(&mut self, _: S, ground: &Ground, bodies: &[Body]) {
         self.movers.clear();
         self.walkers.clear();
-        for &index in self.grid.indices() {
+        let indices = self.grid.indices();
+        for (slot, &index) in indices.iter().enumerate() {
+            fetch::soon(bodies, indices.get(slot + AHEAD).map_or(0, |&index| index as usize));
             self.movers.push(Mover::of(&bodies[index as usize]));
             self.walkers.push(Walker::of(&bodies[index as usize], ground));
         }
+        self.loads.clear();
+        self.loads.resize(indices.len(), Load::default());
     }
 
     /// The stage that reads neighbours.
     #[simd]
     fn push<S: Simd>(&mut self, simd: S, bodies: &[Body], first: bool) {
-        self.loads.clear();
-        self.loads.resize(self.movers.len(), Load::default());
         let (indices, movers, loads) = (self.grid.indices(), &self.movers[..], &mut self.loads[..]);
         let party = |slot: usize| (&bodies[indices[slot] as usize], &movers[slot]);
         contact::press(simd, &mut self.plain, first, loads, |a, b| movers[a].against(simd, &movers[b]));
@@ -134,19 +178,26 @@ impl Solver {
         arms::reach(&mut self.armed, first, loads, party);
     }
 
+    /// Ends the first substep.
     #[simd]
     fn step<S: Simd>(&mut self, _: S, ground: &Ground) {
         for ((mover, walker), load) in self.movers.iter_mut().zip(&mut self.walkers).zip(&mut self.loads) {
             mover.step(walker, load, ground);
+            *load = Load::default();
         }
     }
 
+    /// Ends the last substep, for its own bodies alone.
     #[simd]
-    fn store<S: Simd>(&self, _: S, bodies: &mut [Body]) {
-        for (slot, &index) in self.grid.indices().iter().enumerate() {
-            if let Some(body) = bodies[..self.own].get_mut(index as usize) {
-                self.movers[slot].store(&self.walkers[slot], &self.loads[slot], body);
-                arms::recline(body, &self.loads[slot]);
+    fn finish<S: Simd>(&mut self, _: S, ground: &Ground, own: &mut [Body]) {
+        let indices = self.grid.indices();
+        let slots = self.movers.iter_mut().zip(&mut self.walkers).zip(&mut self.loads).zip(indices);
+        for (slot, (((mover, walker), load), &index)) in slots.enumerate() {
+            fetch::soon(own, indices.get(slot + AHEAD).map_or(0, |&index| index as usize));
+            if let Some(body) = own.get_mut(index as usize) {
+                mover.step(walker, load, ground);
+                mover.store(walker, load, body);
+                arms::recline(body, load);
             }
         }
     }

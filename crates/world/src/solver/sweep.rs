@@ -9,7 +9,7 @@ pub const PAIR_REACH: i32 = units(1.25);
 const SKIN: i32 = units(0.004);
 
 /// A circle on the ground, around a body's path and whatever it reaches for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Sweep {
     pub centre: Place,
     pub radius: i32,

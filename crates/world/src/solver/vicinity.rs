@@ -4,7 +4,8 @@ use super::{HALO_DEPTH, REACH, Sweep};
 use crate::{Body, Bounds, Place};
 
 /// A body that is to be stepped.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
+#[repr(align(16))]
 pub struct Member {
     pub index: u32,
     pub sweep: Sweep,
@@ -20,31 +21,38 @@ impl Vicinity {
     #[inline(always)]
     pub fn select(&mut self, bodies: &[Body], own: usize) -> &[Member] {
         self.members.clear();
-        for (index, body) in (0..).zip(&bodies[..own]) {
-            self.members.push(Member { index, sweep: Sweep::of(body) });
-        }
+        let member = |(body, index)| Member { index, sweep: Sweep::of(body) };
+        self.members.extend(bodies[..own].iter().zip(0..own as u32).map(member));
         if own == 0 || own == bodies.len() {
             return &self.members;
         }
         let near = Bounds::around(bodies[..own].iter().map(Body::place)).expect("it has bodies").grown(REACH);
-        for (index, body) in
-            (own as u32..).zip(&bodies[own..]).filter(|(_, body)| near.contains(body.place()))
-        {
-            self.members.push(Member { index, sweep: Sweep::of(body) });
-        }
+        let others = bodies[own..].iter().zip(own as u32..);
+        self.members.extend(others.filter(|(body, _)| near.contains(body.place())).map(member));
 
         let (mut ring, mut kept) = (0, own);
         for _ in 0..HALO_DEPTH {
             let Some(cover) = Cover::of(&self.members[ring..kept]) else { break };
             ring = kept;
-            for other in ring..self.members.len() {
-                let meets = cover.meets(self.members[other].sweep.bounds());
-                self.members.swap(kept, other);
-                kept += usize::from(meets);
-            }
+            let rest = &mut self.members[ring..];
+            let close = sift(rest, |bounds| cover.bounds.meets(bounds));
+            kept += sift(&mut rest[..close], |bounds| cover.meets(bounds));
         }
         &self.members[..kept]
     }
+}
+
+/// Moves those whose sweeps pass `test` to the front, and counts them. Who will cannot be foreseen, so nothing
+/// here branches on it.
+#[inline(always)]
+fn sift(members: &mut [Member], test: impl Fn(Bounds) -> bool) -> usize {
+    let mut count = 0;
+    for at in 0..members.len() {
+        let passes = test(members[at].sweep.bounds());
+        members.swap(count, at);
+        count += usize::from(passes);
+    }
+    count
 }
 
 /// A coarse picture of the ground that some bodies sweep, 64 pixels square.
@@ -67,24 +75,35 @@ impl Cover {
         let mut cover = Cover { bounds, shift, rows: [0; 64] };
         for member in members {
             let (rows, columns) = cover.pixels(member.sweep.bounds());
-            cover.rows[rows].iter_mut().for_each(|row| *row |= columns);
+            each_row(rows, |row| cover.rows[row] |= columns);
         }
         Some(cover)
     }
 
     #[inline(always)]
     fn meets(&self, bounds: Bounds) -> bool {
-        self.bounds.meets(bounds) && {
-            let (rows, columns) = self.pixels(bounds);
-            self.rows[rows].iter().fold(0, |all, row| all | row) & columns != 0
-        }
+        let ((rows, columns), mut painted) = (self.pixels(bounds), 0);
+        each_row(rows, |row| painted |= self.rows[row]);
+        painted & columns != 0
     }
 
     #[inline(always)]
-    fn pixels(&self, bounds: Bounds) -> (std::ops::Range<usize>, u64) {
+    fn pixels(&self, bounds: Bounds) -> ([usize; 2], u64) {
         let pixel = |at: i32, min: i32| (at.max(min).abs_diff(min) >> self.shift).min(63) as usize;
         let at = |place: Place| (pixel(place.x, self.bounds.min.x), pixel(place.y, self.bounds.min.y));
         let ((west, south), (east, north)) = (at(bounds.min), at(bounds.max));
-        (south..north + 1, (u64::MAX << west) & (u64::MAX >> (63 - east)))
+        ([south, north], (u64::MAX << west) & (u64::MAX >> (63 - east)))
+    }
+}
+
+/// Visits each row at least once. Nearly every sweep spans three or fewer, and then there is no loop to mispredict.
+#[inline(always)]
+fn each_row([south, north]: [usize; 2], mut visit: impl FnMut(usize)) {
+    if north - south <= 2 {
+        visit(south);
+        visit(south.midpoint(north));
+        visit(north);
+    } else {
+        (south..=north).for_each(visit);
     }
 }

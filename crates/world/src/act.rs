@@ -48,7 +48,17 @@ struct Manner {
 }
 
 /// Has every body act. Both slices are sorted. Inputs of bodies that are not there are skipped.
-pub fn act_all(bodies: &mut [Body], inputs: &[Input]) {
+pub fn act_all(bodies: &mut [Body], mut inputs: &[Input]) {
+    // Few enough to stay in the nearest cache through all three parts.
+    for some in bodies.chunks_mut(512) {
+        let last = some[some.len() - 1].id;
+        let (theirs, later) = inputs.split_at(inputs.partition_point(|input| input.body <= last));
+        act_in_parts(some, theirs);
+        inputs = later;
+    }
+}
+
+fn act_in_parts(bodies: &mut [Body], inputs: &[Input]) {
     // Each part for everyone in turn: who has inputs cannot be foreseen, and that would stall the strides.
     bodies.iter_mut().for_each(Body::count_tick);
     let mut at = 0;

@@ -206,19 +206,3 @@ fn a_world_restored_from_its_bodies_goes_on_as_if_nothing_had_happened() {
         assert_eq!(world.step(Events::default()), restored.step_in_pieces(37, Events::default()));
     }
 }
-
-#[test]
-fn a_crowd_that_the_solver_tiles_steps_as_it_does_untiled() {
-    let mut scene = quayside_world::scenes::riot(31_000, 1);
-    scene.run(2.0);
-    // A halo, however far off, keeps the solver from tiling.
-    let (mut plain, mut solver) = (scene.bodies.clone(), quayside_world::Solver::default());
-    let everyone = plain.len();
-    plain.push(quayside_world::Body::grown(BodyId(0), Place::from_metres(900.0, 900.0)));
-    solver.advance(&scene.ground, &mut plain, everyone);
-    let touches = sorted(solver.touches());
-
-    solver.advance(&scene.ground, &mut scene.bodies, everyone);
-    assert!(scene.bodies == plain[..everyone]);
-    assert!(touches.len() > everyone && touches == sorted(solver.touches()));
-}

@@ -10,7 +10,6 @@ mod grid;
 mod lanes;
 mod mover;
 mod sweep;
-mod tiles;
 mod vicinity;
 
 use fearless_simd::{Level, Simd, dispatch};
@@ -25,7 +24,6 @@ use grid::{Grid, Pairs};
 use mover::{Mover, Walker};
 pub use sweep::may_touch;
 use sweep::{PAIR_REACH, Sweep};
-use tiles::{FEWEST_TILED, Tiles};
 use vicinity::Vicinity;
 
 /// How many stages of a tick read a neighbour: a body's next state depends on bodies this many pairs away.
@@ -50,7 +48,6 @@ pub struct Touch {
 pub struct Solver {
     level: Level,
     own: usize,
-    tiles: Tiles,
     vicinity: Vicinity,
     grid: Grid,
     /// Pairs of upright bodies with their arms down, which is nearly all of them.
@@ -76,7 +73,6 @@ impl Solver {
         Solver {
             level,
             own: 0,
-            tiles: Tiles::default(),
             vicinity: Vicinity::default(),
             grid: Grid::default(),
             plain: Pairs::default(),
@@ -90,19 +86,6 @@ impl Solver {
 
     /// Moves `bodies[..own]`. The rest are only read, and may be any superset of the halo, in any order.
     pub fn advance(&mut self, ground: &Ground, bodies: &mut [Body], own: usize) {
-        self.tiles.pairs.clear();
-        if own < bodies.len() || own < FEWEST_TILED {
-            return self.advance_at_once(ground, bodies, own);
-        }
-        let mut tiles = std::mem::take(&mut self.tiles);
-        tiles.advance(bodies, |tile, pairs| {
-            self.advance_at_once(ground, &mut tile.bodies, tile.own);
-            self.near().filter_map(|pair| tile.claim(pair)).for_each(|pair| pairs.push(pair));
-        });
-        (self.tiles, self.own, self.plain.len, self.armed.len) = (tiles, own, 0, 0);
-    }
-
-    fn advance_at_once(&mut self, ground: &Ground, bodies: &mut [Body], own: usize) {
         self.own = own;
         dispatch!(self.level, simd => {
             self.find_pairs(simd, bodies);
@@ -127,7 +110,6 @@ impl Solver {
         let index = |slot: u32| self.grid.indices()[slot as usize];
         let all = self.plain.iter().chain(self.armed.iter());
         all.map(move |(a, b, depth)| Touch { a: index(a), b: index(b), depth })
-            .chain(self.tiles.pairs.iter().copied())
     }
 
     #[simd]

@@ -34,3 +34,13 @@ window. A new clock took the *earliest* time that agreed with its first answer, 
 that start behind outvote the one that is right, and steering then takes minutes to mend it. A test with slow first answers
 showed this; that run's record was not kept, so it is the likely cause and not a proven one. A process now starts from its own
 wall clock if that lies inside the span.
+
+## When the keepers all restart
+
+We had not thought it through, and [the simulator](hunting-with-the-simulator.md) showed it. Keepers that restart with
+wall clocks an hour behind the venue's set it an hour back. Then the next tick was due in an hour, and every process that
+had survived was an hour ahead, and losing a tenth would have taken it ten.
+
+Now the schedule restarts if it lies in the future, and a keeper takes the time of any asker who is ahead. That alone would
+let one leaping monotonic clock drag the venue along, so each *setting* from the wall clocks has a name, and only the time
+of another setting can win.

@@ -38,9 +38,10 @@ BUGS = {
     "old-disk-votes": [
         ("log/consensus/trust.rs", "grade: Grade::Suspect }", "grade: Grade::Trusted }"),
     ],
-    # A shard decides a resent input afresh.
+    # A shard decides a resent input afresh, and does not notice.
     "no-duplicate-check": [
         ("log/shard/mod.rs", "known.ledger.answer(number)", "known.ledger.answer(number).filter(|_| false)"),
+        ("log/shard/ledger.rs", 'assert_eq!(*slot, UNANSWERED, "one input was answered twice");', ""),
     ],
     # An understudy obeys a plan a tick before it holds, and directors add up whichever reports come first.
     "two-plans": [

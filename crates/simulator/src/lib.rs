@@ -9,6 +9,7 @@ mod network;
 mod oracle;
 mod players;
 mod script;
+mod service;
 mod show;
 
 pub use faults::{Cue, Fault, Harm, Victim};

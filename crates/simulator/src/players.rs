@@ -8,13 +8,14 @@ use quayside_client::{Event, Session};
 use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
 use quayside_cluster::gate::ConnectionId;
-use quayside_wire::{Answer, Area, PlayerId, Seat, Ticket, TicketIssuer, Time, Turnaway};
-use quayside_world::{BodyId, InputNumber, Intent, Stance, Tick};
+use quayside_wire::{Area, PlayerId, Seat, Ticket, TicketIssuer, Time};
+use quayside_world::{BodyId, Intent, Stance, Tick};
 use rand::RngExt;
 
 use crate::agenda::{Agenda, Happening};
 use crate::network::{Link, up_to};
 use crate::oracle::Oracle;
+use crate::service::Service;
 use crate::{Breach, Dice, Script, narrate};
 
 /// A connection's id is its player's index, and above that how many connections they have had.
@@ -44,21 +45,6 @@ struct Player {
     /// When a fault struck their gate, until they are through another.
     stranded: Option<Duration>,
     slowest_return: Duration,
-}
-
-/// How far a player has got, since the healing, in showing that the venue works for them.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Service {
-    Untried,
-    /// They have sent this input, the first since then, and perhaps later ones.
-    Acted(InputNumber),
-    /// One of those was accepted for this tick, which they have yet to be shown in both lanes.
-    Accepted {
-        tick: Tick,
-        provisional: bool,
-        finally: bool,
-    },
-    Served,
 }
 
 impl Players {
@@ -207,30 +193,6 @@ impl Players {
         }
         player.book(index, agenda);
         Ok(())
-    }
-}
-
-impl Service {
-    fn after(self, event: &Event) -> Service {
-        match (self, event) {
-            (Service::Served, _) | (_, Event::TurnedAway { reason: Turnaway::Full, .. }) => Service::Served,
-            (_, Event::Joined(_)) => Service::Untried,
-            (Service::Acted(first), &Event::Answered { input, answer: Answer::Accepted(tick) })
-                if input.number >= first =>
-            {
-                Service::Accepted { tick, provisional: false, finally: false }
-            }
-            (Service::Accepted { tick, provisional, finally }, Event::Frame(frame)) => {
-                let shows = |lane| frame.scenes().any(|scene| scene.tick >= tick && scene.is_final() == lane);
-                let (provisional, finally) = (provisional || shows(false), finally || shows(true));
-                if provisional && finally {
-                    Service::Served
-                } else {
-                    Service::Accepted { tick, provisional, finally }
-                }
-            }
-            _ => self,
-        }
     }
 }
 

@@ -140,6 +140,20 @@ fn a_lot_is_recovered_from_a_checkpoint_older_than_its_neighbours_remember() {
 }
 
 #[test]
+fn a_long_replay_from_slow_disks_is_many_times_quicker_than_the_show() {
+    let siege = Fault::plain(seconds(0), Harm::Full, Victim::MostArchives, seconds(27));
+    let faults = vec![siege, Fault::plain(seconds(23), Harm::Kill, Victim::AllDirectors, seconds(0))];
+    (0..8).into_par_iter().for_each(|seed| {
+        let (weather, length, longest_job) = (Weather::Storm, seconds(30), Duration::from_millis(20));
+        let calm = Script::in_weather(Weather::Calm, seed);
+        let show = play(&Script { weather, length, longest_job, faults: faults.clone(), ..calm });
+        let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+        // The lanes wait 3 s before they go back, which leaves a third of the 23 s for stepping them again.
+        assert!(show.deepest_replay > 600 && show.longest_standstill < seconds(10), "seed {seed}: {show:#?}");
+    });
+}
+
+#[test]
 fn disks_hold_no_more_after_four_minutes_than_after_two() {
     let [short, long] = [120, 240].map(|length| {
         let script =

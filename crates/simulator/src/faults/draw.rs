@@ -1,93 +1,17 @@
-//! What goes wrong, to whom, and when.
+//! Draws a show's faults: most at random, and some in patterns that chance would seldom find.
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use quayside_cluster::Layout;
 use quayside_cluster::address::{Group, ShardId};
-use quayside_cluster::{Address, Event, Layout};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::{Cue, Fault, Harm, Victim};
 use crate::network::up_to;
 use crate::script::SETTLED;
 use crate::{Dice, Weather};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Fault {
-    pub at: Duration,
-    pub cue: Cue,
-    pub harm: Harm,
-    pub victim: Victim,
-    pub lasts: Duration,
-}
-
-/// What a fault waits for, once its time has come. The part that the cue names is its first victim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cue {
-    None,
-    Handoff,
-    Seal,
-    Election,
-    Recovery,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Harm {
-    /// All that was not synced is lost, as in a power cut.
-    Kill,
-    Pause,
-    Slow,
-    Cut {
-        hears: bool,
-        is_heard: bool,
-    },
-    /// Cut off from only some of the others, and from some of those only one way.
-    Fray,
-    /// Its syncs, plans and provisional passes take far longer, and all else is quick.
-    Swamp,
-    /// Killed, and its disk emptied as if its machine had been replaced, or put back as it was a while ago.
-    Wipe,
-    Rewind,
-    /// Killed, and its files damaged in a way that only an archive does not notice when it reads them.
-    Corrupt,
-    Skew {
-        ms: i64,
-    },
-    Full,
-    Drain,
-    /// The object store is away. It has no victim.
-    NoStore,
-    /// An operator moves the barrier, and does not move it back. It has no victim.
-    MoveBarrier,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Victim {
-    /// Whoever the cue named, or anyone.
-    Any,
-    Part(Address),
-    Owner,
-    /// Every node that is cast for one lot.
-    WholeRole,
-    Gate,
-    Replica,
-    Leader,
-    /// A majority of one group.
-    Majority,
-    /// Every control replica, and with them the venue's clock.
-    Keepers,
-    Director,
-    AllDirectors,
-    Archive,
-    MostArchives,
-    /// The last sim node and the last gate. Killed at the very start, they are added during the show.
-    Newcomers,
-    Machine,
-    /// Each process, with a chance of one in three.
-    Many,
-    AllSims,
-    All,
-}
 
 /// Between squalls: the longest of them, and the 2 s in which the cluster gets over its end.
 const BETWEEN_SQUALLS: Duration = Duration::from_millis(4500);
@@ -239,19 +163,6 @@ impl Menu {
             harm: *self.harms.choose(dice).expect("some harms"),
             victim: *self.victims.choose(dice).expect("some victims"),
             lasts: up_to(longest, dice),
-        }
-    }
-}
-
-impl Cue {
-    /// Whom this cue names, if the event is what it waits for.
-    pub fn names(self, from: Address, event: &Event, dice: &mut Dice) -> Option<Address> {
-        match (self, event) {
-            (Cue::Handoff, Event::Proposed { involves }) => involves.choose(dice).copied().map(Address::Sim),
-            (Cue::Seal, Event::Sealed { .. })
-            | (Cue::Election, Event::Leads(true))
-            | (Cue::Recovery, Event::Restored { .. }) => Some(from),
-            _ => None,
         }
     }
 }

@@ -1,0 +1,39 @@
+# Hunting with the simulator
+
+[The simulator](../docs/simulator.md) found two faults in its first 1,200 seeds, and that was too good. So it was reviewed
+against the promises, and then tested itself, with planted bugs.
+
+## What it had missed
+
+| Gap | How we knew | Now |
+|---|---|---|
+| A venue that refused every input, or showed nothing, counted as recovered. | Reading the oracle | Each player must play again. |
+| Acknowledging before the sync was found by 1 seed in 100: all three copies must be lost in the same few milliseconds. | Planted | The oracle looks at the disks: 999 in 1,000. |
+| An old disk that votes was found by none of 100. It takes three faults, on the right replicas, in order. | Planted | The ambush: 70 in 1,000. |
+| Seed 588, with wrong wall clocks, stopped failing when other code changed, though nothing had been fixed. | Reading the clock | The upheaval, which made 12 of 1,800 seeds fail. |
+| No show was made to go without a checkpoint for longer than a lane remembers. | Reading the script | The siege, and a planted bug that only such a show can find. |
+
+A seed is thus a poor regression test. All that ever failed are kept, but each bug has a test of its own.
+
+## What it found
+
+None was a wrong final state.
+
+1. **A stray answer was taken for a later body's** (seeds 121, 394 and five more). Numbers start again with each body.
+   Answers now name theirs.
+2. **A clock set back stopped the show** (588; then 144, 259 and ten more), in two ways: the next tick was due in an hour,
+   and survivors were an hour ahead of the keepers. See [the venue's clock](the-venues-clock.md).
+3. **A long replay barely gained on the show** (2305). Going back 22 s, it stepped about 40 ticks a second at first, and the doors
+   were still shut 21 s later. There were three causes, fixed together and not measured apart. A lane pulled its inputs
+   again, from disk, at every handoff. It asked the next replica after 10 ms, so every disk did every read. And the
+   archives pushed out the earliest checkpoint to make room, which was the one just reached, so each new understudy
+   started from the very beginning. The same seed then caught up in about 3 s.
+4. **One broken link stopped the show**: that from a shard's leader to the control leader, as only leaders told of their
+   progress. Now every replica does. With a machine frayed, 2 of 16 shows had restarted their schedule, and then none.
+   With a leader frayed it was 3 of 16 before and after, in other seeds: a leader that has lost a whole other group
+   still stops the show, until the links are back. That is not fixed.
+
+## A wrong guess
+
+A player seemed to need 3.6 s to get over a gate that was cut off. They had reached a sound gate after 0.8 s, hung up on a
+whim before its welcome, and turned back to the cut one. Such a player is no longer timed.

@@ -24,10 +24,10 @@ None was a wrong final state.
 2. **A clock set back stopped the show** (588; then 144, 259 and ten more), in two ways: the next tick was due in an hour,
    and survivors were an hour ahead of the keepers. See [the venue's clock](the-venues-clock.md).
 3. **A long replay barely gained on the show** (2305). Going back 22 s, it stepped about 40 ticks a second at first, and the doors
-   were still shut 21 s later. There were three causes, fixed together and not measured apart. A lane pulled its inputs
+   were still shut 22 s after it went back. There were three causes, fixed together and not measured apart. A lane pulled its inputs
    again, from disk, at every handoff. It asked the next replica after 10 ms, so every disk did every read. And the
    archives pushed out the earliest checkpoint to make room, which was the one just reached, so each new understudy
-   started from the very beginning. The same seed then caught up in about 3 s.
+   started from the very beginning. The same seed then caught up in about 3 s, and its doors were open 4.3 s after it went back.
 4. **One broken link stopped the show**: that from a shard's leader to the control leader, as only leaders told of their
    progress. Now every replica does. With a machine frayed, 2 of 16 shows had restarted their schedule, and then none.
    With a leader frayed it was 3 of 16 before and after, in other seeds: a leader that has lost a whole other group

@@ -89,6 +89,9 @@ def sources():
 
 def lay_out(files):
     """Writes only what differs, so that cargo builds only that again."""
+    for path in (SCRATCH / "crates").rglob("*"):
+        if path.is_file() and str(path.relative_to(SCRATCH)) not in files:
+            path.unlink()
     for name, content in files.items():
         path = SCRATCH / name
         if not path.exists() or path.read_bytes() != content:

@@ -121,7 +121,12 @@ impl Shell {
 
     /// The venue's clock.
     pub fn now(&self) -> Time {
-        self.clock.now(self.started.elapsed()).expect("an open shell has the time")
+        self.time_at(Instant::now())
+    }
+
+    /// What the venue's clock said a moment ago.
+    pub fn time_at(&self, moment: Instant) -> Time {
+        self.clock.now(moment.saturating_duration_since(self.started)).expect("an open shell has the time")
     }
 
     /// For sockets of the part's own, with tokens below [`FREE_TOKENS`].

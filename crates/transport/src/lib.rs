@@ -5,12 +5,14 @@
 //! path cannot keep up, messages are dropped rather than queued, because a newer one is always coming.
 
 mod allowance;
+mod arrival;
 mod hub;
 mod tls;
 mod websocket;
 mod webtransport;
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Instant;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
@@ -72,7 +74,8 @@ impl Route {
 pub enum Event<'a> {
     /// Comes before any message.
     Opened,
-    Message(&'a [u8]),
+    /// With when it reached this computer, or a little after: never before.
+    Message(&'a [u8], Instant),
     /// The last event of a connection that was opened or dialled, unless [`Hub::close`] ended it.
     Closed(Ending),
 }

@@ -51,6 +51,12 @@ impl Dialler {
         if let Fallback::Due(at, _) = self.fallback { at } else { Duration::MAX }
     }
 
+    /// Whether anything at all has come from the present gate, by either transport.
+    pub fn has_reached(&self) -> bool {
+        let rival = if let Fallback::Racing(rival) = self.fallback { Some(rival) } else { None };
+        self.current.into_iter().chain(rival).any(|id| self.hub.has_reached(id))
+    }
+
     /// Dials `gate`, or the next of the list.
     pub fn move_on(&mut self, now: Duration, gate: Option<Route>, was_seated: bool) {
         let left = if was_seated { std::mem::replace(&mut self.old, self.current) } else { self.current };

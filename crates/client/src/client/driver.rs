@@ -63,14 +63,15 @@ impl Driver {
         let mut heard = Vec::new();
         self.dialler.hub.receive(|id, event| match event {
             transport::Event::Opened => heard.push((id, Heard::Opened)),
-            transport::Event::Message(packet) => heard.push((id, Heard::Packet(packet.to_vec()))),
+            transport::Event::Message(packet, _) => heard.push((id, Heard::Packet(packet.to_vec()))),
             transport::Event::Closed(ending) => heard.push((id, Heard::Closed(ending.0))),
         });
         heard.into_iter().for_each(|(id, heard)| self.hear(shared, now, id, heard));
         shared.ending.clone().map_or(Ok(()), Err)?;
 
         let session = &mut shared.session;
-        if session.needs_gate(now) && now >= self.dialler.rests_until() {
+        let unreachable = now >= session.must_reach_gate_by() && !self.dialler.has_reached();
+        if (session.needs_gate(now) || unreachable) && now >= self.dialler.rests_until() {
             self.move_on(session, now, None);
         }
         self.dialler.wake(now);

@@ -10,6 +10,9 @@ const NEAR: Duration = Duration::from_millis(250);
 /// For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
 const FAR_AFTER: Duration = Duration::from_millis(700);
 
+/// For how long one quick frame outweighs the pings. Longer than a few frames, in case those are slow or lost.
+const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
+
 /// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
 /// offset between them, and `down` is the way back minus it.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +59,7 @@ pub struct Clock {
     way: Option<Way>,
     first_heard: Option<Duration>,
     far_since: Option<Duration>,
+    near_until: Duration,
     estimate: Option<Estimate>,
 }
 
@@ -79,8 +83,24 @@ impl Clock {
         self.estimate.as_ref()
     }
 
+    /// The estimate to stamp by.
+    pub fn path_at(&self, now: Duration) -> Option<Estimate> {
+        self.estimate.map(|path| Estimate { is_far: path.is_far && now >= self.near_until, ..path })
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.estimate.is_some_and(|path| path.is_far)
+    }
+
+    /// No frame leaves before its tick starts, so a young one shows a short path, sooner than a ping can.
+    pub fn on_frame(&mut self, now: Duration, tick_started: Time) {
+        if self.estimate.is_some_and(|path| path.venue_time(now).since(tick_started) < NEAR) {
+            self.near_until = now + QUICK_FRAME_COUNTS_FOR;
+        }
+    }
+
     pub fn is_settled(&self) -> bool {
-        let in_doubt = self.far_since.is_some() && !self.estimate.is_some_and(|path| path.is_far);
+        let in_doubt = self.far_since.is_some() && !self.is_far();
         self.on_this_path >= Self::ENOUGH && !in_doubt
     }
 
@@ -158,8 +178,7 @@ impl Clock {
         let one_way = self.way.expect("there is a sample").micros;
 
         // It takes more to become far than to stay so.
-        let doubt =
-            jitter.min(if self.estimate.is_some_and(|path| path.is_far) { unseen } else { 2 * unseen });
+        let doubt = jitter.min(if self.is_far() { unseen } else { 2 * unseen });
 
         let span = |micros: i64| Duration::from_micros(micros.max(0) as u64);
         Estimate {

@@ -21,9 +21,9 @@ use self::watch::Watch;
 const NEVER: Duration = Duration::MAX;
 const HELLO_EVERY: Duration = Duration::from_millis(150);
 const PING_EVERY: Duration = Duration::from_millis(1_500);
+/// A far player has to notice soon when they no longer are.
+const FAR_PING_EVERY: Duration = Duration::from_millis(300);
 const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
-/// A ping goes this much early if that lets it share a packet.
-const PING_MAY_RIDE: Duration = Duration::from_millis(500);
 /// Beyond the round trip, before a question or a leave is sent again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// Until one has been measured.
@@ -108,6 +108,15 @@ impl Session {
         now >= self.needs_gate_at()
     }
 
+    /// If the transport has had no packet at all from a new gate by then, the owner should dial another. That
+    /// is two round trips sooner than the session could tell.
+    pub fn must_reach_gate_by(&self) -> Duration {
+        match self.line {
+            Line::Greeting { .. } => self.watch.deadline_for_reaching(self.round_trip()),
+            _ => NEVER,
+        }
+    }
+
     /// From now on, what is transmitted goes to a new gate. It need not have finished its handshake.
     pub fn connected(&mut self, now: Duration) {
         self.line = Line::Unused;
@@ -138,11 +147,11 @@ impl Session {
 
     /// Stamps and numbers an input. The next [`Session::transmit`] sends it.
     pub fn act(&mut self, now: Duration, intent: Intent) -> Result<Acted, CannotAct> {
-        let known = (self.wish, self.venue_time(now), self.terms, self.clock.estimate(), &mut self.inputs);
+        let known = (self.wish, self.venue_time(now), self.terms, self.clock.path_at(now), &mut self.inputs);
         let (Wish::Play, Some(time), Some(terms), Some(path), Some(inputs)) = known else {
             return Err(CannotAct::Outside);
         };
-        inputs.act((now, time), terms.schedule, path, intent)
+        inputs.act((now, time), terms.schedule, &path, intent)
     }
 
     /// Whether the player has a body whose first tick has started.
@@ -294,9 +303,11 @@ impl Session {
 
     fn write_ping(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
         let at_ease = self.clock.is_settled() && self.is_seated();
-        let early = if at_ease { PING_MAY_RIDE } else { Duration::ZERO };
+        let every = if self.clock.is_far() { FAR_PING_EVERY } else { PING_EVERY };
+        // A ping goes early if that lets it share a packet.
+        let early = if at_ease { every / 3 } else { Duration::ZERO };
         if now + early >= self.ping_due {
-            self.ping_due = now + if at_ease { PING_EVERY } else { HURRIED_PING_EVERY };
+            self.ping_due = now + if at_ease { every } else { HURRIED_PING_EVERY };
             Up::Ping { echo: now.as_micros() as u64 }.encode(seat, out);
         }
     }

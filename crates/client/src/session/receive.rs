@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Close, Down, Finding, Frame, Malformed, Reason, Refusal, Stamped, Terms, Turnaway, Welcome,
-    envelopes,
+    Answer, Close, Down, Finding, Frame, Malformed, Reason, Refusal, Section, Stamped, Terms, Turnaway,
+    Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Tick, Venue};
 
@@ -73,6 +73,12 @@ impl Session {
                 if !greeting {
                     self.watch.on_frame(now, self.unanswered() == 0);
                 }
+                if self.clock.is_far()
+                    && let (Some(schedule), Some(Section::Scene(scene))) =
+                        (self.schedule(), frame.sections().next())
+                {
+                    self.clock.on_frame(now, schedule.start_of(scene.tick));
+                }
                 tell(Event::Frame(frame));
             }
             Down::Answers(body, answers) if self.body() == Some(body) => {
@@ -134,6 +140,10 @@ impl Session {
         let Some(input) = self.inputs.as_mut().and_then(|inputs| inputs.answer(number)) else { return };
         if matches!(self.line, Line::Seated) {
             self.watch.on_answer(now);
+        }
+        // The leave is not sent before the last answer, so the gate's time to reply runs from then.
+        if let Wish::Leave { since, .. } = &mut self.wish {
+            *since = now;
         }
         if matches!(answer, Answer::Refused(Refusal::Late | Refusal::Early)) {
             // The path or a clock may have changed.

@@ -9,6 +9,8 @@ const UNANSWERED_AFTER: Duration = Duration::from_millis(700);
 /// Beyond the round trip: for a new gate's first word, and for its welcome.
 const FIRST_WORD_WITHIN: Duration = Duration::from_millis(500);
 const WELCOME_WITHIN: Duration = Duration::from_millis(1_500);
+/// Beyond the round trip, for any packet of a handshake. There is time for a WebSocket to be tried too.
+const REACHED_WITHIN: Duration = Duration::from_millis(400);
 /// For the first frame after a welcome, since a new body joins a few ticks later.
 const FIRST_FRAME_WITHIN: Duration = Duration::from_millis(1_500);
 const MOST_DOUBLINGS: u32 = 3;
@@ -49,6 +51,10 @@ impl Watch {
         if all_answered {
             self.tried = 0;
         }
+    }
+
+    pub fn deadline_for_reaching(&self, round_trip: Duration) -> Duration {
+        self.answered + round_trip + self.stretched(REACHED_WITHIN)
     }
 
     pub fn deadline_for_welcome(&self, round_trip: Duration) -> Duration {

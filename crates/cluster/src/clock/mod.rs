@@ -91,7 +91,7 @@ pub struct Clock {
     setting: Setting,
     /// How far ahead the clock was at `corrected`. It loses that gradually, as it may not run backwards.
     excess: i64,
-    /// Which way the wall clocks lie: 1, 0 or -1.
+    /// How far ahead the wall clocks were at `corrected`. It is steered that far and no further.
     steering: i64,
     corrected: Duration,
     majority_since: Option<Duration>,
@@ -197,7 +197,7 @@ impl Clock {
         let agreed = self.agreed(local, Some(ours)).unwrap_or(ours);
         self.offset = Some(ours.max(agreed));
         self.excess = (ours - agreed).max(0);
-        self.steering = self.walls(local, Some(agreed)).map_or(0, |walls| (walls - agreed).signum());
+        self.steering = self.walls(local, Some(agreed)).map_or(0, |walls| walls - agreed);
         self.corrected = local.uptime;
     }
 
@@ -242,7 +242,8 @@ impl Clock {
     }
 
     fn steered(&self, span: Duration) -> i64 {
-        self.steering * micros(span) / STEER_ONE_IN
+        let most = micros(span) / STEER_ONE_IN;
+        self.steering.clamp(-most, most)
     }
 
     fn is_keeper(&self) -> bool {

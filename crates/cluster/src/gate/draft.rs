@@ -44,11 +44,11 @@ pub struct Draft {
 
 impl Draft {
     /// The frame stands for `stride` ticks.
-    pub fn begin(&mut self, now: Time, player: &Player, stride: u32) {
+    pub fn begin(&mut self, now: Time, player: &mut Player, stride: u32) {
         self.records.clear();
         self.sections.clear();
         self.cells = CELLS_PER_FRAME * stride as usize;
-        let mut allowed = player.traffic.left(now).saturating_sub(player.outlet.carrier.overhead());
+        let mut allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
         // Thinning is meant to save packets, so the far tier must not spill into a second one.
         if stride > 1 && !player.shares {
             allowed = allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(self.cells));
@@ -114,6 +114,14 @@ impl Draft {
         let start = self.records.len();
         self.records.extend(found.iter().take(room).map(|&one| picture.record(one)));
         self.make_sections(tick, Tier::Others, start);
+    }
+
+    /// Whether the player's traffic has room for it and their answers, even in two packets.
+    pub fn fits(&self, now: Time, player: &mut Player) -> bool {
+        let packet = FrameWriter::EMPTY_BYTES + player.outlet.carrier.overhead();
+        let scenes: usize = self.sections.iter().map(Section::bytes).sum();
+        let bytes = scenes + 2 * packet + FrameWriter::grid_bytes(self.cells) + player.most_owed_bytes();
+        bytes <= player.traffic.room(now)
     }
 
     /// Sends the player's answers and frame. Now and then they need a second packet.

@@ -9,11 +9,12 @@ use quayside_world::{BodyId, Tick};
 
 use super::{Gate, Out};
 use crate::Address;
+use crate::address::NodeId;
 use crate::control::{Cast, LotId};
 use crate::message::{ExactQuery, ExactReply};
 
 const BATCH_EVERY: Duration = Duration::from_millis(25);
-/// Counted in batches. The owners are asked first, and then their understudies too.
+/// Counted in batches. The owners are asked first, and then their understudies and forerunners too.
 const ASK_AGAIN_AT: u8 = 4;
 const GIVE_UP_AT: u8 = 16;
 /// Each query costs every owner a little of its final lane's time.
@@ -31,9 +32,19 @@ struct Query {
 pub struct Queries {
     open: BTreeMap<(Tick, BodyId), Query>,
     next_batch: Time,
+    /// Nodes that have lately left a lot, and the last final tick then. Only they may remember the ticks before.
+    former: BTreeMap<(LotId, NodeId), Tick>,
 }
 
 impl Queries {
+    pub fn recast(&mut self, old: &Cast, new: &Cast, latest: Tick) {
+        self.former.retain(|_, left| latest.since(*left) <= 2 * KEPT_TICKS);
+        for (lot, role) in old.lots() {
+            let gone = role.nodes().filter(|&node| !new.role(lot).is_some_and(|role| role.has(node)));
+            self.former.extend(gone.map(|node| ((lot, node), latest)));
+        }
+    }
+
     pub fn next_wake(&self) -> Time {
         if self.open.is_empty() { Time::NEVER } else { self.next_batch }
     }
@@ -91,6 +102,11 @@ impl Gate {
                 role.nodes()
                     .take(nodes)
                     .for_each(|node| batches.entry((node, lot)).or_default().push(wanted));
+            }
+            if query.batches == ASK_AGAIN_AT {
+                for &(lot, node) in self.queries.former.keys().filter(|(lot, _)| query.lots.contains(lot)) {
+                    batches.entry((node, lot)).or_default().push(wanted);
+                }
             }
             query.batches += 1;
             stale.extend((query.batches > GIVE_UP_AT).then_some(wanted));

@@ -19,26 +19,26 @@ const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(25);
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
 
 impl Gate {
-    pub(super) fn take_inputs(&mut self, arrived: Time, body: BodyId, inputs: &[Stamped]) {
+    pub(super) fn take_inputs(&mut self, now: Time, arrived: Time, body: BodyId, inputs: &[Stamped]) {
         let (Some(player), Some(posted)) = (self.players.get(body), &self.posted) else { return };
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         // What is repeated by a player who is over their traffic is answered once they are not.
-        let may_repeat = player.traffic.left(arrived) > 0;
+        let may_repeat = player.traffic.spare(now) > 0;
         for &Stamped { number, tick, intent } in inputs {
             if let Some(answer) = player.recall(number) {
-                if may_repeat && player.owe(number, answer, arrived + REPEAT_WITHIN) {
+                if may_repeat && player.owe(number, answer, now + REPEAT_WITHIN) {
                     self.repeats_due.push_back((player.owed_by, body));
                 }
             } else if relay.awaits(body, number) {
                 continue;
-            } else if !relay.is_full() && player.new_inputs.take(arrived) {
+            } else if !relay.is_full() && player.new_inputs.take(now) {
                 // A shard does not know when a body joined, and would accept an input that nobody applies.
                 let absent = (tick < player.since).then_some(Refusal::Absent);
                 let objection = objection(posted.terms.schedule, tick, arrived).or(absent);
                 let submitted = Submitted { tick, input: Input { body, number, intent }, objection };
-                relay.submit(arrived, posted.terms.schedule.window_closes(tick), submitted);
+                relay.submit(now, posted.terms.schedule.window_closes(tick), submitted);
             } else {
-                player.slow_down(arrived, &mut self.outgoing);
+                player.slow_down(now, &mut self.outgoing);
             }
         }
     }
@@ -85,7 +85,9 @@ impl Gate {
     }
 
     fn answer_alone(&mut self, now: Time, body: BodyId) {
-        if let Some(player) = self.players.get(body).filter(|player| player.owed_by <= now) {
+        let Some(player) = self.players.get(body).filter(|player| player.owed_by <= now) else { return };
+        // Otherwise they go with the next frame that there is room for.
+        if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
             let bytes = player.send_answers(&mut self.outgoing);
             player.traffic.spend(now, bytes + player.outlet.carrier.overhead());
         }

@@ -88,7 +88,9 @@ impl Outgoing {
         let mut message = std::mem::take(&mut self.scratch);
         message.clear();
         write(&mut message);
-        self.room(to, message.len()).extend_from_slice(&message);
+        if !message.is_empty() {
+            self.room(to, message.len()).extend_from_slice(&message);
+        }
         self.scratch = message;
         self.scratch.len()
     }

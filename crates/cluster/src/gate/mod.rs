@@ -22,6 +22,7 @@ mod seats;
 mod sight;
 mod strain;
 mod tableau;
+mod traffic;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -163,7 +164,8 @@ impl Gate {
         if old.is_none_or(|old| old.venue.size != notice.venue.size) {
             (self.lookout, self.coarse) = (Lookout::new(notice.venue.size), Coarse::new(notice.venue.size));
         }
-        if old.is_some_and(|old| old.cast.id != notice.cast.id) {
+        if let Some(old) = old.filter(|old| old.cast.id != notice.cast.id) {
+            self.queries.recast(&old.cast, &notice.cast, self.finals.latest());
             self.lookout.hurry();
         }
         let same_terms = old.is_some_and(|old| old.schedule == notice.schedule && old.venue == notice.venue);

@@ -7,14 +7,15 @@ use rustc_hash::FxHashMap;
 use super::allowance::Allowance;
 use super::line::{Outgoing, Outlet};
 use super::sight::Sight;
+use super::traffic::Traffic;
 use crate::message::Admitted;
 
 /// A far player repeats an input for as long as its answer is on the way. This many answers cover a round
 /// trip of a second, so those repeats do not reach the log.
 const REMEMBERED: usize = 32;
 
-/// Bytes to one player. A second's worth and a burst come to 297 kbit, of the 300 that are promised.
-pub type Traffic = Allowance<35_200, 1_900>;
+/// So that no backlog of answers is too large ever to be sent.
+const MOST_OWED_BYTES: usize = 8_000;
 
 #[derive(Debug)]
 pub struct Player {
@@ -55,7 +56,7 @@ impl Player {
             shares: false,
             last_input: admitted.last_input,
             silent: 0,
-            traffic: Allowance::default(),
+            traffic: Traffic::default(),
             messages: Allowance::default(),
             new_inputs: Allowance::default(),
             queries: Allowance::default(),
@@ -72,9 +73,19 @@ impl Player {
         Down::Welcome(Welcome { attempt, player, body, since, last_input, terms })
     }
 
+    /// A message that the player's traffic has no room for is lost, as any may be.
     pub fn send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) {
-        let bytes = outgoing.send(self.outlet, self.seat, message);
-        self.traffic.spend(now, bytes + self.outlet.carrier.overhead());
+        let overhead = self.outlet.carrier.overhead();
+        let room = self.traffic.room(now).saturating_sub(overhead);
+        let bytes = outgoing.write(self.outlet, |out| {
+            message.encode(self.seat, out);
+            if out.len() > room {
+                out.clear();
+            }
+        });
+        if bytes > 0 {
+            self.traffic.spend(now, bytes + overhead);
+        }
     }
 
     pub fn slow_down(&mut self, now: Time, outgoing: &mut Outgoing) {
@@ -105,6 +116,13 @@ impl Player {
         let sooner = by < self.owed_by;
         self.owed_by = self.owed_by.min(by);
         sooner
+    }
+
+    /// No fewer than [`Player::send_answers`] would take, unless the answers are to numbers or ticks that
+    /// lie far apart, as only a hostile player's do.
+    pub fn most_owed_bytes(&self) -> usize {
+        let overhead = 16 + self.outlet.carrier.overhead();
+        (5 * self.owed.len() + self.owed.len().div_ceil(MAX_ANSWERS) * overhead).min(MOST_OWED_BYTES)
     }
 
     /// Sends what is owed, and returns how many bytes that took.

@@ -118,10 +118,15 @@ impl Gate {
         let in_turn = |&slot: &usize| (slot as u64 + rounds.count).is_multiple_of(stride.into());
         for slot in (round.next_slot..end).filter(in_turn) {
             let Some(player) = &mut self.players.slots()[slot] else { continue };
-            let was_lost = player.sight.is_lost();
+            let (was_lost, next_final) = (player.sight.is_lost(), player.sight.next_final);
             rounds.draft.begin(now, player, stride);
             show.choose(player, &mut rounds.draft, &mut rounds.found);
-            rounds.draft.send(now, player, show.coarse, &mut self.outgoing);
+            if rounds.draft.fits(now, player) {
+                rounds.draft.send(now, player, show.coarse, &mut self.outgoing);
+            } else {
+                // Its final ticks wait for the next frame.
+                player.sight.next_final = next_final;
+            }
             if player.sight.is_lost() != was_lost {
                 self.lookout.hurry();
             }

@@ -73,12 +73,12 @@ impl Gate {
         self.lines.insert(connection, line);
     }
 
-    /// `arrived` is when the packet came off the socket, which decides whether an input was in time.
-    pub fn received(&mut self, arrived: Time, connection: ConnectionId, packet: &[u8]) {
-        self.now = self.now.max(arrived);
+    /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
+    pub fn received(&mut self, now: Time, arrived: Time, connection: ConnectionId, packet: &[u8]) {
+        self.now = self.now.max(now);
         for envelope in envelopes(packet) {
             match envelope {
-                Ok(envelope) => self.read(arrived, connection, envelope),
+                Ok(envelope) => self.read(now, arrived, connection, envelope),
                 Err(fault) => self.refuse_packet(connection, &fault.to_string()),
             }
         }
@@ -99,7 +99,7 @@ impl Gate {
         self.lines.get(&connection).map_or(0, |line| line.tickets.min(line.seats.len()))
     }
 
-    fn read(&mut self, now: Time, connection: ConnectionId, envelope: Envelope) {
+    fn read(&mut self, now: Time, arrived: Time, connection: ConnectionId, envelope: Envelope) {
         let Some(line) = self.lines.get(&connection) else { return };
         let (outlet, seat, sitting) = (line.outlet, envelope.seat, line.seats.get(&envelope.seat));
         let former = sitting.and_then(|sitting| sitting.former);
@@ -117,7 +117,7 @@ impl Gate {
             (Ok(Up::Hello { version, attempt, ticket }), _) => {
                 self.hello(outlet, seat, version, attempt, ticket)
             }
-            (Ok(Up::Ping { echo }), _) => self.pong(now, outlet, seat, own, echo),
+            (Ok(Up::Ping { echo }), _) => self.pong(arrived, outlet, seat, own, echo),
             (Ok(Up::Bye { attempt }), _) => self.bye(connection, seat, attempt),
             (Ok(_), None) => self.repeat_ending(connection, seat),
             (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(own)) if body != own => {
@@ -125,7 +125,7 @@ impl Gate {
                     self.expel(connection, seat, Reason::Forbidden, "a player may move only their own body");
                 }
             }
-            (Ok(Up::Inputs { inputs, .. }), Some(own)) => self.take_inputs(now, own, &inputs),
+            (Ok(Up::Inputs { inputs, .. }), Some(own)) => self.take_inputs(now, arrived, own, &inputs),
             (Ok(Up::Leave { .. }), Some(own)) => self.leave(own),
             (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
             (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
@@ -145,14 +145,14 @@ impl Gate {
         let Some(posted) = &self.posted else { return };
         let pong = Pong { echo, received, sent: self.now, terms: posted.terms };
         match own.and_then(|body| self.players.get(body)) {
-            Some(player) => player.send(received, Down::Pong(pong), &mut self.outgoing),
+            Some(player) => player.send(self.now, Down::Pong(pong), &mut self.outgoing),
             None => _ = self.outgoing.send(outlet, seat, Down::Pong(pong)),
         }
     }
 
     fn send_venue(&mut self, now: Time, body: BodyId, offset: u32) {
         let (Some(player), Some(posted)) = (self.players.get(body), &self.posted) else { return };
-        if player.traffic.left(now) == 0 {
+        if player.traffic.spare(now) == 0 {
             return player.slow_down(now, &mut self.outgoing);
         }
         let rest = posted.venue.get(offset as usize..).unwrap_or_default();

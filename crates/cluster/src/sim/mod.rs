@@ -19,6 +19,7 @@ use quayside_world::{RULES_VERSION, Solver, Tick};
 
 use self::charts::Charts;
 use self::feed::Feed;
+use self::history::History;
 pub use self::history::KEPT_TICKS;
 use self::lane::Lane;
 pub use self::rollback::{Forecast, Pass, Rollback};
@@ -49,6 +50,8 @@ pub struct Sim {
     control: Follower,
     charts: Charts,
     lanes: BTreeMap<LotId, Lane>,
+    /// What lanes that have been given up remember. Their successors know nothing before the last checkpoint.
+    retired: Vec<(LotId, History)>,
     audience: Audience,
     solver: Solver,
     /// The version of the notice that the lanes were last matched to.
@@ -85,6 +88,7 @@ impl Sim {
             control: Follower::new(layout, me.index()),
             charts: Charts::default(),
             lanes: BTreeMap::new(),
+            retired: Vec::new(),
             audience: Audience::default(),
             solver: Solver::default(),
             obeyed: 0,
@@ -105,9 +109,11 @@ impl Sim {
             assert_eq!(notice.rules, RULES_VERSION, "this world is stepped by another version of the rules");
             let kept = notice.kept.tick;
             // The log need not keep what a lane behind the checkpoint lacks, and starting afresh is quicker.
-            self.lanes.retain(|&lot, lane| {
-                lane.done >= kept && notice.cast.role(lot).is_some_and(|r| r.has(self.me))
+            let given_up = self.lanes.extract_if(.., |&lot, lane| {
+                lane.done < kept || !notice.cast.role(lot).is_some_and(|r| r.has(self.me))
             });
+            self.retired.extend(given_up.map(|(lot, lane)| (lot, lane.history)));
+            self.retired.retain(|(_, history)| history.from(kept - KEPT_TICKS).next().is_some());
             self.charts.start_at(&notice.kept);
             self.control.keep_from(self.is_cast().then_some(kept.next()));
         }
@@ -244,7 +250,13 @@ impl Part for Sim {
                 }
             }
             (Address::Gate(gate), Message::ExactQuery(query)) => {
-                let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
+                let history = |lot, tick| {
+                    let retired =
+                        self.retired.iter().filter(|(of, _)| *of == lot).map(|(_, history)| history);
+                    let mut histories =
+                        self.lanes.get(&lot).map(|lane| &lane.history).into_iter().chain(retired);
+                    histories.find_map(|history| Some(&**history.bodies(tick)?))
+                };
                 Audience::answer(gate, query, history, out);
             }
             _ => {}

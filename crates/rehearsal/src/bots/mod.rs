@@ -147,7 +147,11 @@ impl Clock {
     }
 
     fn now(self) -> Time {
-        self.0 + self.1.elapsed()
+        self.at(Instant::now())
+    }
+
+    fn at(self, moment: Instant) -> Time {
+        self.0 + moment.saturating_duration_since(self.1)
     }
 }
 

@@ -1,7 +1,7 @@
 //! One thread's connections, and who sits where on each.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quayside_client::transport::{ConnectionId, Event, Hub, Transport};
 use quayside_wire::{MAX_BATCH, MAX_DATAGRAM, Seat, Time};
@@ -96,6 +96,8 @@ impl<'a> Switchboard<'a> {
         }
         if !line.shared {
             self.hub.send(line.connection, packet);
+            // Its inputs are timed from now.
+            self.hub.flush();
             return true;
         }
         if line.outbox.len() + packet.len() > most {
@@ -120,19 +122,27 @@ impl<'a> Switchboard<'a> {
         }
     }
 
+    pub fn has_reached(&self, hookup: Hookup) -> bool {
+        self.hub.has_reached(hookup.connection)
+    }
+
     pub fn deafen(&mut self, hookup: Hookup) {
         self.hub.deafen(hookup.connection);
     }
 
-    /// Does not wait. `hear` gets each packet, or none for a connection that has ended.
-    pub fn receive(&mut self, now: Time, mut hear: impl FnMut(&Line, Option<&[u8]>)) -> io::Result<()> {
+    /// Does not wait. `hear` gets each packet and when it arrived, or none for a connection that has ended.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        mut hear: impl FnMut(&Line, Option<(&[u8], Instant)>),
+    ) -> io::Result<()> {
         self.hub.wait(Duration::ZERO)?;
         self.hub.receive(|connection, event| match event {
             Event::Opened => {}
-            Event::Message(packet) => {
+            Event::Message(packet, arrived) => {
                 if let Some(line) = self.lines.get_mut(&connection) {
                     line.heard = now;
-                    hear(line, Some(packet));
+                    hear(line, Some((packet, arrived)));
                 }
             }
             Event::Closed(ending) => {

@@ -118,7 +118,7 @@ impl<'a> Troupe<'a> {
         backstage.watch.advance(clock.now());
         board.receive(clock.now(), |line, packet| {
             let now = clock.now();
-            let Some(packet) = packet else {
+            let Some((packet, arrived)) = packet else {
                 return line
                     .players()
                     .for_each(|(index, hookup)| players[index as usize].lose(now, hookup, backstage));
@@ -126,7 +126,7 @@ impl<'a> Troupe<'a> {
             find_runs(now, line, packet, &backstage.watch, runs);
             warm_players(runs.iter().map(|&(index, ..)| &players[index as usize]), Player::warm_for_traffic);
             for (index, hookup, bytes) in runs.drain(..) {
-                players[index as usize].overhear(now, hookup, &packet[bytes], backstage);
+                players[index as usize].overhear((now, clock.at(arrived)), hookup, &packet[bytes], backstage);
             }
         })
     }
@@ -134,8 +134,8 @@ impl<'a> Troupe<'a> {
     /// Says whether that was all.
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
         for _ in 0..MOST_SLOTS_IN_A_TURN {
-            let now = self.clock.now();
-            let Some(millisecond) = self.backstage.wheel.take(now.0 / 1000, slot) else { return Ok(true) };
+            let present = self.clock.now().0 / 1000;
+            let Some(millisecond) = self.backstage.wheel.take(present, slot) else { return Ok(true) };
             let turns = self.turns_through(millisecond);
             slot.warm();
             let player = |turn| &self.players[self.whose(turn).1];
@@ -146,15 +146,26 @@ impl<'a> Troupe<'a> {
                 Player::warm_for_traffic,
             );
 
-            for ((index, due), bytes) in slot.iter() {
-                self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage)?;
+            // An input is timed from when it is handled, so nothing else comes between that and the socket.
+            for is_up in [true, false] {
+                for ((index, due), bytes) in
+                    slot.iter().filter(|((_, due), _)| matches!(due, Due::Up(_)) == is_up)
+                {
+                    let now = self.clock.now();
+                    self.players[index as usize].handle(
+                        now,
+                        due,
+                        bytes,
+                        &mut self.board,
+                        &mut self.backstage,
+                    )?;
+                }
+                self.board.flush();
             }
-            // Inputs are timed from `now`, so they must not wait here.
-            self.board.flush();
             for turn in turns {
                 let (tick, index) = self.whose(turn);
                 let player = &mut self.players[index];
-                player.tick(now, player.moment(tick), &mut self.board, &mut self.backstage)?;
+                player.tick(self.clock.now(), player.moment(tick), &mut self.board, &mut self.backstage)?;
             }
         }
         Ok(false)

@@ -31,6 +31,10 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     loop {
         let now = shell.now();
         shell.arrivals().for_each(|(from, message)| gate.handle(now, from, message, &mut out));
+        // A tick is final once this has been said, so it does not wait behind the players.
+        if !out.events.is_empty() {
+            shell.dispatch(&mut out);
+        }
         hub.wait(Duration::ZERO)?;
         let packets = hear_players(&shell, &mut hub, &mut gate);
         if shell.is_draining() && !std::mem::replace(&mut draining, true) {
@@ -65,15 +69,16 @@ fn listen(launch: &Launch) -> anyhow::Result<Hub> {
 
 /// Returns how many packets came.
 fn hear_players(shell: &Shell, hub: &mut Hub, gate: &mut Gate) -> u32 {
-    let arrived = shell.now();
+    let now = shell.now();
     let mut heard_from = Vec::new();
     hub.receive(|id, event| {
         let connection = gate::ConnectionId(id.0);
         match event {
-            Event::Opened => gate.opened(arrived, connection, carrier(id.transport())),
-            Event::Message(_) if shell.sabotage().deaf => {}
-            Event::Message(packet) => {
-                gate.received(arrived, connection, packet);
+            Event::Opened => gate.opened(now, connection, carrier(id.transport())),
+            Event::Message(..) if shell.sabotage().deaf => {}
+            Event::Message(packet, arrived) => {
+                let arrived = shell.time_at(arrived);
+                gate.received(now.max(arrived), arrived, connection, packet);
                 heard_from.push(id);
             }
             Event::Closed(ending) => {

@@ -194,7 +194,7 @@ impl Show {
             });
             if *known_to == life {
                 self.oracle.reached_gate(self.agenda.now, &packet);
-                gate.received(now, connection, &packet);
+                gate.received(now, now, connection, &packet);
             }
         }
     }

@@ -38,7 +38,7 @@ fn seat(hub: &mut Hub, places: &mut [Option<ConnectionId>], options: &Options) {
     hub.receive(|id, event| match event {
         Event::Opened => changes.push((None, Some(id))),
         Event::Closed(_) => changes.push((Some(id), None)),
-        Event::Message(_) => {}
+        Event::Message(..) => {}
     });
     for (from, to) in changes {
         to.inspect(|&id| hub.admit(id, options.per_connection as u32));

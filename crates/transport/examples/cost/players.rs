@@ -28,12 +28,12 @@ pub fn run(options: &Options, gate: SocketAddr, hash: CertificateHash) -> std::i
         hub.wait(Duration::ZERO)?;
         hub.receive(|_, event| match event {
             Event::Opened => last_opened = started.elapsed(),
-            Event::Message(frames) if warm.is_some() => {
+            Event::Message(frames, _) if warm.is_some() => {
                 let sent = u64::from_le_bytes(*frames.first_chunk().expect("a frame starts with the time"));
                 let age = wall_micros().saturating_sub(sent);
                 (0..frames.len() / FRAME_BYTES).for_each(|_| ages += age);
             }
-            Event::Message(_) => {}
+            Event::Message(..) => {}
             Event::Closed(ending) => eprintln!("a connection ended: {ending}"),
         });
         let due = rota.due(started.elapsed(), players, options.inputs_per_s);

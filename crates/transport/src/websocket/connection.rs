@@ -14,7 +14,7 @@ use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext}
 use super::http::{self, Pages};
 use super::pipe::{Pipe, is_not_yet};
 use crate::allowance::Allowance;
-use crate::{Ending, Event, MAX_WEBSOCKET_BYTES};
+use crate::{Ending, Event, MAX_WEBSOCKET_BYTES, arrival};
 
 /// A peer that takes no byte for this long has stopped reading.
 const DEAF_AFTER: Duration = Duration::from_secs(5);
@@ -60,6 +60,7 @@ enum Phase {
 impl Connection {
     pub fn accepted(now: Instant, socket: TcpStream) -> Connection {
         let _ = socket.set_nodelay(true);
+        arrival::ask_for_stamps(&socket);
         let connection = Connection {
             allowance: Allowance::new(now),
             deaf: false,
@@ -90,6 +91,10 @@ impl Connection {
 
     pub fn socket(&mut self) -> &mut TcpStream {
         &mut self.pipe.socket
+    }
+
+    pub fn has_reached(&self) -> bool {
+        self.pipe.socket.peer_addr().is_ok()
     }
 
     pub fn admit(&mut self, players: u32) {
@@ -143,15 +148,15 @@ impl Connection {
         scratch: &mut [u8],
         mut tell: impl FnMut(Event<'_>),
     ) -> Result<bool, Ending> {
-        let count = match self.pipe.socket.read(scratch) {
-            Ok(0) => return Err(Ending::because("the peer hung up")),
-            Ok(count) => count,
+        let (count, arrived) = match arrival::read(&self.pipe.socket, scratch) {
+            Ok((0, _)) => return Err(Ending::because("the peer hung up")),
+            Ok(read) => read,
             Err(error) if is_not_yet(&error) => return Ok(false),
             Err(error) => return Err(Ending::because(error)),
         };
         if self.is_lingering() {
             self.charge(now, count)?;
-        } else if let Err(ending) = self.digest(now, host, &scratch[..count], &mut tell) {
+        } else if let Err(ending) = self.digest(now, arrived, host, &scratch[..count], &mut tell) {
             self.fail(now, &ending, tell);
         }
         Ok(count == scratch.len())
@@ -164,6 +169,7 @@ impl Connection {
     fn digest(
         &mut self,
         now: Instant,
+        arrived: Instant,
         host: Option<&Host>,
         mut bytes: &[u8],
         tell: &mut impl FnMut(Event<'_>),
@@ -175,7 +181,7 @@ impl Connection {
         while !bytes.is_empty() && !self.is_lingering() {
             self.pipe.feed(&mut bytes).map_err(Ending::because)?;
             self.read_head(now, host, tell)?;
-            self.read_messages(now, tell)?;
+            self.read_messages(now, arrived, tell)?;
         }
         Ok(())
     }
@@ -222,10 +228,15 @@ impl Connection {
         Ok(())
     }
 
-    fn read_messages(&mut self, now: Instant, tell: &mut impl FnMut(Event<'_>)) -> Result<(), Ending> {
+    fn read_messages(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        tell: &mut impl FnMut(Event<'_>),
+    ) -> Result<(), Ending> {
         while let Phase::Open(socket) = &mut self.phase {
             match socket.read(&mut self.pipe) {
-                Ok(Message::Binary(message)) => tell(Event::Message(&message)),
+                Ok(Message::Binary(message)) => tell(Event::Message(&message, arrived)),
                 Ok(Message::Text(_)) => return Err(Ending::because("messages must be binary")),
                 Ok(Message::Close(frame)) => {
                     return Err(Ending(frame.map(|it| it.reason.to_string()).unwrap_or_default()));

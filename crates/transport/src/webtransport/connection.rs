@@ -58,6 +58,10 @@ impl Connection {
         }
     }
 
+    pub fn has_reached(&self) -> bool {
+        self.quic.stats().udp_rx.datagrams > 0
+    }
+
     pub fn admit(&mut self, players: u32) {
         if self.allowance.admit(players) {
             tuning::widen(&self.quic, self.allowance.players());
@@ -85,6 +89,7 @@ impl Connection {
     pub fn on_packet(
         &mut self,
         now: Instant,
+        arrived: Instant,
         packet: ConnectionEvent,
         bytes: usize,
         tell: impl FnMut(Event<'_>),
@@ -94,7 +99,7 @@ impl Connection {
             Ok(()) if self.deaf => {}
             Ok(()) => {
                 self.quic.handle_event(packet);
-                self.report(now, tell);
+                self.report(now, arrived, tell);
             }
             Err(ending) => self.fail(now, ending, tell),
         }
@@ -107,7 +112,7 @@ impl Connection {
             self.hang_up(now, &ending.clone());
         }
         self.quic.handle_timeout(now);
-        self.report(now, tell);
+        self.report(now, now, tell);
     }
 
     /// Settles connection ids with the endpoint.
@@ -175,7 +180,7 @@ impl Connection {
         }
     }
 
-    fn report(&mut self, now: Instant, mut tell: impl FnMut(Event<'_>)) {
+    fn report(&mut self, now: Instant, arrived: Instant, mut tell: impl FnMut(Event<'_>)) {
         let outcome = self.follow_events();
         if self.http3.is_open() && matches!(self.phase, Phase::Opening) {
             self.phase = Phase::Open;
@@ -186,7 +191,7 @@ impl Connection {
             && let Some(datagram) = self.quic.datagrams().recv()
         {
             if let [DATAGRAM_PREFIX, message @ ..] = &datagram[..] {
-                tell(Event::Message(message));
+                tell(Event::Message(message, arrived));
             }
         }
         if let Err(ending) = outcome {

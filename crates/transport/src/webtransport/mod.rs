@@ -89,6 +89,10 @@ impl WebTransports {
         Ok(self.insert(Connection::new(now, handle, quic, http3)))
     }
 
+    pub fn has_reached(&self, key: DefaultKey) -> bool {
+        self.connections.get(key).is_some_and(|connection| connection.has_reached())
+    }
+
     pub fn admit(&mut self, key: DefaultKey, players: u32) {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);
@@ -194,7 +198,7 @@ impl WebTransports {
                 let key = self.by_handle[handle.0];
                 let connection = &mut self.connections[key];
                 let was_at_ease = connection.is_at_ease();
-                connection.on_packet(now, event, bytes, tell(listener, key));
+                connection.on_packet(now, packet.arrived, event, bytes, tell(listener, key));
                 if was_at_ease && connection.is_at_ease() {
                     let hold = now + tuning::HOLD_ACKS;
                     self.due.insert(key, self.due.get(key).map_or(hold, |&due| due.min(hold)));

@@ -99,7 +99,7 @@ fn watch_over(path: Path) -> (Vec<u64>, usize) {
         let now = start + Duration::from_millis(ms);
         gate.hear(now, &mut player, |_| {});
         player.hear(now, &mut gate, |event| {
-            if let Event::Message(frame) = event {
+            if let Event::Message(frame, _) = event {
                 ages.push(ms - u64::from_le_bytes(*frame.first_chunk().unwrap()) - path.one_way_ms);
             }
         });

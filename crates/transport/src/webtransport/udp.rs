@@ -2,12 +2,14 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Instant;
 
 use bytes::BytesMut;
 use mio::{Interest, Registry};
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 
+use crate::arrival::Reading;
 use crate::hub::UDP;
 
 /// The kernel may join a peer's packets into one read of this size. Pages that stay untouched cost nothing.
@@ -19,6 +21,7 @@ pub struct Packet {
     pub from: SocketAddr,
     pub to: Option<IpAddr>,
     pub bytes: BytesMut,
+    pub arrived: Instant,
 }
 
 pub struct Udp {
@@ -51,6 +54,7 @@ impl Udp {
             // It concerns one packet, and there may be others behind it.
             Err(_) => return,
         };
+        let reading = Reading::take();
         self.readable = count == BATCH_SIZE;
         for (read, buffer) in reads.iter().zip(&buffers).take(count) {
             let joined = buffer[..read.len].chunks(read.stride.max(1));
@@ -58,6 +62,7 @@ impl Udp {
                 from: read.addr,
                 to: read.dst_ip,
                 bytes: bytes.into(),
+                arrived: reading.arrival(read.timestamp),
             }));
         }
     }

@@ -24,7 +24,7 @@ impl End {
         self.hub.wait(Duration::from_millis(1)).unwrap();
         self.hub.receive(|id, event| match event {
             Event::Opened => self.opened.push(id),
-            Event::Message(message) => self.messages.push((id, message.to_vec())),
+            Event::Message(message, _) => self.messages.push((id, message.to_vec())),
             Event::Closed(ending) => self.closed.push((id, ending.0)),
         });
     }

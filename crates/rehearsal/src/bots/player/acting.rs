@@ -14,8 +14,12 @@ use crate::bots::watch::{Lead, Witness};
 use crate::record::{Band, Exact};
 use crate::scenario::{Abuse, Deed, Line, Scenario};
 
-/// From one ping to the next, and that one's round trip.
-const NEW_PATH_KNOWN_AFTER: Duration = Duration::from_millis(2500);
+/// On a line that is quicker than this, a frame's age shows that the player is near.
+const PLAINLY_NEAR: Duration = Duration::from_millis(150);
+/// Beyond its way down: for the next frame, and one or two that are lost.
+const FRAME_TELLS_WITHIN: Duration = Duration::from_millis(200);
+/// Beyond their round trip. Close to the limit, it takes a few to see through the jitter.
+const PINGS_TELL_WITHIN: Duration = Duration::from_millis(1000);
 /// About this many glimpses and exact queries in a run, over the whole crowd.
 const SAMPLES: f64 = 3000.0;
 const MOST_SAMPLES_PER_S: f64 = 20.0;
@@ -96,7 +100,7 @@ impl Player {
         if let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) {
             let lead = match acted.lead {
                 0 => Lead::None,
-                _ if now < self.lag_ended + NEW_PATH_KNOWN_AFTER => Lead::AheadAfterLag,
+                _ if now < self.lag_ended + new_path_known_after(self.link.longest()) => Lead::AheadAfterLag,
                 _ => Lead::Ahead,
             };
             witness.ledger.made(now, acted.input, Band::of(self.link.delay()), lead, &mut backstage.watch);
@@ -169,6 +173,10 @@ impl Player {
         Up::encode_inputs(Seat(0), ledger.body(), [input].into_iter(), &mut backstage.packet);
         self.send_packet(at, self.hookup, backstage);
     }
+}
+
+fn new_path_known_after(one_way: Duration) -> Duration {
+    if one_way < PLAINLY_NEAR { one_way + FRAME_TELLS_WITHIN } else { 2 * one_way + PINGS_TELL_WITHIN }
 }
 
 /// The chance that a player samples in a tick.

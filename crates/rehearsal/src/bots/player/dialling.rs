@@ -37,7 +37,7 @@ impl Player {
             backstage.watch.behind_script(now.since(self.attendance.away_until + TICK));
             self.attendance.asked_to_join = now;
             self.dial(now, self.attendance.home_gate, board)
-        } else if self.session.needs_gate(uptime(now)) {
+        } else if self.session.needs_gate(uptime(now)) || self.dials_in_vain(now, board) {
             let scripted = self.attendance.outage.is_some_and(|outage| outage.scripted);
             // Half come back through another gate, which has to give the same answers.
             let stays = scripted && self.attendance.tries == 0 && self.rng.bool();
@@ -48,6 +48,11 @@ impl Player {
         } else {
             Ok(())
         }
+    }
+
+    fn dials_in_vain(&self, now: Time, board: &Switchboard) -> bool {
+        uptime(now) >= self.session.must_reach_gate_by()
+            && self.hookup.is_some_and(|it| !board.has_reached(it))
     }
 
     /// A near one at first, and then any.

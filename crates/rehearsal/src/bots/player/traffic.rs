@@ -4,7 +4,9 @@ use std::io;
 
 use quayside_client::Event;
 use quayside_client::transport::Transport;
-use quayside_wire::{Down, Finding, FrameWriter, MAX_DATAGRAM, Time, Up, envelopes};
+use quayside_wire::{
+    Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Record, Seat, Section, Tier, Time, Up, envelopes,
+};
 use quayside_world::StateSum;
 
 use super::{Due, Player, uptime};
@@ -20,6 +22,13 @@ fn overhead_bytes(transport: Transport) -> usize {
         Transport::WebTransport => 72,
         // IPv4 20, TCP with timestamps 32, TLS 22, the WebSocket's framing 4.
         Transport::WebSocket => 78,
+    }
+}
+
+fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
+    let mut copy = FrameWriter::new(seat, [0, 0], out);
+    if let Some(Section::Scene(scene)) = frame.sections().next() {
+        copy.scene(scene.tick, Tier::Others, Record::NARROW, &[]);
     }
 }
 
@@ -70,8 +79,14 @@ impl Player {
     }
 
     /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
-    /// Of a frame the session needs only that it came, so an empty one goes in its place.
-    pub fn overhear(&mut self, now: Time, hookup: Hookup, packet: &[u8], backstage: &mut Backstage) {
+    /// Of a frame the session needs only that it came and of which tick, so an empty one goes in its place.
+    pub fn overhear(
+        &mut self,
+        (now, arrived): (Time, Time),
+        hookup: Hookup,
+        packet: &[u8],
+        backstage: &mut Backstage,
+    ) {
         let delays = self.link.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
@@ -80,7 +95,7 @@ impl Player {
         for envelope in envelopes(packet).flatten() {
             match Down::decode(envelope) {
                 Ok(Some(Down::Frame(frame))) => {
-                    drop(FrameWriter::new(hookup.seat, [0, 0], &mut backstage.packet));
+                    write_empty_copy(frame, hookup.seat, &mut backstage.packet);
                     self.note_frame(now, hookup, &backstage.watch);
                     if let Some(witness) = &mut self.witness {
                         witness.frame(now, frame, known_from, &mut backstage.watch);
@@ -97,7 +112,8 @@ impl Player {
         }
         if let Some(witness) = &mut self.witness {
             let overhead = overhead_bytes(backstage.performance.transport);
-            witness.add_bytes(packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead);
+            let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead;
+            witness.add_bytes(arrived, bytes, &mut backstage.watch);
         }
         // Frames and answers change nothing until the player next acts, and then it is in the cache anyway.
         let due = |delay| if can_wait { self.first_moment_after(now + delay) } else { now + delay };

@@ -27,6 +27,8 @@ pub struct Witness {
     reception: Option<Reception>,
     /// Since the start of the second that `reception` is counting.
     bytes: u64,
+    /// When the latest second of traffic began to arrive, and its bytes so far.
+    second: (Time, usize),
     glimpse: Option<Box<Glimpse>>,
     pub life: Box<Life>,
 }
@@ -62,6 +64,7 @@ impl Witness {
             counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
             bytes: 0,
+            second: (now, 0),
             glimpse: None,
             life: Box::new(life),
         }
@@ -90,7 +93,15 @@ impl Witness {
         self.ledger.warm_for_making();
     }
 
-    pub fn add_bytes(&mut self, bytes: usize) {
+    /// Traffic goes by arrival: bots that fall behind read several seconds of it in one.
+    pub fn add_bytes(&mut self, arrived: Time, bytes: usize, watch: &mut Watch) {
+        if arrived >= self.second.0 + SECOND {
+            let (_, bytes) = std::mem::replace(&mut self.second, (arrived, 0));
+            if self.ledger.honest {
+                watch.samplers.kbit.record(bytes as f64 * 0.008);
+            }
+        }
+        self.second.1 += bytes;
         self.bytes += bytes as u64;
     }
 
@@ -156,11 +167,8 @@ impl Witness {
         if span < SECOND {
             return;
         }
-        if self.ledger.honest {
-            watch.samplers.kbit.record(self.bytes as f64 * 0.008 / span.as_secs_f64());
-            if now.since(reception.last_grid) > GRID_OVERDUE {
-                watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
-            }
+        if self.ledger.honest && now.since(reception.last_grid) > GRID_OVERDUE {
+            watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
         }
         reception.counted_to = now;
         self.ledger.tidy(watch);

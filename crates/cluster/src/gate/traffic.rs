@@ -1,0 +1,72 @@
+//! The bytes that one player is sent: an even pace, under a ceiling that no second may pass.
+
+use quayside_wire::Time;
+
+use super::allowance::Allowance;
+
+/// 300 kbit.
+const CEILING: usize = 37_500;
+/// What can be done without leaves this much under the ceiling, for the next frame's nearest and for replies.
+const KEPT_FREE: usize = 1_100;
+/// Together they reach back at least 1.016 s, so packets may bunch a little on their way.
+const SLOTS: u64 = 32;
+const SLOT_MICROS: u64 = 1 << 15;
+
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pace: Allowance<35_200, 1_900>,
+    slots: [u16; SLOTS as usize],
+    latest_slot: u64,
+    /// Of all the slots.
+    sum: usize,
+}
+
+impl Traffic {
+    /// How many bytes may be spent on what the player can do without.
+    pub fn spare(&mut self, now: Time) -> usize {
+        self.pace.left(now).min(self.room(now).saturating_sub(KEPT_FREE))
+    }
+
+    /// How many bytes may be sent at all.
+    pub fn room(&mut self, now: Time) -> usize {
+        self.slide(now);
+        CEILING.saturating_sub(self.sum)
+    }
+
+    pub fn spend(&mut self, now: Time, bytes: usize) {
+        self.slide(now);
+        self.pace.spend(now, bytes);
+        let slot = &mut self.slots[(self.latest_slot % SLOTS) as usize];
+        let counted = bytes.min(usize::from(u16::MAX - *slot));
+        *slot += counted as u16;
+        self.sum += counted;
+    }
+
+    fn slide(&mut self, now: Time) {
+        let present = self.latest_slot.max(now.0 / SLOT_MICROS);
+        for slot in (self.latest_slot + 1..=present).take(SLOTS as usize) {
+            self.sum -= usize::from(std::mem::take(&mut self.slots[(slot % SLOTS) as usize]));
+        }
+        self.latest_slot = present;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_keeps_within_the_room_never_sends_more_than_the_ceiling_in_any_second() {
+        let (mut traffic, mut sent) = (Traffic::default(), Vec::new());
+        for step in (0..3_000u64).filter(|step| step % 700 < 450) {
+            let now = Time(step * 7_001);
+            let bytes = traffic.room(now).min((step * 7_919 % 1_500) as usize);
+            traffic.spend(now, bytes);
+            sent.push((now, bytes));
+        }
+        let second_from = |&(from, _): &(Time, usize)| -> usize {
+            sent.iter().filter(|(at, _)| (from.0..=from.0 + 1_000_000).contains(&at.0)).map(|it| it.1).sum()
+        };
+        assert_eq!(sent.iter().map(second_from).max(), Some(CEILING));
+    }
+}

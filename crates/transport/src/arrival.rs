@@ -1,0 +1,66 @@
+//! When bytes reached this computer, by the kernel's stamp. Reading them may come milliseconds later, and an
+//! input's window is judged by its arrival (P3).
+
+use std::io;
+use std::time::{Duration, Instant, SystemTime};
+
+use mio::net::TcpStream;
+
+/// Stamps are on the wall clock, which may be set forward while bytes wait.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+/// The two clocks, just after a read.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    wall: Duration,
+    now: Instant,
+}
+
+impl Reading {
+    /// In this order, a pause between the two can only make an arrival seem later than it was.
+    pub fn take() -> Reading {
+        Reading { wall: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), now: Instant::now() }
+    }
+
+    /// What has no stamp arrived when it was read.
+    pub fn arrival(self, stamp: Option<Duration>) -> Instant {
+        let waited = stamp.and_then(|stamp| self.wall.checked_sub(stamp));
+        let waited = waited.filter(|&waited| waited <= LONGEST_WAIT);
+        waited.and_then(|waited| self.now.checked_sub(waited)).unwrap_or(self.now)
+    }
+}
+
+#[cfg(target_os = "linux")]
+pub fn ask_for_stamps(socket: &TcpStream) {
+    use nix::sys::socket::{setsockopt, sockopt};
+    // Without them, arrival is the time of reading.
+    let _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
+}
+
+/// How many bytes were read, and when the last of them arrived.
+#[cfg(target_os = "linux")]
+pub fn read(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    use std::io::IoSliceMut;
+    use std::os::fd::AsRawFd;
+
+    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
+
+    #[repr(align(8))]
+    struct Control([u8; 64]);
+
+    let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], Control([0; 64]));
+    let read = recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control.0), MsgFlags::empty())?;
+    let stamp = read.cmsgs().into_iter().flatten().find_map(|message| match message {
+        ControlMessageOwned::ScmTimestampns(stamp) => Some(stamp.into()),
+        _ => None,
+    });
+    Ok((read.bytes, Reading::take().arrival(stamp)))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn ask_for_stamps(_: &TcpStream) {}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read(mut socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    Ok((io::Read::read(&mut socket, buffer)?, Instant::now()))
+}

@@ -51,6 +51,39 @@ fn inputs_arrive_in_the_window_from_any_distance_and_lead_no_more_than_they_must
 }
 
 #[test]
+fn a_near_player_stops_stamping_ahead_soon_after_a_lag_ends() {
+    for (delay_ms, within_ms) in [(15, 230), (130, 345), (200, 1_430), (240, 1_510), (249, 1_528)] {
+        let mut slowest = 0;
+        for seed in 0..100 {
+            let mut stage = Stage::joined(seed, usual(delay_ms));
+            stage.play(seconds(3), 10);
+            stage.link = usual(300 + seed % 3 * 50);
+            stage.play(ms(8_000 + 13 * seed), 10);
+            stage.link = usual(delay_ms);
+            for since_ms in (10..4_000).step_by(10) {
+                stage.play(ms(10), 0);
+                if since_ms % 30 == 0 {
+                    stage.act();
+                    slowest = slowest.max(if stage.acted.last().unwrap().lead > 0 { since_ms } else { 0 });
+                }
+            }
+        }
+        println!("{delay_ms} ms: last stamped ahead after {slowest} ms");
+        assert!((1..within_ms).contains(&slowest), "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_distant_leaver_stays_with_a_sound_gate() {
+    let mut stage = Stage::joined(1, Link { delay_ms: 800, ..Link::default() });
+    stage.play(seconds(5), 30);
+    let gates = stage.gates_used;
+    stage.session.leave(stage.now);
+    stage.play(seconds(5), 0);
+    assert!(stage.left && stage.gates_used == gates);
+}
+
+#[test]
 fn each_input_is_answered_once_over_a_terrible_link_and_across_gates() {
     for seed in 0..50 {
         let mut stage = Stage::joined(seed, Link { delay_ms: 80, jitter_ms: 200, loss: 0.3, duplicate: 0.3 });

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use quayside_client::{Acted, Event, Session};
 use quayside_wire::{
-    Answer, Down, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Refusal, Schedule, Seat, Terms, Time, Up,
-    Welcome, envelopes,
+    Answer, Down, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Record, Refusal, Schedule, Seat, Terms, Tier,
+    Time, Up, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
@@ -207,7 +207,8 @@ impl Stage {
         let sends = matches!(self.ailment, None | Some(Ailment::CannotReachTheLog));
         if self.seated && sends && self.now.as_millis().is_multiple_of(33) {
             let mut packet = Vec::new();
-            drop(FrameWriter::new(Seat(0), [0, 0], &mut packet));
+            let tick = self.terms.schedule.tick_at(self.venue_time() - ms(15));
+            FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, Tier::Others, Record::NARROW, &[]);
             self.launch(Way::Down, packet);
         }
     }

@@ -1,5 +1,6 @@
 use quayside_cluster::Address;
 use quayside_cluster::address::ReplicaId;
+use quayside_cluster::gate::ConnectionId;
 use quayside_wire::{Answer, Down, Refusal, Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
@@ -36,6 +37,23 @@ fn an_input_is_answered_within_the_guard_and_mostly_in_a_frames_packet() {
         assert!(answered.since(at) <= ms(38));
     }
     assert!(rig.packets.len() < 141 + 25, "{}", rig.packets.len());
+}
+
+#[test]
+fn the_window_is_judged_by_arrival_and_not_by_when_the_gate_reads() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick() - 5;
+    let closes = SCHEDULE.window_closes(tick);
+    rig.run(closes.since(rig.now) + ms(2));
+    for (number, arrived) in [(1, closes), (2, Time(closes.0 + 1))] {
+        let mut packet = Vec::new();
+        input(1, number, tick).encode(Seat(0), &mut packet);
+        rig.gate.received(rig.now, arrived, ConnectionId(1), &packet);
+    }
+    rig.run(ms(100));
+    assert_eq!(answers(&rig, 1, 1)[0].1, Answer::Accepted(tick));
+    assert_eq!(answers(&rig, 1, 2)[0].1, Answer::Refused(Refusal::Late));
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl End {
                     self.connection = Some(Connection::new(now, handle, quic, Http3::answering()));
                 }
                 Some(DatagramEvent::ConnectionEvent(_, event)) => {
-                    self.connection.as_mut().unwrap().on_packet(now, event, packet.len(), &mut tell);
+                    self.connection.as_mut().unwrap().on_packet(now, now, event, packet.len(), &mut tell);
                 }
                 _ => {}
             }

@@ -3,8 +3,9 @@
 mod pair;
 
 use std::net::{TcpStream, UdpSocket};
+use std::time::{Duration, Instant};
 
-use quayside_transport::{Identity, Transport};
+use quayside_transport::{Event, Identity, Transport};
 
 use self::pair::Pair;
 
@@ -20,6 +21,32 @@ fn a_message_sent_before_the_handshake_arrives_and_so_does_the_longest() {
         let far = pair.gate.opened[0];
         assert_eq!(pair.gate.messages, [(far, b"hello".to_vec())]);
         pair.assert_carries((near, far));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_message_that_waits_to_be_read_keeps_its_time_of_arrival() {
+    for transport in BOTH {
+        let mut pair = Pair::new();
+        let (near, far) = pair.admit(transport);
+        pair.assert_carries((near, far));
+        let sent = Instant::now();
+        pair.players.hub.send(near, b"input");
+        pair.players.hub.flush();
+        std::thread::sleep(Duration::from_millis(200));
+
+        let (woke, mut arrival) = (Instant::now(), None);
+        pair.run_until(|pair| {
+            pair.gate.hub.wait(Duration::from_millis(50)).unwrap();
+            pair.gate.hub.receive(|_, event| {
+                if let Event::Message(b"input", arrived) = event {
+                    arrival = Some(arrived);
+                }
+            });
+            arrival.is_some()
+        });
+        assert!((sent..woke).contains(&arrival.unwrap()), "{transport:?}");
     }
 }
 

@@ -7,18 +7,24 @@ use super::allowance::Allowance;
 /// 300 kbit.
 const CEILING: usize = 37_500;
 /// What can be done without leaves this much under the ceiling, for the next frame's nearest and for replies.
-const KEPT_FREE: usize = 1_100;
-/// Together they reach back at least 1.016 s, so packets may bunch a little on their way.
-const SLOTS: u64 = 32;
-const SLOT_MICROS: u64 = 1 << 15;
+const KEPT_FREE: usize = 900;
+/// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
+const SLOTS: u64 = 64;
+const SLOT_MICROS: u64 = 16_000;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Traffic {
     pace: Allowance<35_200, 1_900>,
     slots: [u16; SLOTS as usize],
     latest_slot: u64,
     /// Of all the slots.
     sum: usize,
+}
+
+impl Default for Traffic {
+    fn default() -> Traffic {
+        Traffic { pace: Allowance::default(), slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 }
+    }
 }
 
 impl Traffic {

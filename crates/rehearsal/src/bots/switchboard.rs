@@ -15,7 +15,7 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 /// A seat on a connection. Neither is ever used again, so one that is over does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hookup {
-    connection: ConnectionId,
+    pub connection: ConnectionId,
     pub seat: Seat,
 }
 
@@ -152,6 +152,14 @@ impl<'a> Switchboard<'a> {
             }
         });
         Ok(())
+    }
+
+    pub fn flush_line(&mut self, connection: ConnectionId) {
+        if let Some(line) = self.lines.get_mut(&connection).filter(|line| !line.outbox.is_empty()) {
+            self.hub.send(connection, &line.outbox);
+            line.outbox.clear();
+            self.hub.flush();
+        }
     }
 
     pub fn flush(&mut self) {

@@ -1,5 +1,6 @@
 //! One thread of bots. It turns once a millisecond: reads what has come, does what is due, and sends.
 
+use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -146,12 +147,13 @@ impl<'a> Troupe<'a> {
                 Player::warm_for_traffic,
             );
 
-            // An input is timed from when it is handled, so nothing else comes between that and the socket.
-            for is_up in [true, false] {
-                for ((index, due), bytes) in
-                    slot.iter().filter(|((_, due), _)| matches!(due, Due::Up(_)) == is_up)
-                {
-                    let now = self.clock.now();
+            // An input is timed from when it is handled, so only its own packet comes between that and the socket.
+            let connection = |due| if let Due::Up(hookup) = due { Some(hookup.connection) } else { None };
+            let mut dues = Vec::from_iter(slot.iter());
+            dues.sort_by_key(|&((_, due), _)| Reverse(connection(due)));
+            for packet in dues.chunk_by(|a, b| connection(a.0.1) == connection(b.0.1)) {
+                let now = self.clock.now();
+                for &((index, due), bytes) in packet {
                     self.players[index as usize].handle(
                         now,
                         due,
@@ -160,7 +162,9 @@ impl<'a> Troupe<'a> {
                         &mut self.backstage,
                     )?;
                 }
-                self.board.flush();
+                if let Some(connection) = connection(packet[0].0.1) {
+                    self.board.flush_line(connection);
+                }
             }
             for turn in turns {
                 let (tick, index) = self.whose(turn);

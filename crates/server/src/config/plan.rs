@@ -10,9 +10,9 @@ use quayside_cluster::{Address, Layout};
 use super::{Config, Post, teams};
 use crate::{Misuse, misuse};
 
-/// Below those that Linux hands to outgoing connections, so that a part's port is still free when it
+/// Below those that Linux usually hands to outgoing connections, so that a part's port is still free when it
 /// comes back from a crash.
-const LOCAL_PORTS: Range<u16> = 16_384..32_768;
+const LOCAL_PORTS: Range<u16> = 10_240..32_768;
 const PLAYERS_PER_GATE: u32 = 800;
 const PLAYERS_PER_SHARD: u32 = 8000;
 const NODES_PER_MACHINE: u16 = 4;
@@ -81,7 +81,15 @@ impl Ports {
                 let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
                 let drawn =
                     std::iter::repeat_with(|| fastrand::u16(LOCAL_PORTS)).take(10 * LOCAL_PORTS.len());
-                let port = earlier.into_iter().chain(drawn).find(|&port| taken.insert(port) && is_free(port));
+                // Between now and the part's start, another part's dialling could be given such a port.
+                let ephemeral = ephemeral_ports();
+                let safe =
+                    drawn.clone().filter(|port| !ephemeral.as_ref().is_some_and(|it| it.contains(port)));
+                let port = earlier
+                    .into_iter()
+                    .chain(safe)
+                    .chain(drawn)
+                    .find(|&port| taken.insert(port) && is_free(port));
                 let port = port.ok_or_else(|| misuse!("too few ports are free; ask for fewer nodes"))?;
                 Ok(format!("{}:{port}", Ipv4Addr::LOCALHOST))
             }
@@ -93,6 +101,13 @@ impl Ports {
             }
         }
     }
+}
+
+/// Those that the system gives to outgoing connections, where it says which they are.
+fn ephemeral_ports() -> Option<std::ops::RangeInclusive<u16>> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (first, last) = range.trim().split_once(char::is_whitespace)?;
+    Some(first.parse().ok()?..=last.trim().parse().ok()?)
 }
 
 fn is_free(port: u16) -> bool {

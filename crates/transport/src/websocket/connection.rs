@@ -25,6 +25,7 @@ const PAGE_WITHIN: Duration = Duration::from_secs(30);
 /// What may wait beyond the allowance, for bursts. Only a peer that pings and does not read gets past it.
 const MOST_UNSENT_BEYOND_ALLOWANCE: usize = 4 * MAX_WEBSOCKET_BYTES;
 const TLS_HANDSHAKE: u8 = 0x16;
+const TLS_DATA: u8 = 0x17;
 
 /// What a gate answers with.
 pub struct Host {
@@ -148,6 +149,8 @@ impl Connection {
         scratch: &mut [u8],
         mut tell: impl FnMut(Event<'_>),
     ) -> Result<bool, Ending> {
+        let most = self.next_record_bytes().map_or(scratch.len(), |bytes| bytes.min(scratch.len()));
+        let scratch = &mut scratch[..most];
         let (count, arrived) = match arrival::read(&self.pipe.socket, scratch) {
             Ok((0, _)) => return Err(Ending::because("the peer hung up")),
             Ok(read) => read,
@@ -160,6 +163,16 @@ impl Connection {
             self.fail(now, &ending, tell);
         }
         Ok(count == scratch.len())
+    }
+
+    /// A read is stamped with the arrival of its last byte. Records follow each other closely on a shared
+    /// connection, so a gate takes them one at a time there. A wrong guess only splits a read.
+    fn next_record_bytes(&self) -> Option<usize> {
+        let mut header = [0; 5];
+        let is_shared = self.role == Role::Server && self.allowance.players() > 1;
+        let peeked = is_shared && self.pipe.socket.peek(&mut header).is_ok_and(|count| count == header.len());
+        let [TLS_DATA, 3, 3, high, low] = header else { return None };
+        peeked.then_some(header.len() + usize::from(u16::from_be_bytes([high, low])))
     }
 
     fn charge(&mut self, now: Instant, bytes: usize) -> Result<(), Ending> {

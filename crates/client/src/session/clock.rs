@@ -60,6 +60,8 @@ pub struct Clock {
     first_heard: Option<Duration>,
     far_since: Option<Duration>,
     near_until: Duration,
+    /// How many samples in a row have put the clock a step away from where it is held.
+    steps_doubted: usize,
     estimate: Option<Estimate>,
 }
 
@@ -72,6 +74,7 @@ impl Clock {
     const ENOUGH: usize = 8;
     /// This many samples in a row that are unlike the others mean a new path, not jitter.
     const NEW_PATH_AFTER: usize = 3;
+    const STEP_AFTER: usize = 6;
     /// How far two good clocks drift apart while the samples are kept.
     const DRIFT_US: i64 = 3_000;
     const CREEP_US_PER_S: i64 = 1_000;
@@ -101,7 +104,7 @@ impl Clock {
 
     pub fn is_settled(&self) -> bool {
         let in_doubt = self.far_since.is_some() && !self.is_far();
-        self.on_this_path >= Self::ENOUGH && !in_doubt
+        self.on_this_path >= Self::ENOUGH && !in_doubt && self.steps_doubted == 0
     }
 
     /// `pong.echo` is when the ping was sent, on the same clock as `now`.
@@ -122,7 +125,8 @@ impl Clock {
             self.on_this_path = Self::NEW_PATH_AFTER;
         }
         self.follow_way(now);
-        let mut estimate = self.reckon();
+        let offset = self.follow_offset();
+        let mut estimate = self.reckon(offset);
         self.far_since = estimate.is_far.then(|| self.far_since.unwrap_or(now));
         estimate.is_far = self.far_since.is_some_and(|since| now >= since + FAR_AFTER);
         // A newcomer who may be far waits to be sure, or their first inputs would all be late.
@@ -158,13 +162,24 @@ impl Clock {
         self.way = Some(Way { micros: crept.map_or(measured, |crept| crept.min(measured)), at: now });
     }
 
-    fn reckon(&self) -> Estimate {
-        let least = |trips: &mut dyn Iterator<Item = i64>| trips.min().expect("there is a sample");
+    /// A ping that is under way when the path changes is slow one way and quick the other, which looks like
+    /// a step of the clock. So a step is believed only once it has lasted, or if nothing else is possible.
+    fn follow_offset(&mut self) -> i64 {
+        let least =
+            |trip: fn(&Sample) -> i64| self.samples.iter().map(trip).min().expect("there is a sample");
         // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
-        let offset = (least(&mut self.samples.iter().map(|it| it.up))
-            - least(&mut self.samples.iter().map(|it| it.down)))
-            / 2;
+        let (up, down) = (least(|it| it.up), least(|it| it.down));
+        let measured = (up - down) / 2;
+        let known = self.estimate.map(|path| path.offset).filter(|_| self.samples.len() > Self::ENOUGH);
+        let kept = known.filter(|known| {
+            let is_step = (known - measured).abs() > Self::LEAST_JITTER_US;
+            is_step && (-down..=up).contains(known) && self.steps_doubted < Self::STEP_AFTER
+        });
+        self.steps_doubted = kept.map_or(0, |_| self.steps_doubted + 1);
+        kept.unwrap_or(measured)
+    }
 
+    fn reckon(&self, offset: i64) -> Estimate {
         let count = self.on_this_path;
         let mut ups = [0; Self::KEPT];
         ups.iter_mut().zip(self.path()).for_each(|(up, sample)| *up = sample.up - offset);

@@ -11,6 +11,8 @@ const FIRST_WORD_WITHIN: Duration = Duration::from_millis(500);
 const WELCOME_WITHIN: Duration = Duration::from_millis(1_500);
 /// Beyond the round trip, for any packet of a handshake. There is time for a WebSocket to be tried too.
 const REACHED_WITHIN: Duration = Duration::from_millis(400);
+/// A sound gate may be silent for this long, when all of a dead one's players come to it at once.
+const HANDSHAKES_QUEUE_FOR: Duration = Duration::from_millis(1_100);
 /// For the first frame after a welcome, since a new body joins a few ticks later.
 const FIRST_FRAME_WITHIN: Duration = Duration::from_millis(1_500);
 const MOST_DOUBLINGS: u32 = 3;
@@ -54,7 +56,7 @@ impl Watch {
     }
 
     pub fn deadline_for_reaching(&self, round_trip: Duration) -> Duration {
-        self.answered + round_trip + self.stretched(REACHED_WITHIN)
+        self.answered + (round_trip + self.stretched(REACHED_WITHIN)).max(HANDSHAKES_QUEUE_FOR)
     }
 
     pub fn deadline_for_welcome(&self, round_trip: Duration) -> Duration {

@@ -6,8 +6,8 @@ use super::allowance::Allowance;
 
 /// 300 kbit.
 const CEILING: usize = 37_500;
-/// What can be done without leaves this much under the ceiling, for the next frame's nearest and for replies.
-const KEPT_FREE: usize = 900;
+/// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
+const KEPT_FREE: usize = 300;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;

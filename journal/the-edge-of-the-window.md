@@ -1,0 +1,65 @@
+# The edge of the window
+
+## The problem
+
+`far-side` accepted 99.7% of the inputs that arrived in their window, against 99.9%. With jitter and wrong clocks, about
+three in a thousand arrive in the window's last millisecond or two, so arrival has to be known to a fraction of one. A gate
+stamped it when it read, and a busy gate reads once a millisecond.
+
+## What we do
+
+We did not add slack to the window: that would accept late inputs (P3). We took out error instead.
+
+- **The kernel's stamp** is the arrival, for UDP and TCP. It is on the wall clock, so only the wait is taken from it, and the two
+  clocks are read in the order in which a pause can only make an arrival later.
+- **TCP stamps a read with its last byte.** On a shared connection a gate therefore reads one TLS record at a time.
+- **The bots** timed a millisecond's inputs from its start, and sent them at its end. Each packet is now timed and sent by itself.
+- **The venue's clock** was steered towards the wall clocks at a fixed rate for a second, so it could overshoot by 0.2 ms. It now
+  stops when it is there. We did not measure this one by itself.
+
+In-window inputs accepted outside faults, in %. One run each, with 8 nodes and the bots on one quiet 8-core machine:
+
+| | Before | Kernel's stamps | And a record at a time |
+|---|---|---|---|
+| `far-side` | 99.711 | 99.992 | |
+| `far-side`, 50 to a connection | 99.675 | 99.907 | 99.975; another seed 99.988 |
+| the same, players at 300 ms and more | 99.070 | 99.866 | **99.775**; another seed **99.864** |
+| `revolving-door`, 200 to 250 ms | 99.726 | | 99.971 |
+| the same, 50 to a connection | 99.675 | 99.986 | |
+
+The third row still misses, and we have not found why. On connections of their own those players get 99.976%.
+
+## Traffic
+
+The token bucket only cut the far crowd. The nearest, answers and pongs could run it into debt, and `far-side` reached 307 and
+309 kbit in a second. Now a sliding count of the last second is a ceiling over everything that a seated player is sent. The first try, with slots of
+33 ms and 1,100 bytes kept free, cost players with the widest records 2.9% of their far crowd, and a test caught it; it has
+slots of 16 ms and 300 bytes. The bots also counted bytes when they read them, which makes a burst of their own lateness,
+and now count by the kernel's stamp. With the first try, the most in a second was 285 to 299 kbit in eight runs, and **302** in one with shared
+connections. Packets that bunch after the gate could do that, and so could two gates that serve one player in one second.
+
+## After a lag
+
+A frame cannot leave before its tick starts, so one that is under 250 ms old shows that the player is near. Far players
+also ping every 300 ms rather than 1.5 s. At 130 ms that still took 510 ms, for a reason that we had not foreseen: a ping that is
+under way when the lag ends is slow up and quick down, and put the player's clock ahead. A step of the clock is
+now doubted for six pings. The last input stamped ahead, worst of 100 seeds in virtual time:
+
+| One way, ms | 15 | 130 | 200 | 240 | 249 |
+|---|---|---|---|---|---|
+| After the lag ends, ms | 210 | 300 | 540 | 960 | 840 |
+
+## Gates given up, too soon and too late
+
+An outage of 15 s in a run without faults was accounting: a leaver's, which nothing closed, so it ran to the end of the record. But that
+leaver had given up a sound gate. We found one way for that to happen: the gate's time to answer a leave ran from the wish, though the leave is sent only after the last answer.
+
+`far-side` took 3.4 s at p99 to play again, as players who dialled the dead gate waited three round trips and 500 ms for its
+first word. Any packet of the handshake comes in one, so its absence now ends the try: 1.9 s. Our first limit, 400 ms beyond the round trip, took `chaos` from
+2.3 to 2.8 s. We suspect that near players left sound gates whose handshakes were queued, so nobody now gives up in under 1.1 s.
+
+## Exact state
+
+A node that left a lot threw its history away, and its successor starts from a checkpoint. Now it keeps that history and gates ask it too.
+`chaos` went from 9 to 4 unanswered of 2,271. `far-side` and `revolving-door` still have 1.4 to 4.4%. The bots count a question as
+unanswered when its player leaves, and a restarted gate knows no digests from before its start; we have not counted how much each explains.

@@ -97,7 +97,6 @@ def play(args):
     for part in args.bots if args.bots is not None else [gates.index(name) for name in mine if name in gates]:
         words = ["bots", args.show / "scenario.toml", "--out", args.out / "bots", "--start", args.start]
         words += ["--seed", args.seed, "--part", part, "--of", len(gates)]
-        words += ["--gates-in-turn"] * ("TRY_GATES_IN_TURN" in os.environ)
         bots[f"bots-{part}"] = launch(f"bots-{part}", *words)
 
     def sample(at):

@@ -18,7 +18,6 @@ pub mod part;
 pub mod placement;
 pub mod sim;
 mod stall;
-mod trial;
 
 pub use address::{Address, Layout};
 pub use event::Event;

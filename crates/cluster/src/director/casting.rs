@@ -73,9 +73,6 @@ impl Desk<'_> {
         let mut understudies: Vec<NodeId> = crew.first().copied().into_iter().collect();
         let others = crew.iter().skip(1).filter(|&&node| self.nodes[&node].fit && !self.is_ready(lot, node));
         understudies.extend(others.take(if self.nodes[&owner].fit { 1 } else { 2 }));
-        if *crate::trial::ALONE && self.rank(lot, owner) == (false, false) {
-            understudies.clear();
-        }
         Some(Role { owner, understudies })
     }
 
@@ -86,8 +83,7 @@ impl Desk<'_> {
             let machines: BTreeSet<_> = crew.iter().filter(counts).map(|&node| self.machine(node)).collect();
             let others =
                 self.nodes.keys().filter(counts).filter(|&&node| !machines.contains(&self.machine(node)));
-            (machines.len() < if *crate::trial::ALONE { 1 } else { 2 })
-                .then(|| self.idlest(others.copied()))?
+            (machines.len() < 2).then(|| self.idlest(others.copied()))?
         })
     }
 

@@ -29,7 +29,7 @@ pub struct Sizing {
 
 impl Default for Sizing {
     fn default() -> Sizing {
-        Sizing { usual_lot: crate::trial::LOT.map_or(USUAL_LOT, |lot| lot as usize) }
+        Sizing { usual_lot: USUAL_LOT }
     }
 }
 

@@ -44,11 +44,7 @@ impl Provisional {
     }
 
     pub fn rebase(&mut self, tick: Tick, crowd: &Crowd, ground: &Arc<Ground>) {
-        self.basis = Some(Basis {
-            tick,
-            crowd: Arc::new(crowd.with_rim(crate::trial::RIM_M.map_or(RIM, units))),
-            ground: ground.clone(),
-        });
+        self.basis = Some(Basis { tick, crowd: Arc::new(crowd.with_rim(RIM)), ground: ground.clone() });
     }
 
     pub fn rim(&self) -> impl Iterator<Item = BodyId> {

@@ -38,10 +38,6 @@ impl Redo {
     /// Moves `bodies`, which are in order of id. Returns what to pass next time, and how many were stepped.
     pub fn advance(&mut self, ground: &Ground, bodies: &mut [Body], earlier: Option<Move>) -> (Move, usize) {
         let mut record = earlier.unwrap_or_default();
-        if *crate::trial::NO_SKIPPING {
-            self.solver.advance(ground, bodies, bodies.len());
-            return (record, bodies.len());
-        }
         self.islands = Groups::new(bodies.len());
         let changed = self.find_twins(bodies, &record);
         record.before.clear();

@@ -6,7 +6,7 @@ function extras(...counts: number[]) {
   const census = new Census({ size: [24, 8], blocks: [{ rect: [0, 0, 4, 8], height: 2 }], zones: [] });
   const cells = counts.map((bodies) => ({ bodies, east: 0, north: 0 }));
   census.learn({ cellMetres: 8, columns: 3, rows: 1, first: 0, cells });
-  return census.extras();
+  return [...census.extras()];
 }
 
 test("the far crowd is as many as the grid counts, and nobody stands in a block", () => {

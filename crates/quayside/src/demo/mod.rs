@@ -21,9 +21,9 @@ use crate::progress::Progress;
 use crate::site::{Pages, Site};
 use crate::status::Survey;
 
-/// Cluster and bots together leave most of the computer to the browser.
-const PLAYERS_PER_CORE: u32 = 300;
-const MOST_PLAYERS_UNASKED: u32 = 6_000;
+/// Cluster and bots together leave about half of the computer to the browser.
+const PLAYERS_PER_CORE: u32 = 250;
+const MOST_PLAYERS_UNASKED: u32 = 4_000;
 /// Long enough to see the show go on without it.
 const KILLED_FOR: Duration = Duration::from_secs(10);
 

@@ -5,6 +5,8 @@ import { chance, range } from "../maths.js";
 const [STEP_X, STEP_Y] = [0.7548776662466927, 0.5698402909980532];
 const JITTER_METRES = 0.22;
 const CLEARANCE = 0.2;
+/** More are offered than are needed, so that blending does not leave a cell short. */
+const SPOTS_PER_BODY = 1.5;
 
 /** Stands in for somebody who is known only as part of a count. */
 export interface Extra {
@@ -49,22 +51,19 @@ export class Census {
    * count changes, a few come or go and the rest stay put. Density is blended between cells, to hide the
    * squares.
    */
-  extras(): Extra[] {
-    const extras: Extra[] = [];
+  *extras(): Generator<Extra> {
     const { columns } = this.#shape;
-    this.#cells.forEach(({ bodies, east, north }, cell) => {
-      if (bodies === 0) return;
+    for (const [cell, { bodies, east, north }] of this.#cells.entries()) {
       const around = [-1, 0, 1].flatMap((dy) => [-1, 0, 1].map((dx) => cell + dy * columns + dx));
       const most = Math.max(...around.map((near) => this.#fill(near)));
       // Blending only says where in the cell they stand. Their number is the cell's own.
-      for (let nth = 0, placed = 0; placed < bodies && nth < 1.5 * most; nth++) {
+      for (let nth = 0, placed = 0; placed < bodies && nth < SPOTS_PER_BODY * most; nth++) {
         const [x, y] = this.#spot(cell, nth);
-        if (nth >= 1.5 * this.#fillAt(x, y) + 1 || !this.#isOpen(x, y)) continue;
-        extras.push({ id: cell * 65_536 + nth, x, y, vx: east / 16, vy: north / 16 });
+        if (nth >= SPOTS_PER_BODY * this.#fillAt(x, y) + 1 || !this.#isOpen(x, y)) continue;
         placed += 1;
+        yield { id: cell * 65_536 + nth, x, y, vx: east / 16, vy: north / 16 };
       }
-    });
-    return extras;
+    }
   }
 
   #spot(cell: number, nth: number): [number, number] {

@@ -7,6 +7,7 @@ import type { Place } from "./prediction.js";
 /** Extras within this many metres are drawn in detail, and fade in and out. */
 const NEAR = 9;
 const FADE_SECONDS = 0.4;
+const PAUSES_EVERY = 200;
 const WALKS_ABOVE = 0.4;
 const SECONDS_PER_BEAT = 0.5;
 
@@ -20,17 +21,24 @@ export class Extras {
     return Array.from(this.#near.values(), (it) => it.person);
   }
 
-  recast(extras: Extra[], me: Place, sight: number, stage: { x: number; y: number }): void {
-    this.far = [];
-    this.#near.forEach((it) => (it.isWanted = false));
+  /** It pauses now and then, so that a full house can be spread over many pictures. */
+  *recast(extras: Iterable<Extra>, me: Place, sight: number, stage: Place): Generator<void> {
+    const [far, near]: [Person[], [number, Person][]] = [[], []];
+    let count = 0;
     for (const extra of extras) {
+      if (++count % PAUSES_EVERY === 0) yield;
       const distance = Math.hypot(extra.x - me.x, extra.y - me.y);
       if (distance < sight) continue;
-      const person = this.#near.get(extra.id)?.person ?? cast(extra, stage);
-      // One who only crosses from far to near, or back, does not fade.
-      if (distance > sight + 2) person.presence = 1;
-      if (distance < NEAR) this.#near.set(extra.id, { person, isWanted: true });
-      else (this.#near.delete(extra.id), this.far.push(Object.assign(person, { z: 0, presence: 1 })));
+      const person = cast(extra, stage);
+      // One who only crosses from far to near does not fade in.
+      person.presence = Number(distance > Math.min(NEAR, sight + 2));
+      if (distance < NEAR) near.push([extra.id, person]);
+      else far.push(person);
+    }
+    this.far = far;
+    this.#near.forEach((it) => (it.isWanted = false));
+    for (const [id, newcomer] of near) {
+      this.#near.set(id, { person: this.#near.get(id)?.person ?? newcomer, isWanted: true });
     }
   }
 
@@ -47,7 +55,7 @@ export class Extras {
   }
 }
 
-function cast({ id, x, y, vx, vy }: Extra, stage: { x: number; y: number }): Person {
+function cast({ id, x, y, vx, vy }: Extra, stage: Place): Person {
   const walks = Math.hypot(vx, vy) > WALKS_ABOVE;
   const ahead = walks ? Math.atan2(vy, vx) : Math.atan2(stage.y - y, stage.x - x);
   return new Person(id, { x, y, z: 0, facing: ahead + (chance(id + 2) - 0.5) * 0.7 });

@@ -10,7 +10,7 @@ import {
   Sphere,
   Vector3,
 } from "three";
-import type { Extra } from "../play/census.js";
+import type { Census } from "../play/census.js";
 import { Extras } from "../play/extras.js";
 import type { Person } from "../play/person.js";
 import type { World } from "../play/world.js";
@@ -21,9 +21,11 @@ import type { Lighting } from "./lighting.js";
 const COLUMNS = { place: 4, motion: 4, manner: 4 };
 const MOST_NEAR = 2_500;
 const MOST_FAR = 45_000;
+/** Metres. Further off, a thinner crowd hardly shows. */
+const THINNED_FROM = 25;
 const RECAST_EVERY_SECONDS = 0.25;
-/** The grid comes every 2 s. */
-const RECOUNT_EVERY_SECONDS = 1;
+/** Of each picture's time. */
+const RECAST_SHARE = 0.15;
 
 /** Everybody, in three draw calls. */
 export class Crowd extends Group {
@@ -40,9 +42,8 @@ export class Crowd extends Group {
     new MeshBasicMaterial({ color: new Color(2.2, 1.4, 0.15), depthTest: false, transparent: true }),
   );
   readonly #extras = new Extras();
-  #counted: Extra[] = [];
+  #recasting: Generator<void> | undefined;
   #sinceRecast = Infinity;
-  #sinceRecount = Infinity;
 
   constructor(lighting: Lighting) {
     super();
@@ -55,23 +56,21 @@ export class Crowd extends Group {
   }
 
   advance({ me, neighbours, census }: World, beat: number, seconds: number): void {
-    if (census && (this.#sinceRecount += seconds) > RECOUNT_EVERY_SECONDS) {
-      [this.#counted, this.#sinceRecount] = [census.extras(), 0];
-    }
-    if (me && (this.#sinceRecast += seconds) > RECAST_EVERY_SECONDS) {
-      this.#sinceRecast = 0;
-      this.#extras.recast(
-        this.#counted,
-        me,
-        neighbours.sight(me, census?.total ?? 0),
-        this.#lighting.uniforms.stageAt.value,
-      );
-      // Thinning starts at a distance, where it does not show.
-      const isDrawn = (it: Person) => it.seed < this.farShare || Math.hypot(it.x - me.x, it.y - me.y) < 25;
-      this.#far.fill(this.#extras.far.filter(isDrawn), row);
+    if (me && census && (this.#sinceRecast += seconds) > RECAST_EVERY_SECONDS) {
+      this.#recasting ??= this.#recast(census, me, neighbours.sight(me, census.total));
+      const until = performance.now() + 1000 * seconds * RECAST_SHARE;
+      while (!this.#recasting.next().done && performance.now() < until);
     }
     this.#extras.advance(beat, neighbours.energy, seconds);
     this.#far.material.uniforms.energy!.value = neighbours.energy;
+  }
+
+  *#recast(census: Census, me: Person, sight: number): Generator<void> {
+    yield* this.#extras.recast(census.extras(), me, sight, this.#lighting.uniforms.stageAt.value);
+    const isDrawn = (it: Person) =>
+      it.seed < this.farShare || Math.hypot(it.x - me.x, it.y - me.y) < THINNED_FROM;
+    this.#far.fill(this.#extras.far.filter(isDrawn), row);
+    [this.#recasting, this.#sinceRecast] = [undefined, 0];
   }
 
   pose({ me, neighbours }: World, band: Person[], camera: Camera): void {

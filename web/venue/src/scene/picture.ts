@@ -77,7 +77,7 @@ export class Picture {
   #follow(me: Person, { yaw, pitch, distance }: Look, seconds: number): void {
     const way = (tilt: number) =>
       new Vector3(Math.cos(yaw) * Math.cos(tilt), Math.sin(yaw) * Math.cos(tilt), Math.sin(tilt));
-    this.#height = mix(this.#height, me.z - me.recline, closing(seconds, 0.3));
+    this.#height = mix(this.#height, me.z - 1.3 * me.recline, closing(seconds, 0.3));
     const eye = this.#camera.position.set(me.x, me.y, this.#height + PIVOT_HEIGHT);
     eye.addScaledVector(way(-pitch), -distance);
     // From far back the player is kept in the middle.

@@ -30,7 +30,7 @@ export interface Look {
 
 /** Turns keys, the mouse and fingers into wishes. A button on the page stands for the key in its `data-key`. */
 export class Controls {
-  readonly look: Look = { yaw: -Math.PI / 2, pitch: 0.34, distance: 3.6 };
+  readonly look: Look = { yaw: -Math.PI / 2, pitch: 0.32, distance: 3.8 };
   readonly #act: (wish: Wish) => void;
   readonly #held = new Set<string>();
   #stick: [right: number, ahead: number] = [0, 0];

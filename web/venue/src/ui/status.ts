@@ -73,7 +73,9 @@ export class Status {
 
 export function show({ state, line, notice }: Words, people: number): void {
   document.body.dataset.state = state;
-  const crowd = people > 1 ? `${people.toLocaleString("en")} people here` : "";
+  // The grid's cells are counted at different moments, so their sum is not exact.
+  const count = people.toLocaleString("en", { maximumSignificantDigits: 2 });
+  const crowd = people > 1 ? `${people < 20 ? "" : "About "}${count} people here` : "";
   for (const [id, text] of Object.entries({ line, notice, crowd })) {
     const element = document.getElementById(id)!;
     // A screen reader would read an unchanged notice again.

@@ -95,7 +95,7 @@ void main() {
   float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
   vec3 band = mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave);
   // The player is followed by a spot, and so is whoever is above the crowd: a surfer, or the band.
-  vec3 followSpot = vec3(1.0, 0.85, 0.7) * (0.4 * own + 0.8 * smoothstep(0.8, 2.0, place.z));
+  vec3 followSpot = vec3(1.0, 0.85, 0.7) * mix(0.7 * smoothstep(0.8, 2.0, place.z), 0.4, own);
   bool shines = paint == 4 || paint == 6;
   vLight = !shines ? spotlight(vAt) + followSpot : paint == 4 ? band : vec3(2.2, 2.0, 1.8);
   if (shines) vAlbedo = vec3(-1);

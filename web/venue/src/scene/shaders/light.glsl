@@ -61,7 +61,7 @@ vec3 lit(vec3 albedo, vec3 at, vec3 normal, vec3 spots) {
   vec3 left = normalize(stageAt + aside + vec3(0, 0, 7) - at), right = normalize(stageAt - aside + vec3(0, 0, 7) - at);
   float reach = (0.75 + 0.5 * pulse) / (1.0 + pow(distance(at, stageAt) / 55.0, 2.0));
   vec3 wash = warm * max(0.0, dot(normal, left)) + cool * max(0.0, dot(normal, right));
-  wash += vec3(1.0, 0.62, 0.3) * blinder * max(0.0, dot(normal, left + right));
+  wash += vec3(1.0, 0.62, 0.3) * 0.35 * blinder * max(0.0, dot(normal, left + right));
   float rim = pow(1.0 - max(0.0, dot(normal, eye)), 3.0);
   vec3 fill = mix(vec3(0.05, 0.055, 0.12), cool, 0.04) * (0.9 + 0.6 * normal.z + 0.6 * dot(normal, stageAhead));
   vec3 above = spots * max(0.0, 0.45 + 0.55 * normal.z);

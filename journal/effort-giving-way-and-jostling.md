@@ -14,7 +14,7 @@ two discs make an arch across a gate 1.3 bodies wide, and nothing disturbs it. T
 | Press, with twice the jostle and less friction (kept) | 0.78 | 7 / 25 s | 8.8 |
 | Walk, stop at about 115 N, jostle | 0.71 | 8 / 18 s | 8.3 |
 | The same, and step back when squeezed harder | 0.89 | 4 / 5 s | 7.7 |
-| The same, stepping back at 0.7 m/s at most, and digging in (kept) | 0.77 | 6 / 11 s | 7.8 |
+| The same, stepping back at 0.7 m/s at most, and digging in (kept at first) | 0.77 | 6 / 11 s | 7.8 |
 
 Stepping back is what breaks arches, because those who hold the arch are the most squeezed. It is bad in
 a deep crowd, though. Given to those who press, it halved the load on the stage to 0.8 kN/m and kept the pit
@@ -22,6 +22,19 @@ churning at 0.7 to 0.9 m/s (p99), so they do not have it. And 8,000 *running* at
 speed, sloshed to and fro, and overlapped by 10 cm. Capping the step back and adding drag for whoever is
 stuck brought that to 7.3 cm, and cost the gate an eighth of its flow. We took that: overlap is a
 guard, and flow is only reported.
+
+Later we saw that only runners need the drag. Given only for the pace above 1.4 m/s, it lets walkers step back at
+1.3 m/s again, and the runners' overlap stayed at 7.1 cm. Twenty crowds each, least / median / most:
+
+| Walkers | Flow | Longest wait, s | Speed p99 (band: under 0.6) |
+|---|---|---|---|
+| As before | 0.65 / 0.75 / 0.86 | 3.6 / 5.7 / 12.0 | 0.39 / 0.44 / 0.51 |
+| No drag, stepping back faster (kept) | 0.72 / 0.84 / 0.90 | 2.7 / 4.3 / 8.6 | 0.45 / 0.50 / 0.57 |
+| The same, jostling at 0.9 m/s for 0.7 | 0.75 / 0.88 / 1.04 | 3.2 / 3.8 / 5.6 | 0.46 / 0.54 / 0.63 |
+| The same, at 1.6 | 0.84 / 0.93 / 1.12 | 2.5 / 3.7 / 6.1 | 0.65 / 0.70 / 0.75 |
+
+Flow is bought with restlessness. Of 24 settings of jostle, its period and the step back, none had a median flow
+over 0.86 with every crowd inside the band.
 
 No setting brought a pressing crowd's density at the gate under 8.5 while leaving the pit well over 1 kN/m
 (the nearest: 8.3, at 1.04 kN/m). The recorded people were told that all would see the stage, so our scene has them walk.

@@ -31,5 +31,25 @@ SSE2 and 270 with its scalar fallback. All four gave the pinned digest, and so d
 **What did not help.** At 200,000 a body costs about 220. A third of the advance is fetching and storing bodies,
 which come in order of id, at random. Copying them in tight loops of their own gained 0 to 7% there and
 lost 2 to 4% at the sizes that a node has. Laying rows end to end when they fit, and acting in chunks, made no difference
-that the machine's noise let us see. Neither was committed. Stepping a huge crowd as
-cache-sized pieces should work, and was not tried.
+that the machine's noise let us see. Neither was committed.
+
+**A second go at huge crowds and small pieces,** keeping the bits. Bodies are now prefetched 16 slots ahead, the
+grid's sort scatters one record rather than four columns, the last substep is fused with the store, and bodies act in
+chunks. A piece drops the pairs that cannot reach its own bodies, does the last substep for those alone, and picks its
+halo without branches. Six alternated runs on a machine under a load of 60 to 100, ns a body, median (least):
+
+| | Before | After |
+|---|---|---|
+| 8,000 | 116 (97) | 108 (96) |
+| 200,000 | 532 (492) | 375 (324) |
+| A piece of 100 | 363 (268) | 222 (203) |
+
+We had guessed that stepping a huge crowd as tiles of 32 m, each with its halo, would make it linear. It gained nothing
+(fe49f7e, removed in a39993d): by turns in one process, 307 and 292 ns against 310 and 307 without. Dealing and
+collecting the bodies are more passes through memory, and on that machine even one that only read their places took
+about 20 ns a body. It might win where memory is less contended. So 200,000 still cost 2.3 to 2.8 times as much a body as
+8,000, and a piece 1.5 to 2.8 times as much as 20,000, by how busy the machine is. The low figure is with the 20,000 slowed
+by others' use of the cache.
+
+**The benchmark** took two minutes to pack 200,000, as the rim had to walk in from the corners of a square. It now starts
+them in the half disc, a little out of line, and takes 19 s with its 200 timed steps. That scene has 4 to 7% more contacts, not fewer.

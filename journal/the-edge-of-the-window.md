@@ -57,6 +57,8 @@ leaver had given up a sound gate. We found one way for that to happen: the gate'
 `far-side` took 3.4 s at p99 to play again, as players who dialled the dead gate waited three round trips and 500 ms for its
 first word. Any packet of the handshake comes in one, so its absence now ends the try: 1.9 s. Our first limit, 400 ms beyond the round trip, took `chaos` from
 2.3 to 2.8 s. We suspect that near players left sound gates whose handshakes were queued, so nobody now gives up in under 1.1 s.
+The first 46 s of `chaos` still miss the 2 s about half the time: 1.85 and 2.20 s before all this, 3.05 s with the first limit, and 1.84, 1.91,
+2.42 and 2.65 s now. Keeping a second connection ready is still the cure that we know of, and is not built.
 
 ## Exact state
 

@@ -72,6 +72,8 @@ function drawFinality({ stages, first }: Past) {
     Object.assign(pen, { fillStyle: text, textBaseline: "middle" });
     pen.fillText(`${Math.round(ms)}`, 0, Math.max(y(ms), 6));
   };
+  pen.fillStyle = `${BAD}18`;
+  pen.fillRect(AXIS_PX, 0, width, y(FINAL_WITHIN_MS));
   rule(WINDOW_MS, LINE, DIM);
   rule(top > 460 ? top / 1.03 : (WINDOW_MS + FINAL_WITHIN_MS) / 2, LINE, DIM);
 
@@ -80,13 +82,11 @@ function drawFinality({ stages, first }: Past) {
   const step = (width - AXIS_PX) / columns.length;
   columns.forEach((column, at) => {
     const worst = column.reduce((a, b) => (lag(b) > lag(a) ? b : a), []);
-    const bar = (from: number, to: number, colour: string) => {
-      const [left, right] = [at, at + 1].map((edge) => Math.round(AXIS_PX + edge * step));
-      pen.fillStyle = colour;
-      pen.fillRect(left!, y(to), right! - left!, y(from) - y(to));
-    };
-    [...worst.entries()].reverse().forEach(([stage, ms]) => bar(0, ms ?? 0, STAGES[stage]!.colour));
-    if (lag(worst) > FINAL_WITHIN_MS) bar(FINAL_WITHIN_MS, lag(worst), `${BAD}80`);
+    const [left, right] = [at, at + 1].map((edge) => Math.round(AXIS_PX + edge * step));
+    for (const [stage, ms] of [...worst.entries()].reverse()) {
+      pen.fillStyle = STAGES[stage]!.colour;
+      pen.fillRect(left!, y(ms ?? 0), right! - left!, y(0) - y(ms ?? 0));
+    }
   });
   rule(FINAL_WITHIN_MS, BAD, BAD);
   if (worstLag(stages) === undefined) {

@@ -24,7 +24,7 @@ const PALETTE = Array.from({ length: 89 }, (_, index): Rgb => {
   return [channel(0), channel(8), channel(4)];
 });
 
-export const MOST_NEWTONS = 1000;
+export const MOST_NEWTONS = 2000;
 export const HEAT_STOPS: Rgb[] = [
   [52, 70, 120],
   [122, 70, 190],
@@ -33,7 +33,8 @@ export const HEAT_STOPS: Rgb[] = [
   [255, 246, 170],
 ];
 const HEAT = Array.from({ length: MOST_NEWTONS + 1 }, (_, newtons): Rgb => {
-  const at = (newtons / MOST_NEWTONS) * (HEAT_STOPS.length - 1);
+  // By the root, so that a nudge shows beside a crush.
+  const at = Math.sqrt(newtons / MOST_NEWTONS) * (HEAT_STOPS.length - 1);
   const [low, high] = [HEAT_STOPS[Math.floor(at)]!, HEAT_STOPS[Math.ceil(at)]!];
   const channel = (index: 0 | 1 | 2) => low[index] + (high[index] - low[index]) * (at % 1);
   return [channel(0), channel(1), channel(2)];

@@ -50,7 +50,7 @@ export function drawCuts(pen: Pen, camera: Camera, places: Float32Array, cuts: U
     pen.moveTo(x - dx, y - dy);
     pen.lineTo(x + dx, y + dy);
   }
-  Object.assign(pen, { strokeStyle: "#fff", lineWidth: Math.min(1 + half / 4, 3), lineCap: "round" });
+  Object.assign(pen, { strokeStyle: "#fff", lineWidth: Math.min(half / 2.5, 3), lineCap: "round" });
   pen.stroke();
 }
 

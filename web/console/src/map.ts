@@ -17,7 +17,7 @@ export class VenueMap {
   colouring: colours.Colouring = "owner";
   lots = new Map<number, Lot>();
   private overview = NOBODY;
-  /** Bodies glide from where they were drawn to where the latest overview has them. */
+  /** Bodies glide from where the last overview had them to where the latest has them. */
   private glide = { from: NOBODY.places, began: 0, ms: 1 };
   private places = NOBODY.places;
   private tints = new Uint8Array();
@@ -52,7 +52,7 @@ export class VenueMap {
     const [before, from, began] = [this.overview, overview.places.slice(), performance.now()];
     if (Math.abs(overview.tick - before.tick) <= TICKS_PER_SECOND) {
       match(before, overview).forEach((was, body) => {
-        if (was >= 0) from.set(this.places.subarray(2 * was, 2 * was + 2), 2 * body);
+        if (was >= 0) from.set(before.places.subarray(2 * was, 2 * was + 2), 2 * body);
       });
     }
     if (before === NOBODY && overview.ids.length >= A_CROWD) this.fit(extent(overview));

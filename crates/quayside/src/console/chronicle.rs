@@ -160,7 +160,6 @@ fn headline(event: &Event) -> Option<String> {
     Some(match event {
         Event::Leads(true) => "takes the lead".into(),
         Event::Waits(what) => format!("waits: {what}"),
-        Event::Restored { lot, .. } => format!("starts lot {} from a checkpoint", lot.0),
         Event::Overloaded(true) => "sees overload declared".into(),
         Event::Strained(true) => "cannot keep up, and thins its frames".into(),
         Event::Strained(false) => "keeps up again".into(),

@@ -14,7 +14,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_server::launcher::Interrupt;
-use quayside_server::process::Precedence;
 use quayside_server::{Config, Operator};
 
 pub use self::live::Live;
@@ -61,8 +60,6 @@ impl Page {
         self,
         open: impl FnOnce() -> anyhow::Result<(R, Option<String>)>,
     ) -> anyhow::Result<ExitCode> {
-        // It may share a computer with a show.
-        Precedence::Spare.assume();
         let (site, pages) = (Site::bind(self.port)?, pages(self.pages));
         if !pages.are_built() {
             eprintln!("{}", Pages::NOT_BUILT);

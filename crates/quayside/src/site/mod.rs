@@ -12,6 +12,7 @@ use std::thread;
 
 use anyhow::{Context, anyhow};
 use quayside_server::misuse;
+use quayside_server::process::Precedence;
 use serde::Serialize;
 use tiny_http::{Header, Method, Response, Server};
 use url::{Host, Url};
@@ -91,7 +92,11 @@ impl Site {
         let server = Server::from_listener(self.listener, None).map_err(|error| anyhow!(error))?;
         let shared = Arc::new((server, self.routes));
         for shared in std::iter::repeat_n(shared, THREADS) {
-            let serve = move || shared.0.incoming_requests().for_each(|request| respond(request, &shared.1));
+            let serve = move || {
+                // It may share a computer with the show.
+                Precedence::Spare.assume();
+                shared.0.incoming_requests().for_each(|request| respond(request, &shared.1));
+            };
             thread::Builder::new().name("site".into()).spawn(serve)?;
         }
         Ok(address)

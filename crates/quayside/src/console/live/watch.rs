@@ -36,12 +36,16 @@ impl Watch {
     pub fn look(&mut self, operator: &Operator) {
         let read = |part| self.parts.get(&part).map_or(Time::default(), |seen| seen.read);
         let diaries = operator.ask_all(|part| operator.diary(part, read(part)).ok());
-        let clocks = diaries.values().flatten().map(|diary| diary.now);
+        // By the median, as one part's clock may be wrong, or not yet set.
+        let mut clocks =
+            Vec::from_iter(diaries.values().flatten().filter(|it| it.status.ready).map(|it| it.now));
+        clocks.sort_unstable();
         let last_look = self.now;
-        self.now = clocks.fold(last_look, Time::max);
-        let answered =
-            operator.config.layout.directors().filter(|it| matches!(diaries.get(it), Some(Some(_))));
-        for notice in answered.filter_map(|director| operator.notice_at(director).ok()) {
+        self.now = clocks.get(clocks.len() / 2).copied().unwrap_or(last_look);
+        let answers = |director: &Address| matches!(diaries.get(director), Some(Some(_)));
+        let notices =
+            operator.config.layout.directors().filter(answers).flat_map(|it| operator.notice_at(it));
+        if let Some(notice) = notices.max_by_key(|notice| notice.version) {
             self.post(notice);
         }
         self.parts.retain(|part, _| diaries.contains_key(part));
@@ -76,10 +80,7 @@ impl Watch {
 
     fn post(&mut self, notice: Arc<Notice>) {
         self.chronicle.keep_time_by(notice.schedule);
-        if let Some(old) = &self.notice {
-            if old.version >= notice.version {
-                return;
-            }
+        if let Some(old) = self.notice.as_ref().filter(|old| old.version < notice.version) {
             let doors = if notice.closed { "The doors are closed" } else { "The doors are open" };
             let mut news = board::recastings(&old.cast, &notice.cast);
             news.extend((old.closed != notice.closed).then(|| doors.into()));

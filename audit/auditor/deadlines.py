@@ -140,7 +140,9 @@ def recoveries(record):
     dry = list(droughts(record))
     for fault in record.faults:
         origin = fault.undone if fault.majority_lost else fault.struck
-        end = min((f.struck for f in record.faults if f.struck > fault.struck), default=record.ended)
-        ticks = max((moment for moment in late if origin < moment < end), default=origin)
+        ticks = origin
+        for moment in sorted(late):
+            if origin < moment < max(origin + RECOVERY, ticks + SEEN_BY):
+                ticks = moment
         players = max((until for _, since, until in dry if abs(since - fault.struck) < SEEN_BY), default=origin)
-        yield fault, (ticks - origin) // MS, (players - origin) // MS
+        yield fault, (ticks - origin) // MS, max(players - origin, 0) // MS

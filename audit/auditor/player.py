@@ -11,6 +11,9 @@ from . import wire
 from .links import FAILURES
 from .wire import MS, SECOND, now
 
+# How long a gate may send no final state before it is left, as docs/protocol.md advises.
+PATIENCE = 600 * MS
+
 
 class Phase(IntEnum):
     ARRIVE = 0
@@ -59,7 +62,7 @@ class Player:
             await asyncio.sleep(0.1)
         failures = 0
         while phase() < Phase.STOP and not self.refused:
-            self.patience = 600 * MS * min(1 + failures // 2, 8)
+            self.patience = PATIENCE * min(1 + failures // 2, 8)
             self.served = False
             try:
                 await self.visit(phase)
@@ -177,7 +180,7 @@ class Player:
         if kind == wire.FRAME:
             for scene in wire.read_frame(contents):
                 if scene.section == wire.FINAL and scene.records:
-                    self.heard, self.served = now(), True
+                    self.heard, self.served, self.patience = now(), True, PATIENCE
                     self.sights.append(scene)
                     self.place = scene.anchor
         elif kind == wire.ANSWERS:

@@ -183,7 +183,7 @@ def a_schedule_that_slips(record):
 
 @caught_by(deadlines.players_are_served_again_in_time)
 def a_player_left_waiting(record):
-    start, finals = record.start(a_calm_tick(record)), middle(record.finals.values())
+    start, finals = record.start(a_calm_tick(record)), max(record.finals.values(), key=len)
     record.finals[7] = [n for pair in deadlines.pairs(finals) if not start < pair[0] < start + 2001 * MS for n in pair]
 
 

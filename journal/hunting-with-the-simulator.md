@@ -32,6 +32,9 @@ None was a wrong final state.
    progress. Now every replica does. With a machine frayed, 2 of 16 shows had restarted their schedule, and then none.
    With a leader frayed it was 3 of 16 before and after, in other seeds: a leader that has lost a whole other group
    still stops the show, until the links are back. That is not fixed.
+5. **A player was welcomed back to a body that had left** (658). The log's word that they were admitted reached the gate
+   very late, after they had left and knocked again, and they numbered inputs a second time. The client now refuses the
+   body that it last lost, and tries another gate. The gate still cannot tell which knock an admission answers.
 
 ## A wrong guess
 

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
 /// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
 const ONCE_FAILED: &[u64] = &[
-    121, 144, 259, 287, 387, 394, 557, 588, 605, 654, 815, 837, 839, 1011, 1018, 1038, 1124, 1229, 1697,
+    121, 144, 259, 287, 387, 394, 557, 588, 605, 654, 658, 815, 837, 839, 1011, 1018, 1038, 1124, 1229, 1697,
     1727, 2305,
 ];
 

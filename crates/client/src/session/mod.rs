@@ -49,6 +49,8 @@ pub struct Session {
     watch: Watch,
     /// While the player has a body.
     inputs: Option<Inputs>,
+    /// The last body that the player had and has no more. A gate may still hear old word of it from the log.
+    gone: Option<BodyId>,
     questions: Questions,
 }
 
@@ -89,6 +91,7 @@ impl Session {
             ping_due: NEVER,
             watch: Watch::default(),
             inputs: None,
+            gone: None,
             questions: Questions::default(),
         }
     }

@@ -95,7 +95,7 @@ impl Session {
                 }
                 self.enter(now, tell);
             }
-            Down::Welcome(welcome) if welcome.attempt == self.attempt => {
+            Down::Welcome(welcome) if welcome.attempt == self.attempt && self.gone != Some(welcome.body) => {
                 self.on_terms(welcome.terms);
                 if let Line::Greeting { welcome: kept, .. } = &mut self.line {
                     *kept = Some(Box::new(welcome));
@@ -209,6 +209,7 @@ impl Session {
 
     fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
         if let Some(inputs) = self.inputs.take() {
+            self.gone = Some(inputs.body);
             inputs.unanswered().copied().map(Event::Abandoned).for_each(tell);
         }
     }

@@ -240,3 +240,14 @@ fn a_stray_answer_to_an_earlier_body_is_not_taken_for_this_ones() {
     stage.play(seconds(1), 0);
     stage.assert_each_input_was_answered_once_as_logged();
 }
+
+#[test]
+fn a_player_who_has_left_does_not_take_a_welcome_to_the_body_that_has_gone() {
+    let mut stage = Stage::joined(1, Link { delay_ms: 20, ..Link::default() });
+    stage.session.leave(stage.now);
+    stage.play(seconds(1), 0);
+    stage.session.join(stage.now);
+    // These gates know of only one body.
+    stage.play(seconds(5), 0);
+    assert!(stage.left && stage.session.body().is_none() && stage.gates_used > 1);
+}

@@ -40,3 +40,29 @@ build_pages() {
     npm --prefix web run --silent build
   fi
 }
+
+fail() {
+  echo "$1" >&2
+  exit 1
+}
+
+# Says $1 once the command after it succeeds. The limit is there only so that a check that fails also ends.
+wait_until() {
+  local limit=$((SECONDS + 120))
+  until "${@:2}" >/dev/null 2>&1; do
+    [ $SECONDS -lt $limit ] || fail "Waited in vain until: $1"
+    sleep 1
+  done
+  echo "ok: $1"
+}
+
+free_port() { python3 -c 'import socket; s = socket.socket(); s.bind(("127.0.0.1", 0)); print(s.getsockname()[1])'; }
+
+# Prints the path of program $1. If it is not installed, package $2 from PyPI is put in the build folder.
+python_tool() {
+  local own=$target/python/bin/$1
+  command -v "$1" && return
+  [ -x "$own" ] || { python3 -m venv "$target/python" && "$target/python/bin/pip" install --quiet "$2"; } >&2 ||
+    stop "Cannot install $2. It needs Python with venv (apt-get install python3-venv)."
+  echo "$own"
+}

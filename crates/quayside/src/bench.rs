@@ -15,6 +15,7 @@ pub struct Options {
 #[derive(clap::Subcommand)]
 enum Part {
     /// Steps a crowd on one thread, broad phase included, and times it once it has packed
+    #[command(after_help = "Example:\n  quayside bench step --bodies 20000")]
     Step(Step),
 }
 

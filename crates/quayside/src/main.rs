@@ -15,6 +15,7 @@ mod run;
 mod site;
 mod sizing;
 mod status;
+mod targets;
 mod ticket;
 mod up;
 
@@ -30,7 +31,7 @@ use tracing_subscriber::EnvFilter;
 /// Every command exits 0 on success, 1 when a promise is broken or a run fails or is void, and 2 on bad
 /// usage or a bad file. Set RUST_LOG (such as `debug`) for more of the log, and QUAYSIDE_LOG_JSON for JSON.
 #[derive(Parser)]
-#[command(name = "quayside", version)]
+#[command(name = "quayside", version, after_help = "Example:\n  quayside demo")]
 enum Command {
     Demo(demo::Options),
     Up(up::Options),
@@ -38,6 +39,7 @@ enum Command {
     Check(check::Options),
     Replay(replay::Options),
     Status(status::Options),
+    Targets(targets::Options),
     Console(console::Options),
     Operate(operate::Options),
     Ticket(ticket::Options),
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
         Command::Check(options) => options.run(),
         Command::Replay(options) => options.run(),
         Command::Status(options) => options.run(),
+        Command::Targets(options) => options.run(),
         Command::Console(options) => options.run(),
         Command::Operate(options) => options.run(),
         Command::Ticket(options) => options.run(),

@@ -23,16 +23,24 @@ pub struct Options {
 #[derive(clap::Subcommand)]
 enum Call {
     /// Have a part hand its work over and stay idle, until it is restarted
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml drain sim-3")]
     Drain { part: Address },
     /// Have a part hand its work over and end, for its supervisor to start it again
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml restart sim-3")]
     Restart { part: Address },
     /// Refuse new joins. Those who are inside stay, and can reconnect
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml close-doors")]
     CloseDoors,
     /// Let players in again
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml open-doors")]
     OpenDoors,
     /// List the venue's blocks, with their numbers
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml barriers")]
     Barriers,
     /// Put up a new block
+    #[command(
+        after_help = "Example:\n  quayside operate --config show/cluster.toml add-barrier 80 30 120 30.5"
+    )]
     AddBarrier {
         #[command(flatten)]
         rect: Rect,
@@ -41,6 +49,9 @@ enum Call {
         height: Option<f64>,
     },
     /// Give a block another rectangle
+    #[command(
+        after_help = "Example:\n  quayside operate --config show/cluster.toml move-barrier 1 80 35 120 35.5"
+    )]
     MoveBarrier {
         /// Its number, from `barriers`
         block: usize,
@@ -48,6 +59,7 @@ enum Call {
         rect: Rect,
     },
     /// Take a block away. Those after it move up a number
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml remove-barrier 1")]
     RemoveBarrier { block: usize },
 }
 

@@ -113,6 +113,8 @@ impl Answer {
             status.tick.map(|tick| format!("tick {tick}")),
             status.worst_lag_ms.map(|lag| format!("worst lag {lag:.0} ms")),
             (status.bodies > 0).then(|| format!("{} bodies", status.bodies)),
+            (status.players > 0).then(|| format!("{} players", status.players)),
+            status.strained.then(|| "strained".to_owned()),
             status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),
         ];
         Vec::from_iter(facts.into_iter().flatten()).join(", ")

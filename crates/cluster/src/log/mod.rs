@@ -7,6 +7,7 @@ mod bookmarks;
 mod consensus;
 mod control;
 mod disk;
+mod legible;
 mod memory_disk;
 mod shard;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Learnt, Store};
 use control::Control;
 pub use disk::{Base, Disk, Done, Entry, Job, Pledge, Shelf, Write};
+pub use legible::{Illegible, vet_base, vet_entry};
 pub use memory_disk::MemoryDisk;
 use shard::Shard;
 
@@ -84,6 +86,7 @@ impl Replica {
         };
         let shelf = disk.shelf()?;
         if let Some(base) = &shelf.base {
+            vet_base(settings.group, &base.summary)?;
             machine.restore(base);
         }
         let store =

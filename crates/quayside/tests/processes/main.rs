@@ -3,8 +3,10 @@
 
 mod cues;
 mod faults;
+mod membership;
 mod operator;
 mod players;
+mod show;
 mod up;
 mod usage;
 

@@ -1,4 +1,5 @@
 use std::net::TcpListener;
+use std::path::Path;
 
 use quayside_server::Config;
 
@@ -8,7 +9,10 @@ use crate::quayside;
 fn bad_usage_exits_2_and_says_what_to_change() {
     let folder = tempfile::tempdir().unwrap();
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
-    assert!(quayside(folder.path(), "init --hosts localhost,b,c --out show").status.success());
+    // Not the usual ports, which a cluster on this computer may have.
+    let init =
+        format!("init --hosts localhost,b,c --out show --first-port {}", 8000 + std::process::id() % 8000);
+    assert!(quayside(folder.path(), &init).status.success());
     let mut config = Config::load(&folder.path().join("show/cluster.toml")).unwrap();
     config.parts.get_mut(&"sim-0".parse().unwrap()).unwrap().inner = taken.local_addr().unwrap().to_string();
     config.save().unwrap();
@@ -39,4 +43,22 @@ fn bad_usage_exits_2_and_says_what_to_change() {
             output.status
         );
     }
+}
+
+#[test]
+fn the_help_of_every_command_has_an_example_of_it() {
+    let mut commands = vec![String::new()];
+    let mut seen = 0;
+    while let Some(command) = commands.pop() {
+        let help = String::from_utf8(quayside(Path::new("."), &format!("{command}--help")).stdout).unwrap();
+        let examples = help.split_once("\nExample").map_or("", |(_, examples)| examples);
+        let is_of_it = |line: &str| command.split_whitespace().all(|word| line.contains(&format!(" {word}")));
+        assert!(examples.lines().any(|line| line.contains("quayside ") && is_of_it(line)), "{help}");
+
+        let list = help.split_once("Commands:\n").map_or("", |(_, list)| list);
+        let names = list.lines().map_while(|line| line.split_whitespace().next());
+        commands.extend(names.filter(|&name| name != "help").map(|name| format!("{command}{name} ")));
+        seen += 1;
+    }
+    assert!(seen > 20, "only {seen} commands were found");
 }

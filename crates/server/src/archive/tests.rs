@@ -54,7 +54,7 @@ fn a_folder_keeps_history_and_never_lets_another_world_overwrite_it() {
 }
 
 #[test]
-#[ignore = "needs an S3 server: see docs/archive.md"]
+#[ignore = "needs an S3 server: tools/test-s3 starts one, and ./test runs that"]
 fn s3_keeps_history_and_never_lets_another_world_overwrite_it() {
     assert_keeps_history(&History::in_s3(&format!("s3://quayside/test-{}", std::process::id())).unwrap());
 }

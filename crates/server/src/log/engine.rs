@@ -1,11 +1,14 @@
 //! The log's disk, on TiKV's `raft-engine`.
 
 use std::collections::VecDeque;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::Path;
 
 use quayside_cluster::log::{Disk, Entry, Shelf, Write};
 use raft::eraftpb;
+use raft_engine::env::DefaultFileSystem;
+use raft_engine::internals::debug::build_file_reader;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +36,8 @@ pub struct EngineDisk {
     /// For each of the engine's files, oldest first: no entry in it is later than this one.
     files: VecDeque<u64>,
     failing: bool,
+    /// It has been read through once, and found sound.
+    in_service: bool,
 }
 
 impl EngineDisk {
@@ -46,10 +51,17 @@ impl EngineDisk {
             recovery_threads: 2,
             ..Config::default()
         };
+        vet_headers(folder)?;
         let engine = Engine::open(config).map_err(to_io)?;
-        let mut disk = EngineDisk { engine, files: VecDeque::new(), failing: false };
+        let mut disk = EngineDisk { engine, files: VecDeque::new(), failing: false, in_service: false };
         disk.note_files();
         Ok(disk)
+    }
+
+    /// From now on corruption ends the process, whose next start sets the files aside. If it went on, a
+    /// follower or an archive that needs the damaged entries would wait for them for ever.
+    pub(super) fn in_service(self) -> EngineDisk {
+        EngineDisk { in_service: true, ..self }
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
@@ -132,13 +144,34 @@ impl Disk for EngineDisk {
             let end = (last + 1).min(from + ENTRIES_IN_A_READ);
             self.engine
                 .fetch_entries_to::<Entries>(GROUP, from, end, Some(bytes), &mut entries)
-                .map_err(to_io)?;
+                .map_err(to_io)
+                .inspect_err(|error| {
+                    let has_rotted = self.in_service && error.kind() == io::ErrorKind::InvalidData;
+                    assert!(!has_rotted, "the log has become corrupt ({error}); start this replica again");
+                })?;
         }
         Ok(entries
             .into_iter()
             .map(|entry| Entry { index: entry.index, term: entry.term, data: entry.data })
             .collect())
     }
+}
+
+/// The engine takes a newest file whose header is damaged for one that was never written, and empties it
+/// without a word. That is safe here, but the operator must hear of a disk that rots.
+fn vet_headers(folder: &Path) -> io::Result<()> {
+    for file in fs::read_dir(folder).into_iter().flatten() {
+        let (path, mut start) = (file?.path(), [0; 8]);
+        if path.extension().is_some_and(|kind| kind == "raftlog")
+            && File::open(&path)?.read(&mut start)? > 0
+            && start != [0; 8]
+        {
+            build_file_reader(&DefaultFileSystem, &path)
+                .and_then(|mut file| file.parse_format())
+                .map_err(to_io)?;
+        }
+    }
+    Ok(())
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

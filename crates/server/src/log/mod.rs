@@ -40,7 +40,7 @@ pub fn recover(settings: &Settings, data: &Path) -> io::Result<(Replica, EngineD
     let (folder, aside) = (data.join("log"), data.join("log.corrupt"));
     let attempt = || {
         let mut disk = EngineDisk::open(&folder)?;
-        Ok((Replica::recover(settings.clone(), getrandom::u64()?, &mut disk)?, disk))
+        Ok((Replica::recover(settings.clone(), getrandom::u64()?, &mut disk)?, disk.in_service()))
     };
     attempt().or_else(|error: io::Error| {
         if error.kind() != io::ErrorKind::InvalidData {

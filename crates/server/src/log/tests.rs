@@ -29,6 +29,14 @@ fn size_of(folder: &Path) -> u64 {
     fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
 }
 
+fn flip_a_bit(data: &Path) {
+    let files = fs::read_dir(data.join("log")).unwrap().map(|file| file.unwrap().path());
+    let file = files.into_iter().find(|file| file.extension().is_some_and(|kind| kind == "raftlog")).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[500] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
 #[test]
 fn the_real_disk_holds_what_the_simulated_one_does_across_restarts() {
     let folder = tempfile::tempdir().unwrap();
@@ -82,11 +90,7 @@ fn a_corrupt_log_is_set_aside_and_the_replica_starts_as_a_suspect() {
         disk.write(&Write { entries: entries(index..=index, 1, 1000), ..Write::default() }).unwrap();
     }
     drop(disk);
-    let files = fs::read_dir(data.path().join("log")).unwrap().map(|file| file.unwrap().path());
-    let file = files.into_iter().find(|file| file.extension().is_some_and(|kind| kind == "raftlog")).unwrap();
-    let mut bytes = fs::read(&file).unwrap();
-    bytes[500] ^= 1;
-    fs::write(file, bytes).unwrap();
+    flip_a_bit(data.path());
 
     let (replica, mut disk) = recover(&settings, data.path()).unwrap();
     assert!(!replica.is_trusted());
@@ -117,4 +121,27 @@ fn leaders_are_spread_over_the_machines() {
         }
         assert!(leaders.values().all(|&count| count <= 2), "{leaders:?}");
     }
+}
+
+#[test]
+fn a_sound_log_that_another_version_wrote_is_refused_and_left_where_it_is() {
+    let data = tempfile::tempdir().unwrap();
+    let (_, mut disk) = recover(&settings(1), data.path()).unwrap();
+    let pledge = Pledge { term: 1, vote: 1, commit: 1 };
+    disk.write(&Write { entries: entries(1..=1, 1, 1), pledge, ..Write::default() }).unwrap();
+    drop(disk);
+
+    let error = recover(&settings(1), data.path()).err().unwrap().to_string();
+    assert!(error.contains("another version"), "{error}");
+    assert!(!data.path().join("log.corrupt").exists());
+}
+
+#[test]
+#[should_panic(expected = "the log has become corrupt")]
+fn a_replica_that_finds_its_log_corrupt_while_it_runs_stops() {
+    let data = tempfile::tempdir().unwrap();
+    let (_, mut disk) = recover(&settings(1), data.path()).unwrap();
+    disk.write(&Write { entries: entries(1..=1, 1, 1000), ..Write::default() }).unwrap();
+    flip_a_bit(data.path());
+    let _ = disk.read(1, 0);
 }

@@ -77,7 +77,8 @@ impl Mesh {
         Mesh::open_as(config, Hello::new(config.layout, me), registry)
     }
 
-    fn open_as(config: &Config, hello: Hello, registry: &Registry) -> anyhow::Result<Mesh> {
+    /// With another hello, it can play a program of another version.
+    pub fn open_as(config: &Config, hello: Hello, registry: &Registry) -> anyhow::Result<Mesh> {
         let mut listener = listen(&config.post(hello.from)?.inner, &format!("parts.{}.inner", hello.from))?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Mesh {

@@ -84,7 +84,10 @@ fn tell(path: &str, monitor: &Monitor) -> Response {
         return packed(monitor.diary(Time(after)));
     }
     match path {
-        "/metrics" => ("200 OK", OPEN_METRICS, monitor.metrics.encode(&monitor.status()).into()),
+        "/metrics" => {
+            let notice = monitor.glimpse(|glimpses| glimpses.notice.clone());
+            ("200 OK", OPEN_METRICS, monitor.metrics.encode(&monitor.status(), notice.as_deref()).into())
+        }
         "/status" => {
             ("200 OK", "application/json", serde_json::to_vec(&monitor.status()).expect("it is plain data"))
         }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Registry, Unit};
 use quayside_cluster::Event;
+use quayside_cluster::control::Notice;
 use quayside_wire::FINAL_WITHIN;
 
 use super::Status;
@@ -24,6 +26,9 @@ pub struct Metrics {
     rollback_depth: Histogram,
     plans: Counter,
     restores: Counter,
+    handoffs: Counter,
+    answers: Family<[(&'static str, &'static str); 1], Counter>,
+    joins_refused: Counter,
 }
 
 impl Default for Metrics {
@@ -36,6 +41,9 @@ impl Default for Metrics {
             rollback_depth: Histogram::new((0..=12).map(f64::from)),
             plans: Counter::default(),
             restores: Counter::default(),
+            handoffs: Counter::default(),
+            answers: Family::default(),
+            joins_refused: Counter::default(),
         }
     }
 }
@@ -50,12 +58,21 @@ impl Metrics {
             Event::RolledBack { depth, .. } => self.rollback_depth.observe((*depth).into()),
             Event::Proposed { .. } => _ = self.plans.inc(),
             Event::Restored { .. } => _ = self.restores.inc(),
+            Event::HandedOff { bodies, .. } => _ = self.handoffs.inc_by((*bodies).into()),
+            Event::Served { verdicts: told, .. } => {
+                for (answer, count) in
+                    [("accepted", told.accepted), ("late", told.late), ("unfit", told.unfit)]
+                {
+                    self.answers.get_or_create(&[("answer", answer)]).inc_by(count.into());
+                }
+                self.joins_refused.inc_by(told.turned_away.into());
+            }
             _ => {}
         }
     }
 
     /// In the OpenMetrics text format.
-    pub fn encode(&self, status: &Status) -> String {
+    pub fn encode(&self, status: &Status, notice: Option<&Notice>) -> String {
         let mut registry = Registry::with_prefix("quayside");
         let counters = [
             ("messages_sent", "Messages to other parts", &self.messages_sent),
@@ -63,27 +80,27 @@ impl Metrics {
             ("late_ticks", "Ticks that were final later than 400 ms after their start", &self.late_ticks),
             ("plans", "Plans with handoffs that this director proposed", &self.plans),
             ("restores", "Lots that this node started from a checkpoint", &self.restores),
+            (
+                "handoffs",
+                "Bodies that changed lots in the ticks that this director announced",
+                &self.handoffs,
+            ),
+            ("joins_refused", "Joins that this gate refused", &self.joins_refused),
         ];
         counters.into_iter().for_each(|(name, help, counter)| registry.register(name, help, counter.clone()));
-        let gauges = [
-            ("ready", "1 if it has the time and is not leaving", status.ready.into()),
-            ("leads", "1 if it leads its group, or places the islands", status.leads.into()),
-            (
-                "alarm",
-                "1 if it found two results that must be equal not to be",
-                status.alarm.is_some().into(),
-            ),
-            (
-                "tick",
-                "The last tick that it sealed, stepped or knows to be final",
-                status.tick.map_or(0, |tick| tick.0 as i64),
-            ),
-            ("bodies", "Bodies that this node owns", status.bodies.into()),
-        ];
-        for (name, help, value) in gauges {
-            let gauge = <Gauge>::default();
-            gauge.set(value);
-            registry.register(name, help, gauge);
+        registry.register("inputs", "Answers to inputs that this gate gave", self.answers.clone());
+        for (name, help, value) in
+            own_gauges(status).into_iter().chain(notice.into_iter().flat_map(venue_gauges))
+        {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        if let Some(bytes) = resident_bytes() {
+            registry.register_with_unit(
+                "resident",
+                "This process's memory",
+                Unit::Bytes,
+                ConstGauge::new(bytes),
+            );
         }
         let cpu = ConstCounter::new(status.cpu_s);
         registry.register_with_unit("cpu", "Used by this process", Unit::Seconds, cpu);
@@ -99,4 +116,37 @@ impl Metrics {
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string can be written");
         text
     }
+}
+
+/// A gauge's name, help and value.
+type Reading = (&'static str, &'static str, i64);
+
+fn own_gauges(status: &Status) -> [Reading; 9] {
+    let tick = status.tick.unwrap_or_default().0 as i64;
+    [
+        ("healthy", "1 if its loop turns", status.healthy.into()),
+        ("ready", "1 if it has the time and is not leaving", status.ready.into()),
+        ("draining", "1 if it has been asked to hand its work over", status.draining.into()),
+        ("leads", "1 if it leads its group, or places the islands", status.leads.into()),
+        ("alarm", "1 if it found two results that must be equal not to be", status.alarm.is_some().into()),
+        ("tick", "The last tick that it sealed, stepped or knows to be final", tick),
+        ("bodies", "Bodies that this node owns", status.bodies.into()),
+        ("players", "Players that this gate serves", status.players.into()),
+        ("strained", "1 if this gate thins its frames and refuses joins", status.strained.into()),
+    ]
+}
+
+/// What the control group last told this part.
+fn venue_gauges(notice: &Notice) -> [Reading; 4] {
+    [
+        ("overloaded", "1 if the venue refuses joins because of overload", notice.overloaded.into()),
+        ("doors_closed", "1 if an operator has closed the doors", notice.closed.into()),
+        ("kept_tick", "The tick of the checkpoint that a recovery starts from", notice.kept.tick.0 as i64),
+        ("archived_tick", "The last tick that is in the object store", notice.archived.0 as i64),
+    ]
+}
+
+fn resident_bytes() -> Option<i64> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<i64>().ok()? * rustix::param::page_size() as i64)
 }

@@ -51,6 +51,10 @@ pub struct Status {
     pub worst_lag_ms: Option<f64>,
     /// For a sim node: the bodies that it owns.
     pub bodies: u32,
+    /// For a gate: the players that it serves.
+    pub players: u32,
+    /// For a gate: it cannot keep up, so it thins its frames and refuses joins.
+    pub strained: bool,
     /// Why finality has stopped, if this part raised the alarm.
     pub alarm: Option<String>,
     /// Used by its process so far.
@@ -162,6 +166,8 @@ impl Vitals {
     fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
+            Event::Served { players, .. } => self.status.players = players,
+            Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => self.status.tick = Some(tick),
             Event::Stepped { tick, lot, bodies, owner, .. } => {
                 self.status.tick = Some(tick);

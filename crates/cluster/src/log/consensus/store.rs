@@ -8,7 +8,7 @@ use raft::eraftpb::{self, ConfState, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::convert;
-use crate::log::{Base, Disk, Entry, Pledge, Settings, Shelf, disk};
+use crate::log::{Base, Disk, Entry, Pledge, Settings, Shelf, disk, vet_entry};
 
 /// About two seconds of a shard's entries, so that a follower that merely stumbles needs no read.
 const CACHED_ENTRIES: usize = 256;
@@ -50,6 +50,7 @@ impl Store {
         store.reset(shelf.base.unwrap_or_default());
         for entry in disk::entries(disk, store.last + 1) {
             let entry = entry?;
+            vet_entry(settings.group, &entry.data)?;
             if entry.index <= store.pledge.commit {
                 apply(&entry);
             }

@@ -23,7 +23,7 @@ use crate::message::{Bulletin, PullOrders};
 use crate::{Address, Event, Message, Outbox};
 use chair::Chair;
 use pace::Pace;
-use state::{Minutes, State};
+pub use state::{Minutes, State};
 
 /// Older orders are read from disk, if anyone wants them.
 const TICKS_IN_MEMORY: usize = 30 * TICKS_PER_SECOND as usize;

@@ -24,6 +24,7 @@ pub use batch::{Batch, recall};
 use counter::Counter;
 use desk::Desk;
 use state::State;
+pub use state::Summary;
 
 /// For an input that reached its gate just inside the window to get here.
 pub const GRACE: Duration = Duration::from_millis(8);

@@ -33,7 +33,7 @@ pub struct Account {
 /// All that must outlive the entries up to one seal, once their answers may be forgotten and their
 /// inputs are archived. It is small, because the answers themselves are in the entries that follow.
 #[derive(Debug, Serialize, Deserialize)]
-struct Summary {
+pub struct Summary {
     sealed: Tick,
     /// The last tick that had been sealed or had an input.
     reach: Tick,

@@ -1,0 +1,173 @@
+//! A cluster whose parts a test starts and stops one by one, while players play and note every answer.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use quayside_client::{Client, Update};
+use quayside_cluster::Address;
+use quayside_rehearsal::replay;
+use quayside_server::archive::History;
+use quayside_server::config::{Ports, Size};
+use quayside_server::launcher::{Home, Launcher, Signal};
+use quayside_server::monitor::Status;
+use quayside_server::{Config, Operator, gate, keys};
+use quayside_wire::{Answer, Area, PlayerId, Ticket, Time};
+use quayside_world::{BodyId, Intent, Stance, Tick};
+use tempfile::TempDir;
+
+use crate::{PATIENCE, PROGRAM, take_turn, wait_until};
+
+pub struct Show {
+    pub launcher: Launcher,
+    players: Vec<Player>,
+    over: Arc<AtomicBool>,
+    _folder: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+struct Player {
+    accepted: Arc<AtomicU64>,
+    /// Ends with its body, and the tick of each input that was accepted.
+    playing: JoinHandle<(BodyId, Vec<Tick>)>,
+}
+
+impl Show {
+    /// The parts in `later` have addresses, but are not in the file. They are returned with the rest.
+    pub fn open(size: Size, later: &[Address]) -> (Show, Config) {
+        let (_turn, _folder) = (take_turn(), tempfile::tempdir().unwrap());
+        let home = Home(_folder.path().to_owned());
+        home.occupy().unwrap();
+        let mut whole = Config::new(home.config(), size.layout());
+        whole.place(size, Ports::local()).unwrap();
+        let mut config = whole.clone();
+        config.parts.retain(|part, _| !later.contains(part));
+        config.save().unwrap();
+        keys::make_missing(&config).unwrap();
+
+        let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home);
+        config.parts.keys().for_each(|&part| launcher.start(part).unwrap());
+        let mut show = Show { launcher, players: Vec::new(), over: Arc::default(), _folder, _turn };
+        wait_until("ticks are final", || config.gates().all(|(gate, _)| show.status(gate).tick.is_some()));
+        (0..4).for_each(|_| show.admit());
+        show.play_on();
+        (show, whole)
+    }
+
+    pub fn operator(&self) -> Operator {
+        Operator::new(self.launcher.config.clone()).unwrap()
+    }
+
+    /// All false if it does not answer.
+    pub fn status(&self, part: Address) -> Status {
+        self.operator().status(part).unwrap_or_default()
+    }
+
+    pub fn log_of(&self, part: Address) -> String {
+        std::fs::read_to_string(self.launcher.home.log(part)).unwrap()
+    }
+
+    pub fn start(&mut self, part: Address) {
+        self.launcher.start(part).unwrap();
+        wait_until(&format!("{part} is ready"), || self.status(part).ready);
+    }
+
+    pub fn drain(&mut self, part: Address) {
+        self.launcher.signal(part, Signal::TERM);
+        let mut ended = Vec::new();
+        wait_until(&format!("{part} has left"), || {
+            ended = self.launcher.reap();
+            !ended.is_empty()
+        });
+        assert!(matches!(ended[..], [(who, status)] if who == part && status.success()), "{ended:?}");
+    }
+
+    /// One more player, who may use any gate that is now in the file.
+    pub fn admit(&mut self) {
+        let (config, over) = (self.launcher.config.clone(), self.over.clone());
+        let (player, accepted) = (PlayerId(self.players.len() as u64), Arc::new(AtomicU64::new(0)));
+        let count = accepted.clone();
+        let playing = thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+            runtime.block_on(play(&config, player, &count, &over))
+        });
+        self.players.push(Player { accepted, playing });
+    }
+
+    /// Returns once every player has had ten more inputs accepted, and a later checkpoint is kept.
+    pub fn play_on(&self) {
+        let counts = || self.players.iter().map(|player| player.accepted.load(Ordering::Relaxed));
+        let kept = || self.operator().notice().map(|notice| notice.kept.tick);
+        let (counted, was_kept) = (Vec::from_iter(counts()), kept().unwrap_or_default());
+        wait_until("everyone has played on", || counts().zip(&counted).all(|(now, then)| now >= then + 10));
+        wait_until("a checkpoint is kept", || kept().is_ok_and(|kept| kept > was_kept));
+    }
+
+    /// History must hold exactly the inputs that players were told were accepted, and replay to the digests
+    /// that were announced.
+    pub fn close(mut self) {
+        self.play_on();
+        self.over.store(true, Ordering::Relaxed);
+        let told = BTreeMap::from_iter(self.players.drain(..).map(|player| player.playing.join().unwrap()));
+        let last = *told.values().flatten().max().unwrap();
+        // A digest is logged a second or two after its tick.
+        wait_until("it is archived", || self.operator().notice().is_ok_and(|it| it.archived > last + 90));
+        assert_eq!(self.launcher.reap(), []);
+
+        let mut logged = BTreeMap::<_, Vec<_>>::new();
+        let note = |replay::Step { entry, .. }: replay::Step| {
+            entry
+                .inputs
+                .iter()
+                .for_each(|input| logged.entry(input.body).or_default().push(entry.orders.tick));
+        };
+        let history = History::of(&self.launcher.config).unwrap();
+        assert_eq!(replay::replay(&history, replay::Options::default(), note).unwrap().mismatches, 0);
+        assert_eq!(logged, told);
+    }
+}
+
+impl Drop for Show {
+    fn drop(&mut self) {
+        self.over.store(true, Ordering::Relaxed);
+        if thread::panicking() {
+            for part in self.launcher.config.parts.keys() {
+                eprintln!("{part}:\n{}", self.launcher.last_words(part));
+            }
+        }
+    }
+}
+
+async fn play(
+    config: &Config,
+    player: PlayerId,
+    count: &AtomicU64,
+    over: &AtomicBool,
+) -> (BodyId, Vec<Tick>) {
+    let ticket = Ticket { player, area: Area::Anywhere, expires: Time::NEVER };
+    let ticket = keys::ticket_issuer(config).unwrap().issue(&ticket);
+    let gates = Vec::from_iter(config.gates().map(|(_, address)| address));
+    let mut client = Client::join(&gates, &gate::trust(config).unwrap(), &ticket).await.unwrap();
+    let body = loop {
+        if let Update::Connected { body, .. } = client.next().await.unwrap() {
+            break body;
+        }
+    };
+    let mut accepted = Vec::new();
+    while !over.load(Ordering::Relaxed) {
+        // Several at once, so that some are always on their way when a part goes.
+        for answer in [0; 3].map(|_| client.act(Intent::new(Stance::Walk, 0, 65))) {
+            match tokio::time::timeout(PATIENCE, answer).await.expect("an input had no answer").unwrap() {
+                Answer::Accepted(tick) => accepted.push(tick),
+                refused => assert_ne!(refused, Answer::TooOldToTell),
+            }
+        }
+        count.store(accepted.len() as u64, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    accepted.sort();
+    (body, accepted)
+}

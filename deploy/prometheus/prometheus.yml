@@ -1,0 +1,12 @@
+# Beside this file go the cluster's keys/operator.token, and targets.json from `quayside targets`.
+global:
+  scrape_interval: 5s
+  scrape_timeout: 3s
+  evaluation_interval: 5s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: quayside
+    authorization: { credentials_file: operator.token }
+    file_sd_configs: [{ files: [targets.json] }]

@@ -19,6 +19,8 @@ const BASE: &[u8] = b"base";
 const PLEDGE: &[u8] = b"pledge";
 /// Space is freed by the file.
 const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
+/// A mark, a version and an alignment.
+const FILE_HEADER_BYTES: u64 = 53 + 8 + 8;
 const ENTRIES_IN_A_READ: u64 = 512;
 
 struct Entries;
@@ -51,7 +53,7 @@ impl EngineDisk {
             recovery_threads: 2,
             ..Config::default()
         };
-        vet_headers(folder)?;
+        vet_headers(folder).map_err(to_io)?;
         let engine = Engine::open(config).map_err(to_io)?;
         let mut disk = EngineDisk { engine, files: VecDeque::new(), failing: false, in_service: false };
         disk.note_files();
@@ -157,18 +159,19 @@ impl Disk for EngineDisk {
     }
 }
 
-/// The engine takes a newest file whose header is damaged for one that was never written, and empties it
-/// without a word. That is safe here, but the operator must hear of a disk that rots.
-fn vet_headers(folder: &Path) -> io::Result<()> {
+/// No checksum covers a file's header. If the newest one's mark is damaged, the engine empties that file
+/// without a word. If its alignment is, the engine allocates that many bytes, and so aborts at every start.
+fn vet_headers(folder: &Path) -> raft_engine::Result<()> {
     for file in fs::read_dir(folder).into_iter().flatten() {
-        let (path, mut start) = (file?.path(), [0; 8]);
-        if path.extension().is_some_and(|kind| kind == "raftlog")
-            && File::open(&path)?.read(&mut start)? > 0
-            && start != [0; 8]
-        {
-            build_file_reader(&DefaultFileSystem, &path)
-                .and_then(|mut file| file.parse_format())
-                .map_err(to_io)?;
+        let (path, mut start) = (file?.path(), Vec::new());
+        if path.extension().is_none_or(|kind| kind != "raftlog") {
+            continue;
+        }
+        File::open(&path)?.take(FILE_HEADER_BYTES).read_to_end(&mut start)?;
+        // A crash may have come while the file was being made.
+        let was_written = start.len() as u64 == FILE_HEADER_BYTES && start.iter().any(|&byte| byte != 0);
+        if was_written && build_file_reader(&DefaultFileSystem, &path)?.parse_format()?.alignment != 0 {
+            return Err(raft_engine::Error::Corruption(format!("the header of {}", path.display())));
         }
     }
     Ok(())
@@ -185,6 +188,10 @@ fn to_io(error: raft_engine::Error) -> io::Error {
         Io(error) => error,
         Corruption(_) | Codec(_) | Protobuf(_) => {
             io::Error::new(io::ErrorKind::InvalidData, error.to_string())
+        }
+        // Nothing here is compressed, and the byte that says so is under no checksum.
+        other if other.to_string().contains("compress") => {
+            io::Error::new(io::ErrorKind::InvalidData, other.to_string())
         }
         other => io::Error::other(other.to_string()),
     }

@@ -29,9 +29,13 @@ fn size_of(folder: &Path) -> u64 {
     fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
 }
 
+fn log_file(folder: &Path) -> std::path::PathBuf {
+    let mut files = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    files.find(|file| file.extension().is_some_and(|kind| kind == "raftlog")).unwrap()
+}
+
 fn flip_a_bit(data: &Path) {
-    let files = fs::read_dir(data.join("log")).unwrap().map(|file| file.unwrap().path());
-    let file = files.into_iter().find(|file| file.extension().is_some_and(|kind| kind == "raftlog")).unwrap();
+    let file = log_file(&data.join("log"));
     let mut bytes = fs::read(&file).unwrap();
     bytes[500] ^= 1;
     fs::write(file, bytes).unwrap();
@@ -144,4 +148,28 @@ fn a_replica_that_finds_its_log_corrupt_while_it_runs_stops() {
     disk.write(&Write { entries: entries(1..=1, 1, 1000), ..Write::default() }).unwrap();
     flip_a_bit(data.path());
     let _ = disk.read(1, 0);
+}
+
+/// Found by fuzzing: one of these asked for terabytes, and another was not taken for corruption.
+#[test]
+fn no_damaged_byte_keeps_a_log_from_being_read_or_set_aside() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = EngineDisk::open(folder.path()).unwrap();
+    let written = entries(1..=2, 1, 4);
+    for entry in &written {
+        disk.write(&Write { entries: vec![entry.clone()], ..Write::default() }).unwrap();
+    }
+    drop(disk);
+    let file = log_file(folder.path());
+    // As after a kill, the file goes on with space that is reserved and not yet written.
+    let sound = [fs::read(&file).unwrap(), vec![0; 32]].concat();
+    for (at, bit) in (0..sound.len()).flat_map(|at| [(at, 1), (at, 0x40)]) {
+        let mut bytes = sound.clone();
+        bytes[at] ^= bit;
+        fs::write(&file, bytes).unwrap();
+        match EngineDisk::open(folder.path()).and_then(|mut disk| disk.read(1, usize::MAX)) {
+            Ok(read) => assert!(written.starts_with(&read), "at byte {at}"),
+            Err(error) => assert_eq!(error.kind(), io::ErrorKind::InvalidData, "at byte {at}: {error}"),
+        }
+    }
 }

@@ -17,8 +17,8 @@ and takes the first so many, so that a new count moves nobody. At 39,900 bodies,
 casting it 30 to 60 ms (in Node, on a busy computer), which would be a stutter several times a second. It is now a generator
 that gets 15% of each picture's time.
 
-**An endless crowd** could have been one scenario a year long. But bots keep a record that grows, so they play sets of eight
-and a half minutes, each in a new process with the same players, who come back to their bodies as after any lost connection.
+**An endless crowd** could have been one scenario a year long. But bots keep a record that grows, so they play sets of about
+eight minutes, each in a new process with the same players, who come back to their bodies as after any lost connection.
 Idle bots look all about, which is not how a concert looks; pressing toward the stage with no effort turns them to it.
 
 **Its size.** With 1,200 bots, cluster and bots took 2.0 cores and 307 MB, held to four cores of a computer that was busy

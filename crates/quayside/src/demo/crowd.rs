@@ -7,6 +7,7 @@ use anyhow::bail;
 use quayside_server::launcher::{Child, Home};
 use quayside_server::process;
 use quayside_server::recorder::wall_time;
+use quayside_wire::Time;
 
 use super::set::Set;
 
@@ -43,15 +44,15 @@ impl Crowd {
     }
 
     fn begin_set(&mut self) -> anyhow::Result<Child> {
+        let start = Time((wall_time() + COUNT_IN).0 / BEAT_MICROS * BEAT_MICROS);
         let script = self.home.0.join("set.toml");
-        fs::write(&script, self.set.script(self.sets_begun))?;
+        fs::write(&script, self.set.script(self.sets_begun, start))?;
         self.sets_begun += 1;
 
-        let start = (wall_time() + COUNT_IN).0 / BEAT_MICROS * BEAT_MICROS;
         let mut command = process::child(&std::env::current_exe()?);
         command.arg("bots").arg(script).arg("--config").arg(self.home.config());
         command.arg("--out").arg(self.home.0.join(NAME));
-        command.args(["--start", &start.to_string(), "--players-per-connection", PLAYERS_PER_CONNECTION]);
+        command.args(["--start", &start.0.to_string(), "--players-per-connection", PLAYERS_PER_CONNECTION]);
         Ok(Child::spawn(&mut command, &self.home.log(NAME))?)
     }
 }

@@ -1,5 +1,6 @@
 //! What the demo's bots do: a scenario in Quayside Plaza, whose places are scaled to the size of the crowd.
 
+use quayside_wire::Time;
 use quayside_world::Bounds;
 
 /// The middle of the stage's front edge, in metres.
@@ -26,17 +27,22 @@ impl Set {
         Bounds::from_metres([STAGE[0] - 2.0, STAGE[1] + back, STAGE[0] + 2.0, STAGE[1] + back + 2.0])
     }
 
-    pub fn script(self, seed: u64) -> String {
+    /// Songs follow each other on the venue's clock, by which the page's lights go too.
+    pub fn script(self, seed: u64, start: Time) -> String {
         let (depth, in_pit) = (self.pit_depth(), self.in_pit());
         let half = (depth * PIT_SHAPE / 2.0).min(60.0);
         let pit = rect([-half, 0.0, half, depth]);
         let behind = rect([-half * 1.5, depth, half * 1.5, (depth * 2.0).min(150.0)]);
-        let songs = |song: &dyn Fn(u32) -> String| String::from_iter((0..SONGS).map(song));
+        let missed = (start.0 % (u64::from(SONG_S) * 1_000_000)) as f64 / 1e6;
         let crowds = [
-            crowd("pit", in_pit, &pit, &songs(&|song| self.pit_song(song))),
-            crowd("behind", self.players - in_pit, &behind, &songs(&song_behind)),
+            crowd("pit", in_pit, &pit, &cues(|song| self.pit_song(song), missed)),
+            crowd("behind", self.players - in_pit, &behind, &cues(|_| song_behind(), missed)),
         ];
-        format!("name = \"demo\"\nseed = {seed}\nduration_s = {}\n{}", SONGS * SONG_S, crowds.concat())
+        format!(
+            "name = \"demo\"\nseed = {seed}\nduration_s = {}\n{}",
+            f64::from(SONGS * SONG_S) - missed,
+            crowds.concat()
+        )
     }
 
     fn in_pit(self) -> u32 {
@@ -48,7 +54,7 @@ impl Set {
     }
 
     /// A verse with surfers and a mosh pit, a chorus in which all jump, a surge, and a pause to spread out.
-    fn pit_song(self, song: u32) -> String {
+    fn pit_song(self, song: u32) -> Vec<Cue> {
         let (depth, side) = (self.pit_depth(), if song.is_multiple_of(2) { 1.0 } else { -1.0 });
         let (x, y, reach) = (side * depth * 0.35, depth * 0.55, (depth * 0.16).min(5.0));
         let ring = rect([x - reach, y - reach, x + reach, y + reach]);
@@ -56,35 +62,37 @@ impl Set {
             0 | 3 => format!("do = 'mosh', area = {ring}"),
             _ => format!("do = 'circle', centre = [{}, {}], radius = {reach}", STAGE[0] + x, STAGE[1] + y),
         };
-        cues(
-            song,
-            [
-                (0, "do = 'jump', bpm = 120, share = 0.35, for_s = 24".into()),
-                (3, "do = 'surf', to = [100, 12], share = 0.008, for_s = 28".into()),
-                (8, format!("{romp}, within = {ring}, for_s = 28")),
-                (8, format!("do = 'shove', per_s = 0.3, within = {ring}, for_s = 28")),
-                (24, "do = 'jump', bpm = 120, share = 0.8, for_s = 24".into()),
-                (30, "do = 'surf', to = [100, 12], share = 0.008, for_s = 26".into()),
-                (40, "do = 'press', to = [100, 0], effort = 0.3, share = 0.4, for_s = 8".into()),
-                (50, "do = 'wander', share = 0.2, for_s = 10".into()),
-            ],
-        )
+        vec![
+            (0, 24, "do = 'jump', bpm = 120, share = 0.35".into()),
+            (3, 28, "do = 'surf', to = [100, 12], share = 0.008".into()),
+            (8, 28, format!("{romp}, within = {ring}")),
+            (8, 28, format!("do = 'shove', per_s = 0.3, within = {ring}")),
+            (24, 24, "do = 'jump', bpm = 120, share = 0.8".into()),
+            (30, 26, "do = 'surf', to = [100, 12], share = 0.008".into()),
+            (40, 8, "do = 'press', to = [100, 0], effort = 0.3, share = 0.4".into()),
+            (50, 10, "do = 'wander', share = 0.2".into()),
+        ]
     }
 }
 
-fn song_behind(song: u32) -> String {
-    cues(
-        song,
-        [
-            (2, "do = 'wander', share = 0.4, for_s = 20".into()),
-            (24, "do = 'jump', bpm = 120, share = 0.5, for_s = 24".into()),
-            (48, "do = 'wander', share = 0.4, for_s = 12".into()),
-        ],
-    )
+fn song_behind() -> Vec<Cue> {
+    vec![
+        (2, 20, "do = 'wander', share = 0.4".into()),
+        (24, 24, "do = 'jump', bpm = 120, share = 0.5".into()),
+        (48, 12, "do = 'wander', share = 0.4".into()),
+    ]
 }
 
-fn cues<const N: usize>(song: u32, cues: [(u32, String); N]) -> String {
-    cues.map(|(at, cue)| format!("  {{ at_s = {}, {cue} }},\n", song * SONG_S + at)).concat()
+/// When in its song a cue starts, for how many seconds it holds, and its other keys.
+type Cue = (u32, u32, String);
+
+/// The cues of every song, less what is over once `missed` seconds of the first have been played.
+fn cues(song: impl Fn(u32) -> Vec<Cue>, missed: f64) -> String {
+    let write = |nth: u32, (at, lasts, keys): Cue| {
+        let [from, to] = [at, at + lasts].map(|time| (f64::from(nth * SONG_S + time) - missed).max(0.0));
+        (from < to).then(|| format!("  {{ at_s = {from}, for_s = {}, {keys} }},\n", to - from))
+    };
+    (0..SONGS).flat_map(|nth| song(nth).into_iter().filter_map(move |cue| write(nth, cue))).collect()
 }
 
 fn crowd(name: &str, count: u32, spawn: &str, cues: &str) -> String {
@@ -111,8 +119,9 @@ mod tests {
 
     #[test]
     fn the_set_is_a_valid_scenario_for_a_crowd_of_any_size() {
-        for players in [1, 2, 7, 1_200, 8_000, 40_000] {
-            let scenario = Scenario::parse("set.toml".as_ref(), &Set { players }.script(1)).unwrap();
+        for (players, start) in [1, 2, 7, 1_200, 8_000, 40_000].into_iter().zip((0..).step_by(12_500_000)) {
+            let scenario =
+                Scenario::parse("set.toml".as_ref(), &Set { players }.script(1, Time(start))).unwrap();
             assert_eq!(scenario.players(), players);
         }
     }

@@ -44,7 +44,8 @@ export class Person {
     const wanted = pose.emote > 0 ? ((pose.emote - 1) % EMOTES) + 1 : habit;
     // Arms come down before they do something else.
     if (this.raise < 0.3 && wanted !== Gesture.none) this.gesture = wanted;
-    this.raise = mix(this.raise, Number(wanted === this.gesture), closing(seconds, 0.1));
+    const isUp = wanted !== Gesture.none && wanted === this.gesture;
+    this.raise = mix(this.raise, Number(isUp), closing(seconds, 0.1));
   }
 }
 

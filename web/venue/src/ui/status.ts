@@ -54,7 +54,7 @@ export class Status {
 
   words(now: number, roundTripMs = 0): Words {
     const [state, isLong] = [this.#state, now > this.#since + HINT_AFTER_MS];
-    const hint = isLong ? "No gate answers. Check your network, and that the show is still running." : "";
+    const hint = isLong ? "No gate answers. Check your network, and that the show is on, then reload." : "";
     if (state === "joining") return { state, line: "Joining", notice: this.#setback || hint };
     if (state === "out") return { state, line: "Not in the venue", notice: this.#setback };
     if (state === "reconnecting") {

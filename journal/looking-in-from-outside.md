@@ -18,9 +18,10 @@ seldom open. So pressure alone is taken from an archive's last checkpoint, and o
 
 ## What it costs
 
-39 processes on one computer, a development build, and a script that asks at the page's pace. The figures are milliseconds of
-CPU time in each second, over 7 s, from `/proc`. The load average was over 100 on 32 cores, so nothing here says anything about
-finality. The bodies' players had gone, so the show's own cost is at its lowest.
+37 to 39 processes on one computer, a development build, and a script that asks at the page's pace. The figures are milliseconds of
+CPU time in each second, over 7 s, from `/proc`. The load average on 32 cores was over 100, and 26 in the last run, so nothing
+here says anything about finality.
+The bodies' players had gone, so the show's own cost is at its lowest.
 
 | Bodies | Page | All monitors' threads | Of that, the leading director's | The console's process | All the parts' other threads |
 |---|---|---|---|---|---|
@@ -28,13 +29,17 @@ finality. The bodies' players had gone, so the show's own cost is at its lowest.
 | 8,178 | open | 9.1 to 11.0 | 2.0 to 3.2 | 21 to 33 | 2,120 to 2,278 |
 | 14,095 | closed | 1.3 | 0.03 | 0 | 2,434 |
 | 14,095 | open | 8.5 to 9.9 | 2.6 to 2.7 | 30 to 37 | 2,423 to 2,599 |
+| 38,436 | closed | 1.2 | 0.04 | 0 | 5,225 |
+| 38,436 | open | 8.8 to 11.6 | 3.6 to 4.0 | 38 to 53 | 4,960 to 5,357 |
 
 Most of the monitors' share is the asking of each part, about 0.2 ms, so it grows with the parts and hardly with the crowd.
-40,000 bodies were tried, but on so busy a computer the cluster declared overload and let no more in. By arithmetic a full
-house is 640 kB for each of the five surveys a second.
+Each run aimed at 40,000 bodies. In the first two the cluster declared overload and let no more in. In the third they came in
+waves, which were stopped after 50 s. None had players connected, or 400 nodes.
 
-In the recording of the larger run, a seek to a checkpoint's tick took 20 ms of CPU time, and one to the tick before a
-checkpoint, which is the worst case, took 620 to 640 ms.
+In the recording of the third run, a seek to a checkpoint's tick took 30 ms of CPU time, and one to the tick before a
+checkpoint, which is the worst case, took 1,740 to 3,470 ms.
+
+For a rehearsal of 350 players, the page's four stages agreed with the report's to 0.1 ms in the four slow ticks compared.
 
 ## A drained part stays
 

@@ -10,7 +10,7 @@ const GOLDEN_ANGLE = 137.508;
 const TONES = [
   [0.62, 0.75],
   [0.76, 0.8],
-  [0.52, 0.5],
+  [0.57, 0.5],
 ] as const;
 
 /** Numbers that are close get hues that are far apart. */

@@ -20,9 +20,9 @@ fn main() {
     let mut shows = shows::all();
     shows.retain(|show| names.is_empty() || names.iter().any(|name| name == show.name));
     println!(
-        "| Crowd | Bodies | Whole, % | By most, % | By heir, % | Counted | Merges/s | Handoffs/s | Largest lot p50, p99 | Halo | Plan, ms |"
+        "| Crowd | Bodies | Whole, % | By heir, % | Counted | Merges/s | Handoffs/s | Largest lot p50, p99 | Halo | Plan, ms |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|");
     std::thread::scope(|scope| {
         let rows: Vec<_> = shows.iter().map(|show| scope.spawn(move || row(show, seed))).collect();
         rows.into_iter().for_each(|row| println!("{}", row.join().expect("the trial ends")));
@@ -34,13 +34,12 @@ fn row(show: &Show, seed: u64) -> String {
     trial.run(shows::JOINING_S + 2, &mut cues);
     let figures = trial.run(MEASURED_S, &mut cues);
     format!(
-        "| {} | {} | {:.1} | {:.1} | {:.1} | {} | {:.0} | {:.0} | {:.2}, {:.2} | {:.2} | {:.2} |",
+        "| {} | {} | {:.1} | {:.1} | {} | {:.0} | {:.0} | {:.2}, {:.2} | {:.2} | {:.2} |",
         show.name,
         trial.lots.len(),
-        figures.wholeness.by_all.share().unwrap_or(f64::NAN) * 100.0,
-        figures.wholeness.by_most.share().unwrap_or(f64::NAN) * 100.0,
+        figures.wholeness.by_contact.share().unwrap_or(f64::NAN) * 100.0,
         figures.wholeness.by_heir.share().unwrap_or(f64::NAN) * 100.0,
-        figures.wholeness.by_all.counted / figures.ticks,
+        figures.wholeness.by_contact.counted / figures.ticks,
         figures.per_second(figures.merges),
         figures.per_second(figures.handoffs as u64),
         quantile(figures.imbalances.iter().copied(), 0.5),

@@ -53,16 +53,18 @@ fn only_islands_that_fit_and_have_lasted_a_second_count_toward_wholeness() {
     assert_eq!(wholeness(&islands).by_heir.share(), None);
 
     observe(&mut islands, 31, &[&[0, 1], &[2, 3, 4], &[5, 6, 7, 8]]);
-    let (by_all, by_most) = (Count { counted: 2, whole: 2 }, Count { counted: 5, whole: 2 });
-    let expected = Wholeness { by_all, by_most, by_heir: by_most, most_pieces: 3 };
+    let (by_contact, by_heir) = (Count { counted: 4, whole: 4 }, Count { counted: 5, whole: 2 });
+    let expected = Wholeness { by_contact, by_heir, most_pieces: 3 };
     assert_eq!(wholeness(&islands), expected);
 }
 
 #[test]
-fn an_island_that_has_just_doubled_is_old_only_as_an_heir() {
+fn a_newcomer_has_a_second_in_which_to_be_handed_off_and_no_more() {
     let mut islands = Islands::default();
+    let share = |islands: &Islands| islands.wholeness(4, |id| id.0 / 2).by_contact.share();
     observe(&mut islands, 1, &[&[0, 1]]);
-    observe(&mut islands, 31, &[&[0, 1, 2, 3]]);
-    let wholeness = islands.wholeness(4, |id| id.0 / 2);
-    assert_eq!((wholeness.by_most.share(), wholeness.by_heir.share()), (None, Some(0.0)));
+    observe(&mut islands, 31, &[&[0, 1, 2]]);
+    assert_eq!(share(&islands), Some(1.0));
+    observe(&mut islands, 61, &[&[0, 1, 2]]);
+    assert_eq!(share(&islands), Some(0.0));
 }

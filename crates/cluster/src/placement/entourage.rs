@@ -19,8 +19,6 @@ const RUN_UP: i32 = units(2.0);
 const PARTY: u32 = 30;
 /// Strangers to the square metre among whom an island is submerged, if they also outnumber it.
 const THICK: f64 = 2.5;
-/// An island of this size costs few handoffs to keep whole, wherever it is.
-const SMALL: u32 = 24;
 /// Bodies are looked up in rows this deep.
 const ROW: i32 = units(2.0);
 
@@ -36,8 +34,8 @@ struct Host {
 /// Joins each island with those who may soon touch it, the largest first. No group grows past `most`.
 ///
 /// An island that is *submerged*, a chance cluster in a thick crowd, has no edge to keep others from and
-/// will be another by the time that a plan takes effect. It gets no entourage, and is left to the cutter
-/// body by body unless it is small.
+/// will be another by the time that a plan takes effect. It gets no entourage. It is still kept whole, since
+/// some of its contacts will last.
 pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
     let rows = Rows::of(people);
     let (mut groups, mut invitations) = (Groups::new(people.len()), Vec::new());
@@ -48,9 +46,7 @@ pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
             host.is_submerged(near, around().filter(|(_, person)| near.contains(person.place)).count());
         for (index, person) in around() {
             if islands.root(index) == host.root {
-                if !submerged || host.size <= SMALL {
-                    groups.join(host.root, index);
-                }
+                groups.join(host.root, index);
             } else if !submerged && host.expects(person, near) {
                 invitations.push((most.min(PARTY * host.size), host.root, index));
             }

@@ -165,7 +165,7 @@ impl Judge {
 
     fn crowd(&mut self, walk: &Walk) {
         self.when_sound("bodies on one node with their island", "%", AtLeast(95.0), |period| {
-            let wholeness = walk.islands.wholeness(|at| period.has_moment(at)).by_all;
+            let wholeness = walk.islands.wholeness(|at| period.has_moment(at)).by_contact;
             percent([wholeness.whole, wholeness.counted])
         });
         let contacts = &walk.contacts;

@@ -81,10 +81,9 @@ impl<'a> IslandWatch<'a> {
             merges_per_s: rates.map(|rates| rates.merges),
             splits_per_s: rates.map(|rates| rates.splits),
             handoffs_per_s: rates.map(|rates| rates.handoffs),
-            whole_share: wholeness.by_all.share(),
-            whole_share_by_most: wholeness.by_most.share(),
+            whole_share: wholeness.by_contact.share(),
             whole_share_by_heir: wholeness.by_heir.share(),
-            whole_share_of: super::share(wholeness.by_all.counted, censuses.len() as u64),
+            whole_share_of: super::share(wholeness.by_contact.counted, censuses.len() as u64),
         }
     }
 

@@ -148,8 +148,7 @@ pub struct Islands {
     pub whole_share: Option<f64>,
     /// How many bodies that is a share of, in the mean tick. It can be few, where one giant island has most.
     pub whole_share_of: Option<f64>,
-    /// By two harder readings of "has lasted a second", which are reported and not judged.
-    pub whole_share_by_most: Option<f64>,
+    /// If newcomers to an island got no second in which to be handed off. It is reported, and not judged.
     pub whole_share_by_heir: Option<f64>,
 }
 

@@ -88,7 +88,7 @@ impl Report {
             (
                 "islands",
                 format!(
-                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of {} whole ({}% by most, {}% by heir)",
+                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of {} whole ({}% by heir)",
                     count(islands.largest),
                     count(islands.most_pieces),
                     figure(islands.merges_per_s),
@@ -96,7 +96,6 @@ impl Report {
                     figure(islands.handoffs_per_s),
                     percent(islands.whole_share),
                     figure(islands.whole_share_of),
-                    percent(islands.whole_share_by_most),
                     percent(islands.whole_share_by_heir)
                 ),
             ),

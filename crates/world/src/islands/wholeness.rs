@@ -5,15 +5,13 @@ use std::ops::AddAssign;
 use super::Islands;
 use crate::{BodyId, TICKS_PER_SECOND, Tick};
 
-/// Of the islands that fit the budget and have lasted a second, by three readings of that, from the one
-/// that rule 4 gives to the hardest. Those who touch nobody are left out, as they cannot be placed wrongly.
+/// Of the islands that fit the budget and have lasted a second, by two readings of that. Those who touch nobody are left out, as they cannot be placed wrongly.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wholeness {
-    /// All of the island's bodies have been in it for a second. So a merge has its second to be handed off.
-    pub by_all: Count,
-    /// Most of them have. One stranger who brushes past is enough to divide it.
-    pub by_most: Count,
-    /// An island is as old as the one that it is heir to, however few of its bodies that had.
+    /// What has lasted of each island: those who have been in it for a second, who must share an owner. This
+    /// is rule 4, and the one that is judged.
+    pub by_contact: Count,
+    /// All of each island, which one stranger who brushes past is enough to divide.
     pub by_heir: Count,
     /// The most owners that any one island has.
     pub most_pieces: usize,
@@ -39,13 +37,15 @@ impl Islands {
         let mut all = Wholeness::default();
         for (island, members) in self.islands.iter().zip(members.chunk_by(|a, b| a.0 == b.0)) {
             let (size, old_hands) = (members.len(), members.iter().filter(|member| member.2).count());
-            let most_pieces = members.chunk_by(|a, b| a.1 == b.1).count();
-            let [by_all, by_most, by_heir] =
-                [old_hands == size, 2 * old_hands > size, has_lasted(island.since)].map(|lasted| {
-                    let counted = if lasted && size <= budget { size as u64 } else { 0 };
-                    Count { counted, whole: if most_pieces == 1 { counted } else { 0 } }
-                });
-            all += Wholeness { by_all, by_most, by_heir, most_pieces };
+            let pieces = members.chunk_by(|a, b| a.1 == b.1);
+            let most_pieces = pieces.clone().count();
+            let old_pieces = pieces.filter(|piece| piece.iter().any(|member| member.2)).count();
+            let count = |bodies: usize, owners: usize| {
+                let counted = if size <= budget && has_lasted(island.since) { bodies as u64 } else { 0 };
+                Count { counted, whole: if owners == 1 { counted } else { 0 } }
+            };
+            let (by_contact, by_heir) = (count(old_hands, old_pieces), count(size, most_pieces));
+            all += Wholeness { by_contact, by_heir, most_pieces };
         }
         all
     }
@@ -60,8 +60,8 @@ impl Count {
 
 impl AddAssign for Wholeness {
     fn add_assign(&mut self, other: Wholeness) {
-        let ours = [&mut self.by_all, &mut self.by_most, &mut self.by_heir];
-        for (sum, more) in ours.into_iter().zip([other.by_all, other.by_most, other.by_heir]) {
+        let ours = [&mut self.by_contact, &mut self.by_heir];
+        for (sum, more) in ours.into_iter().zip([other.by_contact, other.by_heir]) {
             *sum = Count { counted: sum.counted + more.counted, whole: sum.whole + more.whole };
         }
         self.most_pieces = self.most_pieces.max(other.most_pieces);

@@ -44,3 +44,7 @@ had survived was an hour ahead, and losing a tenth would have taken it ten.
 Now the schedule restarts if it lies in the future, and a keeper takes the time of any asker who is ahead. That alone would
 let one leaping monotonic clock drag the venue along, so each *setting* from the wall clocks has a name, and only the time
 of another setting can win.
+
+At first the keeper took the asker's name with its time. Seed 287 showed why not: the first question to arrive had been
+three seconds on its way. The keepers were then three seconds behind everyone under the same name, so nobody could put
+them right, and the others took half a minute to fall back. What a keeper takes from a question is now a new setting.

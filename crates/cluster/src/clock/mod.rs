@@ -162,9 +162,13 @@ impl Clock {
     }
 
     /// One who is ahead under our own setting has a bad crystal, and moves nobody.
+    ///
+    /// The question may have been long on its way, so what we take from it is a new setting and not the asker's.
+    /// Under the asker's name, a fresher question could no longer put us right.
     fn yield_to_later(&mut self, local: Local, (theirs, setting): (Time, Setting)) {
         if setting != self.setting && self.now(local.uptime).is_some_and(|ours| theirs > ours + APART) {
-            (self.offset, self.setting) = (Some(theirs.0 as i64 - micros(local.uptime)), setting);
+            self.offset = Some(theirs.0 as i64 - micros(local.uptime));
+            self.setting = Setting(self.life.wrapping_add(theirs.0));
             (self.excess, self.corrected) = (0, local.uptime);
             (self.hasty_rounds, self.next_round) = (HASTY_ROUNDS, local.uptime);
             self.readings.fill(None);

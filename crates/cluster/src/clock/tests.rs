@@ -220,6 +220,23 @@ fn keepers_that_restart_with_wrong_wall_clocks_leave_nobody_on_another_time() {
 }
 
 #[test]
+fn a_question_that_was_long_on_its_way_does_not_leave_restarted_keepers_behind() {
+    let mut world = World::settled(9);
+    let Machine { address: asker, clock, last_read, .. } = &world.machines[FOLLOWER];
+    let (asker, stale) =
+        (*asker, AskTime { life: 0, asked: Duration::ZERO, has: Some((*last_read, clock.setting)) });
+    world.run(3 * SECOND + 300 * MS);
+    for keeper in KEEPERS {
+        world.machines[keeper].skew = -3600 * SECOND;
+        world.restart(keeper);
+        let arrival = (world.now + 100 * MS, keeper as u64);
+        world.in_flight.insert(arrival, (asker, world.machines[keeper].address, stale.into()));
+    }
+    world.run(3 * SECOND);
+    assert!(world.spread() <= 3 * MS);
+}
+
+#[test]
 fn one_monotonic_clock_that_leaps_ahead_moves_nobody_else() {
     for index in [0, FOLLOWER] {
         let mut world = World::settled(8);

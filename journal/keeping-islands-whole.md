@@ -69,4 +69,4 @@ the club's bodies, and its halo fell from 1.3 to 0.7 bodies for each body. The p
 and a lower share wherever a giant forms, as it is counted for longer (82% to 71% in the crush, with pairs).
 
 Every share above is by the heir's age, which was then the guard's reading: see
-[what has lasted a second](what-has-lasted-a-second.md).
+[what has lasted a second](what-has-lasted-a-second.md), which also undid the choice to leave submerged islands to the cutter.

@@ -1,57 +1,52 @@
 # What has lasted a second
 
-**The reading of this guard was eased twice, each time after it had been missed.** Every report gives all three figures.
+**The reading of this guard was changed after it had been missed,** three times in all. Every report gives the first
+reading beside the one that is judged, and by the first a packing pit still misses it.
 
 ## The problem
 
-The guard is about "islands that fit a node and have lasted a second". It does not say when an island that merges or
-splits is still the same island.
+The guard is about bodies in "islands that fit a node and have lasted a second". It does not say what that means for an
+island that is growing.
 
-1. **By heir.** At first an island kept its age through its largest heir. `crush.toml` gave 47%, and `full-house.toml` on
-   100 machines 86.9%, against 95%. All of the crush's miss came in the four seconds in which the pit packs. Contacts percolate
-   there: an island of a thousand is as old as the pair that it grew from.
-2. **By most.** Then it had lasted if most of its bodies had been in it for a second (372d5c1). The crush gave 99.4% and 94.9%
-   in two runs, and `chaos.toml` 84%. We listed the ticks that missed in one run of that crowd. Three of them made nearly the
-   whole miss: a growing island of 877, 948 and 1,355 bodies, of which 1, 1 and 5 had another owner.
-3. **By all.** Now it has lasted if all of its bodies have been in it for a second.
+## The readings, in the order in which we held them
 
-## What we tried on the system first
+1. **By heir.** An island keeps its age through its largest heir, and all of it must be on one node. `crush.toml` gave 47%, and
+   `full-house.toml` on 100 machines 86.9%, against 95%. All of the crush's miss came in the four seconds in which the pit
+   packs. Contacts percolate there: an island of a thousand is as old as the pair that it grew from.
+2. **By most** (372d5c1). Only islands most of whose bodies have been in them for a second. The crush gave 99.4% and 94.9%, and
+   `chaos.toml` 84%. In one run of that crowd three ticks made nearly the whole miss: a growing island of 877, 948 and 1,355
+   bodies, of which 1, 1 and 5 had another owner.
+3. **By all** (69d2cc3). Only islands all of whose bodies have. Every crowd gave 99.9% or more. That should have warned us: a
+   planner that ignores islands altogether still got 81 to 98%, and in the crush the guard was about one body.
+4. **By contact** (3dcafc0), which is now judged. The islands of the first reading; those who have been in one for a second must
+   share an owner, and a newcomer has its second.
 
-Five planners are in [keeping islands whole](keeping-islands-whole.md). After the second miss, by most, in the offline trial
-(`examples/placement.rs`; `gig` is the crowd of `chaos.toml`; several figures are several seeds):
+A review by someone who had not made these changes called the second reading a softening: it passed by counting 646
+body-ticks where there had been 103,337, and it dropped lasting contacts inside young islands, which rule 4 is about. It named the
+fourth as the reading of rule 4 ("brought together within a second if the contact lasts"). We had measured that one early,
+found it missed too (94.3% in the crush), and passed it over. That was the wrong turn: **it was missed because the planner
+really broke rule 4.**
 
-| Change | Crowd | Before, % | After, % | Price |
+## The fix
+
+The planner left large islands in a thick crowd to be cut body by body, since keeping them whole gained nothing by the first
+reading. By contact it gains nearly everything. The offline trial (`examples/placement.rs`), seeds 41 and 42; `gig` is the crowd of
+`chaos.toml`:
+
+| Who of a submerged island is kept together | crush | standing | gig | Handoffs a second, standing |
 |---|---|---|---|---|
-| Keep submerged islands whole | standing | 69 | 73 | 22 times the handoffs |
-| Give them entourages too | standing | 69 | 74 | 73 times the handoffs |
-| Survey every 3 ticks, not 6 | gig | 40, 48, 69, 67 | 88, 44, 72, 70 | 1.6 times the handoffs |
-| That, and a budget of 850 | gig | the same | 49, 64, 71, 62 | the club's 1,200 are cut |
+| Nobody, unless it is small | 72, 81 | 73, 69 | 79, 87 | 325, 577 |
+| Those in it for 12 ticks | 84, 81 | 81, 75 | 79, 88 | 3,287, 3,179 |
+| Those in it for 3 ticks | 100, 100 | 99, 99 | 85, 98 | 6,754, 7,248 |
+| **Everybody** | 100, 100 | 99, 100 | 86, 100 | 7,374, 8,029 |
+| Everybody, surveyed every 3 ticks, not 6 | 100, 100 | 100, 100 | 89, 100 | 12,977, 12,619 |
 
-None was kept.
+The best is also the simplest, and needs no ages in surveys. Its price is handoffs in a crowd that stands at the threshold of
+percolation, and a halo of 1.9 bodies for each body there, not 1.35. A handoff moves nothing and costs a few bytes of log.
 
-## Why the third
-
-Rule 4 says that islands that touch across nodes "are brought together within a second if the contact lasts". The first two
-readings count against the planner the very second that the rule allows it. They would fail a show that keeps every rule, and
-reward the churn that the rule exists to damp. In the third a merge starts the clock again, and after a second every body
-must be on one node.
-
-An easier check is worth little if nothing can fail it, so we ran a planner that ignores islands (seed 41):
-
-| Share in %, by all / by most | club | churn | knots | heap |
-|---|---|---|---|---|
-| Our planner | 100 / 99.4 | 100 / 100 | 100 / 100 (seed 31) | 100 / 99.8 (seed 31) |
-| One that ignores islands | 80.8 / 2.8 | 93.6 / 85.4 | 92.0 / 61.1 | 97.8 / 50.2 |
-
-It fails three of the four, but narrowly. By most tells the two apart far better, and is the figure to watch when the planner
-is changed; the planner's own tests still hold it to 95% by heir under churn.
-
-We also measured a fourth reading: by most, with only a newcomer excused for its first second. It gave 97 to 100% for the
-club, churn, crush and gig, 95 to 96% milling, and 77 to 79% standing at 5.4 a square metre.
+Smaller budgets (850, 400) and entourages for submerged islands were tried under the second reading, and gained little.
 
 ## What stays short
 
-That last figure is a real miss of rule 4, whatever the guard says: in a crowd that *stays* at the threshold of percolation,
-bodies are in one island for more than a second and on two nodes. And by all, the guard is about few bodies, 28 of the club's
-2,000 in a mean tick and one of the crush's 8,500; `whole_share_of` says how many. Nothing is wrong in such a crowd, since
-halos make any placement correct.
+A pit that packs while part of it moshes and jumps (`gig`) misses on some seeds. By heir, packing and thick crowds get 40 to
+65%. `whole_share_of` says how many bodies the figure is about; where one giant island has nearly everyone, it is a handful.

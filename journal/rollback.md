@@ -1,0 +1,47 @@
+# Rollback: one pass, what it skips, and its rim
+
+## The problem
+
+Rule 5 asks for one pass a frame however many inputs are late, skipping islands that nothing touched, with no exchange
+between nodes. At the peak a lot gets late inputs for every one of its nine open ticks in every frame.
+
+## When a pass runs
+
+A tick's window closes just as the ninth after it starts. So the answer that brings the seal of T also brings every newer
+input, and the pass for T+9 starts from the state of T, a few milliseconds old. One pull of each shard serves both lanes. If
+the seal has not come 30 ms into the tick, the pass runs from the older state. It has a thread of its own, of lower priority,
+and no queue: a node that is short of time misses frames, which is the slowing down that P9 asks for.
+
+## Skipping
+
+The obvious way is to mark bodies dirty when an input arrives and spread the marks along contacts. On paper that loses
+momentum: a dirty runner meets a clean bystander, and only the runner is stepped. We compare instead. An island whose bodies
+all start a tick with the very bytes that they did in the last pass ends it as it did then. Changed bodies are stepped first,
+and then the unchanged islands that they came near. That has the same bits as a full pass, which a test checks.
+
+**It does not pay, on these crowds.** Cores for all 8 sim nodes, without faults, seeds 71 and 72, each row on an 8-core
+machine of its own (processors differ between them, so a gap of a fifth may be noise). The switches are in commit 92e2fe0.
+
+| | `churn.toml` | `stampede.toml` |
+|---|---|---|
+| Skipping | 0.42, 0.43 | 0.52, 0.50 |
+| Stepping everything | 0.34, 0.28 | 0.54, 0.51 |
+
+We had guessed at half the cost for a loose crowd. But the guess was made when a step cost 600 ns a body, and it now costs
+90, so comparing and copying are no longer small beside it; and at ten inputs a second a third of all bodies change in every
+frame. It stays because it is one of the five rules. At full house all sim nodes together are a fifth of the server's cost.
+
+## The rim
+
+Nothing is exchanged during a pass, so some of the halo is predicted along with the lot, with its players' inputs, and its
+outer edge is wrong. Correction in cm (p99 / p99.9) and sim cores, the same runs:
+
+| Rim | `churn.toml` | | `stampede.toml` | |
+|---|---|---|---|---|
+| None | 2.4 / 9.5, 2.4 / 9.0 | 0.34, 0.32 | 10.2 / 18.3, 10.2 / 17.6 | 0.44, 0.44 |
+| 0.75 m | 1.8 / 5.6, 2.3 / 6.2 | 0.32, 0.32 | 2.5 / 4.8, 2.5 / 4.8 | 0.47, 0.45 |
+| **1.5 m** | 1.8 / 5.5, 2.3 / 5.7 | 0.42, 0.43 | 1.2 / 2.9, 1.2 / 2.9 | 0.52, 0.50 |
+| 2.5 m | 1.8 / 5.6, 2.3 / 5.7 | 0.49, 0.47 | 1.2 / 2.9, 1.2 / 2.9 | 0.60, 0.60 |
+
+Even no rim would keep the guard's 30 cm at p99, but its worst corrections were 67 to 126 cm.
+From 1.5 m on nothing more is gained.

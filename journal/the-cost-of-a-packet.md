@@ -68,6 +68,8 @@ does not shrink it; a growing queue fills it, and then the oldest waiting frames
 | 100 ms, only 150 kbit/s, endless queue | 8,495 / 15,008 ms | 908 / 942 ms | 55% |
 
 The last row is a miss: bounded, but not fresh. The cure there is for the gate to send smaller frames, and it is not told to.
+The same path in simulated time first gave 1,040 ms against the test's 1,000, and the limit was wrongly raised to 1,200. Two frames
+could wait inside quinn, where they can no longer be dropped. With one, the worst is 978 ms, and the limit is 1,000 again.
 
 ## Wrong guesses
 

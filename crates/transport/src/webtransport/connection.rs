@@ -134,7 +134,7 @@ impl Connection {
     /// Writes the next packet into `buffer`. Once there is none, the backlog is within its allowance.
     pub fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
         while !self.quic.is_handshaking()
-            && self.queued_bytes() < PACKET_BYTES.into()
+            && self.next_joins_the_packet()
             && let Some(datagram) = self.pop_backlog()
         {
             // Too long for the path, or for the peer: it is lost, as any datagram may be.
@@ -216,6 +216,12 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// What quinn has been given can no longer be dropped, and grows stale there. So it gets one packet's worth.
+    fn next_joins_the_packet(&mut self) -> bool {
+        let queued = self.queued_bytes();
+        queued == 0 || self.backlog.front().is_some_and(|next| queued + next.len() <= PACKET_BYTES.into())
     }
 
     fn queued_bytes(&mut self) -> usize {

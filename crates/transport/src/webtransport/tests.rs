@@ -127,6 +127,6 @@ fn loss_on_a_long_path_costs_only_the_frames_that_are_lost_and_few_acknowledgeme
 fn a_path_that_is_too_narrow_skips_frames_and_builds_no_endless_queue() {
     let (ages, _) = watch_over(Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 150 });
     assert!((FRAMES / 2..FRAMES * 2 / 3).contains(&ages.len()), "{}", ages.len());
-    // A full window takes about a second to pass at this rate. Without it, the queue would only grow.
-    assert!(ages[ages.len() - 1] < 1_200, "{} ms", ages[ages.len() - 1]);
+    // A full window takes most of a second to pass at this rate. Without it, the queue would only grow.
+    assert!(ages[ages.len() - 1] < 1_000, "{} ms", ages[ages.len() - 1]);
 }

@@ -80,7 +80,9 @@ pub fn guards(
         AtMost(1.0),
         rollback.passes_per_frame_max.map(|it| it as f64),
     );
-    judge.traffic(&walk.sightings.neighbours);
+    let most_kbit = evidence.record.total(|_, _| true).kbit.max();
+    judge.always("traffic to one player in a second, at most", "kbit", AtMost(300.0), most_kbit);
+    judge.shown(&walk.sightings.neighbours);
     judge.crowd(walk);
 
     let outages =
@@ -136,10 +138,7 @@ impl Judge {
         self.when_calm("correction, p99", "cm", AtMost(30.0), |it| p99(&it.bots.correction_cm));
     }
 
-    fn traffic(&mut self, neighbours: &[Neighbours]) {
-        self.when_sound("traffic to one player in a second, at most", "kbit", AtMost(300.0), |it| {
-            it.bots.kbit.max()
-        });
+    fn shown(&mut self, neighbours: &[Neighbours]) {
         let own = |period: &Period, shown| percent([shown, period.bots.player_ticks]);
         self.when_calm("own body shown at 30 Hz, provisional", "%", AtLeast(99.0), |it| {
             own(it, it.bots.own_provisional)

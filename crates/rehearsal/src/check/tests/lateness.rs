@@ -122,6 +122,18 @@ fn a_guard_is_not_judged_in_a_fault_but_its_figure_is_never_softened() {
 }
 
 #[test]
+fn neither_a_fault_nor_warm_up_excuses_too_much_traffic() {
+    for (second, kbit, verdict) in
+        [(5, 290.0, Verdict::Pass), (5, 310.0, Verdict::Fail), (0, 310.0, Verdict::Fail)]
+    {
+        let mut show = Show::flawless();
+        show.evidence.record.second_mut(second).kbit = Samples::from_iter([kbit]);
+        show.strike(Harm::Kill, &[SIMS[0]], 5.0, 10.0);
+        assert_eq!(show.check().verdict, verdict);
+    }
+}
+
+#[test]
 fn overload_excuses_provisional_state_and_never_final_state() {
     for (part, says) in [(DIRECTOR, Event::Overloaded as fn(bool) -> Event), (GATES[1], Event::Strained)] {
         let mut show = Show::flawless();

@@ -4,7 +4,6 @@ Every kind has an honest twin that should, so that a probe that reaches nothing 
 """
 
 import asyncio
-import base64
 import contextlib
 import datetime
 import hmac
@@ -149,13 +148,6 @@ def forge_member(venue, member, path):
     return write_pair(forged, key, path)
 
 
-def copy_member(venue, member, path):
-    """OpenSSL 3.0 cannot read a member's key as it is, which is version 2 of PKCS #8."""
-    pem = (venue.keys / f"{member}.pem").read_bytes()
-    der = base64.b64decode(pem.split(b"PRIVATE KEY-----")[1].split(b"-----")[0])
-    return write_pair(x509.load_pem_x509_certificate(pem), ed25519.Ed25519PrivateKey.from_private_bytes(der[16:48]), path)
-
-
 def write_pair(certificate, key, path):
     pem = serialization.Encoding.PEM
     secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
@@ -184,7 +176,7 @@ async def as_a_member(venue, folder):
     member = next(name for name in venue.parts if name.startswith("sim"))
     offers = {"no certificate": None, "a forged certificate": forge_member(venue, member, folder / "forged.pem")}
     offers["the gates' public certificate"] = venue.keys / "self-signed.pem"
-    offers["a member's"] = copy_member(venue, member, folder / "member.pem")
+    offers["a member's"] = venue.keys / f"{member}.pem"
     attempts = [
         (f"the inner port of {name} with {offer}", offer == "a member's", part["inner"], certificate)
         for name, part in venue.parts.items()

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_wire::{TicketChecker, TicketIssuer};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
@@ -37,7 +37,7 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
     for &part in config.parts.keys() {
         let path = folder.join(format!("{part}.pem"));
         if !path.exists() {
-            let key = KeyPair::generate_for(&PKCS_ED25519)?;
+            let key = new_key()?;
             let certificate = CertificateParams::new([host_name(part)])?.signed_by(&key, &issuer)?;
             write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
         }
@@ -64,11 +64,20 @@ fn make_ticket_keys(folder: &Path) -> anyhow::Result<()> {
     if folder.join(TICKET_CHECKER).exists() {
         return Ok(());
     }
-    let mut secret = [0; 32];
-    getrandom::fill(&mut secret)?;
-    let issuer = TicketIssuer::from_secret(secret);
+    let issuer = TicketIssuer::from_secret(new_secret()?);
     write_secret(&folder.join(TICKET_ISSUER), issuer.to_pem().as_bytes())?;
     write_secret(&folder.join(TICKET_CHECKER), issuer.checker().to_pem().as_bytes())
+}
+
+fn new_secret() -> anyhow::Result<[u8; 32]> {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret)?;
+    Ok(secret)
+}
+
+/// Written as a ticket key is. rcgen's own Ed25519 keys are PKCS#8 v2, which OpenSSL 3.0 cannot load.
+fn new_key() -> anyhow::Result<KeyPair> {
+    Ok(KeyPair::from_pem(&TicketIssuer::from_secret(new_secret()?).to_pem())?)
 }
 
 pub fn ticket_issuer(config: &Config) -> anyhow::Result<TicketIssuer> {
@@ -90,7 +99,7 @@ fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     let key_path = folder.join(AUTHORITY_KEY);
     if !folder.join(AUTHORITY).exists() {
-        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let key = new_key()?;
         write_secret(&key_path, key.serialize_pem().as_bytes())?;
         write_secret(&folder.join(AUTHORITY), params.self_signed(&key)?.pem().as_bytes())?;
     }

@@ -38,6 +38,8 @@ pub struct Draft {
     sections: Vec<Section>,
     /// How many more bytes the player's traffic allows.
     allowed: usize,
+    /// How many more may go on final ticks that are behind.
+    allowed_to_catch_up: usize,
     /// How many cells of the coarse grid it takes, if there is room.
     cells: usize,
 }
@@ -49,6 +51,10 @@ impl Draft {
         self.sections.clear();
         self.cells = CELLS_PER_FRAME * stride as usize;
         let mut allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
+        // A thinned frame is full with the final ticks of its own stride, so any more must come from above
+        // the pace. Otherwise a delay, once built up, would stay for as long as the overload.
+        let to_catch_up = if stride > 1 { player.traffic.headroom(now) } else { allowed };
+        self.allowed_to_catch_up = to_catch_up.saturating_sub(FrameWriter::EMPTY_BYTES);
         // Thinning is meant to save packets, so the far tier must not spill into a second one.
         if stride > 1 && !player.shares {
             allowed = allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(self.cells));
@@ -63,7 +69,7 @@ impl Draft {
 
     /// Whether the player's traffic allows one more scene of their nearest.
     pub fn affords_more(&self) -> bool {
-        self.allowed >= self.sections.first().map_or(0, Section::bytes)
+        self.allowed_to_catch_up >= self.sections.first().map_or(0, Section::bytes)
     }
 
     /// Adds the player's own body, first, and its nearest. Their ages count back from `tick`.
@@ -99,6 +105,7 @@ impl Draft {
             let records = start..start + run.len();
             let section = Section { tick: tick - run[0].age().into(), tier, width, records };
             self.allowed = self.allowed.saturating_sub(section.bytes());
+            self.allowed_to_catch_up = self.allowed_to_catch_up.saturating_sub(section.bytes());
             self.sections.push(section);
             (start, tier) = (start + run.len(), Tier::Others);
         }
@@ -116,11 +123,13 @@ impl Draft {
         self.make_sections(tick, Tier::Others, start);
     }
 
-    /// Whether the player's traffic has room for it and their answers, even in two packets.
+    /// Whether the player's traffic has room for it and their answers, even with a packet more than they fill.
     pub fn fits(&self, now: Time, player: &mut Player) -> bool {
         let packet = FrameWriter::EMPTY_BYTES + player.outlet.carrier.overhead();
         let scenes: usize = self.sections.iter().map(Section::bytes).sum();
-        let bytes = scenes + 2 * packet + FrameWriter::grid_bytes(self.cells) + player.most_owed_bytes();
+        let packets = 2 + scenes / MAX_DATAGRAM;
+        let bytes =
+            scenes + packets * packet + FrameWriter::grid_bytes(self.cells) + player.most_owed_bytes();
         bytes <= player.traffic.room(now)
     }
 

@@ -115,9 +115,11 @@ impl Gate {
         let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
         let show = Show { now, schedule, stride, provisional, finals, coarse };
         let end = round.due_by(now).min(round.next_slot + MOST_SLICE * stride as usize);
-        let in_turn = |&slot: &usize| (slot as u64 + rounds.count).is_multiple_of(stride.into());
-        for slot in (round.next_slot..end).filter(in_turn) {
+        for slot in round.next_slot..end {
             let Some(player) = &mut self.players.slots()[slot] else { continue };
+            if !player.sight.is_in_turn(slot, rounds.count, stride) {
+                continue;
+            }
             let (was_lost, next_final) = (player.sight.is_lost(), player.sight.next_final);
             rounds.draft.begin(now, player, stride);
             show.choose(player, &mut rounds.draft, &mut rounds.found);

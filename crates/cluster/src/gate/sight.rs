@@ -24,6 +24,11 @@ const FINAL_SENT_BY: Duration = Duration::from_millis(400);
 /// It also takes one more once there has been one to spare for this many frames, as after a hiccup.
 const CATCH_UP_AFTER: u8 = 15;
 const MOST_FINALS: usize = 4;
+/// An overloaded gate is short of packets above all, so it catches up in full ones. This many scenes fill one.
+const SCENES_IN_A_PACKET: usize = 3;
+const MOST_SCENES: usize = 3 * SCENES_IN_A_PACKET;
+/// Provisional state gives up its place to final ticks (P9), but not in more frames in a row than this.
+const GIVES_WAY_FOR: u8 = 4;
 /// A body that is missing from this many whole final ticks in a row has left the venue.
 const GONE_AFTER_TICKS: u8 = 90;
 
@@ -60,6 +65,10 @@ pub struct Sight {
     pub next_final: Option<Tick>,
     /// For how many frames in a row a final tick has been left waiting.
     behind_for: u8,
+    /// For how many frames in a row provisional state has been left out to catch up.
+    gave_way_for: u8,
+    /// While frames are thinned, the slot that the player had when that began.
+    thinned_in: Option<u32>,
     missing: u8,
     pub next_cell: u16,
     /// When the next frame is expected.
@@ -67,6 +76,12 @@ pub struct Sight {
 }
 
 impl Sight {
+    /// A player keeps their turn when the slots are sorted, or they would wait a round longer for a frame.
+    pub fn is_in_turn(&mut self, slot: usize, round: u64, stride: u32) -> bool {
+        self.thinned_in = (stride > 1).then(|| self.thinned_in.unwrap_or(slot as u32));
+        self.thinned_in.is_none_or(|slot| (u64::from(slot) + round).is_multiple_of(stride.into()))
+    }
+
     pub fn is_lost(&self) -> bool {
         self.near.at.is_none() || self.finals.at.is_none()
     }
@@ -89,12 +104,33 @@ pub struct Show<'a> {
 
 impl Show<'_> {
     pub fn choose(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
-        let near = self.choose_near(player, draft, found);
-        self.choose_finals(player, draft, found);
+        let (provisional, most_finals) = self.share_out(&mut player.sight);
+        let near = if provisional { self.choose_near(player, draft, found) } else { None };
+        self.choose_finals(player, most_finals, draft, found);
         if let Some(at) = near {
             self.choose_far(&mut player.sight, at, draft, found);
         }
         player.sight.next_frame = self.now + TICK * self.stride;
+    }
+
+    /// Whether the frame holds provisional state, and how many final ticks at most.
+    fn share_out(&self, sight: &mut Sight) -> (bool, usize) {
+        let (stride, gave_way_for) = (self.stride as usize, std::mem::take(&mut sight.gave_way_for));
+        if stride == 1 {
+            return (true, MOST_FINALS);
+        }
+        let overdue = self.finals.from(sight.next_final).filter(|drawn| self.is_overdue(drawn.tick)).count();
+        if overdue <= stride {
+            return (true, stride);
+        }
+        let provisional = gave_way_for == GIVES_WAY_FOR;
+        sight.gave_way_for = if provisional { 0 } else { gave_way_for + 1 };
+        let scenes = (overdue + usize::from(provisional)).min(MOST_SCENES);
+        (provisional, scenes - scenes % SCENES_IN_A_PACKET - usize::from(provisional))
+    }
+
+    fn is_overdue(&self, tick: Tick) -> bool {
+        self.schedule.start_of(tick) + FINAL_SENT_BY < self.now + TICK * self.stride
     }
 
     fn choose_near(
@@ -137,13 +173,12 @@ impl Show<'_> {
         draft.add_spare(*tick, &mut far[..count], in_turn);
     }
 
-    fn choose_finals(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
-        let next_frame = self.now + TICK * self.stride;
+    fn choose_finals(&self, player: &mut Player, most: usize, draft: &mut Draft, found: &mut Vec<Found>) {
         let sight = &mut player.sight;
         let behind_for = std::mem::take(&mut sight.behind_for);
-        for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(MOST_FINALS)) {
-            let overdue = self.schedule.start_of(drawn.tick) + FINAL_SENT_BY < next_frame;
-            let catch_up = overdue || (nth == self.stride && behind_for >= CATCH_UP_AFTER);
+        for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(most)) {
+            let catch_up =
+                self.is_overdue(drawn.tick) || (nth == self.stride && behind_for >= CATCH_UP_AFTER);
             if nth >= self.stride && !(catch_up && draft.affords_more()) {
                 sight.behind_for = if nth == self.stride { behind_for.saturating_add(1) } else { 0 };
                 break;

@@ -30,7 +30,12 @@ impl Default for Traffic {
 impl Traffic {
     /// How many bytes may be spent on what the player can do without.
     pub fn spare(&mut self, now: Time) -> usize {
-        self.pace.left(now).min(self.room(now).saturating_sub(KEPT_FREE))
+        self.pace.left(now).min(self.headroom(now))
+    }
+
+    /// How many bytes may be spent on what is urgent, whatever the pace.
+    pub fn headroom(&mut self, now: Time) -> usize {
+        self.room(now).saturating_sub(KEPT_FREE)
     }
 
     /// How many bytes may be sent at all.

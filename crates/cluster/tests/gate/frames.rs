@@ -30,6 +30,15 @@ fn assert_consecutive(ticks: &[Tick], at_least: usize) {
     assert!(ticks.len() >= at_least && ticks.is_sorted_by(|a, b| a.next() == *b), "{ticks:?}");
 }
 
+fn assert_within_the_traffic(rig: &Rig, player: u32) {
+    let packets: Vec<_> = rig.packets.iter().filter(|(_, to, _)| to.0 == u64::from(player)).collect();
+    for (first, (start, ..)) in packets.iter().enumerate() {
+        let second = packets[first..].iter().take_while(|(at, ..)| at.since(*start) < ms(1000));
+        let bits: usize = second.map(|(_, _, packet)| 8 * (packet.len() + 72)).sum();
+        assert!(bits <= 300_000, "{bits}");
+    }
+}
+
 /// Holds a few players' frames to every guard about them.
 fn assert_shown_truly(crowd: Crowd) {
     let players: Vec<_> = crowd.homes.iter().take(12).map(|(id, _)| id.0).collect();
@@ -342,9 +351,34 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
     assert_consecutive(&final_ticks(&rig, 70_000), 88);
     let (at, last) = rig.scenes(70_000).filter(|(_, scene)| scene.is_final()).last().unwrap();
     assert!(at.since(SCHEDULE.start_of(last.tick)) < ms(355), "the player has not caught up");
-    for (first, (start, ..)) in rig.packets.iter().enumerate() {
-        let second = rig.packets[first..].iter().take_while(|(at, ..)| at.since(*start) < ms(1000));
-        let bits: usize = second.map(|(_, _, packet)| 8 * (packet.len() + 72)).sum();
-        assert!(bits <= 300_000, "{bits}");
+    assert_within_the_traffic(&rig, 70_000);
+}
+
+#[test]
+fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
+    // Even thinned, a player gets a packet only every 2.3 or 2.5 ticks, and one holds three scenes.
+    for packet_cost in [ms(76) / 100, ms(5) / 6] {
+        let mut rig = Rig::new(Crowd::scattered(9, 70_000, &[(600, [2.0, 2.0, 20.0, 15.0])]), 2);
+        rig.admit(70_000..70_100);
+        rig.packet_cost = packet_cost;
+        rig.run(ms(1500));
+        rig.announce_after = |_| ms(560);
+        rig.run(ms(500));
+        rig.packets.clear();
+        rig.announce_after = |_| ms(320);
+        rig.run(ms(3000));
+
+        assert!(rig.gate.is_overloaded());
+        for player in [70_000, 70_051, 70_099] {
+            assert_consecutive(&final_ticks(&rig, player), 88);
+            assert_within_the_traffic(&rig, player);
+            let finals = rig.scenes(player).filter(|(_, scene)| scene.is_final());
+            let ages: Vec<_> = finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).collect();
+            assert!(ages[0] > ms(550), "no delay was built up");
+            assert!(ages[60..].iter().all(|&age| age < ms(450)), "{packet_cost:?}: {ages:?}");
+            assert!(
+                rig.scenes(player).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. })).count() >= 6
+            );
+        }
     }
 }

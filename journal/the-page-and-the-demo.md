@@ -21,6 +21,10 @@ that gets 15% of each picture's time.
 eight minutes, each in a new process with the same players, who come back to their bodies as after any lost connection.
 Idle bots look all about, which is not how a concert looks; pressing toward the stage with no effort turns them to it.
 
+**How tight a pit.** I guessed that 3 bodies a square metre would carry a surfer. Six visitors each asked to surf for 7 s. At 3,
+two of them got up at all, and at 4, three. At 4.6, with the looser crowd around mixed in (about 5.2 in all), all six did, and
+lay on the crowd for 64 to 71% of the time, the climb included.
+
 **Its size.** With 1,200 bots, cluster and bots took 2.0 cores and 307 MB, held to four cores of a computer that was busy
 with other work. So the demo brings 250 for each core. With 6,000 on that busy computer, only about 2,000 had got in after a
 minute, so it stops at 4,000 unless told.

@@ -5,11 +5,11 @@ use quayside_world::Bounds;
 
 /// The middle of the stage's front edge, in metres.
 const STAGE: [f64; 2] = [100.0, 10.0];
-/// Bodies a square metre: close enough to carry a surfer, and loose enough to walk through.
-const PIT_DENSITY: f64 = 3.0;
-const PIT_SHARE: f64 = 0.8;
+/// Bodies a square metre: at 3 or 4, someone who asks to surf mostly finds too few hands.
+const PIT_DENSITY: f64 = 4.6;
+const PIT_SHARE: f64 = 0.7;
 /// The pit's width over its depth.
-const PIT_SHAPE: f64 = 1.4;
+const PIT_SHAPE: f64 = 1.1;
 /// Pressing with no effort only turns a bot that way. An idle one would look all about.
 const WATCH: &str = "do = 'press', to = [100, 0], effort = 0";
 const SONGS: u32 = 8;
@@ -23,7 +23,7 @@ pub struct Set {
 impl Set {
     /// Where visitors come in: in the thick of it, and far enough back to see the whole stage.
     pub fn landing(self) -> Bounds {
-        let back = (self.pit_depth() * 0.75).clamp(8.0, 19.0);
+        let back = (self.pit_depth() * 0.65).clamp(6.0, 19.0);
         Bounds::from_metres([STAGE[0] - 2.0, STAGE[1] + back, STAGE[0] + 2.0, STAGE[1] + back + 2.0])
     }
 
@@ -32,11 +32,12 @@ impl Set {
         let (depth, in_pit) = (self.pit_depth(), self.in_pit());
         let half = (depth * PIT_SHAPE / 2.0).min(60.0);
         let pit = rect([-half, 0.0, half, depth]);
-        let behind = rect([-half * 1.5, depth, half * 1.5, (depth * 2.0).min(150.0)]);
+        let wide = (half * 1.9).min(99.0);
+        let around = rect([-wide, 0.0, wide, (depth * 1.5).min(150.0)]);
         let missed = (start.0 % (u64::from(SONG_S) * 1_000_000)) as f64 / 1e6;
         let crowds = [
             crowd("pit", in_pit, &pit, &cues(|song| self.pit_song(song), missed)),
-            crowd("behind", self.players - in_pit, &behind, &cues(|_| song_behind(), missed)),
+            crowd("around", self.players - in_pit, &around, &cues(|_| song_around(), missed)),
         ];
         format!(
             "name = \"demo\"\nseed = {seed}\nduration_s = {}\n{}",
@@ -75,7 +76,7 @@ impl Set {
     }
 }
 
-fn song_behind() -> Vec<Cue> {
+fn song_around() -> Vec<Cue> {
     vec![
         (2, 20, "do = 'wander', share = 0.4".into()),
         (24, 24, "do = 'jump', bpm = 120, share = 0.5".into()),

@@ -166,7 +166,11 @@ function screens(lighting: Lighting): Mesh[] {
   return [
     screen(0, [24, 9.6], [0, -9.3, 5.2]),
     ...[-1, 1].map((side) => screen(1, [7.4, 9.6], [side * 24.75, -2, 6.2])),
-    screen(2, [13.6, 1.7], [0, -7.2, 8.9], { blending: AdditiveBlending, transparent: true, depthWrite: false }),
+    screen(2, [13.6, 1.7], [0, -7.2, 8.9], {
+      blending: AdditiveBlending,
+      transparent: true,
+      depthWrite: false,
+    }),
   ];
 }
 

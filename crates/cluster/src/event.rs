@@ -55,6 +55,8 @@ pub enum Event {
     Served { players: u32, verdicts: Verdicts },
     /// A director has announced a tick in which this many bodies changed lots.
     HandedOff { tick: Tick, bodies: u32 },
+    /// A log replica has shown that it lacks nothing that it ever acknowledged. It says so once in each life.
+    Trusted,
 }
 
 /// Answers to inputs and to joins, by kind.

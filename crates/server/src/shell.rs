@@ -279,6 +279,7 @@ fn log(event: &Event) {
     match event {
         Event::Alarm { tick, what } => tracing::error!(tick = tick.0, "finality has stopped: {what}"),
         Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
+        Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),
         _ => tracing::trace!(?event),

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quayside_cluster::Address;
+use quayside_cluster::address::{Group, ReplicaId, ShardId};
 use quayside_simulator::{Cue, Fault, Harm, Script, Summary, Victim, Weather, play};
 use rayon::prelude::*;
 
@@ -80,6 +82,19 @@ fn a_lot_that_loses_owner_and_understudy_together_is_back_within_two_seconds() {
 fn a_machine_that_fails_in_the_middle_of_a_recovery_is_got_over_within_two_seconds() {
     let second = Fault { cue: Cue::Recovery, ..strike(Harm::Kill, Victim::Machine) };
     shows(Weather::Squalls, &[strike(Harm::Kill, Victim::Owner), second]);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_the_other_groups_gives_way_within_two_seconds() {
+    let calm = shows_of(seconds(30), Weather::Squalls, &[]);
+    for group in [Group::Control, Group::Shard(ShardId(0))] {
+        // The favourite, which leads at first. The cut outlasts the time after which it would get the lead back.
+        let victim = Victim::Part(Address::Log(group, ReplicaId(0)));
+        let cut = Fault { lasts: seconds(25), ..strike(Harm::Estrange, victim) };
+        for ((seed, show), (_, calm)) in shows_of(seconds(30), Weather::Squalls, &[cut]).iter().zip(&calm) {
+            assert_eq!(show.elections, calm.elections + 1, "seed {seed}, {group:?}");
+        }
+    }
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub struct Standing {
     pub trusted: bool,
     /// If it is able and willing to lead: how long it has lately taken to wake and to sync.
     pub lag: Option<Duration>,
+    /// The last tick that it could seal, by what it has heard from the other groups.
+    pub may_seal: Tick,
 }
 
 /// Where a log ends. Raft prefers the greater.

@@ -95,6 +95,25 @@ fn replicas_that_are_gone_for_good_are_replaced_by_empty_ones_at_other_addresses
 }
 
 #[test]
+fn a_wiped_replica_is_not_ready_until_it_is_trusted_again() {
+    let (mut show, _) = Show::open(SIZE, &[]);
+    let (wiped, witness) = (part("shard0-1"), part("shard0-2"));
+    show.launcher.kill(witness);
+    show.launcher.kill(wiped);
+    fs::remove_dir_all(show.launcher.home.disk(wiped)).unwrap();
+    show.launcher.start(wiped).unwrap();
+    wait_until("it asks for its witness", || show.log_of(wiped).contains("start shard0-2"));
+    let status = show.status(wiped);
+    assert!(status.unproven && !status.ready, "{status:?}");
+
+    show.start(witness);
+    wait_until("it is ready", || show.status(wiped).ready);
+    assert!(!show.status(wiped).unproven);
+    show.play_on();
+    show.close();
+}
+
+#[test]
 fn replicas_with_flipped_bytes_recover_from_their_peers_and_never_answer_wrongly() {
     let (mut show, _) = Show::open(SIZE, &[]);
     // Damage to a file's start makes all of it unreadable. Further on, it looks like a write that was torn.

@@ -38,8 +38,11 @@ const OWNING_LASTS: Duration = Duration::from_secs(1);
 pub struct Status {
     /// Its loop turns.
     pub healthy: bool,
-    /// It is healthy, has the venue's time, and has not been asked to leave.
+    /// It is healthy, has the venue's time, has not been asked to leave, and is not `unproven`.
     pub ready: bool,
+    /// For a log replica: it has not yet shown, since it started, that its disk lacks nothing. Until it has, no
+    /// other disk of its group may be replaced.
+    pub unproven: bool,
     /// It has been asked to hand its work over.
     pub draining: bool,
     /// It leads its Raft group, or places the islands.
@@ -100,6 +103,7 @@ impl Monitor {
     ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
         let (calls, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
         let monitor = Monitor { me: *me, calls, waker, vitals: Arc::default(), metrics: Metrics::default() };
+        monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Some(address) = &config.post(*me)?.monitor {
             let listener = crate::mesh::listen_blocking(address, &format!("parts.{me}.monitor"))?;
             let (token, monitor) = (keys::operator_token(config)?, monitor.clone());
@@ -166,6 +170,7 @@ impl Vitals {
     fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
+            Event::Trusted => self.status.unproven = false,
             Event::Served { players, .. } => self.status.players = players,
             Event::Strained(strained) => self.status.strained = strained,
             Event::Sealed { tick, .. } => self.status.tick = Some(tick),
@@ -191,7 +196,7 @@ impl Vitals {
     }
 
     fn status(&self) -> Status {
-        let Some((turned, _)) = self.turned else { return Status::default() };
+        let Some((turned, _)) = self.turned else { return self.status.clone() };
         let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
         let awaited = self
             .schedule
@@ -205,7 +210,7 @@ impl Vitals {
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),
-            ready: healthy && self.status.ready,
+            ready: healthy && self.status.ready && !self.status.unproven,
             worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
             bodies: owned.map(|(bodies, _)| bodies).sum(),
             ..self.status.clone()

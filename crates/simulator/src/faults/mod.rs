@@ -40,6 +40,8 @@ pub enum Harm {
     },
     /// Cut off from only some of the others, and from some of those only one way.
     Fray,
+    /// A log replica loses its links to every replica of the other groups, and keeps all the rest.
+    Estrange,
     /// Its syncs, plans and provisional passes take far longer, and all else is quick.
     Swamp,
     /// Killed, and its disk emptied as if its machine had been replaced, or put back as it was a while ago.

@@ -99,6 +99,7 @@ impl Show {
                 Harm::Full => host.disk.set_full(true),
                 Harm::Drain => host.ask_to_leave(now),
                 Harm::Fray => self.fray(index, address),
+                Harm::Estrange => self.estrange(index, address),
                 Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier => {}
             }
             if may_damage {
@@ -135,6 +136,15 @@ impl Show {
         }
     }
 
+    fn estrange(&mut self, fault: usize, victim: Address) {
+        let Address::Log(own, _) = victim else { return };
+        for &other in
+            self.hosts.keys().filter(|other| matches!(other, Address::Log(group, _) if *group != own))
+        {
+            self.havoc.frayed.extend([(fault, victim, other), (fault, other, victim)]);
+        }
+    }
+
     /// It comes down wherever it is put, on whoever stands there.
     fn move_barrier(&mut self) {
         let mut venue = self.script.venue.clone();
@@ -160,7 +170,7 @@ impl Show {
                 Harm::Skew { ms } => host.skew -= ms * 1000,
                 Harm::Full => host.disk.set_full(false),
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
-                Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier => {}
+                Harm::Cut { .. } | Harm::Fray | Harm::Estrange | Harm::NoStore | Harm::MoveBarrier => {}
             }
             self.schedule(address, self.agenda.now);
         }

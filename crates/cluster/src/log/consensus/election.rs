@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use quayside_wire::Time;
+use quayside_world::Tick;
 use raft::StateRole;
 
 use super::Consensus;
@@ -57,6 +58,10 @@ pub struct Election {
     pub draining: bool,
     pub handover_began: Time,
     pub favourite_ailed: Time,
+    /// The last tick that this replica could seal, by what it has heard from the other groups.
+    pub may_seal: Tick,
+    /// Since when it has led while a follower had much later news of them.
+    pub out_of_touch_since: Option<Time>,
     beats: u64,
     leaderless_beats: u64,
     /// When every election so far will have been forgotten.
@@ -77,6 +82,8 @@ impl Election {
             draining: false,
             handover_began: Time::default(),
             favourite_ailed: Time::default(),
+            may_seal: Tick::OPENING,
+            out_of_touch_since: None,
             beats: 0,
             leaderless_beats: 0,
             unsettled_until: Time::default(),
@@ -128,6 +135,7 @@ impl Consensus {
         }
         if self.term_led().is_none() {
             self.election.favourite_ailed = now;
+            self.election.out_of_touch_since = None;
         }
         let since = self.election.quiet_since.get_or_insert(now);
         *since = now.min(*since);

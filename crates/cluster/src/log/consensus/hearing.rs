@@ -48,6 +48,7 @@ impl Consensus {
             last: self.log_end(raft.raft_log.last_index()),
             trusted: self.trust.is_trusted(),
             lag: self.offered_lag(now),
+            may_seal: self.election.may_seal,
         };
         out.messages.push(self.envelope(to, Word::Standing(standing)));
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::Time;
+use quayside_world::Tick;
 use raft::SnapshotStatus;
 
 use super::Consensus;
@@ -18,6 +19,10 @@ const BETWEEN_HANDOVERS: Duration = Duration::from_millis(200);
 /// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
 const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
 const BASE_PATIENCE: Duration = Duration::from_millis(500);
+/// Two replicas' news of another group can be this many ticks apart with no link down.
+const NEWS_APART: u64 = 6;
+/// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
+const NEWS_PATIENCE: Duration = Duration::from_millis(300);
 
 impl Consensus {
     /// A leader's work in one beat.
@@ -35,6 +40,9 @@ impl Consensus {
                 self.node.report_snapshot(raft_id(other), SnapshotStatus::Failure);
             }
         }
+        let out_of_touch = self.others().any(|other| self.hears_more(now, other));
+        self.election.out_of_touch_since =
+            self.election.out_of_touch_since.or(Some(now)).filter(|_| out_of_touch);
         let since_handover = now.since(self.election.handover_began);
         if since_handover > HANDOVER_PATIENCE {
             self.node.raft.abort_leader_transfer();
@@ -58,16 +66,36 @@ impl Consensus {
         let favourite = self.election.favourite;
         let own_lag = self.pulse.lag_at_worst();
         let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(own_lag * 2));
-        if !keeps_up || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
+        if !keeps_up || self.hears_less(favourite) || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
             self.election.favourite_ailed = now;
         }
+        if self.election.out_of_touch_since.is_some_and(|since| now.since(since) > NEWS_PATIENCE) {
+            return self
+                .others()
+                .filter(|&other| self.hears_more(now, other))
+                .min_by_key(|&other| self.lag_of(other));
+        }
         let best = self.others().filter(|&other| self.could_take_over(now, other));
-        let best = best.min_by_key(|&other| self.lag_of(other))?;
-        if self.offered_lag(now).is_none() || self.is_far_slower_than(best) {
+        let best = best.min_by_key(|&other| (self.hears_less(other), self.lag_of(other)))?;
+        if self.offered_lag(now).is_none() || (self.is_far_slower_than(best) && !self.hears_less(best)) {
             return Some(best);
         }
         let proven = now.since(self.election.favourite_ailed) > FAVOURITE_PROVES_ITSELF;
         (proven && self.could_take_over(now, favourite)).then_some(favourite)
+    }
+
+    /// A leader that is cut off from another group cannot seal. Silence alone does not show that, as the other
+    /// group may be down, and then a new leader is no cure. A follower with later news does.
+    fn hears_more(&self, now: Time, other: ReplicaId) -> bool {
+        let theirs = self.trust.standing(other).map(|standing| standing.may_seal);
+        theirs.is_some_and(|theirs| theirs > self.election.may_seal + NEWS_APART)
+            && self.could_take_over(now, other)
+    }
+
+    fn hears_less(&self, other: ReplicaId) -> bool {
+        self.trust
+            .standing(other)
+            .is_none_or(|standing| standing.may_seal + NEWS_APART < self.election.may_seal)
     }
 
     fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
@@ -82,6 +110,11 @@ impl Consensus {
     /// Who to send a gate to.
     pub fn leader(&self) -> Option<ReplicaId> {
         replica(self.node.raft.leader_id)
+    }
+
+    /// The other groups let this one seal up to `tick`, as far as this replica has heard.
+    pub fn may_seal(&mut self, tick: Tick) {
+        self.election.may_seal = tick;
     }
 
     pub fn drain(&mut self) {

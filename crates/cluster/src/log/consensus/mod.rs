@@ -19,7 +19,7 @@ use super::disk::Recall;
 use super::{Base, Entry, Job, Pledge, Settings, Write};
 use crate::address::{Group, ReplicaId};
 use crate::message::{Caucus, LogEnd, NotLeader, Word};
-use crate::{Address, Layout, Message, Outbox};
+use crate::{Address, Event, Layout, Message, Outbox};
 use election::Election;
 use pulse::Pulse;
 use scribe::Scribe;
@@ -177,7 +177,10 @@ impl Consensus {
         self.learnt = committed;
 
         if persisted >= raft.store().base_index() {
-            self.trust.holds(self.log_end(persisted));
+            if !self.trust.is_trusted() {
+                self.trust.holds(self.log_end(persisted));
+                out.events.extend(self.trust.is_trusted().then_some(Event::Trusted));
+            }
             self.node.advance_apply_to(committed.min(persisted));
             self.node.mut_store().release(committed.min(persisted));
         }

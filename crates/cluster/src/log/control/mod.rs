@@ -167,6 +167,7 @@ impl Machine for Control {
     }
 
     fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
+        log.may_seal(self.pace.limit().unwrap_or(Tick::OPENING));
         if self.pulls_stirred && log.is_trusted() {
             self.serve_pulls(now, log, out);
         }

@@ -75,7 +75,7 @@ impl Pace {
     }
 
     /// None until every shard has been heard from.
-    fn limit(&self) -> Option<Tick> {
+    pub fn limit(&self) -> Option<Tick> {
         self.heard.iter().map(|heard| heard.map(|progress| progress.sealed + MOST_TICKS_AHEAD)).min()?
     }
 }

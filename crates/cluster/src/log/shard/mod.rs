@@ -192,6 +192,7 @@ impl Machine for Shard {
         for (gate, submit) in std::mem::take(&mut self.early) {
             self.submit(gate, submit, log, out);
         }
+        log.may_seal(self.control_sealed);
         let mut due = self.propose(now, log);
         if log.is_trusted() {
             due = due.min(self.counter.serve(now, &self.state, log, out));

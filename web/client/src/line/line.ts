@@ -25,7 +25,18 @@ export interface Line {
 export type Dial = (route: Route, listener: Listener) => Line;
 
 /** Beyond this much that is waiting to leave, a packet would only be late. */
-export const MOST_BUFFERED_BYTES = 16 << 10;
+const MOST_BUFFERED_BYTES = 16 << 10;
+
+/** What a browser's WebSocket and Node's have in common. */
+interface Socket extends Pick<Line, "send"> {
+  readonly OPEN: number;
+  readonly readyState: number;
+  readonly bufferedAmount: number;
+}
+
+export function sendOrDrop(socket: Socket, packet: Uint8Array<ArrayBuffer>): void {
+  if (socket.readyState === socket.OPEN && socket.bufferedAmount < MOST_BUFFERED_BYTES) socket.send(packet);
+}
 
 export function webSocketUrl({ gate, plainWebSocket }: Route): string {
   return `${plainWebSocket ? "ws" : "wss"}://${gate}/play`;

@@ -1,6 +1,6 @@
 import type { TLSSocket } from "node:tls";
 import WebSocket from "ws";
-import { type Dial, MOST_BUFFERED_BYTES, webSocketUrl } from "./line.js";
+import { type Dial, sendOrDrop, webSocketUrl } from "./line.js";
 
 /** Node's. A pinned certificate is checked before the socket opens, and so before a ticket is shown. */
 export const dialWebSocket: Dial = (route, listener) => {
@@ -18,10 +18,7 @@ export const dialWebSocket: Dial = (route, listener) => {
   // A close follows every error.
   socket.onerror = () => {};
   return {
-    send(packet) {
-      if (socket.readyState === socket.OPEN && socket.bufferedAmount < MOST_BUFFERED_BYTES)
-        socket.send(packet);
-    },
+    send: (packet) => sendOrDrop(socket, packet),
     close() {
       socket.onopen = socket.onmessage = socket.onclose = null;
       socket.terminate();

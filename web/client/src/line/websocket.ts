@@ -1,4 +1,4 @@
-import { type Dial, MOST_BUFFERED_BYTES, webSocketUrl } from "./line.js";
+import { type Dial, sendOrDrop, webSocketUrl } from "./line.js";
 
 /** A browser's. It cannot pin a certificate. */
 export const dialWebSocket: Dial = (route, listener) => {
@@ -8,10 +8,7 @@ export const dialWebSocket: Dial = (route, listener) => {
   socket.onmessage = ({ data }) => listener.received(new Uint8Array(data));
   socket.onclose = () => listener.closed();
   return {
-    send(packet) {
-      if (socket.readyState === socket.OPEN && socket.bufferedAmount < MOST_BUFFERED_BYTES)
-        socket.send(packet);
-    },
+    send: (packet) => sendOrDrop(socket, packet),
     close() {
       socket.onopen = socket.onmessage = socket.onclose = null;
       socket.close();

@@ -63,7 +63,7 @@ messages a second. So at full house run the bots on their gate's machine, and ba
 | NATS JetStream 2.15, synced | 3.6 / 25 | 7.0 / 8.0 s | Misses the 2 s |
 
 Such time-outs were stable on loopback; on the VMs above they are untested. `raft` builds with no default features and
-`protobuf-codec`; that brings RUSTSEC-2024-0437, so try `prost-codec`, and never parse it from a stranger. It draws one random number: for a seeded
+`protobuf-codec`; that brings RUSTSEC-2024-0437, so never parse it from a stranger ([advisories](../docs/advisories.md)). It draws one random number: for a seeded
 simulation call `set_randomized_election_timeout`. Sync on a thread of its own. With all of the first three, a killed leader plus a rewound follower
 elected a leader that lacked acknowledged entries.
 

@@ -3,8 +3,8 @@
 ## The problem
 
 With each Raft library that was tried before the design, a killed leader and a rewound follower elected a leader that
-lacked acknowledged entries. The design's advice was to treat every start as suspect: no vote and no part in a commit
-until caught up, and a separate rule for when a majority restarts. It called that unproven.
+lacked acknowledged entries. Our first plan was to treat every start as suspect: no vote and no part in a commit
+until caught up, and a separate rule for when a majority restarts. That was unproven.
 
 ## What we built instead
 
@@ -25,7 +25,7 @@ With that, a full restart and a first boot are not special cases. We do not touc
   forget a rewound follower's match index, without which the library panics on the next heartbeat.
 - **That the bar can be fixed once.** It may rest on entries that a crash then takes from their only holder, and nobody
   could ever be elected. Any set of witnesses gives a sound bar, so we keep the lowest.
-- **That four of five are enough**, as the design has it. They outvote one old disk, and P10 promises two. We wait for three
+- **That four of five are enough**, as that plan had it. They outvote one old disk, and P10 promises two. We wait for three
   trusted witnesses or all four, and so give up going on when one of five is down and two restart.
 
 ## Do the tests know?

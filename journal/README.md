@@ -1,0 +1,64 @@
+# Journal
+
+One page for each decision: the problem, the options with their numbers, what was chosen, and what failed. Pages tell what was
+true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) describe the system as it is.
+
+## The whole
+
+- [Before the design](before-the-design.md): what throw-away prototypes measured of physics, barriers, transports and logs.
+- [A tick in two halves](a-tick-in-two-halves.md): doing a tick's physics while its window is still open.
+- [A full house](a-full-house.md): 40,000 players on a hundred machines.
+- [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
+- [The baseline](baseline.md): what Quayside is measured against.
+
+## Physics
+
+- [Two substeps, and ballast](two-substeps-and-ballast.md): a stable crush with few stages that read a neighbour.
+- [Making the step fast](making-the-step-fast.md): from 607 to 87 ns a body.
+- [Effort, giving way and jostling](effort-giving-way-and-jostling.md): one set of parameters against recorded crowds.
+- [Where joiners land](where-joiners-land.md): dealing out places without knowing where anyone is.
+- [Easing newcomers in](easing-newcomers-in.md): why a joiner starts as a speck on the floor.
+
+## Sharing out the world
+
+- [Keeping islands whole, and cutting the rest](keeping-islands-whole.md): the planner.
+- [What has lasted a second](what-has-lasted-a-second.md): the guard on islands, whose reading was changed after it was missed.
+- [Halos and understudies](halos-and-understudies.md): what lanes send each other, and why a lot is stepped twice.
+- [Rollback](rollback.md): one pass a frame, what it skips, and its rim.
+- [One way to recover](one-way-to-recover.md): every loss is mended from the kept checkpoint.
+
+## The log, the archive and the clock
+
+- [The log as its own snapshot](the-log-as-its-own-snapshot.md): repeating any answer for a minute.
+- [Electing the log's leaders](electing-log-leaders.md): quick elections without random time-outs.
+- [Old disks](old-disks.md): a replica that may have forgotten its promises.
+- [A disk that rots](a-disk-that-rots.md): the bytes that no checksum covers.
+- [Archiving history](archiving-history.md): the layout of a segment, and carrying inputs out of the log.
+- [The venue's clock](the-venues-clock.md): why one wrong clock cannot move it.
+
+## Processes
+
+- [The inner network](the-inner-network.md): TCP on each part's own thread, and what happens after a cut.
+- [Who goes first when cores are short](who-goes-first.md): priorities on one computer.
+
+## Gates and players
+
+- [The cost of a packet](the-cost-of-a-packet.md): the transports, and congestion control for frames that go stale.
+- [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.
+- [Finding each player's nearest](finding-the-nearest.md): exact neighbours, 2.4 million times a second.
+- [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
+- [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
+- [Near and far players](near-and-far-players.md): when a client stamps ahead.
+
+## Pages
+
+- [The page and the demo](the-page-and-the-demo.md): a browser joins without a certificate warning.
+- [Drawing one's own body](drawing-ones-own-body.md): predicting the legs alone.
+- [Looking in from outside](looking-in-from-outside.md): a console that shows every body and steps none.
+
+## Checking
+
+- [Hunting with the simulator](hunting-with-the-simulator.md): what it found, and what planted bugs showed that it missed.
+- [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
+- [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.
+- [What bots cost](what-bots-cost.md): fitting a full house's players into ten cores.

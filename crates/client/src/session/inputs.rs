@@ -48,6 +48,8 @@ struct Unanswered {
 pub struct Inputs {
     pub body: BodyId,
     pub since: Tick,
+    /// A leave has been sent. The body may go at any moment, and the answer to a new input would go with it.
+    pub given_up: bool,
     /// The tick in which the player last acted, and what was sent for it.
     present: Tick,
     last: Stamped,
@@ -63,6 +65,7 @@ impl Inputs {
         Inputs {
             body: welcome.body,
             since: welcome.since,
+            given_up: false,
             present: Tick(0),
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             unanswered: VecDeque::new(),
@@ -98,6 +101,9 @@ impl Inputs {
         path: &Estimate,
         intent: Intent,
     ) -> Result<Acted, CannotAct> {
+        if self.given_up {
+            return Err(CannotAct::Outside);
+        }
         // A new reading may set the clock back a little, and the player's ticks then stand still.
         let present = not_before(self.present, schedule.tick_at(time));
         if present < self.since {

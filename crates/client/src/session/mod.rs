@@ -133,12 +133,14 @@ impl Session {
         self.line = Line::None;
     }
 
-    /// Tries again, after being turned away, ended, or having left.
+    /// Tries again, after being turned away, ended, or having left. A leave that has been sent cannot be taken
+    /// back: if that body is still there, this ends in [`Event::Left`], and the next try gets a new one.
     pub fn join(&mut self, now: Duration) {
         self.wish = Wish::Play;
         if matches!(self.line, Line::Unused) {
             self.greet(now);
         }
+        self.see_leave_through(now);
     }
 
     /// Takes the body out of the venue, once every input has its answer. Ends in [`Event::Left`].
@@ -159,8 +161,11 @@ impl Session {
 
     /// Whether the player has a body whose first tick has started.
     pub fn can_act(&self, now: Duration) -> bool {
-        let joined =
-            self.inputs.as_ref().zip(self.tick(now)).is_some_and(|(inputs, tick)| tick >= inputs.since);
+        let joined = self
+            .inputs
+            .as_ref()
+            .zip(self.tick(now))
+            .is_some_and(|(inputs, tick)| tick >= inputs.since && !inputs.given_up);
         joined && matches!(self.wish, Wish::Play)
     }
 
@@ -260,6 +265,12 @@ impl Session {
         self.watch.on_new_gate(now);
     }
 
+    fn see_leave_through(&mut self, now: Duration) {
+        if self.is_seated() && self.inputs.as_ref().is_some_and(|inputs| inputs.given_up) {
+            self.leave(now);
+        }
+    }
+
     fn needs_gate_at(&self) -> Duration {
         match (&self.line, self.wish) {
             (_, Wish::StayOut) | (Line::Unused, _) => NEVER,
@@ -300,6 +311,7 @@ impl Session {
             && leave_due <= now
         {
             *due = now + ASK_AGAIN_AFTER;
+            inputs.given_up = true;
             Up::Leave { body: inputs.body }.encode(seat, out);
         }
     }

@@ -174,6 +174,7 @@ impl Session {
         self.watch.on_welcome(now, self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
             inputs.resume(now, &welcome);
+            self.see_leave_through(now);
             return tell(Event::Resumed);
         }
         self.abandon(tell);

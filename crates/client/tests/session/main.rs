@@ -199,6 +199,22 @@ fn a_player_who_leaves_first_learns_every_answer() {
 }
 
 #[test]
+fn a_leave_that_was_sent_cannot_be_taken_back() {
+    for changes_gate in [false, true] {
+        let mut stage = Stage::joined(1, Link { loss: 0.0, ..usual(100) });
+        stage.play(seconds(2), 0);
+        stage.session.leave(stage.now);
+        stage.play(ms(10), 0);
+        if changes_gate {
+            stage.session.disconnected();
+        }
+        stage.session.join(stage.now);
+        stage.play(seconds(2), 100);
+        assert!(stage.left && stage.acted.is_empty(), "{changes_gate}: {:?}", stage.acted);
+    }
+}
+
+#[test]
 fn a_hiccup_does_not_make_a_near_player_far() {
     for (seed, at_ms) in (0..300).zip([0, 150, 400, 5_000].into_iter().cycle()) {
         let mut stage = Stage::arriving(seed, usual(240));

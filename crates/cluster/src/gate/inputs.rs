@@ -94,11 +94,24 @@ impl Gate {
     }
 }
 
-/// What is wrong with a stamp, judged by when it first arrived (P3).
+/// What is wrong with a stamp, judged by when it first arrived (P3). A tick from before the schedule
+/// restarted began by the old one, before the outage, however recent the new one would make it seem.
 fn objection(schedule: Schedule, tick: Tick, arrived: Time) -> Option<Refusal> {
-    if arrived > schedule.window_closes(tick) {
+    if tick < schedule.tick || arrived > schedule.window_closes(tick) {
         Some(Refusal::Late)
     } else {
         (tick > schedule.tick_at(arrived) + MAX_LEAD_TICKS).then_some(Refusal::Early)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restart_of_the_schedule_opens_no_window_again() {
+        let restarted = Schedule { tick: Tick(100), starts: Time(1 << 50) };
+        let objections = [99, 100].map(|tick| objection(restarted, Tick(tick), restarted.starts));
+        assert_eq!(objections, [Some(Refusal::Late), None]);
     }
 }

@@ -113,7 +113,7 @@ impl Performance {
 
     /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
     fn threads_for(&self, players: usize) -> usize {
-        let players_per_thread = if self.players_per_connection.get() < 8 { 400 } else { 2000 };
+        let players_per_thread = if self.players_per_connection.get() < 8 { 400 } else { 1000 };
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         self.threads.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
     }

@@ -18,6 +18,7 @@ pub mod part;
 pub mod placement;
 pub mod sim;
 mod stall;
+pub mod warm;
 
 pub use address::{Address, Layout};
 pub use event::Event;

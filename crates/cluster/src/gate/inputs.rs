@@ -51,6 +51,7 @@ impl Gate {
     ) {
         let Some(relay) = self.relays.get_mut(shard.index()) else { return };
         relay.follow(leader);
+        self.players.warm(answers.iter().map(|&(body, ..)| body));
         for (body, number, answer) in answers {
             let Some(arrived) = relay.settle(now, body, number) else { continue };
             self.verdicts.count(answer);

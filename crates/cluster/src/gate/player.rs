@@ -9,6 +9,7 @@ use super::line::{Outgoing, Outlet};
 use super::sight::Sight;
 use super::traffic::Traffic;
 use crate::message::Admitted;
+use crate::warm::{warm, warm_start};
 
 /// A far player repeats an input for as long as its answer is on the way. This many answers cover a round
 /// trip of a second, so those repeats do not reach the log.
@@ -94,6 +95,13 @@ impl Player {
         }
     }
 
+    /// Asks for the answers that are likeliest to be recalled or remembered next, and for those that are owed.
+    fn warm_answers(&self) {
+        let latest = self.last_input.0 as usize % REMEMBERED;
+        warm(&self.answered[latest.saturating_sub(2)..REMEMBERED.min(latest + 3)]);
+        warm_start(&self.owed);
+    }
+
     pub fn recall(&self, number: InputNumber) -> Option<Answer> {
         let (held, answer) = self.answered[number.0 as usize % REMEMBERED]?;
         (held == number).then_some(answer)
@@ -143,6 +151,8 @@ pub struct Players {
     slots: Vec<Option<Player>>,
     free: Vec<usize>,
     by_body: FxHashMap<BodyId, usize>,
+    /// The slots of the batch that is being warmed.
+    warming: Vec<usize>,
 }
 
 impl Players {
@@ -164,6 +174,23 @@ impl Players {
 
     pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {
         self.slots[*self.by_body.get(&body)?].as_mut()
+    }
+
+    /// Before a batch of inputs or answers: asks for its players, and then for what they point to.
+    pub fn warm(&mut self, bodies: impl Iterator<Item = BodyId>) {
+        self.warming.clear();
+        self.warming.extend(bodies.filter_map(|body| self.by_body.get(&body)));
+        let slots = self.warming.iter().map(|&slot| &self.slots[slot]);
+        slots.clone().for_each(warm);
+        slots.flatten().for_each(Player::warm_answers);
+    }
+
+    /// The same two steps for those whose frames come after this slot's.
+    pub fn warm_after(&self, slot: usize) {
+        self.slots.get(slot + 2).inspect(|later| warm(*later));
+        if let Some(Some(next)) = self.slots.get(slot + 1) {
+            warm_start(&next.owed);
+        }
     }
 
     pub fn insert(&mut self, player: Player) -> &mut Player {

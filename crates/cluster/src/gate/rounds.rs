@@ -116,6 +116,7 @@ impl Gate {
         let show = Show { now, schedule, stride, provisional, finals, coarse };
         let end = round.due_by(now).min(round.next_slot + MOST_SLICE * stride as usize);
         for slot in round.next_slot..end {
+            self.players.warm_after(slot);
             let Some(player) = &mut self.players.slots()[slot] else { continue };
             if !player.sight.is_in_turn(slot, rounds.count, stride) {
                 continue;

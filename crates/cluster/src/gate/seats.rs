@@ -27,6 +27,12 @@ pub struct Line {
     vacant: u8,
 }
 
+impl Line {
+    fn body_at(&self, seat: Seat) -> Option<BodyId> {
+        if let State::In(body) = self.seats.get(&seat)?.state { Some(body) } else { None }
+    }
+}
+
 #[derive(Debug)]
 pub struct Sitting {
     pub attempt: u32,
@@ -76,6 +82,9 @@ impl Gate {
     /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
     pub fn received(&mut self, now: Time, arrived: Time, connection: ConnectionId, packet: &[u8]) {
         self.now = self.now.max(now);
+        if let Some(line) = self.lines.get(&connection).filter(|line| line.tickets > 1) {
+            self.players.warm(envelopes(packet).flatten().filter_map(|envelope| line.body_at(envelope.seat)));
+        }
         for envelope in envelopes(packet) {
             match envelope {
                 Ok(envelope) => self.read(now, arrived, connection, envelope),

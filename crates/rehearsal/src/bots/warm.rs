@@ -6,20 +6,11 @@
 
 use std::ptr;
 
+pub use quayside_cluster::warm::warm;
+
 use super::player::Player;
 
-const CACHE_LINE: usize = 64;
-
-/// Starts to bring `value` into the cache, and does not wait.
-#[inline]
-pub fn warm<T: ?Sized>(value: &T) {
-    let start = ptr::from_ref(value).cast::<u8>();
-    for offset in (0..start.addr() % CACHE_LINE + size_of_val(value)).step_by(CACHE_LINE) {
-        branches::prefetch_read_data::<u8, 1>(start.wrapping_add(offset));
-    }
-}
-
-/// The same for the item after `last` in its buffer, which is where the next will most likely go.
+/// Like [`warm`], for the item after `last` in its buffer, which is where the next will most likely go.
 #[inline]
 pub fn warm_after<T>(last: &T) {
     branches::prefetch_read_data::<u8, 1>(ptr::from_ref(last).wrapping_add(2).cast::<u8>().wrapping_sub(1));

@@ -6,6 +6,7 @@ use quayside_wire::{Answer, Refusal};
 use quayside_world::{InputNumber, Tick};
 
 use super::{MOST_TICKS_AHEAD, REMEMBERED_TICKS, SUMMARY_EVERY};
+use crate::warm::warm;
 
 /// Honest players count up, so answers are kept by the page: about two and a half bytes for each.
 const PAGE_NUMBERS: u32 = 32;
@@ -58,6 +59,11 @@ impl Ledger {
             Some((page, code @ FIRST_TICK_CODE..)) => Some(Answer::Accepted(page.tick(code))),
             Some((_, code)) => Some(Answer::Refused(REFUSALS[usize::from(code) - 1])),
         }
+    }
+
+    /// Asks for the page where the next answer will most likely go.
+    pub fn warm(&self) {
+        self.pages.back().inspect(|page| warm(*page));
     }
 
     pub fn pages_left(&self) -> usize {

@@ -80,6 +80,7 @@ impl Shard {
             }
             return;
         };
+        self.state.warm(submit.inputs.iter().map(|one| one.input.body));
         let mut answers = Vec::new();
         for submitted in
             submit.inputs.into_iter().filter(|one| self.layout.shard_of(one.input.body) == self.id)

@@ -15,6 +15,7 @@ use super::{REMEMBERED_TICKS, SUMMARY_EVERY};
 use crate::log::bookmarks::Bookmarks;
 use crate::log::{Base, Entry, decode, encode};
 use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::warm::warm;
 
 /// Inputs stay in memory this long at most, whoever may still need them.
 const MOST_TICKS_IN_MEMORY: u64 = 8 * TICKS_PER_SECOND;
@@ -99,6 +100,12 @@ impl State {
         self.accounts.get(&body)
     }
 
+    /// Before a batch: asks for its accounts, and then for their latest pages.
+    pub fn warm(&self, bodies: impl Iterator<Item = BodyId>) {
+        let accounts: Vec<_> = bodies.filter_map(|body| self.account(body)).inspect(|it| warm(*it)).collect();
+        accounts.iter().for_each(|account| account.ledger.warm());
+    }
+
     /// A body with no account has sent nothing yet, or left so long ago that its answers are forgotten.
     pub fn answer_to_stranger(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
         (number.0 == 0 || self.closed.contains(body)).then_some(Answer::TooOldToTell)
@@ -107,6 +114,7 @@ impl State {
     pub fn apply(&mut self, entry: &Entry) {
         let batch = Batch::of(entry);
         self.applied = LogIndex(entry.index);
+        self.warm(batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter()).map(|input| input.body));
         for (tick, inputs) in &batch.accepted {
             self.accept(*tick, inputs);
         }

@@ -40,3 +40,17 @@ None was a wrong final state.
 
 A player seemed to need 3.6 s to get over a gate that was cut off. They had reached a sound gate after 0.8 s, hung up on a
 whim before its welcome, and turned back to the cut one. Such a player is no longer timed.
+
+## A hundred thousand seeds
+
+Seven failed. None had a wrong answer or state. Three were [the clock's](the-venues-clock.md), and passed with its fix alone.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 31488 | A player sent a leave, was cut off, joined again and acted with the old body. It left, and took the answer with it. | A leave that has been sent is seen through. |
+| 17793 | The leading director's machine went deaf. It took every other node for dead 30 ms before it would have doubted itself, and gave all lots to its two deaf neighbours. Finality stopped, so it never fell behind, and no standby replaced it. | It recasts only while it hears the log, and without the log it sends no beats. |
+| 48984 | Repeated faults had put most nodes on long benches. Two carried all six lots, and the doors stayed shut for 18 s after the healing. | In overload a bench ends 2 s after the node was last ill. |
+| 57027 | Five lots that were no longer used had one owner, as they count for no load. Their empty passes took the turns of its real lot, and that counted as overload. | An empty lot has no passes after a second. |
+
+We first took the last for the one before it, and it did pass with that fix, but only by taking another course. Counting its
+passes by lot showed the real cause.

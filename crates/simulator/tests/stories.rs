@@ -85,6 +85,14 @@ fn a_machine_that_fails_in_the_middle_of_a_recovery_is_got_over_within_two_secon
 }
 
 #[test]
+fn a_machine_that_is_heard_but_hears_nothing_is_got_over_within_two_seconds() {
+    for ms in [4000, 4020, 4040] {
+        let deaf = strike(Harm::Cut { hears: false, is_heard: true }, Victim::Machine);
+        shows(Weather::Squalls, &[Fault { at: Duration::from_millis(ms), ..deaf }]);
+    }
+}
+
+#[test]
 fn a_leader_that_is_cut_off_from_the_other_groups_gives_way_within_two_seconds() {
     let calm = shows_of(seconds(30), Weather::Squalls, &[]);
     for group in [Group::Control, Group::Shard(ShardId(0))] {

@@ -16,6 +16,8 @@ use crate::stall::Trouble;
 
 /// Pulses that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
 const MISSED_PULSES: u32 = 4;
+/// The soonest after a link fails that the node at its other end can be taken for dead.
+pub const SHORTEST_FATAL_SILENCE: Duration = PULSE_EVERY.saturating_mul(MISSED_PULSES - 1);
 /// A lane this many ticks behind the last final one is not keeping up.
 const BEHIND_TICKS: u64 = 4;
 /// A node whose orders are this many ticks old is not hearing the log.
@@ -41,6 +43,7 @@ struct Node {
     spare: bool,
     draining: bool,
     trouble: Trouble,
+    last_ill: Time,
     benched_until: Time,
     bench: Duration,
     /// Since when it has been cast for each lot.
@@ -81,6 +84,13 @@ impl Health {
         }
     }
 
+    /// For overload. Turning players away is worse than trying a node that has often been ill and now seems well.
+    pub fn shorten_benches(&mut self) {
+        for node in self.nodes.values_mut() {
+            node.benched_until = node.benched_until.min(node.last_ill + FIRST_BENCH);
+        }
+    }
+
     /// The nodes that are alive.
     pub fn candidates(&self, now: Time) -> BTreeMap<NodeId, Candidate<'_>> {
         let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
@@ -109,6 +119,28 @@ impl Node {
             self.bench =
                 if relapse { (self.bench * 2).clamp(FIRST_BENCH, LONGEST_BENCH) } else { FIRST_BENCH };
         }
-        self.benched_until = now + self.bench;
+        (self.last_ill, self.benched_until) = (now, now + self.bench);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_overload_a_node_that_seems_well_again_is_not_left_on_a_long_bench() {
+        let (mut node, mut now) = (Node::default(), Time(1 << 40));
+        for _ in 0..6 {
+            now = now + node.bench;
+            node.bench(now);
+        }
+        let mut health = Health { nodes: [(NodeId(0), node)].into() };
+        let is_fit = |health: &mut Health, at: Time| {
+            health.nodes.values_mut().for_each(|node| node.heard = at);
+            health.candidates(at)[&NodeId(0)].fit
+        };
+        assert!(!is_fit(&mut health, now + FIRST_BENCH * 10));
+        health.shorten_benches();
+        assert!(!is_fit(&mut health, now + FIRST_BENCH / 2) && is_fit(&mut health, now + FIRST_BENCH));
     }
 }

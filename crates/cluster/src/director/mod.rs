@@ -208,7 +208,9 @@ impl Director {
         let since = self.in_contact_since(now);
         if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
             self.keeper.wake(now, tally, &self.control, self.layout, out);
-            if since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
+            // Nodes that fall silent together with the log may be well, and this director deaf.
+            let hears = now.since(self.contact.1) < health::SHORTEST_FATAL_SILENCE;
+            if hears && since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
                 self.placing.wake(now, &mut self.health, &self.control, out);
             }
         }
@@ -218,10 +220,14 @@ impl Director {
         self.next_beat = now + BEAT_EVERY;
         let beat = Beat { last_final: self.last_final(), fit };
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
-        others.for_each(|other| out.send(other, beat));
+        // One that does not hear the log cannot lead, and must not keep the others from taking over.
+        others.filter(|_| since.is_some()).for_each(|other| out.send(other, beat));
         self.gates.retain(|_, heard| now.since(*heard) < SUBSCRIPTION_LASTS);
 
         let overloaded = self.overload.judge(now);
+        if notice.overloaded {
+            self.health.shorten_benches();
+        }
         let should_lead = |since| self.succession.should_replace(now, notice.director, self.me, fit, since);
         if self.leads && overloaded != notice.overloaded {
             self.control.propose(Proposal::Overloaded(overloaded), out);

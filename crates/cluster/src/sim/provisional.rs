@@ -21,6 +21,9 @@ const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
 const WAIT_FOR_SEAL: Duration = Duration::from_millis(30);
 /// While finality is held up, prediction goes on this far past the last final tick, and then stands still.
 const DEEPEST: u64 = 2 * WINDOW_TICKS;
+/// An empty lot has passes for this many frames more, so that gates see it empty. After that they would only
+/// take turns from the owner's other lots.
+const EMPTY_FRAMES: u64 = 30;
 
 pub struct Provisional {
     /// Tells the worker when what it remembers of this lot is from another stint as owner.
@@ -28,6 +31,8 @@ pub struct Provisional {
     basis: Option<Basis>,
     /// The last tick that a pass ran up to.
     frame: Option<Tick>,
+    /// Frames in a row in which the lot had nobody, and expected nobody.
+    empty_frames: u64,
 }
 
 /// The last final state of a lot and its rim.
@@ -40,7 +45,7 @@ pub struct Basis {
 
 impl Provisional {
     pub fn new(now: Time) -> Provisional {
-        Provisional { stint: now, basis: None, frame: None }
+        Provisional { stint: now, basis: None, frame: None, empty_frames: 0 }
     }
 
     pub fn rebase(&mut self, tick: Tick, crowd: &Crowd, ground: &Arc<Ground>) {
@@ -70,6 +75,11 @@ impl Provisional {
         let frame = schedule.tick_at(stage.now);
         let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last.next()));
         let orders = basis.tick.next().through(frame).filter_map(|tick| stage.control.orders(tick));
+        let is_empty = orders.clone().all(|orders| orders.roster(lot).is_empty());
+        self.empty_frames = if is_empty { self.empty_frames + 1 } else { 0 };
+        if self.empty_frames > EMPTY_FRAMES {
+            return None;
+        }
         let (orders, inputs) = (orders.cloned().collect(), feed.batches().clone());
         Some((Pass { lot, stint: self.stint, basis, frame, orders, inputs }, missed))
     }

@@ -7,6 +7,8 @@ use std::process::{Command, Stdio};
 use rustix::process::{self as os, Resource, Rlimit, Signal};
 
 const PARENT: &str = "QUAYSIDE_PARENT";
+/// More than a gate or a process of bots can serve. It takes 128 KB of the kernel's memory.
+const ROOM_FOR_FILES: u64 = 1 << 14;
 
 /// Who goes first when cores are short, as steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,10 +51,17 @@ pub fn die_with_parent() {
     }
 }
 
-/// The usual soft limit of 1,024 is too few for a gate, or for a log replica among 400 nodes.
+/// The usual soft limit of 1,024 is too few for a gate, or for a log replica among 400 nodes. Call it
+/// before starting threads.
 pub fn allow_many_sockets() {
     let maximum = os::getrlimit(Resource::Nofile).maximum;
     if let Err(error) = os::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+    // Linux doubles the table of open files as it fills, and in a process with threads each doubling stops
+    // the caller for tens of milliseconds. The table never shrinks, so one high number now saves them all.
+    let highest = maximum.unwrap_or(u64::MAX).min(ROOM_FOR_FILES).saturating_sub(1);
+    if let Err(error) = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32) {
+        tracing::warn!("cannot make room for open files: {error}");
     }
 }

@@ -74,3 +74,13 @@ so with a replica's number of sockets.
 Linux doubles a process's table of open files when it is full, and if the process has threads it then waits for every core to pass
 through the scheduler. A loop of `dup` in a process with two threads, on a busy computer, stopped for 15, 15 and 31 ms at 256, 512 and 1,024 files. Every
 part now opens one file at number 16,383 when it starts, and closes it again.
+
+The first 13 s of peak.toml with 20,000 players joining, 400 nodes and K = 200, alternately, with nothing stolen:
+
+| | Worst tick in each of three runs (ms) | Verdicts |
+|---|---|---|
+| Before (7c19d4f) | 374, 396, 369 | fail, fail, pass |
+| After (c9f3354) | 325, 324, 320 | pass, pass, pass |
+
+One failure was acceptance at a delay of 250 to 300 ms, 99.878%. The other counted two rollback passes in one frame, which we have not
+explained: a stall should not be able to cause that. The earlier tables were all measured before this change.

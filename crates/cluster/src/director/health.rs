@@ -22,6 +22,8 @@ pub const SHORTEST_FATAL_SILENCE: Duration = PULSE_EVERY.saturating_mul(MISSED_P
 const BEHIND_TICKS: u64 = 4;
 /// A node whose orders are this many ticks old is not hearing the log.
 const DEAF_TICKS: u64 = 10;
+/// Orders are normally six or seven ticks ahead of finality. At this many the whole show is catching up.
+const REPLAYING_TICKS: u64 = 30;
 /// How long a new lane has to catch up before that is held against its node.
 const TO_CATCH_UP: Duration = Duration::from_millis(1500);
 /// A node that falls ill again soon is benched for twice as long as last time.
@@ -75,8 +77,12 @@ impl Health {
         node.ready.extend(node.cast_since.keys().filter(|&&lot| keeps_up(lot)));
 
         let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < last_orders);
+        // Lanes that replay together wait on each other's halos. Replacing one would send its successor back to
+        // the checkpoint, and all its neighbours would wait again.
+        let replaying = last_final + REPLAYING_TICKS < last_orders;
         let lags = node.cast_since.iter().any(|(lot, &since)| {
-            (node.ready.contains(lot) || now.since(since) > TO_CATCH_UP) && (deaf || !keeps_up(*lot))
+            (node.ready.contains(lot) || now.since(since) > TO_CATCH_UP)
+                && (deaf || !replaying && !keeps_up(*lot))
         });
         node.trouble.add(now, pulse.stalled.max(if lags { PULSE_EVERY } else { Duration::ZERO }));
         if node.trouble.is_grave(now) {

@@ -18,7 +18,7 @@ All are in [benchmarks/](../benchmarks/README.md). None passes. Stages are p50 i
 | 6 | 371 | Three guards. Traffic of 302 kbit; near players went on stamping ahead after a lag ended; whole islands. Each was worked on afterwards: [the edge](the-edge-of-the-window.md), [islands](what-has-lasted-a-second.md). |
 | 101 | 376 | One player got 328 kbit in one second, at 265 s, just after a tenth of the plaza left. Not explained. And 43 inputs "accepted late": see below. |
 | 102 | **521** | One shard took up to 469 ms to seal, for 13 ticks at the peak, with no election. A slow disk or a stall of the leader's machine would do that; we did not record which. 14 inputs "accepted late". |
-| 103 | **424** | One gate heard one tick 82 ms after it was announced. Gates on the slowest machines were overloaded through the peak, and their players' final state fell behind (672 ms at p99). [Gates now catch up](catching-up-under-overload.md). |
+| 103 | **424** | One gate heard one tick 82 ms after it was announced. Some gates were overloaded through the peak, probably those on the slowest machines, and final state fell behind (672 ms at p99). [Gates now catch up](catching-up-under-overload.md). |
 | 104, with faults | 397 | Acceptance at 300 ms and more, 99.85%. Players of the cut gate took 8.9 s to play again, as their bots were on the machine that was cut. |
 
 **The faults** of seed 104 came at the peak, for about 5 s each: two sim machines killed at once (17 processes), power lost on a shard leader's machine, the machine of the leading

@@ -38,22 +38,21 @@ struct Host {
 /// some of its contacts will last.
 pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
     let rows = Rows::of(people);
-    let (mut groups, mut invitations) = (Groups::new(people.len()), Vec::new());
+    let mut invitations = Vec::new();
     for host in hosts(people, &mut islands) {
         let near = host.bounds.grown(host.margin());
         let around = || rows.within(near.grown(RUN_UP)).map(|index| (index, &people[index as usize]));
-        let submerged =
-            host.is_submerged(near, around().filter(|(_, person)| near.contains(person.place)).count());
+        if host.is_submerged(near, around().filter(|(_, person)| near.contains(person.place)).count()) {
+            continue;
+        }
         for (index, person) in around() {
-            if islands.root(index) == host.root {
-                groups.join(host.root, index);
-            } else if !submerged && host.expects(person, near) {
+            if islands.root(index) != host.root && host.expects(person, near) {
                 invitations.push((most.min(PARTY * host.size), host.root, index));
             }
         }
     }
-    invitations.into_iter().for_each(|(most, host, guest)| groups.join_up_to(most, host, guest));
-    groups
+    invitations.into_iter().for_each(|(most, host, guest)| islands.join_up_to(most, host, guest));
+    islands
 }
 
 fn hosts(people: &[Person], groups: &mut Groups) -> Vec<Host> {

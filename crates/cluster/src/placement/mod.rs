@@ -12,7 +12,7 @@ mod sizing;
 mod surveyor;
 
 pub use planner::{Brief, Planner};
-pub use sizing::{Sizing, budget, lots_wanted};
+pub use sizing::Sizing;
 pub use surveyor::Surveyor;
 
 /// A survey is taken of every tick that is a multiple of this.

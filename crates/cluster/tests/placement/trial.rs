@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::control::{LotId, Orders};
-use quayside_cluster::placement::{Brief, Planner, SURVEY_EVERY, Surveyor, budget, lots_wanted};
+use quayside_cluster::placement::{Brief, Planner, SURVEY_EVERY, Sizing, Surveyor};
 use quayside_world::scenes::Scene;
 use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
 
@@ -93,8 +93,8 @@ impl Trial {
         figures.ticks += 1;
         figures.merges +=
             u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, touches).merges);
-        figures.wholeness +=
-            self.islands.wholeness(budget(bodies, self.nodes), |id| self.lots[id.0 as usize - 1]);
+        let budget = Sizing::default().budget(bodies, self.nodes);
+        figures.wholeness += self.islands.wholeness(budget, |id| self.lots[id.0 as usize - 1]);
         figures.imbalances.push((largest * self.lot_count) as f64 / bodies as f64);
         figures.halos.push(halos as f64 / bodies as f64);
     }
@@ -137,7 +137,7 @@ impl Trial {
     }
 
     fn plan(&mut self) {
-        self.lot_count = lots_wanted(self.lots.len(), self.nodes, self.lot_count);
+        self.lot_count = Sizing::default().lots_wanted(self.lots.len(), self.nodes, self.lot_count);
         let surveys = (0..).zip(&self.surveyors).map(|(lot, surveyor)| surveyor.survey(LotId(lot))).collect();
         let brief = Brief {
             surveys,

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::{Address, placement};
+use quayside_cluster::Address;
+use quayside_cluster::placement::Sizing;
 use quayside_wire::Time;
 use quayside_world::{Islands, TICKS_PER_SECOND, Wholeness, metres};
 
@@ -50,7 +51,7 @@ impl<'a> IslandWatch<'a> {
         if self.evidence.script().contains(&at) {
             self.censuses.push(Census {
                 at,
-                wholeness: self.islands.wholeness(placement::budget(bodies.len(), self.nodes), lot),
+                wholeness: self.islands.wholeness(Sizing::default().budget(bodies.len(), self.nodes), lot),
                 bodies: bodies.len(),
                 largest,
                 merges: churn.merges,

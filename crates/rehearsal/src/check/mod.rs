@@ -5,6 +5,7 @@
 
 mod clocks;
 mod contacts;
+mod doors;
 mod faults;
 mod finality;
 mod guards;

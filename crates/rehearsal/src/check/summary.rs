@@ -10,7 +10,7 @@ use quayside_wire::Time;
 use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
-use super::{Evidence, guards, millis, overlap, players, rollback, share};
+use super::{Evidence, doors, guards, millis, overlap, players, rollback, share};
 use crate::record::Exact;
 use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
@@ -33,6 +33,7 @@ pub fn report(evidence: &Evidence) -> Report {
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
+        doors: doors::figures(evidence),
         cluster: cluster(evidence, &walk),
         inputs: players::inputs(evidence),
         ticks: troubles.ticks(&mut violations),

@@ -101,6 +101,7 @@ pub struct Life {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RefusedJoin {
     pub player: PlayerId,
+    pub asked: Time,
     pub at: Time,
     pub why: Turnaway,
 }

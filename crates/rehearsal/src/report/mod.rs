@@ -24,6 +24,7 @@ pub struct Report {
     pub verdict: Verdict,
     pub violations: Violations,
     pub players: Players,
+    pub doors: Doors,
     pub cluster: Cluster,
     pub inputs: Inputs,
     pub ticks: Ticks,
@@ -83,6 +84,26 @@ pub struct Players {
     /// Turned away at least once. They may have joined later.
     pub refused: usize,
     pub connections: u32,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Doors {
+    /// Let in or turned away. A player who tries again counts again.
+    pub joins_answered: usize,
+    pub most_answered_in_a_second: usize,
+    /// From dialling to the answer, with the player's own trips.
+    pub answer_ms: Spread,
+    pub returns: Vec<Wave>,
+}
+
+/// Players who lost their connections at about the same time.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Wave {
+    pub at_s: f64,
+    /// By a `reconnect` cue, and not by anything that the venue did.
+    pub scripted: bool,
+    pub players: usize,
+    pub playing_again_ms: Spread,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]

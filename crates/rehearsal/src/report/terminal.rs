@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Guard, Limit, Report, SlowTick, Spread, Stage};
+use super::{Guard, Limit, Report, SlowTick, Spread, Stage, Wave};
 
 /// A figure to a sensible number of digits, or a dash.
 pub(super) fn figure(value: impl Into<Option<f64>>) -> String {
@@ -40,7 +40,7 @@ impl Report {
 
     /// The counts, each as a heading and a sentence.
     pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
-        let Report { run, players, cluster, inputs, ticks, islands, replay, .. } = self;
+        let Report { run, players, doors, cluster, inputs, ticks, islands, replay, .. } = self;
         let count = |count: Option<usize>| figure(count.map(|count| count as f64));
         let percent = |share: Option<f64>| figure(share.map(|share| share * 100.0));
         let mut facts = vec![
@@ -54,6 +54,15 @@ impl Report {
                     players.connections,
                     run.transport,
                     run.players_per_connection
+                ),
+            ),
+            (
+                "joins",
+                format!(
+                    "{} answered, {} of them in the busiest second, after {}",
+                    doors.joins_answered,
+                    doors.most_answered_in_a_second,
+                    doors.answer_ms.in_words()
                 ),
             ),
             (
@@ -110,6 +119,7 @@ impl Report {
                 ),
             ),
         ];
+        facts.extend(doors.returns.iter().map(|wave| ("returns", wave.to_string())));
         let restarts = self.schedule_restarts.iter();
         facts.extend(restarts.map(|it| {
             (
@@ -166,6 +176,11 @@ impl Spread {
     pub(super) fn figures(self) -> [String; 4] {
         [self.p50, self.p99, self.p999, self.max].map(figure)
     }
+
+    fn in_words(self) -> String {
+        let [p50, p99, _, max] = self.figures();
+        format!("{p50} ms (p99 {p99}, at most {max})")
+    }
 }
 
 impl super::Fault {
@@ -187,6 +202,18 @@ impl Display for SlowTick {
             f,
             "{lag_ms:>7.1}  tick {tick} at {at_s:.1} s  ({stages})  waited to be {} by {process}",
             stage.name()
+        )
+    }
+}
+
+impl Display for Wave {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Wave { at_s, players, .. } = self;
+        let cause = if self.scripted { "came back on cue" } else { "lost their gate" };
+        write!(
+            f,
+            "{players} {cause} at {at_s:.1} s, and played again after {}",
+            self.playing_again_ms.in_words()
         )
     }
 }

@@ -168,6 +168,7 @@ impl Player {
                 self.mourn(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
                 watch.record().refused_joins.push(RefusedJoin {
                     player: self.attendance.player,
+                    asked: self.attendance.asked_to_join,
                     at: now,
                     why,
                 });

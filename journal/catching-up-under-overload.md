@@ -18,4 +18,6 @@ The second cure still showed one frame at 466 ms. Players are sorted by place on
 to even waited a round longer. They now keep their turn.
 
 **What is left.** A packet holds three scenes, so a gate that cannot send each player ten packets a second cannot carry final state,
-whatever it leaves out. The test at first also had such a gate, at 7.5 a second; that case was replaced by one at 13.
+whatever it leaves out. At 7.5 a second it skips a quarter of the final ticks, and the rest are up to 820 ms old; at 10 it skips hardly
+any and never catches up (up to 790 ms). That misses the guards, and the only cure is more gates. The test at first had the slower gate,
+and that case was replaced by one at 13. It is back as a test of its own, which holds what can be held: order, and a bounded age.

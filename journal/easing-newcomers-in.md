@@ -23,8 +23,11 @@ p99 and the deepest overlap, in cm, when 4,000 join 4,000 who press in one tick.
 
 The cap on the spring had been there only to ease joins, and had become the thing that broke them.
 
-The check for passing through a body assumed that two on the floor are level. A speck that slips beneath another's foot
-is not, so the check now also asks that each reach up to the other's axis. For the grown that is always so.
+The check for passing through a body then caught specks, and was changed to leave out any body that does not reach up to the
+other's axis (20 cm), on the belief that they slip beneath a foot. **That belief was wrong.** A later review put the first check
+back on `tests/newcomers.rs`: it caught 4 of 13,800 newcomers, each 3 to 4 cm tall, with both bodies flat on the floor. They
+really are trodden on, and go through the sole. The step is unchanged. The exception is now only for specks under 8 cm, the overlap
+that is allowed anyway (`is_underfoot`), and a report's figure counts them.
 
 `scenarios/revolving-door.toml` went from a p99 of 12.8 cm to 5.7, with 7.7 at the deepest. (The machine was too busy for that
 run's timings to count.) Eighteen more mixes of riots, runners, circles and surfers had nobody pass through anything. One was

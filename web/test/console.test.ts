@@ -2,9 +2,10 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { type Browser, chromium, type Page } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import type { Board } from "../console/src/board.js";
+import { launchChromium } from "./chromium.js";
 import { BUILD, Demo, PATIENCE_MS } from "./demo.js";
 
 const BOTS = 300;
@@ -15,8 +16,7 @@ let demo: Demo, browser: Browser, token: string;
 beforeAll(async () => {
   demo = await Demo.start(BOTS, 4);
   token = readFileSync(join(demo.folder, "keys/operator.token"), "utf8").trim();
-  const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-  browser = await chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
+  browser = await launchChromium();
 });
 afterAll(() => Promise.all([browser?.close(), demo?.stop()]));
 

@@ -1,6 +1,7 @@
-import { type Browser, chromium, type Page } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import type { Admission, Answer, Intent, Section, Transport, UpdateOf } from "quayside-client";
 import type { Quayside } from "../venue/src/main.js";
+import { launchChromium } from "./chromium.js";
 import { type Demo, PATIENCE_MS } from "./demo.js";
 
 type Final = Extract<Section, { section: "Final" }>;
@@ -36,10 +37,7 @@ export class Player {
   ) {}
 
   static async launch(hasTouch: boolean): Promise<Player> {
-    const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-    const start = () => chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader"] });
-    // Chromium has been seen to crash as it starts, before it has any page.
-    const browser = await start().catch(start);
+    const browser = await launchChromium();
     const page = await browser.newPage({ viewport: { width: 480, height: 320 }, hasTouch });
     page.setDefaultTimeout(PATIENCE_MS / 2);
     return new Player(browser, page);

@@ -42,8 +42,8 @@ struct Player {
     outside: bool,
     turn_at: Option<Duration>,
     service: Service,
-    /// When a fault struck their gate, until they are through another.
-    stranded: Option<Duration>,
+    /// When a fault struck their gate, and which that was, until they are through another.
+    stranded: Option<(Duration, GateId)>,
     slowest_return: Duration,
 }
 
@@ -93,7 +93,7 @@ impl Players {
         let hit = |player: &&mut Player| {
             player.session.is_seated() && victims.contains(&Address::Gate(player.gate))
         };
-        self.all.iter_mut().filter(hit).for_each(|player| player.stranded = Some(now));
+        self.all.iter_mut().filter(hit).for_each(|player| player.stranded = Some((now, player.gate)));
     }
 
     /// The longest from a fault of a player's gate to their next welcome.
@@ -180,7 +180,8 @@ impl Players {
             let is_news = !matches!(event, Event::Frame(_) | Event::Answered { .. } | Event::Exact { .. });
             narrate(self.narrate && is_news, now, format_args!("player-{index} {event:?}"));
             player.service = player.service.after(&event);
-            if let Some(since) = player.stranded.take_if(|_| matches!(event, Event::Resumed | Event::Left(_)))
+            if let Some((since, _)) =
+                player.stranded.take_if(|_| matches!(event, Event::Resumed | Event::Left(_)))
             {
                 player.slowest_return = player.slowest_return.max(now - since);
             }
@@ -206,7 +207,7 @@ impl Player {
             0 => self.session.leave(now),
             1..3 => {
                 // Whoever hangs up on a sound gate may well turn back to the failed one, by their own choice.
-                self.stranded = None;
+                self.stranded.take_if(|(_, failed)| *failed != self.gate);
                 self.session.disconnected();
             }
             3..12 => {

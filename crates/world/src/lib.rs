@@ -34,7 +34,7 @@ pub use ids::{BodyId, TICKS_PER_SECOND, Tick};
 pub use input::{Input, InputNumber, Intent, Stance};
 pub use islands::{Churn, Count, Island, Islands, Wholeness};
 pub use piece::Piece;
-pub use solver::{HALO_DEPTH, REACH, Solver, Touch, may_touch, passed_through};
+pub use solver::{HALO_DEPTH, REACH, Solver, Touch, is_underfoot, may_touch, passed_through};
 pub use space::{Axis, Bounds, Place, UNITS_PER_METRE, metres, units};
 pub use venue::{Block, FileError, Flaw, JOINS_PER_SQUARE_METRE, Lattice, Venue, VenueSpec};
 pub use world::{Events, Moved, World};

@@ -6,7 +6,6 @@ import { type Place, Prediction } from "../src/play/prediction.js";
 /** 300 ms each way. */
 const DELAY_TICKS = 9;
 const START = 100;
-const BODY_RADIUS = 0.17;
 
 interface Story {
   wishes: Record<number, Wish>;
@@ -58,5 +57,5 @@ test("someone who walks into a crowd that does not give is not drawn far inside 
   const grid = [-3, -2, -1, 0, 1, 2, 3].map((nth) => 0.38 * nth);
   const neighbours = grid.flatMap((x) => grid.map((y) => ({ x, y, z: 0 }))).filter(({ x, y }) => x || y);
   const places = drawn({ wishes: { 0: { pace: 1.6 } }, neighbours, crowd: () => 0 });
-  expect(places.at(-1)!.x).toBeLessThan(BODY_RADIUS);
+  expect(Math.max(...places.map((place) => place.x))).toBeLessThan(0.12);
 });

@@ -1,4 +1,5 @@
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use quayside_cluster::address::NodeId;
 use quayside_cluster::audience::Audience;
@@ -354,28 +355,50 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
     assert_within_the_traffic(&rig, 70_000);
 }
 
+/// A gate whose 100 players are too many for it, 3 s after half a second of late announcements.
+fn overloaded_and_stalled(packet_cost: Duration) -> Rig {
+    let mut rig = Rig::new(Crowd::scattered(9, 70_000, &[(600, [2.0, 2.0, 20.0, 15.0])]), 2);
+    rig.admit(70_000..70_100);
+    rig.packet_cost = packet_cost;
+    rig.run(ms(1500));
+    rig.announce_after = |_| ms(560);
+    rig.run(ms(500));
+    rig.packets.clear();
+    rig.announce_after = |_| ms(320);
+    rig.run(ms(3000));
+    assert!(rig.gate.is_overloaded());
+    rig
+}
+
+fn final_ages(rig: &Rig, player: u32) -> Vec<Duration> {
+    let finals = rig.scenes(player).filter(|(_, scene)| scene.is_final());
+    finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).collect()
+}
+
+/// At 7.5 packets a second, of three scenes each, no gate could keep the guards on final state.
+#[test]
+fn a_gate_too_slow_to_carry_every_final_tick_skips_some_and_falls_no_further_behind() {
+    let rig = overloaded_and_stalled(ms(4) / 3);
+    for player in [70_000, 70_051, 70_099] {
+        let (ticks, ages) = (final_ticks(&rig, player), final_ages(&rig, player));
+        assert!(ticks.len() >= 60 && ticks.is_sorted_by(|a, b| a < b), "{ticks:?}");
+        assert!(ages.iter().all(|&age| age < ms(850)), "{ages:?}");
+        assert_within_the_traffic(&rig, player);
+    }
+}
+
 #[test]
 fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
     // Even thinned, a player gets a packet only every 2.3 or 2.5 ticks, and one holds three scenes.
     for packet_cost in [ms(76) / 100, ms(5) / 6] {
-        let mut rig = Rig::new(Crowd::scattered(9, 70_000, &[(600, [2.0, 2.0, 20.0, 15.0])]), 2);
-        rig.admit(70_000..70_100);
-        rig.packet_cost = packet_cost;
-        rig.run(ms(1500));
-        rig.announce_after = |_| ms(560);
-        rig.run(ms(500));
-        rig.packets.clear();
-        rig.announce_after = |_| ms(320);
-        rig.run(ms(3000));
-
-        assert!(rig.gate.is_overloaded());
+        let rig = overloaded_and_stalled(packet_cost);
         for player in [70_000, 70_051, 70_099] {
             assert_consecutive(&final_ticks(&rig, player), 88);
             assert_within_the_traffic(&rig, player);
-            let finals = rig.scenes(player).filter(|(_, scene)| scene.is_final());
-            let ages: Vec<_> = finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).collect();
+            let ages = final_ages(&rig, player);
             assert!(ages[0] > ms(550), "no delay was built up");
-            assert!(ages[60..].iter().all(|&age| age < ms(450)), "{packet_cost:?}: {ages:?}");
+            // The 45th tick is sent within 2 s of the stall's onset (P7).
+            assert!(ages[45..].iter().all(|&age| age < ms(450)), "{packet_cost:?}: {ages:?}");
             assert!(
                 rig.scenes(player).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. })).count() >= 6
             );

@@ -56,6 +56,13 @@ pub fn after_warmup(evidence: &Evidence) -> Second {
     Period::new(evidence, Vec::new()).bots
 }
 
+/// Milliseconds from a lost connection to playing again, over the outages that count.
+pub fn playing_again(evidence: &Evidence, counts: impl Fn(&Range<Time>) -> bool) -> Spread {
+    let outages = evidence.record.outages.iter();
+    let outages = outages.map(|it| it.from..it.playing_again.unwrap_or(evidence.manifest.end));
+    outages.filter(counts).map(|outage| millis(outage.start, outage.end)).collect()
+}
+
 /// Also for how many whole seconds every guard was judged.
 pub fn guards(
     evidence: &Evidence,
@@ -85,15 +92,9 @@ pub fn guards(
     judge.shown(&walk.sightings.neighbours);
     judge.crowd(walk);
 
-    let outages =
-        evidence.record.outages.iter().map(|it| it.from..it.playing_again.unwrap_or(evidence.manifest.end));
-    let outages = outages.filter(|span| !troubles.was_down(span)).map(|span| millis(span.start, span.end));
-    judge.always(
-        "playing again after a lost connection, p99",
-        "ms",
-        AtMost(2000.0),
-        Spread::from_iter(outages).p99,
-    );
+    let all = playing_again(evidence, |_| true).p99;
+    let judged = playing_again(evidence, |outage| !troubles.was_down(outage)).p99;
+    judge.add("playing again after a lost connection, p99", "ms", AtMost(2000.0), all, judged);
     let record = &evidence.record;
     let answered =
         record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
@@ -118,11 +119,14 @@ impl Judge {
             let name = format!("accepted at a delay of {} {to}", band.from_ms());
             self.add(&name, "%", AtLeast(99.9), accepted(counts(&self.all)), judged.and_then(accepted));
         }
-        self.when_sound("inputs stamped ahead by players nearer than 250 ms", "", AtMost(0.0), |it| {
-            let near = Band::all().zip(it.bots.inputs).filter(|(band, _)| band.from_ms() < NEAR_MS);
+        let of_near = |period: &Period, count: fn(InputCounts) -> u64| {
+            let near = Band::all().zip(period.bots.inputs).filter(|(band, _)| band.from_ms() < NEAR_MS);
             let near = near.filter(|(_, counts)| counts.sent > 0);
-            near.map(|(_, counts)| counts.stamped_ahead as f64).reduce(|a, b| a + b)
-        });
+            near.map(|(_, counts)| count(counts) as f64).reduce(|a, b| a + b)
+        };
+        let all = of_near(&self.all, |counts| counts.stamped_ahead + counts.stamped_ahead_after_lag);
+        let judged = of_near(&self.sound, |counts| counts.stamped_ahead);
+        self.add("inputs stamped ahead by players nearer than 250 ms", "", AtMost(0.0), all, judged);
     }
 
     fn freshness(&mut self) {
@@ -157,7 +161,7 @@ impl Judge {
             shown(it, |n| n.nearest_final)
         });
         self.when_calm("true next 200 shown at 5 Hz", "%", AtLeast(95.0), |it| shown(it, |n| n.next));
-        self.when_calm("between coarse grids, p99", "ms", AtMost(2100.0), |it| {
+        self.when_calm("between coarse grids, p99", "ms", AtMost(2000.0), |it| {
             it.bots.grid_gap_ms.quantile(0.99)
         });
     }
@@ -173,8 +177,9 @@ impl Judge {
         let elsewhere = contacts.within.centimetres().p99.unwrap_or(0.0);
         let name = "overlap along cuts, p99, against 1 cm more than elsewhere";
         self.always(name, "cm", AtMost(elsewhere + 1.0), contacts.across.centimetres().p99);
-        let trespasses = (!walk.digests.is_empty()).then_some(contacts.trespasses as f64);
-        self.always("passes through a body, a wall or the floor", "", AtMost(0.0), trespasses);
+        let [all, judged] = [contacts.trespasses + contacts.trodden_on, contacts.trespasses]
+            .map(|count| (!walk.digests.is_empty()).then_some(count as f64));
+        self.add("passes through a body, a wall or the floor", "", AtMost(0.0), all, judged);
     }
 
     fn always(&mut self, name: &str, unit: &'static str, limit: Limit, figure: Option<f64>) {
@@ -209,12 +214,9 @@ impl Judge {
         figure: Option<f64>,
         judged: Option<f64>,
     ) {
-        let verdict = judged.map(|judged| match limit {
-            AtMost(most) if judged <= most => Verdict::Pass,
-            AtLeast(least) if judged >= least => Verdict::Pass,
-            _ => Verdict::Fail,
-        });
-        self.guards.push(Guard { name: name.to_owned(), figure, judged, limit, unit, verdict });
+        let verdict = judged.map(|judged| if limit.allows(judged) { Verdict::Pass } else { Verdict::Fail });
+        let excused = verdict != Some(Verdict::Fail) && figure.is_some_and(|figure| !limit.allows(figure));
+        self.guards.push(Guard { name: name.to_owned(), figure, judged, limit, unit, verdict, excused });
     }
 }
 

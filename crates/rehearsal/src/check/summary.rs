@@ -1,6 +1,7 @@
 //! Puts the findings together, and gives the verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Address;
@@ -10,7 +11,7 @@ use quayside_wire::Time;
 use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
-use super::{Evidence, doors, guards, millis, overlap, players, rollback, share};
+use super::{Evidence, RECOVERY, doors, guards, millis, overlap, players, rollback, share};
 use crate::record::Exact;
 use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
@@ -44,13 +45,15 @@ pub fn report(evidence: &Evidence) -> Report {
         kbit_per_player: (&bots.kbit).into(),
         correction_cm: (&bots.correction_cm).into(),
         overlap_cm: walk.contacts.all.centimetres(),
+        input_shows_ms: (&bots.input_shows_ms).into(),
+        playing_again_ms: guards::playing_again(evidence, |_| true),
         rollback,
         islands: walk.islands.figures(),
         faults: troubles.faults(&mut violations),
         guards,
         guards_judged_s,
         reasons: Vec::new(),
-        notes: notes(evidence, &walk),
+        notes: notes(evidence, &walk, &troubles),
         run: run(evidence),
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
         stages_ms,
@@ -110,7 +113,7 @@ fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
     (verdict, reasons)
 }
 
-fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
+fn notes(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<String> {
     let offset = |events: &Vec<_>| {
         let offset = |it: &Recorded| millis(it.venue_time, it.at);
         Spread::from_iter(events.iter().map(offset)).p50
@@ -121,10 +124,24 @@ fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
     let clocks = worst.map(|(part, ms)| {
         format!("the wall clock of {part} was {ms:+.1} ms from the venue's; lags are by wall clocks")
     });
-    [evidence.alignment.clone(), clocks, queries(evidence, walk), walk.contacts.first_trespass.clone()]
-        .into_iter()
-        .flatten()
-        .collect()
+    let (alignment, trespass) = (evidence.alignment.clone(), walk.contacts.first_trespass.clone());
+    let notes =
+        [alignment, clocks, unprovoked_overload(evidence, troubles), queries(evidence, walk), trespass];
+    notes.into_iter().flatten().collect()
+}
+
+/// The venue excuses itself by declaring overload. Unless a fault caused it, it was too small for the show.
+fn unprovoked_overload(evidence: &Evidence, troubles: &Troubles) -> Option<String> {
+    let Range { start, end } = evidence.after_warmup();
+    let is_unprovoked = |at: &Time| {
+        let mut faults = faults::struck(evidence).map(|(_, span)| span.start..span.end + RECOVERY);
+        troubles.overloads.iter().any(|span| span.contains(at)) && !faults.any(|span| span.contains(at))
+    };
+    let middles = (0..).map(|index| start + Duration::from_millis(500 + 1000 * index));
+    let seconds = middles.take_while(|&at| at < end).filter(is_unprovoked).count();
+    (seconds > 0).then(|| {
+        format!("overload was declared for {seconds} s with no fault in force; provisional state was not judged then")
+    })
 }
 
 /// A query may find that its tick is no longer kept. This shows how far back that begins.

@@ -81,8 +81,8 @@ pub struct InputCounts {
     pub in_window_accepted: u64,
     /// Stamped with a later tick than the one in which the player acted, by its own clock.
     pub stamped_ahead: u64,
-    /// The same, within 2.5 s of a `lag` cue's end, and so not counted above. A player cannot know that its
-    /// path has become shorter until a ping has been there and back.
+    /// The same, but just after a `lag` cue had made the player far, and so not counted above. It cannot know
+    /// that its path has become shorter until a frame or a ping has told it.
     pub stamped_ahead_after_lag: u64,
 }
 

@@ -40,7 +40,11 @@ pub fn page(report: &Report) -> String {
         ),
         section(
             "Guards",
-            "The figure covers all the time after warm-up. What is judged leaves out the seconds that a fault or declared overload excuses.",
+            &format!(
+                "The figure covers all {} s after warm-up. What is judged leaves out what a fault or declared overload excuses, which left {} s in which every guard was judged.",
+                figure(run.duration_s - run.warmup_s),
+                report.guards_judged_s
+            ),
             guards(report),
         ),
         section(
@@ -139,7 +143,12 @@ fn faults(report: &Report) -> String {
 fn guards(report: &Report) -> String {
     let rows = report.guards.iter().map(|it| {
         let verdict = |verdict: Verdict| format!(r#"<span class="{verdict}">{verdict}</span>"#);
-        let verdict = it.verdict.map_or("not measured".to_owned(), verdict);
+        let verdict = match it.verdict {
+            _ if it.excused => r#"<span class="excused">excused</span>"#.to_owned(),
+            Some(judged) => verdict(judged),
+            None if it.figure.is_some() => "not judged".to_owned(),
+            None => "not measured".to_owned(),
+        };
         vec![
             escape(&it.name),
             figure(it.figure),

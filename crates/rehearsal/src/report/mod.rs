@@ -35,6 +35,9 @@ pub struct Report {
     pub kbit_per_player: Spread,
     pub correction_cm: Spread,
     pub overlap_cm: Spread,
+    pub input_shows_ms: Spread,
+    /// From each lost connection, whatever else was down.
+    pub playing_again_ms: Spread,
     pub rollback: Rollback,
     pub islands: Islands,
     pub faults: Vec<Fault>,
@@ -135,7 +138,7 @@ pub struct DelayBand {
     pub in_window: u64,
     pub in_window_accepted_share: Option<f64>,
     pub stamped_ahead: u64,
-    /// Within 2.5 s of a `lag` cue's end, before the player could know. The guard leaves these out.
+    /// Just after a `lag` cue, before the player could know. These are in the guard's figure, and not judged.
     pub stamped_ahead_after_lag: u64,
 }
 
@@ -191,14 +194,16 @@ pub struct Fault {
 #[derive(Clone, Debug, Serialize)]
 pub struct Guard {
     pub name: String,
-    /// Over all the time after warm-up.
+    /// Over all the time after warm-up, with nothing excused.
     pub figure: Option<f64>,
-    /// The same, without the seconds that a fault or declared overload excuses. This is what is judged.
+    /// The same, without what `docs/checking.md` excuses. This is what is judged.
     pub judged: Option<f64>,
     pub limit: Limit,
     pub unit: &'static str,
     /// "pass" or "fail", or none if there was nothing to measure.
     pub verdict: Option<Verdict>,
+    /// The figure misses the limit, and only an excuse keeps the guard from failing.
+    pub excused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -271,6 +276,15 @@ impl Report {
     pub fn save(&self, folder: &Path) -> std::io::Result<()> {
         fs::write(folder.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
         fs::write(folder.join("report.html"), html::page(self))
+    }
+}
+
+impl Limit {
+    pub fn allows(self, figure: f64) -> bool {
+        match self {
+            Limit::AtMost(most) => figure <= most,
+            Limit::AtLeast(least) => figure >= least,
+        }
     }
 }
 

@@ -26,6 +26,8 @@ impl Report {
             ("acknowledgement, ms", self.ack_extra_ms),
             ("provisional age, ms", self.provisional_age_ms),
             ("final age, ms", self.final_age_ms),
+            ("input shows, ms", self.input_shows_ms),
+            ("playing again, ms", self.playing_again_ms),
             ("traffic, kbit/s", self.kbit_per_player),
             ("correction, cm", self.correction_cm),
             ("overlap, cm", self.overlap_cm),
@@ -163,12 +165,17 @@ impl Display for Report {
         let judged = self.guards.iter().filter(|guard| guard.verdict.is_some()).count();
         writeln!(
             f,
-            "\n{}: {}. {held} of {judged} measured guards held, over {} s.",
+            "\n{}: {}. {held} of {judged} measured guards held, judged over {} of {} s.",
             self.run.name,
             self.verdict.to_string().to_uppercase(),
-            self.guards_judged_s
+            self.guards_judged_s,
+            figure(self.run.duration_s - self.run.warmup_s)
         )?;
-        self.reasons.iter().try_for_each(|reason| writeln!(f, "  {reason}"))
+        self.reasons.iter().try_for_each(|reason| writeln!(f, "  {reason}"))?;
+        self.guards
+            .iter()
+            .filter(|guard| guard.excused)
+            .try_for_each(|guard| writeln!(f, "  excused: {guard}"))
     }
 }
 
@@ -220,7 +227,12 @@ impl Display for Wave {
 
 impl Display for Guard {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: {} {} ({})", self.name, figure(self.judged), self.unit, self.limit)
+        let with_unit = |value: Option<f64>| format!("{} {}", figure(value), self.unit).trim_end().to_owned();
+        write!(f, "{}: {} ({})", self.name, with_unit(self.judged), self.limit)?;
+        if self.figure != self.judged {
+            write!(f, ", and {} with nothing excused", with_unit(self.figure))?;
+        }
+        Ok(())
     }
 }
 

@@ -189,11 +189,7 @@ impl Solver {
 /// one's axis was inside the other.
 pub fn passed_through(before: [&Body; 2], after: [&Body; 2]) -> bool {
     let apart = |[a, b]: [&Body; 2]| [f64::from(a.x) - f64::from(b.x), f64::from(a.y) - f64::from(b.y)];
-    // A small newcomer can pass beneath another's rounded foot, and never come near its axis.
-    let reaches = |a: &Body, b: &Body| a.z.saturating_add(a.height()) > b.z.saturating_add(b.radius());
-    let level = |[a, b]: [&Body; 2]| {
-        a.z.abs_diff(b.z) < a.height().min(b.height()).unsigned_abs() / 2 && reaches(a, b) && reaches(b, a)
-    };
+    let level = |[a, b]: [&Body; 2]| a.z.abs_diff(b.z) < a.height().min(b.height()).unsigned_abs() / 2;
     let ([x0, y0], [x1, y1]) = (apart(before), apart(after));
     let core = f64::from(before[0].radius().min(before[1].radius()));
     // Bodies that joined on one spot have no sides to change.
@@ -205,4 +201,11 @@ pub fn passed_through(before: [&Body; 2], after: [&Body; 2]) -> bool {
         && were_apart
         && changed_sides
         && cross * cross < core * core * travel_squared
+}
+
+/// Whether one is a newcomer so small that the other can tread on it: all of it fits in the other's rounded
+/// foot, at less than the 8 cm by which bodies may overlap. The step does not always keep such a speck out.
+pub fn is_underfoot([a, b]: [&Body; 2]) -> bool {
+    let fits = |speck: &Body, walker: &Body| speck.height() <= walker.radius().min(crate::units(0.08));
+    fits(a, b) || fits(b, a)
 }

@@ -48,7 +48,7 @@ pub struct Player {
     /// Its moment in the script's first tick.
     first_moment: Time,
     wake_at: Time,
-    /// When its link last became quicker.
+    /// When its link last became quicker, after it had been far.
     lag_ended: Time,
     clock_error_micros: i64,
     mind: Mind,

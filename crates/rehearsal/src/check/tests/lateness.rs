@@ -118,7 +118,19 @@ fn a_guard_is_not_judged_in_a_fault_but_its_figure_is_never_softened() {
         show.strike(Harm::Kill, &[SIMS[0]], struck_s, 10.0);
         let report = show.check();
         assert!(report.verdict == verdict && report.ack_extra_ms.p99 >= Some(500.0), "{report}");
+        assert_eq!(report.to_string().contains("excused: acknowledgement"), verdict == Verdict::Pass);
     }
+}
+
+#[test]
+fn stamping_ahead_just_after_a_lag_is_excused_and_still_shown() {
+    let mut show = Show::flawless();
+    let counts = &mut show.evidence.record.second_mut(5).inputs[0];
+    (counts.sent, counts.stamped_ahead_after_lag) = (9, 7);
+    let report = show.check();
+    assert!(report.verdict == Verdict::Pass && report.to_string().contains("7 with nothing excused"));
+    show.evidence.record.second_mut(5).inputs[0].stamped_ahead = 1;
+    assert_eq!(show.check().verdict, Verdict::Fail);
 }
 
 #[test]
@@ -143,6 +155,7 @@ fn overload_excuses_provisional_state_and_never_final_state() {
             show.events(part).push(Recorded { at, venue_time: at, event: says(overloaded) });
         }
         let report = show.check();
+        assert!(report.to_string().contains("declared for 3 s with no fault in force"), "{report}");
         assert_eq!((report.verdict, report.overloaded_s), (Verdict::Pass, vec![[5.0, 8.0]]));
         show.evidence.record.second_mut(6).final_age_ms = Samples::from_iter([900.0]);
         assert_eq!(show.check().verdict, Verdict::Fail);

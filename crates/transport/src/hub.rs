@@ -193,6 +193,13 @@ impl Hub {
         self.webtransports.flush();
         self.websockets.flush();
     }
+
+    /// How many bytes the last flush sent, on which connections, that an earlier one had found no room for.
+    /// What TCP holds up, it holds in the kernel, and is not seen here.
+    pub fn left_late(&self) -> impl Iterator<Item = (ConnectionId, usize)> {
+        let late = self.webtransports.left_late.iter();
+        late.map(|&(key, bytes)| (ConnectionId::new(Transport::WebTransport, key), bytes))
+    }
 }
 
 impl AsRawFd for Hub {

@@ -38,6 +38,8 @@ pub enum Down<'a> {
     Move {
         address: &'a str,
     },
+    /// To a seat that stands by: this gate is in touch with the cluster, and could take the player now.
+    Ready,
     /// The seat is freed, and its body stays. A connection with no other seat ends too.
     Close(Close<'a>),
 }
@@ -155,6 +157,7 @@ const LEFT: u8 = 135;
 const EXACT: u8 = 136;
 const VENUE_PART: u8 = 137;
 const MOVE: u8 = 138;
+const READY: u8 = 139;
 
 impl<'a> Down<'a> {
     /// Appends this message to a packet.
@@ -177,6 +180,7 @@ impl<'a> Down<'a> {
                 out.extend_from_slice(part.bytes);
             }),
             Down::Move { address } => enclose(MOVE, seat, out, |out| out.extend(address.bytes())),
+            Down::Ready => enclose(READY, seat, out, |_| {}),
             Down::Close(close) => enclose(CLOSE, seat, out, |out| {
                 close.attempt.put(out);
                 close.reason.put(out);
@@ -220,6 +224,7 @@ impl<'a> Down<'a> {
                 Down::VenuePart(VenuePart { tag, total, offset, bytes: from.rest() })
             }
             MOVE => Down::Move { address: from.text()? },
+            READY => Down::Ready,
             CLOSE => Down::Close(Close { attempt: from.get()?, reason: from.get()?, why: from.text()? }),
             _ => return Ok(None),
         };

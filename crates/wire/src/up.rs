@@ -32,6 +32,10 @@ pub enum Up<'a> {
     AskVenue { offset: u32 },
     /// Frees the seat, as the end of a connection would. The body stays. No reply.
     Bye { attempt: u32 },
+    /// Keeps a connection open for a hello that may come later. The reply is `Ready`, if the gate is.
+    StandBy { ticket: &'a str },
+    /// Ends the seat's frames, as another gate is about to send them. Inputs are still answered. No reply.
+    Hush { attempt: u32 },
 }
 
 /// An input as its player sends it.
@@ -51,6 +55,8 @@ const LEAVE: u8 = 4;
 const ASK_EXACT: u8 = 5;
 const ASK_VENUE: u8 = 6;
 const BYE: u8 = 7;
+const STAND_BY: u8 = 8;
+const HUSH: u8 = 9;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -70,6 +76,8 @@ impl<'a> Up<'a> {
             }),
             Up::AskVenue { offset } => enclose(ASK_VENUE, seat, out, |out| offset.put(out)),
             Up::Bye { attempt } => enclose(BYE, seat, out, |out| attempt.put(out)),
+            Up::StandBy { ticket } => enclose(STAND_BY, seat, out, |out| out.extend(ticket.bytes())),
+            Up::Hush { attempt } => enclose(HUSH, seat, out, |out| attempt.put(out)),
         }
     }
 
@@ -91,6 +99,8 @@ impl<'a> Up<'a> {
             ASK_EXACT => Up::AskExact { tick: from.get()?, body: from.get()? },
             ASK_VENUE => Up::AskVenue { offset: from.get()? },
             BYE => Up::Bye { attempt: from.get()? },
+            STAND_BY => Up::StandBy { ticket: from.text()? },
+            HUSH => Up::Hush { attempt: from.get()? },
             _ => return Err(Malformed("its kind is not one that a player sends")),
         };
         from.end(message)

@@ -98,6 +98,8 @@ fn up(message: Up) -> Value {
         Up::AskExact { tick, body } => json!({ "kind": "AskExact", "tick": wide(tick.0), "body": body }),
         Up::AskVenue { offset } => json!({ "kind": "AskVenue", "offset": offset }),
         Up::Bye { attempt } => json!({ "kind": "Bye", "attempt": attempt }),
+        Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
+        Up::Hush { attempt } => json!({ "kind": "Hush", "attempt": attempt }),
     }
 }
 
@@ -140,6 +142,7 @@ fn down(message: Down) -> Value {
             json!({ "kind": "VenuePart", "tag": it.tag, "total": it.total, "offset": it.offset, "hex": hex(it.bytes) })
         }
         Down::Move { address } => json!({ "kind": "Move", "address": address }),
+        Down::Ready => json!({ "kind": "Ready" }),
         Down::Close(it) => {
             json!({ "kind": "Close", "attempt": it.attempt, "reason": format!("{:?}", it.reason), "why": it.why })
         }

@@ -6,16 +6,18 @@ use std::time::Duration;
 use quayside_wire::{Area, PlayerId, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway, VERSION};
 use quayside_world::BodyId;
 
+use super::allowance::Allowance;
 use super::line::Outlet;
 use super::player::Player;
-use super::seats::{Ending, Sitting, State};
+use super::seats::{Ending, Line, Sitting, State};
 use super::{DRAINING, Gate, Out};
 use crate::Address;
 use crate::address::{Group, ReplicaId};
 use crate::message::{Admitted, Usher, Ushered};
 
 /// A signature takes about 50 microseconds to check. A rush of joins must not keep inputs waiting.
-const CHECKS_AT_ONCE: usize = 6;
+/// They go by time and not by turn, or a busy gate, whose turns are long, would let hardly anyone back in.
+type Checks = Allowance<6_000, 48>;
 const CHECK_EVERY: Duration = Duration::from_millis(1);
 /// Hellos beyond these are dropped, and their senders repeat them.
 const MOST_UNCHECKED: usize = 2048;
@@ -31,6 +33,12 @@ struct Caller {
     attempt: u32,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Play,
+    StandBy,
+}
+
 #[derive(Debug)]
 struct Joining {
     caller: Caller,
@@ -41,7 +49,8 @@ struct Joining {
 #[derive(Debug)]
 pub struct Door {
     tickets: TicketChecker,
-    unchecked: VecDeque<(Caller, Box<str>)>,
+    unchecked: VecDeque<(Caller, Purpose, Box<str>)>,
+    checks: Checks,
     joining: BTreeMap<PlayerId, Joining>,
     /// With when the control group was last asked.
     leaving: BTreeMap<(PlayerId, BodyId), Option<Time>>,
@@ -55,6 +64,7 @@ impl Door {
         Door {
             tickets,
             unchecked: VecDeque::new(),
+            checks: Checks::default(),
             joining: BTreeMap::new(),
             leaving: BTreeMap::new(),
             leader: ReplicaId(0),
@@ -86,18 +96,27 @@ impl Gate {
         let connection = outlet.connection;
         if let Some(sitting) = self.sitting(connection, seat).filter(|sitting| attempt <= sitting.attempt) {
             match sitting.state {
-                State::Waiting => sitting.age = 0,
+                State::Waiting | State::StandingBy => sitting.age = 0,
                 State::In(body) => self.welcome(body),
                 State::Ended(_) => self.repeat_ending(connection, seat),
             }
             return;
         }
+        self.knock(outlet, seat, Some((version, attempt)), ticket);
+    }
+
+    /// Has a ticket checked. Without a hello's version and attempt, the caller only stands by.
+    pub(super) fn knock(&mut self, outlet: Outlet, seat: Seat, hello: Option<(u16, u32)>, ticket: &str) {
+        let (connection, (version, attempt)) = (outlet.connection, hello.unwrap_or((VERSION, 0)));
         let crowded = self.door.unchecked.len() >= MOST_UNCHECKED || self.door.joining.len() >= MOST_JOINING;
         if crowded || self.posted.is_none() {
             return;
         }
+        let stood_by = self.stands_by(connection, seat);
         self.end_seat(connection, seat, Ending::Bye);
-        let seats = &mut self.lines.get_mut(&connection).expect("the hello came over it").seats;
+        let Line { seats, tickets, .. } = self.lines.get_mut(&connection).expect("the hello came over it");
+        // The same ticket, shown again, does not make it a shared connection.
+        *tickets -= usize::from(stood_by);
         let former = seats.get(&seat).and_then(|sitting| sitting.former);
         seats.insert(seat, Sitting { attempt, state: State::Waiting, former, age: 0 });
 
@@ -108,7 +127,8 @@ impl Gate {
         } else if self.drain.is_some() {
             self.close_seat(connection, seat, Reason::Draining, DRAINING);
         } else {
-            self.door.unchecked.push_back((Caller { outlet, seat, attempt }, ticket.into()));
+            let purpose = if hello.is_some() { Purpose::Play } else { Purpose::StandBy };
+            self.door.unchecked.push_back((Caller { outlet, seat, attempt }, purpose, ticket.into()));
         }
     }
 
@@ -141,7 +161,9 @@ impl Gate {
     pub(super) fn wake_door(&mut self, now: Time, out: &mut Out) {
         if now >= self.door.next_check {
             self.door.next_check = now + CHECK_EVERY;
-            (0..CHECKS_AT_ONCE).for_each(|_| self.check_ticket(now));
+            while !self.door.unchecked.is_empty() && self.door.checks.take(now) {
+                self.check_ticket(now);
+            }
         }
         if now >= self.door.next_usher && !self.door.is_idle() {
             self.door.next_usher = now + USHER_EVERY;
@@ -169,13 +191,16 @@ impl Gate {
     }
 
     fn check_ticket(&mut self, now: Time) {
-        let Some((caller, ticket)) = self.door.unchecked.pop_front() else { return };
+        let Some((caller, purpose, ticket)) = self.door.unchecked.pop_front() else { return };
         if !self.is_waiting(caller) {
             return;
         }
         match self.door.tickets.check(&ticket, now) {
             Ok(ticket) => {
                 self.lines.get_mut(&caller.outlet.connection).expect("the caller waits on it").tickets += 1;
+                if let Purpose::StandBy = purpose {
+                    return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
+                }
                 if let Some(earlier) = self.take_caller(ticket.player) {
                     self.replace(earlier.outlet, earlier.seat);
                 }
@@ -215,7 +240,8 @@ impl Gate {
         }
         let Some(sitting) = self.sitting(caller.outlet.connection, caller.seat) else { return };
         sitting.state = State::In(admitted.body);
-        let player = self.players.insert(Player::new(admitted, caller.outlet, caller.seat, caller.attempt));
+        let player = Player::new(self.now, admitted, caller.outlet, caller.seat, caller.attempt);
+        let player = self.players.insert(player);
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;
         self.lookout.hurry();
         self.welcome(admitted.body);

@@ -20,17 +20,18 @@ mod relay;
 mod rounds;
 mod seats;
 mod sight;
+mod standby;
 mod strain;
 mod tableau;
 mod traffic;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Down, Reason, Terms, TicketChecker, Time, describe_venue, venue_tag};
+use quayside_wire::{Down, PlayerId, Reason, Seat, Terms, TicketChecker, Time, describe_venue, venue_tag};
 use quayside_world::{BodyId, Place};
 use rustc_hash::FxHashMap;
 
@@ -80,6 +81,7 @@ pub struct Gate {
     lines: FxHashMap<ConnectionId, Line>,
     players: Players,
     door: Door,
+    standbys: BTreeMap<PlayerId, (ConnectionId, Seat)>,
     outgoing: Outgoing,
 
     /// By shard.
@@ -127,6 +129,7 @@ impl Gate {
             lines: FxHashMap::default(),
             players: Players::default(),
             door: Door::new(tickets),
+            standbys: BTreeMap::new(),
             outgoing: Outgoing::default(),
             relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
             answers_due: BinaryHeap::new(),
@@ -147,6 +150,23 @@ impl Gate {
 
     pub fn poll_transmit(&mut self) -> Option<Transmit<'_>> {
         self.outgoing.poll()
+    }
+
+    /// All that was polled has been handed to the transport. If that took long, as when the process was not
+    /// run, it reaches players together with what follows, and counts against their traffic from now.
+    pub fn transmitted(&mut self, now: Time) {
+        if now > self.now + traffic::MAY_BUNCH_BY {
+            self.players.iter_mut().for_each(|player| player.traffic.postpone(self.now, now));
+        }
+    }
+
+    /// The same for bytes that a full path held up in the transport, and that have only now left.
+    pub fn left_late(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
+        let Some(line) = self.lines.get(&connection) else { return };
+        let each = bytes.div_ceil(line.bodies().count().max(1));
+        for body in line.bodies() {
+            self.players.get(body).expect("a seat's player is in").traffic.spend(now, each);
+        }
     }
 
     pub fn players(&self) -> usize {
@@ -194,6 +214,7 @@ impl Gate {
     fn sweep(&mut self, now: Time, out: &mut Out) {
         (self.next_sweep, self.sweeps) = (now + SWEEP_EVERY, self.sweeps + 1);
         self.sweep_seats();
+        self.forget_past_standbys();
         let verdicts = std::mem::take(&mut self.verdicts);
         out.note(Event::Served { players: self.players.count() as u32, verdicts });
         if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
@@ -207,6 +228,7 @@ impl Gate {
         if drain.nudges > NUDGES {
             self.close_players(Reason::Draining, DRAINING, |_| true);
         }
+        self.dismiss_standbys();
         for player in self.players.iter_mut() {
             player.send(now, Down::Move { address: "" }, &mut self.outgoing);
         }

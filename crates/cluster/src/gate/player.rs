@@ -28,6 +28,8 @@ pub struct Player {
     pub attempt: u32,
     /// Others sat on its connection when it came in.
     pub shares: bool,
+    /// It is moving to another gate, and gets its frames from there.
+    pub hushed: bool,
     /// The highest number that is known to have an answer.
     pub last_input: InputNumber,
     /// For how many seconds it has said nothing.
@@ -46,7 +48,7 @@ pub struct Player {
 }
 
 impl Player {
-    pub fn new(admitted: Admitted, outlet: Outlet, seat: Seat, attempt: u32) -> Player {
+    pub fn new(now: Time, admitted: Admitted, outlet: Outlet, seat: Seat, attempt: u32) -> Player {
         Player {
             id: admitted.player,
             body: admitted.body,
@@ -55,9 +57,10 @@ impl Player {
             seat,
             attempt,
             shares: false,
+            hushed: false,
             last_input: admitted.last_input,
             silent: 0,
-            traffic: Traffic::default(),
+            traffic: Traffic::new(now),
             messages: Allowance::default(),
             new_inputs: Allowance::default(),
             queries: Allowance::default(),

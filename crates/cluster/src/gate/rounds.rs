@@ -118,7 +118,7 @@ impl Gate {
         for slot in round.next_slot..end {
             self.players.warm_after(slot);
             let Some(player) = &mut self.players.slots()[slot] else { continue };
-            if !player.sight.is_in_turn(slot, rounds.count, stride) {
+            if player.hushed || !player.sight.is_in_turn(slot, rounds.count, stride) {
                 continue;
             }
             let (was_lost, next_final) = (player.sight.is_lost(), player.sight.next_final);

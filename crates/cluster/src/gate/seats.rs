@@ -28,6 +28,10 @@ pub struct Line {
 }
 
 impl Line {
+    pub fn bodies(&self) -> impl Iterator<Item = BodyId> {
+        self.seats.keys().filter_map(|&seat| self.body_at(seat))
+    }
+
     fn body_at(&self, seat: Seat) -> Option<BodyId> {
         if let State::In(body) = self.seats.get(&seat)?.state { Some(body) } else { None }
     }
@@ -47,6 +51,8 @@ pub struct Sitting {
 pub enum State {
     /// Its ticket or its join is being seen to.
     Waiting,
+    /// It has shown a ticket, and not yet said hello.
+    StandingBy,
     In(BodyId),
     Ended(Ending),
 }
@@ -128,6 +134,7 @@ impl Gate {
             }
             (Ok(Up::Ping { echo }), _) => self.pong(arrived, outlet, seat, own, echo),
             (Ok(Up::Bye { attempt }), _) => self.bye(connection, seat, attempt),
+            (Ok(Up::StandBy { ticket }), _) => self.stand_by(now, outlet, seat, ticket),
             (Ok(_), None) => self.repeat_ending(connection, seat),
             (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(own)) if body != own => {
                 if Some(body) != former {
@@ -135,6 +142,7 @@ impl Gate {
                 }
             }
             (Ok(Up::Inputs { inputs, .. }), Some(own)) => self.take_inputs(now, arrived, own, &inputs),
+            (Ok(Up::Hush { attempt }), Some(own)) => self.hush(own, attempt),
             (Ok(Up::Leave { .. }), Some(own)) => self.leave(own),
             (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
             (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
@@ -173,6 +181,12 @@ impl Gate {
     fn bye(&mut self, connection: ConnectionId, seat: Seat, attempt: u32) {
         if self.sitting(connection, seat).is_some_and(|sitting| sitting.attempt == attempt) {
             self.end_seat(connection, seat, Ending::Bye);
+        }
+    }
+
+    fn hush(&mut self, body: BodyId, attempt: u32) {
+        if let Some(player) = self.players.get(body).filter(|player| player.attempt == attempt) {
+            (player.hushed, player.sight.next_final) = (true, None);
         }
     }
 
@@ -245,7 +259,7 @@ impl Gate {
             line.seats.retain(|_, sitting| {
                 sitting.age = sitting.age.saturating_add(1);
                 match sitting.state {
-                    State::Waiting => sitting.age <= IDLE_SECONDS,
+                    State::Waiting | State::StandingBy => sitting.age <= IDLE_SECONDS,
                     State::In(_) => true,
                     State::Ended(_) => sitting.age <= ENDING_KEPT,
                 }

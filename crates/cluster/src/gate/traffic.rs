@@ -1,5 +1,7 @@
 //! The bytes that one player is sent: an even pace, under a ceiling that no second may pass.
 
+use std::time::Duration;
+
 use quayside_wire::Time;
 
 use super::allowance::Allowance;
@@ -11,6 +13,7 @@ const KEPT_FREE: usize = 300;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
+pub const MAY_BUNCH_BY: Duration = Duration::from_micros((SLOTS - 1) * SLOT_MICROS - 1_000_000);
 
 #[derive(Debug)]
 pub struct Traffic {
@@ -21,13 +24,14 @@ pub struct Traffic {
     sum: usize,
 }
 
-impl Default for Traffic {
-    fn default() -> Traffic {
-        Traffic { pace: Allowance::default(), slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 }
-    }
-}
-
 impl Traffic {
+    /// It starts with no burst in hand, as the player's last gate may just have spent one.
+    pub fn new(now: Time) -> Traffic {
+        let mut pace = Allowance::default();
+        pace.spend(now, pace.left(now));
+        Traffic { pace, slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 }
+    }
+
     /// How many bytes may be spent on what the player can do without.
     pub fn spare(&mut self, now: Time) -> usize {
         self.pace.left(now).min(self.headroom(now))
@@ -45,8 +49,21 @@ impl Traffic {
     }
 
     pub fn spend(&mut self, now: Time, bytes: usize) {
-        self.slide(now);
         self.pace.spend(now, bytes);
+        self.count(now, bytes);
+    }
+
+    /// What was spent at `spent` did not leave until `now`.
+    pub fn postpone(&mut self, spent: Time, now: Time) {
+        if self.latest_slot == spent.0 / SLOT_MICROS {
+            let bytes = usize::from(std::mem::take(&mut self.slots[(self.latest_slot % SLOTS) as usize]));
+            self.sum -= bytes;
+            self.count(now, bytes);
+        }
+    }
+
+    fn count(&mut self, now: Time, bytes: usize) {
+        self.slide(now);
         let slot = &mut self.slots[(self.latest_slot % SLOTS) as usize];
         let counted = bytes.min(usize::from(u16::MAX - *slot));
         *slot += counted as u16;
@@ -68,12 +85,15 @@ mod tests {
 
     #[test]
     fn whoever_keeps_within_the_room_never_sends_more_than_the_ceiling_in_any_second() {
-        let (mut traffic, mut sent) = (Traffic::default(), Vec::new());
+        let (mut traffic, mut sent) = (Traffic::new(Time(0)), Vec::new());
         for step in (0..3_000u64).filter(|step| step % 700 < 450) {
             let now = Time(step * 7_001);
             let bytes = traffic.room(now).min((step * 7_919 % 1_500) as usize);
             traffic.spend(now, bytes);
-            sent.push((now, bytes));
+            // Now and then the process stands still before the packet leaves.
+            let left = if step % 700 == 449 { Time(now.0 + 1_700_000) } else { now };
+            traffic.postpone(now, left);
+            sent.push((left, bytes));
         }
         let second_from = |&(from, _): &(Time, usize)| -> usize {
             sent.iter().filter(|(at, _)| (from.0..=from.0 + 1_000_000).contains(&at.0)).map(|it| it.1).sum()

@@ -147,6 +147,54 @@ fn a_draining_gate_asks_players_to_move_and_serves_them_until_they_do() {
     assert_eq!([2, 3].map(|player| closed_for(&rig, player, Seat(0))), [Some(Reason::Draining); 2]);
 }
 
+fn is_ready(rig: &mut Rig, connection: u32, player: u32) -> bool {
+    rig.packets.clear();
+    rig.say(connection, Seat(0), Up::StandBy { ticket: &ticket(player) });
+    rig.run(ms(10));
+    rig.heard(connection).any(|(_, message)| message == Down::Ready)
+}
+
+#[test]
+fn a_ticket_keeps_one_standby_which_gets_no_frames_until_it_says_hello() {
+    let mut rig = small_venue();
+    (8..=9).for_each(|connection| rig.gate.opened(rig.now, ConnectionId(connection), Carrier::Datagrams));
+    assert!(is_ready(&mut rig, 8, 1) && is_ready(&mut rig, 9, 1));
+    assert_eq!(rig.closes, [(ConnectionId(8), Reason::Replaced)]);
+    for _ in 0..3 {
+        rig.run(ms(20_000));
+        assert!(is_ready(&mut rig, 9, 1) && !gets_frames(&mut rig, 9, Seat(0)));
+    }
+    assert_eq!((rig.gate.players(), rig.gate.seats(ConnectionId(9))), (0, 1));
+    rig.hello(9, Seat(0), 2, 1);
+    assert!(gets_frames(&mut rig, 9, Seat(0)));
+}
+
+#[test]
+fn a_gate_that_is_cut_off_or_leaving_is_not_ready_and_a_forger_cannot_stand_by() {
+    let mut rig = small_venue();
+    (1..=2).for_each(|connection| rig.gate.opened(rig.now, ConnectionId(connection), Carrier::Datagrams));
+    rig.say(2, Seat(0), Up::StandBy { ticket: &(ticket(2) + "A") });
+    assert!(is_ready(&mut rig, 1, 1));
+    rig.lose = Box::new(|_, _| true);
+    rig.run(ms(800));
+    assert!(!is_ready(&mut rig, 1, 1));
+    rig.gate.drain();
+    rig.run(ms(10));
+    assert_eq!(rig.closes, [(ConnectionId(2), Reason::BadTicket), (ConnectionId(1), Reason::Draining)]);
+}
+
+#[test]
+fn a_hushed_player_gets_answers_and_no_frames() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    rig.say(1, Seat(0), Up::Hush { attempt: 1 });
+    rig.say(2, Seat(0), Up::Hush { attempt: 0 });
+    rig.say(1, Seat(0), input(1, 1, rig.tick()));
+    assert!(!gets_frames(&mut rig, 1, Seat(0)));
+    assert!(rig.heard(1).any(|(_, message)| matches!(message, Down::Answers(..))));
+    assert!(gets_frames(&mut rig, 2, Seat(0)));
+}
+
 #[test]
 fn a_changed_venue_is_announced_and_can_be_fetched_however_long_it_is() {
     let mut rig = small_venue();

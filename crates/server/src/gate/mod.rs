@@ -105,6 +105,9 @@ fn tell_players(shell: &Shell, hub: &mut Hub, gate: &mut Gate) {
         }
     }
     hub.flush();
+    let now = shell.now();
+    gate.transmitted(now);
+    hub.left_late().for_each(|(id, bytes)| gate.left_late(now, gate::ConnectionId(id.0), bytes));
 }
 
 fn carrier(transport: Transport) -> Carrier {

@@ -20,6 +20,8 @@ pub struct Connection {
     pub deaf: bool,
     /// Whether it is on the list of those to be flushed.
     pub listed: bool,
+    /// Whether the path had no room for all that it last had to send.
+    pub was_jammed: bool,
     quic: quinn_proto::Connection,
     http3: Http3,
     phase: Phase,
@@ -49,6 +51,7 @@ impl Connection {
             allowance: Allowance::new(now),
             deaf: false,
             listed: false,
+            was_jammed: false,
             all_room: quic.datagrams().send_buffer_space(),
             quic,
             http3,
@@ -145,6 +148,11 @@ impl Connection {
             self.pop_backlog();
         }
         transmit
+    }
+
+    /// Once it has sent all that it can.
+    pub fn note_jam(&mut self) {
+        self.was_jammed = self.queued_bytes() > 0;
     }
 
     /// Ends the connection on our own account, and says so to its owner too.

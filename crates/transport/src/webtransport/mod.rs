@@ -2,15 +2,15 @@
 
 mod connection;
 mod http3;
+mod lobby;
 #[cfg(test)]
 mod tests;
 mod tuning;
 mod udp;
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, mem};
 
 use mio::Registry;
@@ -21,6 +21,7 @@ use slotmap::{DefaultKey, SecondaryMap, SlotMap};
 
 use self::connection::Connection;
 use self::http3::Http3;
+use self::lobby::Lobby;
 use self::udp::{Packet, Udp};
 use crate::allowance::{Strangers, Turn};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
@@ -28,8 +29,7 @@ use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, T
 /// With more strangers than this, a newcomer must first show that its address is its own. That costs it
 /// a round trip, and keeps forged addresses from taking the places of real players.
 const ASK_PROOF_ABOVE: usize = 1_024;
-/// A handshake that has waited this long has been given up by whoever began it.
-const STALE_AFTER: Duration = Duration::from_secs(3);
+const IP_AND_UDP_BYTES: usize = 28;
 
 pub struct WebTransports {
     endpoint: Endpoint,
@@ -41,7 +41,8 @@ pub struct WebTransports {
     /// Apart from the connections, so that a sweep reads a few cache lines and not thousands.
     due: SecondaryMap<DefaultKey, Instant>,
     to_flush: Vec<DefaultKey>,
-    waiting: VecDeque<(Instant, Incoming)>,
+    pub left_late: Vec<(DefaultKey, usize)>,
+    waiting: Lobby<Incoming>,
     strangers: Strangers,
     packets: Vec<Packet>,
     buffer: Vec<u8>,
@@ -68,7 +69,8 @@ impl WebTransports {
             by_handle: Vec::new(),
             due: SecondaryMap::new(),
             to_flush: Vec::new(),
-            waiting: VecDeque::new(),
+            left_late: Vec::new(),
+            waiting: Lobby::new(),
             strangers: Strangers::default(),
             packets: Vec::new(),
             buffer: Vec::new(),
@@ -126,7 +128,7 @@ impl WebTransports {
     pub fn has_work(&self) -> bool {
         self.sockets.iter().flatten().any(|socket| socket.readable)
             || !self.to_flush.is_empty()
-            || !(self.waiting.is_empty() || self.strangers.is_full())
+            || (self.waiting.count() > 0 && !self.strangers.is_full())
     }
 
     pub fn on_readable(&mut self) {
@@ -143,7 +145,7 @@ impl WebTransports {
             packets.drain(..).for_each(|packet| self.on_packet(now, packet, listener));
         }
         self.packets = packets;
-        if !self.waiting.is_empty() {
+        if self.waiting.count() > 0 {
             self.shake_hands(turn);
         }
     }
@@ -163,6 +165,7 @@ impl WebTransports {
     pub fn flush(&mut self) {
         let now = Instant::now();
         let mut keys = mem::take(&mut self.to_flush);
+        self.left_late.clear();
         for key in keys.drain(..) {
             self.transmit(now, key);
             let connection = &mut self.connections[key];
@@ -184,8 +187,10 @@ impl WebTransports {
         connection.confer(&mut self.endpoint);
         self.buffer.clear();
         while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
+            self.left_late.extend(connection.was_jammed.then_some((key, transmit.size + IP_AND_UDP_BYTES)));
             send(&self.sockets, &transmit, &mut self.buffer);
         }
+        connection.note_jam();
         // Sending can end a connection too, and the endpoint must not route to one that is removed.
         connection.confer(&mut self.endpoint);
     }
@@ -213,12 +218,12 @@ impl WebTransports {
     }
 
     fn on_knock(&mut self, now: Instant, incoming: Incoming) {
-        let crowded = self.strangers.count() + self.waiting.len() > ASK_PROOF_ABOVE;
+        let crowded = self.strangers.count() + self.waiting.count() > ASK_PROOF_ABOVE;
         if crowded && !incoming.remote_address_validated() {
             let transmit = self.endpoint.retry(incoming, &mut self.buffer).expect("it has not been retried");
             send(&self.sockets, &transmit, &mut self.buffer);
         } else {
-            self.waiting.push_back((now, incoming));
+            self.waiting.enter(now, incoming);
         }
     }
 
@@ -226,12 +231,8 @@ impl WebTransports {
         let slice = turn.for_handshakes();
         while !self.strangers.is_full()
             && let Some(now) = slice.now()
-            && let Some((since, incoming)) = self.waiting.pop_front()
+            && let Some(incoming) = self.waiting.next(now, |stale| self.endpoint.ignore(stale))
         {
-            if now > since + STALE_AFTER {
-                self.endpoint.ignore(incoming);
-                continue;
-            }
             self.buffer.clear();
             match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
                 Ok((handle, quic)) => {

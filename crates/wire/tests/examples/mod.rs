@@ -41,6 +41,8 @@ pub fn up() -> Examples {
         one("ask for exact state", Up::AskExact { tick: TICK, body: BODY }),
         one("ask for the venue", Up::AskVenue { offset: 1024 }),
         one("bye", Up::Bye { attempt: 2 }),
+        one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
+        one("hush", Up::Hush { attempt: 2 }),
         ("two seats in one packet", shared),
     ]
 }
@@ -103,6 +105,7 @@ pub fn down() -> Examples {
             Down::VenuePart(VenuePart { tag: 1, total: 1027, offset: 1024, bytes: b"pit" }),
         ),
         one("move", Down::Move { address: "gate-2.example.com:4433" }),
+        one("ready", Down::Ready),
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
         ("an unknown kind is skipped", vec![200, 0, 0, 2, 0, 1, 2, 135, 0, 0, 4, 0, 7, 0, 0, 0]),
     ]

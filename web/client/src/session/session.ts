@@ -160,6 +160,8 @@ export class Session {
       }
       case "Move":
         return line.is === "seated" ? [{ kind: "move", address: message.address }] : [];
+      case "Ready":
+        return [];
       case "Close":
         return isOurs || message.attempt === 0 ? this.#onClose(isOurs, message) : [];
     }

@@ -51,7 +51,8 @@ export type Down =
   | { kind: "Left"; body: number }
   | ({ kind: "Exact"; tick: number; body: number } & Finding)
   | ({ kind: "VenuePart" } & VenuePart)
-  | { kind: "Move"; address: string };
+  | { kind: "Move"; address: string }
+  | { kind: "Ready" };
 
 /** Reads one packet, skipping kinds that it does not know. Throws `Malformed`. */
 export function decode(packet: Uint8Array): (Down & { seat: number })[] {
@@ -103,6 +104,8 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       return { kind: "VenuePart", tag: u32(), total: u32(), offset: u32(), bytes: from.take(from.left) };
     case 138:
       return { kind: "Move", address: from.text() };
+    case 139:
+      return { kind: "Ready" };
   }
 }
 

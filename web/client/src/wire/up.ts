@@ -19,9 +19,10 @@ export type Up =
   | { kind: "Leave"; body: number }
   | { kind: "AskExact"; tick: number; body: number }
   | { kind: "AskVenue"; offset: number }
-  | { kind: "Bye"; attempt: number };
+  | { kind: "Bye" | "Hush"; attempt: number }
+  | { kind: "StandBy"; ticket: string };
 
-const KINDS = { Hello: 1, Ping: 2, Inputs: 3, Leave: 4, AskExact: 5, AskVenue: 6, Bye: 7 };
+const KINDS = { Hello: 1, Ping: 2, Inputs: 3, Leave: 4, AskExact: 5, AskVenue: 6, Bye: 7, StandBy: 8, Hush: 9 };
 
 /** Writes one packet. A player who is alone on a connection has seat 0. */
 export function encode(messages: (Up & { seat?: number })[]): Uint8Array<ArrayBuffer> {
@@ -49,7 +50,10 @@ function contents(message: Up): number[] {
     case "AskVenue":
       return unsigned(4, message.offset);
     case "Bye":
+    case "Hush":
       return unsigned(4, message.attempt);
+    case "StandBy":
+      return [...new TextEncoder().encode(message.ticket)];
   }
 }
 

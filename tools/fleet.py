@@ -21,6 +21,7 @@ import shutil
 import signal
 import subprocess
 import tarfile
+import threading
 import time
 import tomllib
 import urllib.request
@@ -29,6 +30,7 @@ from pathlib import Path
 RECORD_PORT = 7399
 # After the script: for the last answers, and for the archive to write the last ticks.
 AFTERMATH_S = 12
+NETWORK = ("bytes", "packets", "messages")
 
 
 def arrange(args):
@@ -74,9 +76,28 @@ def usage(pid):
 
 
 def traffic():
-    """Bytes and packets that this machine has sent to others, by interface."""
+    """Bytes and packets that this machine has sent to others. By its busiest interface, as a tunnel shows them twice."""
     rows = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-    return {row[0]: (int(row[9]), int(row[10])) for row in rows if row[0] != "lo"}
+    return max(((int(row[9]), int(row[10])) for row in rows if row[0] != "lo"), default=(0, 0))
+
+
+def counter(show, post, name):
+    """One of a part's metrics, or 0 if the part does not answer."""
+    token = (show / "keys" / "operator.token").read_text().strip()
+    request = urllib.request.Request(f"http://{post['monitor']}/metrics", headers={"Authorization": f"Bearer {token}"})
+    try:
+        with urllib.request.urlopen(request, timeout=1) as metrics:
+            return int(re.search(rf"^quayside_{name}_total (\d+)", metrics.read().decode(), re.M)[1])
+    except OSError:
+        return 0
+
+
+def await_handoff(show, parts):
+    """Returns within a few milliseconds of a director proposing a plan. The report says whom it involved."""
+    directors = [post for name, post in parts.items() if name.startswith("director-")]
+    plans = (sum(counter(show, post, "plans") for post in directors) for _ in itertools.count())
+    before = next(plans)
+    next(now for now in plans if now > before)
 
 
 def play(args):
@@ -91,26 +112,44 @@ def play(args):
         return subprocess.Popen(command, stdout=log, stderr=log)
 
     mine = [name for name, post in parts.items() if post["machine"] == args.machine]
-    running = {name: launch(name, "run", name, "--data", args.data, "--record", args.out / "events") for name in mine}
+
+    def launch_parts():
+        return {name: launch(name, "run", name, "--data", args.data, "--record", args.out / "events") for name in mine}
+
+    running, strikes = launch_parts(), []
     gates = [name for name in parts if name.startswith("gate-")]
     bots = {}
     for part in args.bots if args.bots is not None else [gates.index(name) for name in mine if name in gates]:
         words = ["bots", args.show / "scenario.toml", "--out", args.out / "bots", "--start", args.start]
-        words += ["--seed", args.seed, "--part", part, "--of", len(gates)]
+        words += ["--seed", args.seed, "--part", part, "--of", len(gates), "--players-per-connection", 1 if gates[part] in mine else args.share]
         bots[f"bots-{part}"] = launch(f"bots-{part}", *words)
+
+    def crash(at, lasts):
+        sleep_until(start + at)
+        await_handoff(args.show, parts)
+        struck = time.time()
+        for child in running.values():
+            child.kill()
+        sleep_until(struck + lasts)
+        strikes.append({"harm": "Kill", "machine": args.machine, "struck": struck, "undone": time.time(), "aimed": True})
+        running.update(launch_parts())
+
+    if args.crash_in_handoff:
+        threading.Thread(target=crash, args=args.crash_in_handoff, daemon=True).start()
 
     def sample(at):
         sleep_until(start + at)
-        return time.time(), {name: usage(child.pid) for name, child in (running | bots).items()}, traffic()
+        used = {name: usage(child.pid) for name, child in (running | bots).items()}
+        return time.time(), used, [*traffic(), sum(counter(args.show, parts[name], "messages_sent") for name in mine)]
 
     (began, before, sent_before), (ended, after, sent) = sample(scenario["warmup_s"]), sample(scenario["duration_s"])
     span = max(ended - began, 1e-3)
     costs = {
-        name: {"cores": (after[name][0] - before[name][0]) / span, "peak_resident_bytes": after[name][1]}
+        name: {"cores": max(0, after[name][0] - before[name][0]) / span, "peak_resident_bytes": after[name][1]}
         for name in after
         if before[name] and after[name]
     }
-    rates = {link: [(now - then) / span for now, then in zip(sent[link], sent_before[link])] for link in sent}
+    rates = {what: max(0, now - then) / span for what, now, then in zip(NETWORK, sent, sent_before)}
     mishaps = [f"{name} ended with {child.returncode}" for name, child in bots.items() if child.wait() != 0]
     sleep_until(start + scenario["duration_s"] + AFTERMATH_S)
     deaths = [
@@ -124,7 +163,7 @@ def play(args):
     for child in running.values():
         child.wait()
 
-    summary = {"costs": costs, "sent_a_second": rates, "deaths": deaths, "mishaps": mishaps}
+    summary = {"costs": costs, "sent_a_second": rates, "deaths": deaths, "mishaps": mishaps, "strikes": strikes}
     offer(args, summary)
 
 
@@ -140,6 +179,15 @@ def offer(args, summary):
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=offered)
     with http.server.HTTPServer(("", RECORD_PORT), handler) as server:
         server.handle_request()
+
+
+def as_strike(blow, start, parts):
+    """A fault that hit a whole machine, as a manifest has it."""
+    due = {"secs": int(blow["struck"] - start / 1e6), "nanos": 0}
+    harm = {"Cut": {"one_way": False}} if blow["harm"] == "Cut" else blow["harm"]
+    fault = {"at": due, "harm": harm, "target": "Machine", "count": 1, "pick": "BySeed", "in_handoff": "aimed" in blow}
+    victims = [name for name, post in parts.items() if post["machine"] == blow["machine"]]
+    return {"fault": fault, "due": due, "victims": victims} | {key: int(blow[key] * 1e6) for key in ("struck", "undone")}
 
 
 def gather(args):
@@ -163,17 +211,20 @@ def gather(args):
     costs = {name: cost for machine in machines for name, cost in machine["costs"].items()}
     parts = {name: cost for name, cost in costs.items() if name in config["parts"]}
     server_cores = sum(cost["cores"] for cost in parts.values())
+    blows = json.loads(args.strikes.read_text()) if args.strikes else []
+    blows = sorted(blows + [blow for machine in machines for blow in machine["strikes"]], key=lambda it: it["struck"])
     manifest = {
         "seed": args.seed,
         "players_per_connection": 1,
         "start": args.start,
         "end": args.start + int((scenario["duration_s"] + 1) * 1e6),
-        "strikes": json.loads(args.strikes.read_text()) if args.strikes else [],
+        "strikes": [as_strike(blow, args.start, config["parts"]) for blow in blows],
         "deaths": [death for machine in machines for death in machine["deaths"]],
         "mishaps": missing + [mishap for machine in machines for mishap in machine["mishaps"]],
         "server_cores": server_cores,
         "bot_cores": sum(cost["cores"] for cost in costs.values()) - server_cores,
         "parts": parts,
+        "network": {what: sum(machine["sent_a_second"][what] for machine in machines) for what in NETWORK},
     }
     (args.out / "manifest.json").write_text(json.dumps(manifest, indent=1))
     for name in ("cluster.toml", "scenario.toml"):
@@ -204,8 +255,10 @@ def main():
     options.add_argument("--machine", type=int, required=True, help="its place among the hosts, from 0")
     options.add_argument("--data", type=Path, required=True, help="the folder for the parts' disks")
     options.add_argument("--bots", type=int, nargs="*", help="the gates whose bots run here [default: its own]")
+    options.add_argument("--share", type=int, default=1, metavar="K", help="for bots whose gate is on another machine")
+    options.add_argument("--crash-in-handoff", type=float, nargs=2, metavar=("AT_S", "FOR_S"), help="kills its parts")
     options = command(gather)
-    options.add_argument("--strikes", type=Path, help="the faults that you caused, as in a manifest.json")
+    options.add_argument("--strikes", type=Path, help='your faults: [{"harm", "machine", "struck", "undone"}]')
     options.add_argument("--patience", type=int, default=90, help="seconds to wait for a machine's record")
     args = parser.parse_args()
     args.action(args)

@@ -57,6 +57,8 @@ pub enum Event {
     HandedOff { tick: Tick, bodies: u32 },
     /// A log replica has shown that it lacks nothing that it ever acknowledged. It says so once in each life.
     Trusted,
+    /// A gate that is hard pressed has asked some of its players to move to one that has room.
+    SentOn { players: u32 },
 }
 
 /// Answers to inputs and to joins, by kind.

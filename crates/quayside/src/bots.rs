@@ -1,4 +1,3 @@
-use std::net::ToSocketAddrs;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -110,8 +109,6 @@ impl Options {
 }
 
 fn route(address: &str) -> anyhow::Result<Route> {
-    let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
-    Ok(found
-        .ok_or_else(|| misuse!("cannot find the gate {address}; check its name in the configuration"))?
-        .into())
+    Route::resolve(address)
+        .with_context(|| misuse!("cannot find the gate {address}; check its name in the configuration"))
 }

@@ -37,6 +37,19 @@ pub struct Manifest {
     pub bot_cores: Option<f64>,
     #[serde(with = "by_name")]
     pub parts: BTreeMap<Address, Cost>,
+    /// Only where the machines are real ones.
+    #[serde(default)]
+    pub network: Option<Network>,
+}
+
+/// What is sent in a second, over the same time as the cores.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Network {
+    /// From any part to any other, a few of which are on its own machine.
+    pub messages: f64,
+    /// From one machine to another, like the bytes.
+    pub packets: f64,
+    pub bytes: f64,
 }
 
 /// One occurrence of a scenario's fault.

@@ -58,6 +58,7 @@ pub struct Shell {
     mesh: Mesh,
     clock: Clock,
     started: Instant,
+    rested: Duration,
     recorder: Option<Recorder>,
     monitor: Monitor,
     calls: Receiver<Call>,
@@ -106,6 +107,7 @@ impl Shell {
             mesh: Mesh::open(&launch.config, launch.me, poll.registry())?,
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
             started: Instant::now(),
+            rested: Duration::ZERO,
             recorder: recorder.transpose()?,
             monitor,
             calls,
@@ -142,6 +144,11 @@ impl Shell {
     /// Sleeps until something arrives, or `until`. It may return sooner.
     pub fn wait(&mut self, until: Time) -> io::Result<()> {
         self.wait_for(until.since(self.now()))
+    }
+
+    /// How long it has slept in all, not counting sleep beyond what it asked for.
+    pub fn rested(&self) -> Duration {
+        self.rested
     }
 
     /// Which of the part's own sockets the last wait found ready.
@@ -197,6 +204,7 @@ impl Shell {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.events.clear(),
             result => result?,
         }
+        self.rested += until.min(Instant::now()).saturating_duration_since(now);
         if until.max(now).elapsed() > LONG_ABSENCE {
             tracing::warn!(ms = now.elapsed().as_millis() as u64, "this process was not run for a while");
             self.mesh.hang_up();

@@ -51,6 +51,14 @@ impl From<SocketAddr> for Route {
     }
 }
 
+/// As [`Route::resolve`] takes it.
+impl std::fmt::Display for Route {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (name, port) = (&self.name, self.address.port());
+        if name.contains(':') { write!(f, "[{name}]:{port}") } else { write!(f, "{name}:{port}") }
+    }
+}
+
 impl Route {
     /// Looks up `host:port`, which may block.
     pub fn resolve(gate: &str) -> io::Result<Route> {

@@ -8,10 +8,11 @@ mod health;
 mod keeper;
 mod overload;
 mod placing;
+mod relief;
 mod succession;
 mod tally;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayside_wire::Time;
@@ -21,9 +22,10 @@ use self::health::Health;
 use self::keeper::Keeper;
 use self::overload::Overload;
 use self::placing::Placing;
+use self::relief::Gates;
 use self::succession::Succession;
 use self::tally::{Alarm, Tally};
-use crate::address::{DirectorId, GateId, Group, NodeId};
+use crate::address::{DirectorId, Group, NodeId};
 use crate::control::{CastId, Notice, Plan, Proposal};
 use crate::follower::Follower;
 use crate::message::{Beat, Chase, Report};
@@ -52,8 +54,7 @@ pub struct Director {
     /// From the first notice on.
     tally: Option<Tally>,
     alarmed: bool,
-    /// When each was last heard.
-    gates: BTreeMap<GateId, Time>,
+    gates: Gates,
     /// The latest cast, and everyone in it.
     cast: (CastId, BTreeSet<NodeId>),
     health: Health,
@@ -82,7 +83,7 @@ impl Director {
             control: Follower::new(layout, me.index()),
             tally: None,
             alarmed: false,
-            gates: BTreeMap::new(),
+            gates: Gates::default(),
             cast: Default::default(),
             health: Health::default(),
             overload: Overload::default(),
@@ -159,7 +160,7 @@ impl Director {
                 Ok(None) => return,
                 Err(alarm) => return self.raise(alarm, out),
             };
-            let gates = self.gates.keys().copied().map(Address::Gate);
+            let gates = self.gates.ids().map(Address::Gate);
             for to in gates.chain(self.cast.1.iter().copied().map(Address::Sim)) {
                 out.send(to, announcement.clone());
             }
@@ -222,7 +223,7 @@ impl Director {
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
         // One that does not hear the log cannot lead, and must not keep the others from taking over.
         others.filter(|_| since.is_some()).for_each(|other| out.send(other, beat));
-        self.gates.retain(|_, heard| now.since(*heard) < SUBSCRIPTION_LASTS);
+        self.gates.forget_unheard_since(now - SUBSCRIPTION_LASTS);
 
         let overloaded = self.overload.judge(now);
         if notice.overloaded {
@@ -257,7 +258,12 @@ impl Part for Director {
             (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
             (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {
-                self.gates.insert(gate, now);
+                self.gates.hear(now, gate, subscribe.load);
+                if self.leads
+                    && let Some(relief) = self.gates.relieve(now, gate)
+                {
+                    out.send(from, relief);
+                }
                 let recent = last_final.next() - RECAP_TICKS as u64;
                 self.recap(from, subscribe.next.unwrap_or(last_final).max(recent), out);
             }

@@ -17,6 +17,7 @@ mod picture;
 mod player;
 mod provisional;
 mod relay;
+mod relief;
 mod rounds;
 mod seats;
 mod sight;
@@ -45,6 +46,7 @@ use self::lookout::Lookout;
 use self::player::{Player, Players};
 use self::provisional::Provisional;
 use self::relay::Relay;
+use self::relief::Burden;
 use self::rounds::Rounds;
 use self::seats::Line;
 use crate::address::{GateId, Group};
@@ -102,6 +104,7 @@ pub struct Gate {
     sweeps: u64,
     /// Since the last sweep.
     verdicts: Verdicts,
+    burden: Burden,
     drain: Option<Drain>,
 }
 
@@ -144,6 +147,7 @@ impl Gate {
             next_sweep: Time::default(),
             sweeps: 0,
             verdicts: Verdicts::default(),
+            burden: Burden::default(),
             drain: None,
         }
     }
@@ -266,6 +270,7 @@ impl Part for Gate {
                 }
                 (Lane::Provisional, None) => {}
             },
+            (Address::Director(_), Message::Relief(relief)) => out.note(self.send_players_on(now, &relief)),
             (_, Message::Census(census)) => self.coarse.hear(census),
             (_, Message::ExactReply(reply)) => self.hear_exact(reply),
             _ => {}
@@ -282,8 +287,8 @@ impl Part for Gate {
         self.follower.wake(now, out);
         if now >= self.next_subscribe() {
             self.subscribed = now;
-            let next = self.finals.awaited();
-            self.layout.directors().for_each(|director| out.send(director, Subscribe { next }));
+            let subscribe = Subscribe { next: self.finals.awaited(), load: self.load() };
+            self.layout.directors().for_each(|director| out.send(director, subscribe.clone()));
         }
         if now >= self.next_sweep {
             self.sweep(now, out);

@@ -11,8 +11,10 @@ use crate::address::{Group, ReplicaId, ShardId};
 use crate::message::{Submit, Submitted};
 use crate::{Address, Layout};
 
-/// A batch waits this long after the last one.
-const BATCH_EVERY: Duration = Duration::from_millis(2);
+/// A batch waits this long after the last one. A leader hears from every gate, and pays for each packet.
+const BATCH_EVERY: Duration = Duration::from_millis(5);
+/// But nothing waits from this long before its window closes.
+const LAST_CALL: Duration = Duration::from_millis(2);
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
@@ -77,7 +79,7 @@ impl Relay {
     /// An input whose window is about to close does not wait for others to make up a batch.
     pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
         if submitted.objection.is_none() {
-            self.next_batch = self.next_batch.min(window_closes - BATCH_EVERY);
+            self.next_batch = self.next_batch.min(window_closes - LAST_CALL);
         }
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);

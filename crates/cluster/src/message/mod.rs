@@ -56,6 +56,7 @@ messages! {
 
     // With the directors.
     Subscribe,
+    Relief,
     Announcement,
     Survey,
     Report,
@@ -92,4 +93,18 @@ messages! {
 pub struct Subscribe {
     /// The first tick that the gate has not heard of. If it is recent and overdue it is sent again.
     pub next: Option<quayside_world::Tick>,
+    pub load: Load,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub busy_percent: u8,
+    /// Where other gates' players can come to, unless the gate takes none.
+    pub address: Option<String>,
+}
+
+/// The leading director to a gate that is hard pressed: send some of your players there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relief {
+    pub address: String,
 }

@@ -1,5 +1,7 @@
-use quayside_cluster::Part;
+use quayside_cluster::address::DirectorId;
 use quayside_cluster::gate::{Carrier, ConnectionId};
+use quayside_cluster::message::Relief;
+use quayside_cluster::{Address, Part};
 use quayside_wire::{Down, Reason, Seat, Turnaway, Up, VERSION, read_venue, venue_tag};
 use quayside_world::{Block, BodyId, Bounds, InputNumber};
 
@@ -193,6 +195,23 @@ fn a_hushed_player_gets_answers_and_no_frames() {
     assert!(!gets_frames(&mut rig, 1, Seat(0)));
     assert!(rig.heard(1).any(|(_, message)| matches!(message, Down::Answers(..))));
     assert!(gets_frames(&mut rig, 2, Seat(0)));
+}
+
+#[test]
+fn a_relieved_gate_asks_each_player_in_turn_to_move_and_keeps_those_who_will_not() {
+    let mut rig = small_venue();
+    rig.admit([1, 2, 3]);
+    let asked = |rig: &Rig, player| {
+        rig.heard(player).filter(|(_, message)| *message == Down::Move { address: "there:1" }).count()
+    };
+    for referrals in 1..=3 {
+        rig.tell(Address::Director(DirectorId(0)), Relief { address: "there:1".into() }.into());
+        rig.run(ms(5));
+        let times = [1, 2, 3].map(|player| asked(&rig, player));
+        assert_eq!((times.iter().sum(), times.iter().max()), (referrals, Some(&1)));
+    }
+    rig.run(ms(5000));
+    assert!([1, 2, 3].into_iter().all(|player| gets_frames(&mut rig, player, Seat(0))));
 }
 
 #[test]

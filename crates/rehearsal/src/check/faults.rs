@@ -120,7 +120,8 @@ impl<'a> Troubles<'a> {
             });
             let undone_s = strike.undone.map(|at| self.evidence.seconds(at));
             let victims = strike.victims.iter().map(Address::to_string).collect();
-            Fault { at_s, harm, target, recovery_ms, undone_s, victims, majority_lost: outage.is_some() }
+            let (majority_lost, after_plan_ms) = (outage.is_some(), after_plan_ms(self.evidence, strike));
+            Fault { at_s, harm, target, recovery_ms, undone_s, victims, majority_lost, after_plan_ms }
         };
         self.evidence.manifest.strikes.iter().map(&mut describe).collect()
     }
@@ -193,6 +194,16 @@ impl<'a> Troubles<'a> {
 pub fn struck(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
     let strikes = evidence.manifest.strikes.iter();
     strikes.filter_map(|strike| Some((strike, strike.struck?..strike.undone.unwrap_or(Time::NEVER))))
+}
+
+fn after_plan_ms(evidence: &Evidence, strike: &Strike) -> Option<f64> {
+    let struck = strike.struck.filter(|_| strike.fault.in_handoff)?;
+    let involves_a_victim = |event: &Event| {
+        let Event::Proposed { involves } = event else { return false };
+        involves.iter().any(|&node| strike.victims.contains(&Address::Sim(node)))
+    };
+    let plans = evidence.events.values().flatten().filter(|recorded| involves_a_victim(&recorded.event));
+    plans.map(|recorded| recorded.at).filter(|&at| at <= struck).max().map(|at| millis(at, struck))
 }
 
 /// When gates said that they could not keep up. One that a fault strikes may never say that it is over.

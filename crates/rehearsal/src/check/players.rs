@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use quayside_cluster::Event;
 use quayside_wire::{Time, Turnaway};
 
 use super::faults::{Troubles, struck};
@@ -20,7 +21,12 @@ pub fn players(evidence: &Evidence) -> Players {
         joined: BTreeSet::from_iter(record.lives.iter().map(|life| life.player)).len(),
         refused: BTreeSet::from_iter(record.refused_joins.iter().map(|join| join.player)).len(),
         connections: record.connections,
+        sent_on: evidence.events.values().flatten().map(|recorded| sent_on(&recorded.event)).sum(),
     }
+}
+
+fn sent_on(event: &Event) -> u64 {
+    if let Event::SentOn { players } = *event { players.into() } else { 0 }
 }
 
 /// Over the whole run.

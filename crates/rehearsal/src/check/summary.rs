@@ -13,7 +13,7 @@ use super::finality::{self, Passage};
 use super::walk::{self, Walk};
 use super::{Evidence, RECOVERY, doors, guards, millis, overlap, players, rollback, share};
 use crate::record::Exact;
-use crate::report::{Cluster, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
+use crate::report::{Cluster, Costs, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
 /// A process that is killed takes its last events with it.
@@ -178,7 +178,28 @@ fn cluster(evidence: &Evidence, walk: &Walk) -> Cluster {
         machines: BTreeSet::from_iter(evidence.parts.values()).len(),
         server_cores: evidence.manifest.server_cores,
         bot_cores: evidence.manifest.bot_cores,
+        costs: costs(evidence),
+        network_per_s: evidence.manifest.network,
     }
+}
+
+fn costs(evidence: &Evidence) -> BTreeMap<&'static str, Costs> {
+    let mut kinds = BTreeMap::<_, Costs>::new();
+    for (part, cost) in &evidence.manifest.parts {
+        let kind = match part {
+            Address::Log(..) => "log",
+            Address::Sim(_) => "sim",
+            Address::Gate(_) => "gate",
+            Address::Director(_) => "director",
+            Address::Archive(_) => "archive",
+        };
+        let sum = kinds.entry(kind).or_default();
+        sum.processes += 1;
+        sum.cores += cost.cores;
+        sum.most_cores = sum.most_cores.max(cost.cores);
+        sum.most_resident_bytes = sum.most_resident_bytes.max(cost.peak_resident_bytes);
+    }
+    kinds
 }
 
 fn run(evidence: &Evidence) -> Run {

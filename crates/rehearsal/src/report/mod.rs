@@ -14,6 +14,7 @@ use std::{fmt, fs};
 use quayside_world::{Tick, Venue};
 use serde::Serialize;
 
+use crate::manifest::Network;
 use crate::replay::Outcome;
 pub use spread::Spread;
 pub use violations::Violations;
@@ -87,6 +88,8 @@ pub struct Players {
     /// Turned away at least once. They may have joined later.
     pub refused: usize,
     pub connections: u32,
+    /// How often a gate that was hard pressed asked a player to move to another.
+    pub sent_on: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -109,7 +112,7 @@ pub struct Wave {
     pub playing_again_ms: Spread,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Cluster {
     pub sim_nodes: usize,
     /// The most at one time.
@@ -117,6 +120,17 @@ pub struct Cluster {
     pub machines: usize,
     pub server_cores: Option<f64>,
     pub bot_cores: Option<f64>,
+    /// By kind of part.
+    pub costs: BTreeMap<&'static str, Costs>,
+    pub network_per_s: Option<Network>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Costs {
+    pub processes: usize,
+    pub cores: f64,
+    pub most_cores: f64,
+    pub most_resident_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -189,6 +203,8 @@ pub struct Fault {
     pub victims: Vec<String>,
     /// If so, the recovery is counted from its return.
     pub majority_lost: bool,
+    /// For one that was aimed at a handoff: how long before it struck a plan for one of its victims was proposed.
+    pub after_plan_ms: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

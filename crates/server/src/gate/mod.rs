@@ -1,6 +1,7 @@
 //! A gate's process: the players' connections and the inner mesh, on one thread.
 
 pub(crate) mod certificate;
+mod toil;
 mod vigil;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use quayside_transport::{
 };
 
 pub use self::certificate::trust;
+use self::toil::Toil;
 use self::vigil::Vigil;
 use crate::mesh::bind_address;
 use crate::{Launch, Shell, keys, misuse};
@@ -23,8 +25,10 @@ const _: () = assert!(quayside_wire::MAX_BATCH <= MAX_WEBSOCKET_BYTES);
 
 pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     let config = &shell.launch.config;
-    let mut gate = Gate::new(config.layout, id, keys::ticket_checker(config)?);
-    let mut hub = listen(&shell.launch)?;
+    let public = config.post(shell.launch.me)?.public.clone().expect("a gate has a public address");
+    let mut hub = listen(&shell.launch, &public)?;
+    let mut gate = Gate::new(config.layout, id, keys::ticket_checker(config)?).reached_at(public);
+    let mut toil = Toil::new(shell.rested());
     let mut vigil = Vigil::new(shell.registry(), &hub)?;
     let mut out = Outbox::default();
     let mut draining = false;
@@ -40,6 +44,9 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
         if shell.is_draining() && !std::mem::replace(&mut draining, true) {
             gate.drain();
         }
+        if let Some(percent) = toil.measure(shell.rested()) {
+            gate.note_busy(percent);
+        }
         gate.wake(shell.now(), &mut out);
         // The log first: a tick's seal will not wait for these inputs, and a frame can.
         shell.dispatch(&mut out);
@@ -52,10 +59,9 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     }
 }
 
-fn listen(launch: &Launch) -> anyhow::Result<Hub> {
+fn listen(launch: &Launch, public: &str) -> anyhow::Result<Hub> {
     let Launch { config, me, .. } = launch;
     let identity = certificate::identity(config)?;
-    let public = config.post(*me)?.public.as_deref().expect("a gate has a public address");
     let hash = identity.hash().to_string();
     let pages: Pages = Box::new(move |path| {
         (path == "/certificate")

@@ -29,6 +29,7 @@ pub struct Metrics {
     handoffs: Counter,
     answers: Family<[(&'static str, &'static str); 1], Counter>,
     joins_refused: Counter,
+    sent_on: Counter,
 }
 
 impl Default for Metrics {
@@ -44,6 +45,7 @@ impl Default for Metrics {
             handoffs: Counter::default(),
             answers: Family::default(),
             joins_refused: Counter::default(),
+            sent_on: Counter::default(),
         }
     }
 }
@@ -59,6 +61,7 @@ impl Metrics {
             Event::Proposed { .. } => _ = self.plans.inc(),
             Event::Restored { .. } => _ = self.restores.inc(),
             Event::HandedOff { bodies, .. } => _ = self.handoffs.inc_by((*bodies).into()),
+            Event::SentOn { players } => _ = self.sent_on.inc_by((*players).into()),
             Event::Served { verdicts: told, .. } => {
                 for (answer, count) in
                     [("accepted", told.accepted), ("late", told.late), ("unfit", told.unfit)]
@@ -86,6 +89,7 @@ impl Metrics {
                 &self.handoffs,
             ),
             ("joins_refused", "Joins that this gate refused", &self.joins_refused),
+            ("sent_on", "Players whom this gate asked to move to one with more room", &self.sent_on),
         ];
         counters.into_iter().for_each(|(name, help, counter)| registry.register(name, help, counter.clone()));
         registry.register("inputs", "Answers to inputs that this gate gave", self.answers.clone());

@@ -158,7 +158,7 @@ impl Player {
             Event::Joined(_) | Event::Resumed => self.settle_in(now, backstage),
             Event::Move { address } if self.old_hookup.is_none() => {
                 let gates = &backstage.performance.gates;
-                let named = gates.iter().position(|gate| gate.address.to_string() == address);
+                let named = gates.iter().position(|gate| gate.to_string() == address);
                 let gate = named.unwrap_or_else(|| self.other_gate(gates.len()));
                 self.old_hookup = self.hookup;
                 self.attendance.old_bye = self.hookup.map(|hookup| self.bye(hookup)).unwrap_or_default();

@@ -121,6 +121,11 @@ impl RunFolder {
         self.0.join("bots")
     }
 
+    /// What the parts are told to suffer, and copies of their disks.
+    pub fn sabotage(&self) -> PathBuf {
+        self.0.join("sabotage")
+    }
+
     /// A copy of the file that was played.
     pub fn scenario_file(&self) -> PathBuf {
         self.0.join("scenario.toml")

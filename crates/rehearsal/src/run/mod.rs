@@ -1,5 +1,6 @@
 //! Playing a scenario against a cluster of real processes on this computer, and keeping the record.
 
+mod clearing;
 mod meter;
 mod stage;
 mod troupe;
@@ -10,13 +11,13 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use quayside_cluster::finality::CHECKPOINT_EVERY;
 use quayside_server::archive::History;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::Interrupt;
 use quayside_server::recorder::wall_time;
-use quayside_server::{Config, keys, misuse};
+use quayside_server::{Config, keys};
 use quayside_wire::Time;
 use quayside_world::TICKS_PER_SECOND;
 
@@ -75,37 +76,13 @@ impl Rehearsal {
     }
 
     fn prepare(&self, script: &[u8]) -> anyhow::Result<Config> {
-        self.folder.clear()?;
-        fs::write(self.folder.scenario_file(), script)?;
+        clearing::make_ready(&self.folder, script)?;
         let mut config = Config::new(self.folder.home().config(), self.size.layout());
         (config.venue, config.capacity) = (self.scenario.venue.clone(), self.scenario.capacity);
         config.place(self.size, Ports::local())?;
         config.save()?;
         keys::make_missing(&config)?;
         Ok(config)
-    }
-}
-
-impl RunFolder {
-    /// Removes what an earlier rehearsal left, and nothing else.
-    fn clear(&self) -> anyhow::Result<()> {
-        let home = self.home();
-        if home.config().exists() && !self.scenario_file().exists() {
-            bail!(misuse!("{} holds a world that is no rehearsal's; give --out another", self.0.display()));
-        }
-        if home.config().exists() {
-            let others = ["keys", "history", "sabotage"].map(|name| self.0.join(name));
-            for folder in [home.disks(), home.logs(), self.events(), self.bots()].iter().chain(&others) {
-                if folder.exists() {
-                    fs::remove_dir_all(folder)
-                        .with_context(|| format!("cannot clear {}", folder.display()))?;
-                }
-            }
-            for file in ["manifest.json", "report.json", "report.html"] {
-                let _ = fs::remove_file(self.0.join(file));
-            }
-        }
-        Ok(fs::create_dir_all(home.logs())?)
     }
 }
 

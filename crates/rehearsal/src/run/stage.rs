@@ -24,7 +24,7 @@ pub struct Stage {
 impl Stage {
     /// Starts nothing.
     pub fn new(program: &Path, config: Config, folder: &RunFolder) -> anyhow::Result<Stage> {
-        let backstage = folder.0.join("sabotage");
+        let backstage = folder.sabotage();
         std::fs::create_dir_all(&backstage)?;
         let watch = Watch::new(&config, &folder.events());
         let launcher = Launcher::new(program, config, folder.home())

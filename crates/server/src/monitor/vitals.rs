@@ -1,0 +1,156 @@
+//! A part's status, as it is worked out from its events.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use quayside_cluster::Event;
+use quayside_cluster::control::LotId;
+use quayside_wire::Time;
+use quayside_world::Tick;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use super::glimpses::Glimpses;
+
+/// An idle part's loop turns once a second.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// How far back "lately" goes.
+const LATELY: Duration = Duration::from_secs(5);
+const OWNING_LASTS: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Its loop turns.
+    pub healthy: bool,
+    /// It is healthy, has the venue's time, has not been asked to leave, and is not `unproven`.
+    pub ready: bool,
+    /// For a log replica: it has not yet shown, since it started, that its disk lacks nothing. Until it has, no
+    /// other disk of its group may be replaced.
+    pub unproven: bool,
+    /// It has been asked to hand its work over.
+    pub draining: bool,
+    /// It leads its Raft group, or places the islands.
+    pub leads: bool,
+    /// The last that it sealed, stepped, announced or heard to be final, whichever is its job.
+    pub tick: Option<Tick>,
+    /// For a director or a gate: the worst finality lag of the last few seconds, counting the tick that it
+    /// is still waiting for.
+    pub worst_lag_ms: Option<f64>,
+    /// For a sim node: the bodies that it owns.
+    pub bodies: u32,
+    /// For a gate: the players that it serves.
+    pub players: u32,
+    /// For a gate: it cannot keep up, so it thins its frames and refuses joins.
+    pub strained: bool,
+    /// Why finality has stopped, if this part raised the alarm.
+    pub alarm: Option<String>,
+    /// Used by its process so far.
+    pub cpu_s: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Vitals {
+    pub glimpses: Glimpses,
+    pub status: Status,
+    /// When the part's loop last turned, and the venue's time then.
+    pub turned: Option<(Instant, Option<Time>)>,
+    /// When each recent tick became final, and its lag.
+    lags: VecDeque<(Time, Duration)>,
+    /// Each lot's bodies, and when it was last stepped as its owner.
+    owned: BTreeMap<LotId, (u32, Time)>,
+}
+
+impl Vitals {
+    /// Returns the finality lag, if the event is a tick becoming final.
+    pub fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
+        match *event {
+            Event::Leads(leads) => self.status.leads = leads,
+            Event::Trusted => self.status.unproven = false,
+            Event::Served { players, .. } => self.status.players = players,
+            Event::Strained(strained) => self.status.strained = strained,
+            Event::Sealed { tick, .. } => self.status.tick = Some(tick),
+            Event::Stepped { tick, lot, bodies, owner, .. } => {
+                self.status.tick = Some(tick);
+                self.owned.insert(lot, (if owner { bodies } else { 0 }, now));
+            }
+            Event::Alarm { ref what, .. } => self.status.alarm = Some(what.clone()),
+            Event::Announced { tick, .. } | Event::HeardFinal { tick, .. } => {
+                self.status.tick = Some(tick);
+                let lag = self.age_of(tick, now)?;
+                while self.lags.pop_front_if(|(at, _)| now.since(*at) > LATELY).is_some() {}
+                self.lags.push_back((now, lag));
+                return Some(lag);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn now(&self) -> Time {
+        self.turned.map_or(Time::default(), |(turned, time)| time.unwrap_or_default() + turned.elapsed())
+    }
+
+    pub fn status(&self) -> Status {
+        let Some((turned, _)) = self.turned else { return self.status.clone() };
+        let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
+        let awaited = self.status.tick.and_then(|tick| self.age_of(tick.next(), now));
+        let worst =
+            self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
+        let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
+        Status {
+            healthy,
+            cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
+                .unwrap_or_default()
+                .as_secs_f64(),
+            ready: healthy && self.status.ready && !self.status.unproven,
+            worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
+            bodies: owned.map(|(bodies, _)| bodies).sum(),
+            ..self.status.clone()
+        }
+    }
+
+    /// By the latest notice's schedule. That need not start the latest, as the venue's clock can be set back.
+    fn age_of(&self, tick: Tick, now: Time) -> Option<Duration> {
+        Some(now.since(self.glimpses.notice.as_ref()?.schedule.start_of(tick)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::control::Notice;
+    use quayside_cluster::finality::Checkpoint;
+    use quayside_cluster::message::Bulletin;
+    use quayside_wire::Schedule;
+    use quayside_world::Venue;
+
+    use super::*;
+
+    fn bulletin(version: u64, schedule: Schedule) -> Bulletin {
+        let notice = Notice {
+            version,
+            rules: 1,
+            schedule,
+            venue: Venue::plaza().into(),
+            cast: Default::default(),
+            director: Default::default(),
+            kept: Checkpoint::opening(Venue::plaza()).into(),
+            archived: Tick::OPENING,
+            overloaded: false,
+            closed: false,
+        };
+        Bulletin { notice: Some(notice.into()), orders: Vec::new(), sealed: Tick::OPENING, leader: None }
+    }
+
+    #[test]
+    fn lag_is_measured_by_the_newest_schedule_even_if_the_clock_was_set_back() {
+        let old = Schedule { tick: Tick(1), starts: Time(9_000_000_000) };
+        let new = Schedule { tick: Tick(500), starts: Time(1_000_000_000) };
+        let mut vitals = Vitals::default();
+        for (version, schedule) in [(1, old), (2, new), (1, old)] {
+            vitals.glimpses.overhear(&bulletin(version, schedule).into());
+        }
+        let (lag, heard) =
+            (Duration::from_millis(450), Event::HeardFinal { tick: new.tick, digest: Default::default() });
+        assert_eq!(vitals.note(new.starts + lag, &heard), Some(lag));
+    }
+}

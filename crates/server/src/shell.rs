@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use std::{io, vec};
 
 use anyhow::Context;
-use mio::event::Event as Readiness;
 use mio::{Events, Poll, Registry, Token, Waker};
 use quayside_cluster::address::Group;
 use quayside_cluster::clock::{Clock, Local};
@@ -27,10 +26,8 @@ use crate::sabotage::{Sabotage, set_disk_full};
 use crate::signals::Signals;
 use crate::{Config, misuse};
 
-/// Tokens below this are free for a part's own sockets.
-pub const FREE_TOKENS: usize = FIRST_TOKEN - 1;
 /// For the waker, the alarm and signals. None needs more than to end the wait.
-const NUDGE: Token = Token(FREE_TOKENS);
+const NUDGE: Token = Token(FIRST_TOKEN - 1);
 
 /// How long a part that is asked to leave may take to hand its work over.
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(5);
@@ -131,7 +128,7 @@ impl Shell {
         self.clock.now(moment.saturating_duration_since(self.started)).expect("an open shell has the time")
     }
 
-    /// For sockets of the part's own, with tokens below [`FREE_TOKENS`].
+    /// For sockets of the part's own, which only end a wait. Their tokens count up from 0.
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }
@@ -149,11 +146,6 @@ impl Shell {
     /// How long it has slept in all, not counting sleep beyond what it asked for.
     pub fn rested(&self) -> Duration {
         self.rested
-    }
-
-    /// Which of the part's own sockets the last wait found ready.
-    pub fn readiness(&self) -> impl Iterator<Item = &Readiness> {
-        self.events.iter().filter(|event| event.token() < NUDGE)
     }
 
     pub fn arrivals(&mut self) -> vec::Drain<'_, (Address, Message)> {

@@ -317,3 +317,19 @@ fn later_checkpoints_do_not_crowd_out_the_one_that_a_replay_has_reached() {
     }
     assert!(rig.has_stored(0, 30));
 }
+
+#[test]
+fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
+    let (mut vault, mut out, now) = (Vault::new(LAYOUT, ArchiveId(0)), Outbox::default(), Time(0));
+    let deposit = |tick, lot| Deposit { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
+    (0..2).for_each(|lot| vault.deposit(deposit(30, lot)));
+    vault.keep(now, DIRECTOR, checkpoint(30), &mut out);
+    vault.wake(now, None, &mut out);
+    assert!(matches!(out.jobs.pop(), Some(Job::Save(_))));
+
+    (2..2 + vault::MOST_SHELVES as u64).for_each(|later| vault.deposit(deposit(30 * later, 0)));
+    vault.keep(now, DIRECTOR, checkpoint(30), &mut out);
+    vault.saved(now, Tick(30), true, &mut out);
+    vault.wake(now, None, &mut out);
+    assert_eq!(out.jobs, [Job::Load(Tick(30))]);
+}

@@ -90,7 +90,8 @@ impl Vault {
     pub fn saved(&mut self, now: Time, tick: Tick, synced: bool, out: &mut Outbox<Job>) {
         self.disk_busy = false;
         if let Some(shelf) = self.shelves.get_mut(&tick) {
-            shelf.stored = synced;
+            // One that was pushed out and begun again meanwhile must still be filled, or it could give nothing back.
+            shelf.stored = synced && shelf.checkpoint.is_some() && shelf.missing().next().is_none();
             shelf.retry_at = now + SAVE_AGAIN_AFTER;
         }
         if synced {

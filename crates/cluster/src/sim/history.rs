@@ -7,8 +7,8 @@ use quayside_world::{Body, TICKS_PER_SECOND, Tick};
 use crate::message::Report;
 use crate::packed::Packed;
 
-/// Players can ask for the exact state of any body this far back.
-pub const KEPT_TICKS: u64 = 5 * TICKS_PER_SECOND;
+/// As far back as players can ask for the exact state of a body, and a second for the question to get here.
+pub const KEPT_TICKS: u64 = quayside_wire::KEPT_TICKS + TICKS_PER_SECOND;
 /// History reaches back to the kept checkpoint, so that a neighbour can be replayed alone. If checkpoints
 /// stop being kept, memory must not follow them for ever.
 const MOST_TICKS: u64 = 20 * TICKS_PER_SECOND;

@@ -19,8 +19,7 @@ use quayside_world::{RULES_VERSION, Solver, Tick};
 
 use self::charts::Charts;
 use self::feed::Feed;
-use self::history::History;
-pub use self::history::KEPT_TICKS;
+use self::history::{History, KEPT_TICKS};
 use self::lane::Lane;
 pub use self::rollback::{Forecast, Pass, Rollback};
 use crate::address::{Group, MachineId, NodeId};

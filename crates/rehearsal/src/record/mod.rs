@@ -129,10 +129,6 @@ impl Life {
     pub fn is_honest(&self) -> bool {
         self.abuses.is_empty()
     }
-
-    pub fn mean_kbit_per_s(&self) -> f64 {
-        self.bytes_received as f64 * 0.008 / self.time_in.as_secs_f64().max(1.0)
-    }
 }
 
 impl Record {

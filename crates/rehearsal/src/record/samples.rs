@@ -43,10 +43,6 @@ impl Samples {
         self.0.iter().map(|&(_, count)| count).sum()
     }
 
-    pub fn count_above(&self, limit: f64) -> u64 {
-        self.buckets().filter(|&(value, _)| value > limit).map(|(_, count)| count).sum()
-    }
-
     /// The least value that this share of the samples do not exceed.
     pub fn quantile(&self, share: f64) -> Option<f64> {
         let rank = (share * self.count() as f64).ceil() as u64;

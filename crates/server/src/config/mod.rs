@@ -66,11 +66,13 @@ impl Config {
         Config { path, keys, store, capacity: None, layout, venue: Venue::plaza(), parts: BTreeMap::new() }
     }
 
-    /// Replaces the file in one step, as running parts may read it at any time.
+    /// Replaces the file in one step, as running parts may read it at any time. It is synced first, since it
+    /// holds the layout that a world cannot go on without.
     pub fn save(&self) -> anyhow::Result<()> {
         self.validate().map_err(Misuse)?;
         let draft = self.path.with_extension("draft");
         fs::write(&draft, toml::to_string(self)?)?;
+        fs::File::open(&draft)?.sync_data()?;
         Ok(fs::rename(draft, &self.path)?)
     }
 

@@ -48,6 +48,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.
 - [Finding each player's nearest](finding-the-nearest.md): exact neighbours, 2.4 million times a second.
 - [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
+- [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
 - [Near and far players](near-and-far-players.md): when a client stamps ahead.
 

@@ -49,7 +49,7 @@ At random, scenes grow as gates times bodies: 40 gates take in 1.5 GB/s between 
 at 200,000 players it would be 25 times as much. With a few large gates the difference is a fifth of the logic.
 
 The right-hand columns are a best case: players were dealt to the gate by place and stayed there. **Moving players between gates as they
-walk is not built,** so its cost in handshakes is not measured. The protocol has the message for it (`Move`), which today only draining uses.
+walk is not built,** so its cost in handshakes is not measured. The protocol has the message for it (`Move`), which only draining and [relief](relieving-a-gate.md) use.
 
 ## Two flaws found by reading, each now a test
 

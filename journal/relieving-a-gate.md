@@ -1,0 +1,23 @@
+# Relieving a gate
+
+**The problem.** Directors moved lots off a slow sim node, but nothing moved players off a slow gate. On 100 machines whose processors differ by a factor
+of two, some gates were overloaded through the peak of every full house but the first, while others had time to spare. Their players got half of their frames, and final state fell behind.
+
+| Option | Why, or why not |
+|---|---|
+| Size every gate for the slowest machine | We do that too (60 gates in place of 40). It does nothing for a machine that turns slow. |
+| A pressed gate sends players to "any other gate" | Needs no director. But when all are pressed, as on one full computer, they would trade players for ever, and pay a handshake for each. Not built. |
+| **The leading director names a gate with room** (kept) | Gates already write to the directors five times a second, so this adds a few bytes and one reply. With no room anywhere, nobody moves. |
+
+**What to measure.** A round's length shows that a gate is behind, but not how much room a sound one has, since rounds are paced. So the shell counts the time that the gate
+slept of its own will. Sleeping longer than it asked for counts as work: that is what a stolen core looks like.
+
+`weary-gate.toml` gives one of four gates a tenth of a core from 10 s to the end, at 30 s. On a machine of 8 cores, one run each:
+
+| | Inputs refused, of 1.66 million | Age of final state, p99 | Most sent to a player in a second |
+|---|---|---|---|
+| No relief | 157,156 | 758 ms | 283 kbit |
+| Relief, as first built | 48,236 | 349 ms | **352 kbit** |
+
+**What we got wrong.** The old gate served a player until the new one had welcomed it, so for a round trip both sent frames, and the ceiling on traffic broke. Draining had the same flaw,
+unseen, as no scenario of ours drained a busy gate for long. A client now hushes the old gate as it says hello to the new one.

@@ -2,7 +2,7 @@
 //! waits for the slowest of more machines.
 
 /// A lot's size when nodes are plentiful.
-const USUAL_LOT: usize = 850;
+const USUAL_LOT: usize = 1_500;
 /// While there are few lots, one is added for this many bodies, so that a small show uses its nodes too.
 const SMALL_LOT: usize = 400;
 const FEW_LOTS: usize = 8;
@@ -54,7 +54,7 @@ mod tests {
     fn a_show_uses_the_nodes_that_it_needs_of_those_that_it_has() {
         let sizing = Sizing::default();
         let shows = [(0, 0), (300, 8), (2_000, 8), (8_500, 16), (40_000, 400), (40_000, 8)];
-        assert_eq!(shows.map(|(bodies, nodes)| sizing.lots_wanted(bodies, nodes, 0)), [1, 1, 5, 10, 48, 8]);
+        assert_eq!(shows.map(|(bodies, nodes)| sizing.lots_wanted(bodies, nodes, 0)), [1, 1, 5, 8, 27, 8]);
     }
 
     #[test]

@@ -43,7 +43,7 @@ fn a_giant_island_is_cut_into_compact_pieces_of_about_one_size() {
     let (mut trial, mut cues) = opened("crush");
     trial.run(6, &mut cues);
     let figures = trial.run(2, cues);
-    assert_eq!(figures.wholeness.most_pieces, 10);
+    assert_eq!(figures.wholeness.most_pieces, 8);
     assert!(quantile(figures.imbalances, 1.0) < 1.5);
     assert!(quantile(figures.halos, 1.0) < 2.5);
 }

@@ -207,6 +207,20 @@ impl<'a> Down<'a> {
         });
     }
 
+    /// Reads an `Answers` message, and no other, without gathering them. An error is the last item.
+    #[inline]
+    pub fn answers(envelope: Envelope<'a>) -> Option<(BodyId, impl Iterator<Item = ReadAnswer> + use<'a>)> {
+        let mut from = envelope.contents();
+        let body = from.get().ok().filter(|_| envelope.kind == ANSWERS)?;
+        Some((body, answers(from.rest())))
+    }
+
+    /// Reads a sound `Frame` message, and no other. Nearly all that a player hears is this or answers.
+    #[inline]
+    pub fn frame(envelope: Envelope<'a>) -> Option<Frame<'a>> {
+        (envelope.kind == FRAME).then(|| Frame::read(envelope.contents().rest()).ok())?
+    }
+
     /// `None` is a kind that this version does not know, which a client skips.
     pub fn decode(envelope: Envelope<'a>) -> Result<Option<Down<'a>>, Malformed> {
         let mut from = envelope.contents();
@@ -214,7 +228,7 @@ impl<'a> Down<'a> {
             WELCOME => Down::Welcome(from.get()?),
             TURNED_AWAY => Down::TurnedAway(from.get()?),
             PONG => Down::Pong(from.get()?),
-            ANSWERS => Down::Answers(from.get()?, answers(&mut from)?),
+            ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
             FRAME => Down::Frame(Frame::read(from.rest())?),
             LEFT => Down::Left { body: from.get()? },
@@ -242,25 +256,32 @@ fn answer_code(answer: Answer) -> u8 {
     }
 }
 
-fn answers(from: &mut Reader) -> Result<Vec<(InputNumber, Answer)>, Malformed> {
-    let mut answers = Vec::with_capacity(from.0.len() / 2);
-    let (mut number, mut tick) = (0u32, 0u64);
-    while !from.0.is_empty() {
-        number = number.wrapping_add(from.get::<Step>()?.0 as u32);
-        let answer = match from.get::<u8>()? {
-            0 => {
-                tick = tick.wrapping_add_signed(from.get::<Step>()?.0);
-                Answer::Accepted(Tick(tick))
-            }
-            1 => Answer::Refused(Refusal::Late),
-            2 => Answer::Refused(Refusal::Early),
-            3 => Answer::Refused(Refusal::Absent),
-            4 => Answer::TooOldToTell,
-            _ => return Err(Malformed("it has an unknown answer")),
-        };
-        answers.push((InputNumber(number), answer));
-    }
-    Ok(answers)
+type ReadAnswer = Result<(InputNumber, Answer), Malformed>;
+
+#[inline]
+fn answers(bytes: &[u8]) -> impl Iterator<Item = ReadAnswer> {
+    let (mut from, mut number, mut tick) = (Reader(bytes), 0, 0);
+    std::iter::from_fn(move || {
+        (!from.0.is_empty()).then(|| answer(&mut from, &mut number, &mut tick).inspect_err(|_| from.0 = &[]))
+    })
+}
+
+/// `number` and `tick` are the last ones that the message has had.
+#[inline]
+fn answer(from: &mut Reader, number: &mut u32, tick: &mut u64) -> ReadAnswer {
+    *number = number.wrapping_add(from.get::<Step>()?.0 as u32);
+    let answer = match from.get::<u8>()? {
+        0 => {
+            *tick = tick.wrapping_add_signed(from.get::<Step>()?.0);
+            Answer::Accepted(Tick(*tick))
+        }
+        1 => Answer::Refused(Refusal::Late),
+        2 => Answer::Refused(Refusal::Early),
+        3 => Answer::Refused(Refusal::Absent),
+        4 => Answer::TooOldToTell,
+        _ => return Err(Malformed("it has an unknown answer")),
+    };
+    Ok((InputNumber(*number), answer))
 }
 
 impl Field for Finding {

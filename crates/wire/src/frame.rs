@@ -89,6 +89,7 @@ impl GridShape {
 }
 
 impl<'a> Frame<'a> {
+    #[inline]
     pub(crate) fn read(contents: &'a [u8]) -> Result<Frame<'a>, Malformed> {
         let mut from = Reader(contents);
         let anchor = anchor(&mut from)?;
@@ -116,6 +117,7 @@ impl<'a> Frame<'a> {
     }
 }
 
+#[inline]
 fn anchor(from: &mut Reader) -> Result<[u32; 2], Malformed> {
     let [x0, x1, x2, y0, y1, y2] = from.array()?;
     Ok([u32::from_le_bytes([x0, x1, x2, 0]), u32::from_le_bytes([y0, y1, y2, 0])])
@@ -150,6 +152,17 @@ impl<'a> Scene<'a> {
     pub fn views(&self) -> impl ExactSizeIterator<Item = View> + Clone + use<'a> {
         let anchor = self.anchor;
         self.records.chunks_exact(self.width).map(move |record| Record::read(record, anchor))
+    }
+
+    /// The same views, more quickly: the usual width has a loop of its own.
+    #[inline]
+    pub fn for_each_view(&self, visit: impl FnMut(View)) {
+        if self.width == Record::NARROW {
+            let (records, _) = self.records.as_chunks::<{ Record::NARROW }>();
+            records.iter().map(|record| Record::read(record, self.anchor)).for_each(visit);
+        } else {
+            self.views().for_each(visit);
+        }
     }
 }
 

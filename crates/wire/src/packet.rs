@@ -28,10 +28,12 @@ pub struct Envelope<'a> {
 }
 
 impl<'a> Envelope<'a> {
+    #[inline]
     pub(crate) fn contents(self) -> Reader<'a> {
         Reader(&self.bytes[HEADER_BYTES..])
     }
 
+    #[inline]
     fn first_in(packet: &mut &'a [u8]) -> Result<Envelope<'a>, Malformed> {
         let mut header = Reader(packet);
         let (kind, seat, length) = (header.get()?, header.get()?, header.get::<u16>()?);

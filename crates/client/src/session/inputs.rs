@@ -125,8 +125,12 @@ impl Inputs {
     }
 
     /// Gives the input, unless it has been answered before.
+    #[inline]
     pub fn answer(&mut self, number: InputNumber) -> Option<Stamped> {
-        // Answers mostly come in order, so this seldom looks past the first.
+        // Answers mostly come in order, and most are repeats.
+        if number <= self.unanswered.front()?.input.number {
+            return self.unanswered.pop_front_if(|it| it.input.number == number).map(|it| it.input);
+        }
         let at = self.unanswered.iter().position(|it| it.input.number >= number)?;
         let at = Some(at).filter(|&at| self.unanswered[at].input.number == number)?;
         self.unanswered.remove(at).map(|it| it.input)
@@ -141,17 +145,18 @@ impl Inputs {
 
     /// Appends the unanswered inputs that are worth sending, or the oldest of them if they are too many.
     ///
-    /// While a copy could still be in time, an input rides in every packet. After that only its answer is at
-    /// stake, and it is asked for once in a round trip. A gate remembers only the latest answers, so each
+    /// While a copy could still be in time, an input rides in the next packet, and then whenever its age has
+    /// doubled: the first copies are for a lost packet, and the later for a run of them. After that only its
+    /// answer is at stake, and it is asked for once in a round trip. A gate remembers only the latest answers, so each
     /// repeat of an older one counts against the player's rate: after a stall, repeating the backlog in
     /// every packet would crowd out the new inputs, and so keep the backlog for ever.
     pub fn write(&mut self, now: Duration, round_trip: Duration, seat: Seat, out: &mut Vec<u8>) {
         let Some(oldest) = self.waiting_since() else { return };
         let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
         let send = |it: &mut Unanswered| {
-            let in_time = now < it.acted + INPUT_WINDOW;
-            it.again =
-                now + if in_time { REPEAT_GAP } else { (round_trip + backoff).min(ASK_AT_LEAST_EVERY) };
+            let age = now.saturating_sub(it.acted);
+            let asks_again = || (round_trip + backoff).min(ASK_AT_LEAST_EVERY);
+            it.again = now + if age < INPUT_WINDOW { age.max(REPEAT_GAP) } else { asks_again() };
             it.input
         };
         let mut wanted = self.unanswered.iter_mut().filter(|it| it.again <= now).peekable();

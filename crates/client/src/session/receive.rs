@@ -59,7 +59,14 @@ impl Session {
         mut tell: impl FnMut(Event<'a>),
     ) -> Result<(), Malformed> {
         for envelope in envelopes(packet) {
-            if let Some(message) = Down::decode(envelope?)? {
+            let envelope = envelope?;
+            if let Some(frame) = Down::frame(envelope) {
+                self.on_frame(now, frame, &mut tell);
+            } else if let Some((body, answers)) = Down::answers(envelope) {
+                for answer in answers {
+                    self.on_answer(now, body, answer?, &mut tell);
+                }
+            } else if let Some(message) = Down::decode(envelope)? {
                 self.hear(now, message, &mut tell);
             }
         }
@@ -69,21 +76,6 @@ impl Session {
     fn hear<'a>(&mut self, now: Duration, message: Down<'a>, tell: &mut impl FnMut(Event<'a>)) {
         let greeting = matches!(self.line, Line::Greeting { .. });
         match message {
-            Down::Frame(frame) if self.inputs.is_some() => {
-                if !greeting {
-                    self.watch.on_frame(now, self.unanswered() == 0);
-                }
-                if self.clock.is_far()
-                    && let (Some(schedule), Some(Section::Scene(scene))) =
-                        (self.schedule(), frame.sections().next())
-                {
-                    self.clock.on_frame(now, schedule.start_of(scene.tick));
-                }
-                tell(Event::Frame(frame));
-            }
-            Down::Answers(body, answers) if self.body() == Some(body) => {
-                answers.into_iter().for_each(|(number, answer)| self.on_answer(now, number, answer, tell));
-            }
             Down::Pong(pong) => {
                 self.clock.learn(now, &pong);
                 if !self.clock.is_settled() {
@@ -130,14 +122,31 @@ impl Session {
         }
     }
 
+    fn on_frame<'a>(&mut self, now: Duration, frame: Frame<'a>, tell: &mut impl FnMut(Event<'a>)) {
+        if self.inputs.is_none() {
+            return;
+        }
+        if !matches!(self.line, Line::Greeting { .. }) {
+            self.watch.on_frame(now, self.unanswered() == 0);
+        }
+        if self.clock.is_far()
+            && let (Some(schedule), Some(Section::Scene(scene))) = (self.schedule(), frame.sections().next())
+        {
+            self.clock.on_frame(now, schedule.start_of(scene.tick));
+        }
+        tell(Event::Frame(frame));
+    }
+
+    #[inline]
     fn on_answer<'a>(
         &mut self,
         now: Duration,
-        number: InputNumber,
-        answer: Answer,
+        body: BodyId,
+        (number, answer): (InputNumber, Answer),
         tell: &mut impl FnMut(Event<'a>),
     ) {
-        let Some(input) = self.inputs.as_mut().and_then(|inputs| inputs.answer(number)) else { return };
+        let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
+        let Some(input) = inputs.and_then(|inputs| inputs.answer(number)) else { return };
         if matches!(self.line, Line::Seated) {
             self.watch.on_answer(now);
         }

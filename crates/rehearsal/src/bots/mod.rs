@@ -20,6 +20,7 @@ mod steering;
 mod switchboard;
 #[cfg(test)]
 mod tests;
+mod timetable;
 mod troupe;
 mod warm;
 mod watch;
@@ -113,9 +114,19 @@ impl Performance {
 
     /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
     fn threads_for(&self, players: usize) -> usize {
-        let players_per_thread = if self.players_per_connection.get() < 8 { 400 } else { 1000 };
+        let players_per_thread = if self.shares_packets() { 2000 } else { 400 };
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         self.threads.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
+    }
+
+    /// Whether a packet's cost is spread over enough players to be a small part of theirs.
+    fn shares_packets(&self) -> bool {
+        self.players_per_connection.get() >= 8
+    }
+
+    /// How often a thread wakes. What it reads has waited up to this long, and that counts against the venue.
+    fn turn_ms(&self) -> u8 {
+        if self.shares_packets() { 2 } else { 1 }
     }
 
     fn blank_record(&self, players: usize) -> Record {

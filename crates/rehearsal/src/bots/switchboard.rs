@@ -8,6 +8,7 @@ use quayside_wire::{MAX_BATCH, MAX_DATAGRAM, Seat, Time};
 use rustc_hash::FxHashMap;
 
 use super::Performance;
+use super::timetable::Timetable;
 
 /// A shared connection that has been silent for this long gets no new players: its gate may be dead.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
@@ -17,6 +18,7 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 pub struct Hookup {
     pub connection: ConnectionId,
     pub seat: Seat,
+    pub timetable: Timetable,
 }
 
 #[derive(Debug)]
@@ -24,6 +26,7 @@ pub struct Line {
     connection: ConnectionId,
     gate: usize,
     shared: bool,
+    timetable: Timetable,
     /// Each seat's player, by its place in the troupe, until it hangs up.
     seats: Vec<Option<u32>>,
     seated: u16,
@@ -36,7 +39,11 @@ impl Line {
     /// None for a seat that was never given out, and `Some(None)` for one that is over.
     pub fn player_at(&self, seat: Seat) -> Option<Option<(u32, Hookup)>> {
         let player = self.seats.get(usize::from(seat.0))?;
-        Some(player.map(|player| (player, Hookup { connection: self.connection, seat })))
+        Some(
+            player.map(|player| {
+                (player, Hookup { connection: self.connection, seat, timetable: self.timetable })
+            }),
+        )
     }
 
     pub fn players(&self) -> impl Iterator<Item = (u32, Hookup)> {
@@ -74,13 +81,24 @@ impl<'a> Switchboard<'a> {
         line.seats.push(Some(player));
         line.seated += 1;
         self.hub.admit(connection, line.seated.into());
-        Ok(Hookup { connection, seat: Seat(line.seats.len() as u16 - 1) })
+        Ok(Hookup { connection, seat: Seat(line.seats.len() as u16 - 1), timetable: line.timetable })
     }
 
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
         let connection = self.hub.dial(&self.performance.gates[gate], self.performance.transport)?;
-        let line =
-            Line { connection, gate, shared, seats: Vec::new(), seated: 0, heard: now, outbox: Vec::new() };
+        let (players, turn_ms) = (self.performance.players_per_connection.get(), self.performance.turn_ms());
+        let timetable =
+            if shared { Timetable::shared(players, self.shared.len(), turn_ms) } else { Timetable::NONE };
+        let line = Line {
+            connection,
+            gate,
+            shared,
+            timetable,
+            seats: Vec::new(),
+            seated: 0,
+            heard: now,
+            outbox: Vec::new(),
+        };
         self.lines.insert(connection, line);
         self.shared.extend(shared.then_some(connection));
         self.most_lines = self.most_lines.max(self.lines.len());

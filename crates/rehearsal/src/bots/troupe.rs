@@ -1,18 +1,18 @@
-//! One thread of bots. It turns once a millisecond: reads what has come, does what is due, and sends.
+//! One thread of bots. It turns every millisecond or two: reads what has come, does what is due, and sends.
 
-use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quayside_client::transport::ConnectionId;
 use quayside_wire::{Down, Envelope, Time, envelopes};
 
 use super::player::{Due, Player, moment, sampling};
 use super::role::Role;
 use super::seating::Seating;
 use super::switchboard::{Hookup, Line, Switchboard};
-use super::warm::warm_players;
+use super::warm::{warm, warm_players};
 use super::watch::{Scribe, Watch};
 use super::wheel::{Slot, Wheel};
 use super::{Clock, Performance};
@@ -54,9 +54,10 @@ pub struct Troupe<'a> {
     players: Vec<Player>,
     /// Theirs again, where they can be read without fetching a player.
     first_moments: Vec<Time>,
-    /// Counts every player's every tick.
-    next_turn: u64,
+    next_turn: Turn,
     runs: Vec<Run>,
+    /// The packets of a slot that go onto a socket, by their place in it.
+    outgoing: Vec<(ConnectionId, usize)>,
     board: Switchboard<'a>,
     backstage: Backstage<'a>,
 }
@@ -86,22 +87,23 @@ impl<'a> Troupe<'a> {
             clock,
             players,
             first_moments,
-            next_turn: 0,
+            next_turn: (0, 0),
             runs: Vec::new(),
+            outgoing: Vec::new(),
             board: Switchboard::new(performance)?,
             backstage,
         })
     }
 
     pub fn perform(mut self) -> io::Result<()> {
-        let mut slot = Slot::default();
+        let (mut slot, turn) = (Slot::default(), u64::from(self.backstage.performance.turn_ms()) * 1000);
         while !self.is_over() {
             self.read()?;
             let caught_up = self.do_what_is_due(&mut slot)?;
             self.board.flush();
             // Waking for each packet would cost us, and the gate that wakes us, more than reading it does.
             if caught_up && !self.board.has_work() {
-                std::thread::sleep(Duration::from_micros(1000 - self.clock.now().0 % 1000));
+                std::thread::sleep(Duration::from_micros(turn - self.clock.now().0 % turn));
             }
         }
         self.players.into_iter().for_each(|player| player.bow_out(&mut self.backstage.watch));
@@ -125,7 +127,8 @@ impl<'a> Troupe<'a> {
                     .for_each(|(index, hookup)| players[index as usize].lose(now, hookup, backstage));
             };
             find_runs(now, line, packet, &backstage.watch, runs);
-            warm_players(runs.iter().map(|&(index, ..)| &players[index as usize]), Player::warm_for_traffic);
+            let hearers = runs.iter().map(|&(index, ..)| &players[index as usize]);
+            warm_players(hearers, Player::warm_ears, Player::warm_for_traffic);
             for (index, hookup, bytes) in runs.drain(..) {
                 players[index as usize].overhear((now, clock.at(arrived)), hookup, &packet[bytes], backstage);
             }
@@ -137,59 +140,63 @@ impl<'a> Troupe<'a> {
         for _ in 0..MOST_SLOTS_IN_A_TURN {
             let present = self.clock.now().0 / 1000;
             let Some(millisecond) = self.backstage.wheel.take(present, slot) else { return Ok(true) };
-            let turns = self.turns_through(millisecond);
             slot.warm();
-            let player = |turn| &self.players[self.whose(turn).1];
-            warm_players(turns.clone().map(player), Player::warm_for_tick);
-            let senders = slot.iter().filter(|((_, due), _)| matches!(due, Due::Up(_)));
-            warm_players(
-                senders.map(|((index, _), _)| &self.players[index as usize]),
-                Player::warm_for_traffic,
-            );
-
-            // An input is timed from when it is handled, so only its own packet comes between that and the socket.
-            let connection = |due| if let Due::Up(hookup) = due { Some(hookup.connection) } else { None };
-            let mut dues = Vec::from_iter(slot.iter());
-            dues.sort_by_key(|&((_, due), _)| Reverse(connection(due)));
-            for packet in dues.chunk_by(|a, b| connection(a.0.1) == connection(b.0.1)) {
-                let now = self.clock.now();
-                for &((index, due), bytes) in packet {
-                    self.players[index as usize].handle(
-                        now,
-                        due,
-                        bytes,
-                        &mut self.board,
-                        &mut self.backstage,
-                    )?;
-                }
-                if let Some(connection) = connection(packet[0].0.1) {
-                    self.board.flush_line(connection);
-                }
+            self.send(slot)?;
+            let turns = self.turns_through(millisecond);
+            warm_players(turns.clone().map(|(_, index)| &self.players[index]), warm, Player::warm_for_tick);
+            let now = self.clock.now();
+            for ((index, due), bytes) in slot.iter().filter(|((_, due), _)| !matches!(due, Due::Up(_))) {
+                self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage)?;
             }
-            for turn in turns {
-                let (tick, index) = self.whose(turn);
+            // All that is due in one millisecond takes a tenth of one, so the clock is read once.
+            let now = self.clock.now();
+            for (tick, index) in turns {
                 let player = &mut self.players[index];
-                player.tick(self.clock.now(), player.moment(tick), &mut self.board, &mut self.backstage)?;
+                player.tick(now, player.moment(tick), &mut self.board, &mut self.backstage)?;
             }
         }
         Ok(false)
     }
 
-    /// The tick of the script and the player that a turn is.
-    fn whose(&self, turn: u64) -> (u64, usize) {
-        let players = self.players.len() as u64;
-        (turn / players, (turn % players) as usize)
+    /// An input is timed from when it is handled, so only its own packet comes between that and the socket.
+    fn send(&mut self, slot: &Slot<(u32, Due)>) -> io::Result<()> {
+        let Troupe { clock, players, board, backstage, outgoing, .. } = self;
+        outgoing.clear();
+        for (nth, ((index, due), _)) in slot.iter().enumerate() {
+            if let Due::Up(hookup) = due {
+                players[index as usize].warm_mouth();
+                outgoing.push((hookup.connection, nth));
+            }
+        }
+        outgoing.sort_unstable();
+        outgoing.iter().for_each(|&(_, nth)| players[slot.get(nth).0.0 as usize].warm_for_sending());
+        for packet in outgoing.chunk_by(|a, b| a.0 == b.0) {
+            let now = clock.now();
+            for ((index, due), bytes) in packet.iter().map(|&(_, nth)| slot.get(nth)) {
+                players[index as usize].handle(now, due, bytes, board, backstage)?;
+            }
+            board.flush_line(packet[0].0);
+        }
+        Ok(())
     }
 
     /// Takes the turns that are due by the end of this millisecond.
-    fn turns_through(&mut self, millisecond: u64) -> Range<u64> {
-        let first = self.next_turn;
-        let is_due =
-            |(tick, index): (u64, usize)| moment(self.first_moments[index], tick).0 / 1000 <= millisecond;
-        self.next_turn = (first..).find(|&turn| !is_due(self.whose(turn))).expect("turns have no end");
-        first..self.next_turn
+    fn turns_through(&mut self, millisecond: u64) -> impl Iterator<Item = Turn> + Clone + use<> {
+        let players = self.players.len();
+        let next = move |&(tick, index): &Turn| {
+            Some(if index + 1 < players { (tick, index + 1) } else { (tick + 1, 0) })
+        };
+        let coming = std::iter::successors(Some(self.next_turn), next);
+        let is_due = |(tick, index): Turn| moment(self.first_moments[index], tick).0 / 1000 <= millisecond;
+        let (count, after) =
+            coming.clone().enumerate().find(|&(_, turn)| !is_due(turn)).expect("turns have no end");
+        self.next_turn = after;
+        coming.take(count)
     }
 }
+
+/// A tick of the script, and the player whose turn it is.
+type Turn = (u64, usize);
 
 /// The messages for one player that stand together in a packet. They would have been one packet on a
 /// connection of its own, and so share one fate on its link.

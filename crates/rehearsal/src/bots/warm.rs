@@ -16,7 +16,17 @@ pub fn warm_after<T>(last: &T) {
     branches::prefetch_read_data::<u8, 1>(ptr::from_ref(last).wrapping_add(2).cast::<u8>().wrapping_sub(1));
 }
 
-pub fn warm_players<'a>(players: impl Iterator<Item = &'a Player> + Clone, deeper: impl Fn(&Player)) {
-    players.clone().for_each(warm);
+/// Like [`warm`], for only the line in which `value` starts.
+#[inline]
+pub fn warm_line<T>(value: &T) {
+    branches::prefetch_read_data::<T, 0>(value);
+}
+
+pub fn warm_players<'a>(
+    players: impl Iterator<Item = &'a Player> + Clone,
+    first: impl Fn(&Player),
+    deeper: impl Fn(&Player),
+) {
+    players.clone().for_each(first);
     players.for_each(deeper);
 }

@@ -32,6 +32,11 @@ impl<T: Copy> Slot<T> {
         })
     }
 
+    pub fn get(&self, nth: usize) -> (T, &[u8]) {
+        let start = nth.checked_sub(1).map_or(0, |before| self.ends[before].1);
+        (self.ends[nth].0, &self.bytes[start as usize..self.ends[nth].1 as usize])
+    }
+
     pub fn warm(&self) {
         warm(&self.ends[..]);
         warm(&self.bytes[..]);
@@ -48,18 +53,30 @@ pub struct Wheel<T> {
     /// The first millisecond that has not been taken.
     next: u64,
     slots: Vec<Slot<T>>,
+    /// Emptied buffers. A slot takes one only when it gets its first message, so that what is in use is
+    /// what the links hold, and not a whole turn of the wheel.
+    spare: Vec<Slot<T>>,
     later: BTreeMap<u64, Slot<T>>,
 }
 
 impl<T: Copy> Wheel<T> {
     pub fn new(now_ms: u64) -> Wheel<T> {
-        Wheel { next: now_ms, slots: (0..SLOTS).map(|_| Slot::default()).collect(), later: BTreeMap::new() }
+        Wheel {
+            next: now_ms,
+            slots: (0..SLOTS).map(|_| Slot::default()).collect(),
+            spare: Vec::new(),
+            later: BTreeMap::new(),
+        }
     }
 
     pub fn push(&mut self, due_ms: u64, tag: T, bytes: &[u8]) {
         let due = due_ms.max(self.next);
         if due - self.next < SLOTS {
-            self.slots[(due % SLOTS) as usize].push(tag, bytes);
+            let slot = &mut self.slots[(due % SLOTS) as usize];
+            if slot.ends.capacity() == 0 {
+                *slot = self.spare.pop().unwrap_or_default();
+            }
+            slot.push(tag, bytes);
         } else {
             self.later.entry(due).or_default().push(tag, bytes);
         }
@@ -69,7 +86,8 @@ impl<T: Copy> Wheel<T> {
     pub fn take(&mut self, now_ms: u64, slot: &mut Slot<T>) -> Option<u64> {
         let due = Some(self.next).filter(|&due| due <= now_ms)?;
         slot.clear();
-        std::mem::swap(slot, &mut self.slots[(due % SLOTS) as usize]);
+        let emptied = std::mem::replace(slot, std::mem::take(&mut self.slots[(due % SLOTS) as usize]));
+        self.spare.extend(Some(emptied).filter(|emptied| emptied.ends.capacity() > 0));
         if let Some(later) = self.later.remove(&due) {
             later.iter().for_each(|(tag, bytes)| slot.push(tag, bytes));
         }

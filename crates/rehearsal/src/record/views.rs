@@ -13,7 +13,7 @@ pub(crate) const fn mix(word: u64) -> u64 {
     word ^ (word >> 31)
 }
 
-/// A body's id in the upper half, and a hash of its view in the lower. It is always even.
+/// A body's id in the upper half, and a hash of its view in the lower. That is even, and never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ViewMark(pub u64);
 
@@ -23,7 +23,7 @@ impl ViewMark {
         let place = u64::from(view.x) | u64::from(view.y) << 24;
         let hash = mix(place | u64::from(view.z) << 48 | u64::from(view.facing) << 56) >> 32;
         // The pose has no room in that word, so it turns eight bits of the hash.
-        ViewMark::from_halves(body, (hash as u32 ^ u32::from(view.pose) << 8) & !1)
+        ViewMark::from_halves(body, ((hash as u32 ^ u32::from(view.pose) << 8) & !1).max(2))
     }
 
     pub fn from_halves(body: BodyId, hash: u32) -> ViewMark {

@@ -19,7 +19,7 @@ use super::role::Role;
 use super::seating::Seating;
 use super::switchboard::{Hookup, Switchboard};
 use super::troupe::Backstage;
-use super::warm::{warm, warm_after};
+use super::warm::{warm, warm_after, warm_line};
 use super::watch::{Watch, Witness};
 use super::wheel::Slot;
 use crate::record::{Exact, mix};
@@ -36,6 +36,8 @@ pub enum Due {
     /// A packet has come through its link, to the socket or to the player.
     Up(Hookup),
     Down(Hookup),
+    /// The same, just before the player's moment, which is soon enough to say anything in reply.
+    DownAtMoment(Hookup),
     /// So has the news that the connection has ended, at the gate's end or at its own.
     Closed(Hookup),
     HangUp(Hookup),
@@ -115,6 +117,7 @@ impl Player {
                 return Ok(());
             }
             (Due::Down(hookup), None) => self.hear(now, hookup, bytes, board, backstage)?,
+            (Due::DownAtMoment(hookup), None) => return self.hear(now, hookup, bytes, board, backstage),
             (Due::Closed(hookup), None) => self.notice_loss(hookup),
             (Due::HangUp(hookup), None) => board.hang_up(hookup, bytes),
         }
@@ -159,17 +162,31 @@ impl Player {
 
     pub fn warm_for_tick(&self) {
         self.witness.iter().for_each(Witness::warm_for_acting);
-        self.session
-            .unanswered_inputs()
-            .take(24)
-            .inspect(|input| warm(*input))
-            .last()
-            .into_iter()
-            .for_each(warm_after);
+        let unanswered = self.session.unanswered_inputs().take(24);
+        unanswered.inspect(|input| warm_line(*input)).last().into_iter().for_each(warm_after);
+    }
+
+    /// Asks for the parts of it that a packet from the socket touches.
+    pub fn warm_ears(&self) {
+        warm(&self.witness);
+        warm(&self.link);
+        [&self.first_moment, &self.attendance.last_frame].into_iter().for_each(warm_line);
+        warm_line(&self.attendance.outage);
+        warm_line(&self.held);
     }
 
     pub fn warm_for_traffic(&self) {
         self.witness.iter().for_each(Witness::warm_for_frame);
+    }
+
+    /// The same for a packet to the socket.
+    pub fn warm_mouth(&self) {
+        warm(&self.witness);
+        warm_line(&self.held);
+    }
+
+    pub fn warm_for_sending(&self) {
+        self.witness.iter().for_each(|witness| witness.ledger.warm_for_sending());
     }
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.

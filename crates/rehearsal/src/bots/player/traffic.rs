@@ -5,9 +5,10 @@ use std::io;
 use quayside_client::Event;
 use quayside_client::transport::Transport;
 use quayside_wire::{
-    Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Record, Seat, Section, Tier, Time, Up, envelopes,
+    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Record, Seat, Section, Tier, Time,
+    Up, envelopes,
 };
-use quayside_world::StateSum;
+use quayside_world::{BodyId, InputNumber, StateSum};
 
 use super::{Due, Player, uptime};
 use crate::bots::switchboard::{Hookup, Switchboard};
@@ -57,7 +58,9 @@ impl Player {
     /// Takes the packet that has been built backstage.
     pub(super) fn send_packet(&mut self, now: Time, hookup: Option<Hookup>, backstage: &mut Backstage) {
         if let Some(hookup) = hookup.filter(|_| !backstage.packet.is_empty()) {
-            backstage.carry(self.link.carry().map(|delay| now + delay), self.index, Due::Up(hookup));
+            let possible = self.link.delay()..=self.link.longest();
+            let times = self.link.carry().map(|delay| hookup.timetable.departure(now, delay, &possible));
+            backstage.carry(times, self.index, Due::Up(hookup));
         }
     }
 
@@ -93,20 +96,23 @@ impl Player {
         let mut can_wait = true;
         backstage.packet.clear();
         for envelope in envelopes(packet).flatten() {
-            match Down::decode(envelope) {
-                Ok(Some(Down::Frame(frame))) => {
-                    write_empty_copy(frame, hookup.seat, &mut backstage.packet);
-                    self.note_frame(now, hookup, &backstage.watch);
-                    if let Some(witness) = &mut self.witness {
-                        witness.frame(now, frame, known_from, &mut backstage.watch);
-                    }
+            if let Some(frame) = Down::frame(envelope) {
+                write_empty_copy(frame, hookup.seat, &mut backstage.packet);
+                self.note_frame(now, hookup, &backstage.watch);
+                if let Some(witness) = &mut self.witness {
+                    witness.frame(now, frame, known_from, &mut backstage.watch);
                 }
-                Ok(Some(message)) => {
-                    can_wait &= matches!(message, Down::Answers(..));
-                    backstage.packet.extend_from_slice(envelope.bytes);
-                    self.witness_message(now, message, &mut backstage.watch);
-                }
-                Ok(None) => {}
+                continue;
+            }
+            let read = match Down::answers(envelope) {
+                Some((body, answers)) => self.witness_answers(now, body, answers, &mut backstage.watch),
+                None => Down::decode(envelope).map(|message| {
+                    can_wait &= message.is_none();
+                    message.into_iter().for_each(|it| self.witness_message(now, it, &mut backstage.watch));
+                }),
+            };
+            match read {
+                Ok(()) => backstage.packet.extend_from_slice(envelope.bytes),
                 Err(error) => backstage.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
             }
         }
@@ -116,17 +122,31 @@ impl Player {
             witness.add_bytes(arrived, bytes, &mut backstage.watch);
         }
         // Frames and answers change nothing until the player next acts, and then it is in the cache anyway.
-        let due = |delay| if can_wait { self.first_moment_after(now + delay) } else { now + delay };
-        backstage.carry(delays.map(due), self.index, Due::Down(hookup));
+        if can_wait {
+            let moments = delays.map(|delay| self.first_moment_after(now + delay));
+            backstage.carry(moments, self.index, Due::DownAtMoment(hookup));
+        } else {
+            backstage.carry(delays.map(|delay| now + delay), self.index, Due::Down(hookup));
+        }
+    }
+
+    fn witness_answers(
+        &mut self,
+        now: Time,
+        body: BodyId,
+        answers: impl Iterator<Item = Result<(InputNumber, Answer), Malformed>>,
+        watch: &mut Watch,
+    ) -> Result<(), Malformed> {
+        let mut witness = self.witness.as_mut().filter(|witness| witness.body() == body);
+        for answer in answers {
+            let (number, answer) = answer?;
+            witness.iter_mut().for_each(|witness| witness.ledger.answer(now, number, answer, watch));
+        }
+        Ok(())
     }
 
     fn witness_message(&mut self, now: Time, message: Down, watch: &mut Watch) {
         match (message, &mut self.witness) {
-            (Down::Answers(body, answers), Some(witness)) if witness.body() == body => {
-                answers
-                    .into_iter()
-                    .for_each(|(number, answer)| witness.ledger.answer(now, number, answer, watch));
-            }
             (Down::Left { .. } | Down::Close(_), Some(witness)) => witness.look_away(),
             (Down::Welcome(welcome), _) => self.note_welcome(now, &welcome, watch),
             (Down::Pong(pong), _) => watch.hear_pong(now, &pong),
@@ -150,10 +170,11 @@ impl Player {
             return Ok(());
         }
         let mut news = Vec::new();
-        let routine = |event: &Event| matches!(event, Event::Frame(_) | Event::Answered { .. });
-        self.session
-            .receive(uptime(now), packet, |event| news.extend(Some(event).filter(|event| !routine(event))))
-            .expect("only what could be read was passed on");
+        let tell = |event| match event {
+            Event::Frame(_) | Event::Answered { .. } => {}
+            event => news.push(event),
+        };
+        self.session.receive(uptime(now), packet, tell).expect("only what could be read was passed on");
         for event in news {
             match event {
                 Event::Exact { finding, .. } => self.close_question(Some(finding), &backstage.watch),

@@ -2,36 +2,20 @@
 //! copy of each into the record.
 //!
 //! A body is shown to about 31 players in each tick, nearly all on one thread. So each thread compares its
-//! own copies first, in a table that fits its cache, and hands on one of each.
+//! own copies first, and hands on one of each.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 
-use quayside_wire::{Time, View};
+use quayside_wire::{Scene, Time};
 use quayside_world::{BodyId, Digest, Tick};
-use rustc_hash::FxHashMap;
 
 use super::Scribe;
+use super::marks::{Marks, OWN};
 use crate::record::{Announced, BreachKind, FinalViews, ViewMark};
 
 /// How many ticks a thread keeps open. A view that comes later opens its tick again, which is only slower.
 const OPEN_TICKS: usize = 4;
-/// A bit that no mark has. It says that the body's own player got the view.
-const OWN: u32 = 1;
-
-/// The lower half of each body's mark.
-#[derive(Debug, Default)]
-struct Marks(FxHashMap<BodyId, u32>);
-
-impl Marks {
-    /// Whether it agrees with the copy that came first.
-    #[inline]
-    fn compare(&mut self, body: BodyId, mark: u32) -> bool {
-        let first = self.0.entry(body).or_insert(mark);
-        *first |= mark & OWN;
-        *first == mark | *first & OWN
-    }
-}
 
 /// The ticks that any thread has open.
 #[derive(Debug, Default)]
@@ -42,7 +26,8 @@ pub struct OpenTicks(Mutex<BTreeMap<Tick, Weak<Pool>>>);
 struct Pool {
     scribe: Arc<Scribe>,
     tick: Tick,
-    marks: Mutex<Marks>,
+    /// What each thread has handed in, and when it first heard of the tick.
+    sheets: Mutex<Vec<(Time, Vec<ViewMark>)>>,
 }
 
 impl Pool {
@@ -50,12 +35,13 @@ impl Pool {
         let mut pools = scribe.open_ticks.0.lock().expect("no bot has panicked");
         pools.retain(|_, pool| pool.strong_count() > 0);
         pools.get(&tick).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let pool = Arc::new(Pool { scribe: scribe.clone(), tick, marks: Mutex::default() });
+            let pool = Arc::new(Pool { scribe: scribe.clone(), tick, sheets: Mutex::default() });
             pools.insert(tick, Arc::downgrade(&pool));
             pool
         })
     }
 
+    #[cold]
     fn differs(&self, now: Time, body: BodyId) {
         let detail = || format!("players were sent different views of body {body} in tick {}", self.tick);
         self.scribe.record().breaches.note(BreachKind::FinalViewsDiffer, now, detail);
@@ -65,10 +51,15 @@ impl Pool {
 impl Drop for Pool {
     fn drop(&mut self) {
         let with_strangers = self.tick.0.is_multiple_of(self.scribe.record().strangers_stride.into());
-        let marks = self.marks.get_mut().expect("no bot has panicked").0.drain();
-        let wanted = marks.filter(|(_, mark)| with_strangers || mark & OWN != 0);
-        let views =
-            FinalViews::of(self.tick, wanted.map(|(body, mark)| ViewMark::from_halves(body, mark & !OWN)));
+        let mut all = Marks::default();
+        for (heard, marks) in std::mem::take(self.sheets.get_mut().expect("no bot has panicked")) {
+            marks
+                .into_iter()
+                .filter(|&mark| !all.compare(mark))
+                .for_each(|it| self.differs(heard, it.body()));
+        }
+        let wanted = all.by_body().filter(|mark| with_strangers || mark.0 & OWN != 0);
+        let views = FinalViews::of(self.tick, wanted.map(|mark| ViewMark(mark.0 & !OWN)));
         self.scribe.record().final_views.push(views);
     }
 }
@@ -83,13 +74,8 @@ struct Sheet {
 impl Sheet {
     fn hand_in(&mut self) {
         let Some((announced, pool)) = self.open.take() else { return };
-        let mut all = pool.marks.lock().expect("no bot has panicked");
-        all.0.reserve(self.marks.0.len());
-        for (body, mark) in self.marks.0.drain() {
-            if !all.compare(body, mark) {
-                pool.differs(announced.first_heard, body);
-            }
-        }
+        let marks = self.marks.take();
+        pool.sheets.lock().expect("no bot has panicked").push((announced.first_heard, marks));
     }
 }
 
@@ -110,8 +96,9 @@ impl Finals {
         Finals { scribe, sheets: Default::default() }
     }
 
-    /// `views` are those of one scene, the player's own first.
-    pub fn compare(&mut self, now: Time, tick: Tick, digest: Digest, views: impl Iterator<Item = View>) {
+    /// The scene's first view is the player's own.
+    pub fn compare(&mut self, now: Time, digest: Digest, scene: &Scene) {
+        let tick = scene.tick;
         let sheet = &mut self.sheets[tick.0 as usize % OPEN_TICKS];
         if sheet.open.as_ref().is_none_or(|(announced, pool)| (pool.tick, announced.digest) != (tick, digest))
         {
@@ -121,11 +108,11 @@ impl Finals {
             sheet.open = Some((announced, pool));
         }
         let (_, pool) = sheet.open.as_ref().expect("it was just opened");
-        for (nth, view) in views.enumerate() {
-            let own = if nth == 0 { OWN } else { 0 };
-            if !sheet.marks.compare(view.body, ViewMark::of(view.body, &view).0 as u32 | own) {
+        let mut own = OWN;
+        scene.for_each_view(|view| {
+            if !sheet.marks.compare(ViewMark(ViewMark::of(view.body, &view).0 | std::mem::take(&mut own))) {
                 pool.differs(now, view.body);
             }
-        }
+        });
     }
 }

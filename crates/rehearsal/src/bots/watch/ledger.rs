@@ -8,7 +8,7 @@ use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 
 use super::{Watch, millis_between};
-use crate::bots::warm::{warm, warm_after};
+use crate::bots::warm::{warm_after, warm_line};
 use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
 
 /// An answered input is kept, to compare later answers with, until the player is this many past resending it.
@@ -123,14 +123,25 @@ impl Ledger {
         numbered.filter(|(_, entry)| entry.outcome.is_some()).map(|(number, _)| InputNumber(number))
     }
 
+    #[inline]
     fn entry(&mut self, number: InputNumber) -> Option<&mut Entry> {
         self.entries.get_mut(number.0.checked_sub(self.first)? as usize)
     }
 
-    /// The entries that are about to be sent, shown or answered, whatever the player's delay.
-    pub fn warm_around_arrival(&self) {
-        let from = self.arrived.saturating_sub(self.first + 5) as usize;
-        self.entries.iter().skip(from).take(8).for_each(warm);
+    /// The entries that are about to be shown or answered, whatever the player's delay.
+    #[inline]
+    pub fn warm_for_answers(&self) {
+        [0, 2, 4, 6].into_iter().for_each(|back| self.warm_entry(self.arrived.wrapping_sub(back)));
+    }
+
+    #[inline]
+    pub fn warm_for_sending(&self) {
+        [1, 2].into_iter().for_each(|on| self.warm_entry(self.arrived.wrapping_add(on)));
+    }
+
+    #[inline]
+    fn warm_entry(&self, number: u32) {
+        self.entries.get(number.wrapping_sub(self.first) as usize).into_iter().for_each(warm_line);
     }
 
     pub fn warm_for_making(&self) {
@@ -171,7 +182,14 @@ impl Ledger {
         }
     }
 
+    #[inline]
     pub fn answer(&mut self, now: Time, number: InputNumber, answer: Answer, watch: &mut Watch) {
+        if self.entry(number).is_none_or(|entry| entry.answer() != Some(answer)) {
+            self.new_answer(now, number, answer, watch);
+        }
+    }
+
+    fn new_answer(&mut self, now: Time, number: InputNumber, answer: Answer, watch: &mut Watch) {
         let (body, honest, retired) = (self.body, self.honest, number.0 < self.first);
         let entry = self.entry(number).filter(|entry| entry.arrived);
         let fault = match &entry {

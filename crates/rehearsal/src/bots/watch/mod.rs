@@ -6,6 +6,7 @@
 
 mod finals;
 mod ledger;
+mod marks;
 mod sight;
 #[cfg(test)]
 mod tests;

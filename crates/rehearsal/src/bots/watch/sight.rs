@@ -6,7 +6,7 @@
 use quayside_wire::Time;
 use quayside_world::{Place, Tick};
 
-use crate::bots::warm::warm;
+use crate::bots::warm::{warm, warm_line};
 
 /// About a second.
 const TICKS: u64 = 32;
@@ -52,7 +52,7 @@ impl Sight {
 
     pub fn warm_for_steering(&self) {
         let known = self.known.map_or(self.newest, |(tick, _)| tick).max(self.newest - TICKS);
-        known.next().through(self.newest).for_each(|tick| warm(&self.ring[(tick.0 % TICKS) as usize]));
+        (known.0 + 1..self.newest.0 + 1).for_each(|tick| warm_line(&self.ring[(tick % TICKS) as usize]));
     }
 
     pub fn first_place_in(&self, tick: Tick) -> Option<Place> {
@@ -63,7 +63,7 @@ impl Sight {
     pub fn place(&mut self, now: Time) -> Option<Place> {
         let oldest = self.known.map_or(Tick::OPENING, |(tick, _)| tick).max(self.newest - TICKS).next();
         let mut unknown =
-            oldest.through(self.newest).rev().map(|tick| (tick, self.ring[(tick.0 % TICKS) as usize]));
+            (oldest.0..self.newest.0 + 1).rev().map(|tick| (Tick(tick), &self.ring[(tick % TICKS) as usize]));
         if let Some((tick, seen)) = unknown.find(|&(tick, seen)| seen.tick == tick && seen.known_from <= now)
         {
             self.known = Some((tick, seen.place));

@@ -85,7 +85,7 @@ impl Witness {
 
     pub fn warm_for_frame(&self) {
         self.sight.warm_for_frame(self.last_final);
-        self.ledger.warm_around_arrival();
+        self.ledger.warm_for_answers();
     }
 
     pub fn warm_for_acting(&self) {
@@ -137,7 +137,7 @@ impl Witness {
 
     fn final_scene(&mut self, now: Time, scene: Scene, digest: Digest, own: Option<View>, watch: &mut Watch) {
         watch.counts.final_views += scene.views().len() as u64;
-        watch.finals.compare(now, scene.tick, digest, scene.views());
+        watch.finals.compare(now, digest, &scene);
         let Some(own) = own.filter(|_| scene.tick > self.last_final) else { return };
         self.last_final = scene.tick;
         if self.ledger.honest {

@@ -43,17 +43,20 @@ impl Redo {
         record.before.clear();
         record.before.extend_from_slice(bodies);
 
-        let stepped = if changed as f32 > bodies.len() as f32 * WORTH_SKIPPING {
-            self.step_all(ground, bodies);
-            bodies.len()
+        let (stepped, is_packed) = if changed as f32 > bodies.len() as f32 * WORTH_SKIPPING {
+            (bodies.len(), self.step_all(ground, bodies))
         } else {
-            self.step_changed(ground, bodies, &record)
+            (self.step_changed(ground, bodies, &record), false)
         };
 
         record.after.clear();
         record.after.extend_from_slice(bodies);
         record.islands.clear();
-        record.islands.extend((0..bodies.len() as u32).map(|body| self.islands.root(body)));
+        if is_packed {
+            record.islands.resize(bodies.len(), 0);
+        } else {
+            record.islands.extend((0..bodies.len() as u32).map(|body| self.islands.root(body)));
+        }
         (record, stepped)
     }
 
@@ -78,13 +81,14 @@ impl Redo {
         self.twins.iter().filter(|twin| twin.is_none()).count()
     }
 
-    fn step_all(&mut self, ground: &Ground, bodies: &mut [Body]) {
+    /// Says whether the crowd is to be taken for one island.
+    fn step_all(&mut self, ground: &Ground, bodies: &mut [Body]) -> bool {
         self.solver.advance(ground, bodies, bodies.len());
-        if self.solver.near().count() as f32 > bodies.len() as f32 * PACKED_PAIRS_PER_BODY {
-            (1..bodies.len() as u32).for_each(|body| self.islands.join(0, body));
-        } else {
+        let is_packed = self.solver.near_count() as f32 > bodies.len() as f32 * PACKED_PAIRS_PER_BODY;
+        if !is_packed {
             self.solver.near().for_each(|pair| self.islands.join(pair.a, pair.b));
         }
+        is_packed
     }
 
     /// Steps the changed bodies, and then the unchanged islands that they turn out to have come near. Those

@@ -112,6 +112,11 @@ impl Solver {
         all.map(move |(a, b, depth)| Touch { a: index(a), b: index(b), depth })
     }
 
+    /// How many pairs [`Solver::near`] gives.
+    pub fn near_count(&self) -> usize {
+        self.plain.len + self.armed.len
+    }
+
     #[simd]
     fn find_pairs<S: Simd>(&mut self, simd: S, bodies: &[Body]) {
         self.grid.sort(self.vicinity.select(bodies, self.own));

@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Rehearses a scenario on this computer, and says in a few lines what each kind of part cost.
+
+    tools/cost.py target/release/quayside scenarios/short-peak.toml --nodes 400 --players-per-connection 200
+
+Options that it does not know go to `quayside rehearse`.
+"""
+
+import argparse
+import collections
+import json
+import re
+import resource
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+# A sim node that takes less of a core than this is a spare.
+SPARE_CORES = 0.01
+SPREADS = ["finality_ms", "ack_extra_ms", "provisional_age_ms", "final_age_ms"]
+
+
+def options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("program")
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the size of every crowd")
+    parser.add_argument("--profile", nargs="+", default=[], metavar="PART", help="such as bots or sim; needs perf")
+    parser.add_argument("--functions", type=int, default=12, help="how many of each profile to print")
+    return parser.parse_known_args()
+
+
+def ticks_by_state():
+    return [int(count) for count in Path("/proc/stat").read_text().split()[1:9]]
+
+
+def kind_of(name):
+    return re.match("[a-z]+", name)[0]
+
+
+def profile(rehearsal, folder):
+    """Samples every core for four seconds, and counts each kind of part's functions."""
+    data = str(folder / "perf.data")
+    subprocess.run(["perf", "record", "-q", "-a", "-F", "499", "-o", data, "sleep", "4"], check=True)
+    kinds = {}
+    for child in Path(f"/proc/{rehearsal.pid}/task/{rehearsal.pid}/children").read_text().split():
+        words = Path(f"/proc/{child}/cmdline").read_text().split("\0")
+        kinds[child] = kind_of(words[2] if words[1] == "run" else words[1])
+    rehearsal.wait()
+    counts = collections.defaultdict(collections.Counter)
+    for line in subprocess.check_output(["perf", "script", "-i", data, "-F", "pid,ip,sym"], text=True).splitlines():
+        pid, address, function = line.split(maxsplit=2)
+        function = re.sub(r"::(__Fearless.*|\{\{closure}})|[<>]", "", function).split("::")[-2:]
+        counts[kinds.get(pid)]["::".join(function)[-24:]] += 1
+        counts[kinds.get(pid)]["KERNEL"] += address.startswith("ffff")
+    return counts
+
+
+def print_costs(manifest):
+    costs = collections.defaultdict(list)
+    for name, cost in manifest["parts"].items():
+        is_spare = kind_of(name) == "sim" and cost["cores"] < SPARE_CORES
+        costs["spare" if is_spare else kind_of(name)].append(cost)
+    for kind, parts in costs.items():
+        cores, megabytes = [it["cores"] for it in parts], max(it["peak_resident_bytes"] for it in parts) / 1e6
+        print(f"{len(parts)} {kind} {sum(cores):.2f} (most {max(cores):.2f}, {megabytes:.0f} MB)", end="; ")
+    print(f"server {manifest['server_cores']:.2f}; bots {manifest['bot_cores']:.2f}")
+
+
+def print_outcome(report, log):
+    print(report["verdict"], f"joined {report['players']['joined']}, late {report['ticks']['late']};", end=" ")
+    print("; ".join(f"{name[:-3]} {report[name]['p99']:.0f}/{report[name]['max']:.0f}" for name in SPREADS))
+    complaints = re.findall(r"(?:overload |guard missed: |bots fell |^  P[0-9]+ )(.*)", log, re.MULTILINE)
+    print("; ".join(re.sub(r" \(at .*", "", it) for it in complaints)[:600])
+
+
+def main():
+    given, others = options()
+    script = given.scenario.read_text()
+    script = re.sub(r"(?m)^count = (\d+)", lambda count: f"count = {round(int(count[1]) * given.scale)}", script)
+    warm_s, end_s = (float(re.search(rf"{key}_s = (\S+)", script)[1]) for key in ["warmup", "duration"])
+    with tempfile.TemporaryDirectory() as folder:
+        folder = Path(folder)
+        scenario, run, log = folder / "scenario.toml", folder / "run", folder / "log"
+        scenario.write_text(script)
+        command = [given.program, "rehearse", scenario, "--out", run, *others]
+        rehearsal = subprocess.Popen(command, stdout=log.open("w"), stderr=subprocess.STDOUT)
+        while rehearsal.poll() is None and not (run / "logs/bots-0.log").exists():
+            time.sleep(0.1)
+        if rehearsal.poll() is not None:
+            raise SystemExit(log.read_text())
+
+        # The script starts up to three seconds after the bots do.
+        started = time.monotonic()
+        time.sleep(warm_s + 3)
+        before = ticks_by_state()
+        time.sleep(max(end_s - warm_s - (8 if given.profile else 3), 1))
+        spent = [after - before for before, after in zip(before, ticks_by_state())]
+        counts = profile(rehearsal, folder) if given.profile else {}
+        rehearsal.wait()
+
+        print_costs(json.loads((run / "manifest.json").read_text()))
+        print_outcome(json.loads((run / "report.json").read_text()), log.read_text())
+        idle, stolen = (spent[3] + spent[4]) / sum(spent), spent[7] / sum(spent)
+        gigabytes = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1e6
+        after_s = time.monotonic() - started - end_s
+        print(f"idle {idle:.0%}, stolen {stolen:.0%}; {after_s:.0f} s after the script; largest process {gigabytes:.1f} GB")
+        for kind in given.profile:
+            total = counts[kind].total() - counts[kind]["KERNEL"]
+            shares = (f"{name} {100 * count / total:.1f}" for name, count in counts[kind].most_common(given.functions))
+            print(f"{kind}:", ", ".join(shares))
+
+
+main()

@@ -36,16 +36,28 @@ impl<'a> Chart<'a> {
     pub fn draw(&self) -> String {
         let key =
             |line: &Line| format!(r#"<span><i style="background:{}"></i>{}</span>"#, line.colour, line.name);
-        let legend = String::from_iter(self.lines.iter().map(key));
+        let mut legend = String::from_iter(self.lines.iter().map(key));
+        if !self.report.overloaded_s.is_empty() {
+            legend += r#"<span><i class="shade"></i>declared overload</span>"#;
+        }
         let lines = String::from_iter(self.lines.iter().rev().map(|line| self.line(line)));
         let (height, troubles, grid) = (self.height, self.troubles(), self.grid());
+        let peak = self.peak_off_the_top().unwrap_or_default();
         let limit = self.limit.map_or(String::new(), |(value, name)| {
             let y = self.y(value);
             format!(r#"<path class="limit" d="M{LEFT} {y:.1}H{RIGHT}"/><text class="limit" x="{RIGHT}" y="{:.1}">{name}</text>"#, y - 6.0)
         });
         format!(
-            r#"<div class="legend">{legend}</div><svg class="chart" viewBox="0 0 {WIDTH} {height}">{troubles}{grid}{lines}{limit}</svg>"#
+            r#"<div class="legend">{legend}</div><svg class="chart" viewBox="0 0 {WIDTH} {height}">{troubles}{grid}{lines}{limit}{peak}</svg>"#
         )
+    }
+
+    /// A line that is cut off would look better than it was, so its highest value is written out.
+    fn peak_off_the_top(&self) -> Option<String> {
+        let points = self.lines.iter().flat_map(|line| &line.points);
+        let &(at, value) = points.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|peak| peak.1 > self.range[1])?;
+        let (x, y) = (self.x(at).min(RIGHT - 90.0) + 6.0, TOP + 14.0);
+        Some(format!(r#"<text class="peak" x="{x:.1}" y="{y}">↑ up to {}</text>"#, figure(value.round())))
     }
 
     fn x(&self, seconds: f64) -> f64 {
@@ -70,7 +82,7 @@ impl<'a> Chart<'a> {
     }
 
     fn grid(&self) -> String {
-        let levels = marks(self.range, self.height / 50.0).map(|value| {
+        let levels = marks(self.range, self.height / 36.0).map(|value| {
             let (y, label) = (self.y(value), figure(value));
             format!(r#"<path class="grid" d="M{LEFT} {y:.1}H{RIGHT}"/><text class="level" x="{}" y="{:.1}">{label}</text>"#, LEFT - 8.0, y + 4.0)
         });
@@ -90,16 +102,16 @@ impl<'a> Chart<'a> {
             let (x, width, height) =
                 (self.x(from), (self.x(to) - self.x(from)).max(1.5), self.height - TOP - BELOW);
             format!(
-                r#"<rect class="{class}" x="{x:.1}" y="{TOP}" width="{width:.1}" height="{height}"><title>{hint}</title></rect><text class="tag" x="{x:.1}" y="{}">{label}</text>"#,
+                r#"<rect class="{class}" x="{x:.1}" y="{TOP}" width="{width:.1}" height="{height}"><title>{hint}</title></rect><text class="tag of-{class}" x="{x:.1}" y="{}">{label}</text>"#,
                 TOP - 6.0
             )
         };
         let Report { run, faults, overloaded_s, .. } = self.report;
-        let mut bands = band("warmup", 0.0, run.warmup_s, "", "warm-up");
+        let mut bands = band("warmup", 0.0, run.warmup_s, "warm-up", "warm-up");
         bands.extend(
             overloaded_s.iter().map(|&[from, to]| band("overload", from, to, "", "declared overload")),
         );
-        let mut free_from = 0.0;
+        let mut free_from = LEFT + 48.0;
         for fault in faults {
             let name = format!("{} {}", fault.harm, fault.target);
             let label = if self.x(fault.at_s) >= free_from { &name } else { "" };

@@ -19,8 +19,6 @@ const PROMISES: [&str; 11] = [
 
 pub fn page(report: &Report) -> String {
     let (name, verdict, run) = (escape(&report.run.name), report.verdict, &report.run);
-    let reasons =
-        String::from_iter(report.reasons.iter().map(|reason| format!("<li>{}</li>", escape(reason))));
     let crowd = report.series.picture.as_ref().map(|picture| {
         let lots = picture.lots.len();
         let about = format!(
@@ -32,7 +30,8 @@ pub fn page(report: &Report) -> String {
     let body = [
         tiles(report),
         promises(report),
-        if reasons.is_empty() { String::new() } else { format!(r#"<ul class="reasons">{reasons}</ul>"#) },
+        list("reasons", &report.reasons),
+        list("reasons excuses", excuses(report).as_slice()),
         section(
             "Finality",
             "Milliseconds from each tick's scheduled start to the end of each stage. The input window closes at 300.",
@@ -86,6 +85,18 @@ fn section(title: &str, about: &str, body: String) -> String {
     format!("<section><h2>{title}</h2><p>{about}</p>{body}</section>")
 }
 
+fn list(class: &str, items: &[String]) -> String {
+    match String::from_iter(items.iter().map(|item| format!("<li>{}</li>", escape(item)))) {
+        items if items.is_empty() => items,
+        items => format!(r#"<ul class="{class}">{items}</ul>"#),
+    }
+}
+
+fn excuses(report: &Report) -> Option<String> {
+    let (excused, all) = (report.guards.iter().filter(|guard| guard.excused).count(), report.guards.len());
+    (excused > 0).then(|| format!("{excused} of the {all} guards below are held only by an excuse."))
+}
+
 fn table(class: &str, headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let row = |cells: Vec<String>| format!("<tr><td>{}</td></tr>", cells.join("</td><td>"));
     let headings = String::from_iter(headings.iter().map(|heading| format!("<th>{heading}</th>")));
@@ -99,7 +110,7 @@ fn table(class: &str, headings: &[&str], rows: impl Iterator<Item = Vec<String>>
 
 fn tiles(report: &Report) -> String {
     let tiles = [
-        (figure(report.finality_ms.max) + " ms", "worst finality lag"),
+        (figure(report.finality_ms.max) + " ms", "worst lag after warm-up"),
         (format!("{} of {}", report.ticks.late, report.ticks.total), "ticks late"),
         (report.players.joined.to_string(), "players"),
         (

@@ -99,14 +99,14 @@ impl Report {
             (
                 "islands",
                 format!(
-                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of {} whole ({}% by heir)",
+                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of the {} bodies in lasting islands were with their island ({}% if newcomers count at once)",
                     count(islands.largest),
                     count(islands.most_pieces),
                     figure(islands.merges_per_s),
                     figure(islands.splits_per_s),
                     figure(islands.handoffs_per_s),
                     percent(islands.whole_share),
-                    figure(islands.whole_share_of),
+                    figure(islands.whole_share_of.map(f64::round)),
                     percent(islands.whole_share_by_heir)
                 ),
             ),
@@ -227,7 +227,11 @@ impl Display for Wave {
 
 impl Display for Guard {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let with_unit = |value: Option<f64>| format!("{} {}", figure(value), self.unit).trim_end().to_owned();
+        let with_unit = |value: Option<f64>| match (value, self.unit) {
+            (None, _) => "not judged".to_owned(),
+            (_, "" | "%") => figure(value) + self.unit,
+            (_, unit) => format!("{} {unit}", figure(value)),
+        };
         write!(f, "{}: {} ({})", self.name, with_unit(self.judged), self.limit)?;
         if self.figure != self.judged {
             write!(f, ", and {} with nothing excused", with_unit(self.figure))?;

@@ -1,5 +1,7 @@
 //! What parts tell about themselves: the stuff of reports, metrics and logs. No part ever reads one.
 
+use std::time::Duration;
+
 use quayside_wire::{Answer, Refusal};
 use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
@@ -59,6 +61,29 @@ pub enum Event {
     Trusted,
     /// A gate that is hard pressed has asked some of its players to move to one that has room.
     SentOn { players: u32 },
+    /// A log replica has been held up in the last tenth of a second.
+    Hindered(Hindrance),
+}
+
+/// The longest of each kind of wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hindrance {
+    /// Its loop woke this late: the process did not run, or had too much to do.
+    pub stall: Duration,
+    /// Its disk took this long over one write.
+    pub sync: Duration,
+    /// Even the nearest other replica's answer took this long. Beyond any stall, that is the network.
+    pub round_trip: Duration,
+}
+
+impl Hindrance {
+    pub fn or_worse(self, other: Hindrance) -> Hindrance {
+        Hindrance {
+            stall: self.stall.max(other.stall),
+            sync: self.sync.max(other.sync),
+            round_trip: self.round_trip.max(other.round_trip),
+        }
+    }
 }
 
 /// Answers to inputs and to joins, by kind.

@@ -17,6 +17,7 @@ pub mod packed;
 pub mod part;
 pub mod placement;
 pub mod sim;
+mod source;
 mod stall;
 pub mod warm;
 

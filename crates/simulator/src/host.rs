@@ -23,6 +23,8 @@ use crate::{Dice, Script};
 
 /// A slow process runs for the last tenth of each of these.
 const DUTY_CYCLE: Duration = Duration::from_millis(100);
+/// A process that stutters runs for this long at a time.
+const SPURT: Duration = Duration::from_millis(3);
 /// Even a turn that does nothing takes time, so that a part that always has more to do cannot stop the clock.
 const TURN: Duration = Duration::from_micros(100);
 /// The longest job of a process that is swamped: several frames.
@@ -41,6 +43,8 @@ pub struct Host {
     pub paused: u32,
     pub slow: u32,
     pub swamped: u32,
+    /// How long it is kept from running between two spurts.
+    pub stutter: Duration,
     pub process: Option<Process>,
     /// The turn that is on the agenda.
     pub turn_at: Option<Duration>,
@@ -109,8 +113,8 @@ impl<P: Part> Driven<P> {
 
 impl Host {
     pub fn new(address: Address, machine: MachineId, drift_ppm: i64) -> Host {
-        let (disk, skew, paused, slow, swamped, process, turn_at) = Default::default();
-        Host { address, machine, disk, skew, drift_ppm, paused, slow, swamped, process, turn_at }
+        let (disk, skew, paused, slow, swamped, stutter, process, turn_at) = Default::default();
+        Host { address, machine, disk, skew, drift_ppm, paused, slow, swamped, stutter, process, turn_at }
     }
 
     pub fn start(&mut self, now: Duration, script: &Script, tickets: TicketChecker, dice: &mut Dice) {
@@ -153,9 +157,11 @@ impl Host {
 
     /// The first moment from `at` on at which the process gets to run, unless it is paused or dead.
     pub fn runs_at(&self, at: Duration) -> Option<Duration> {
-        let into_cycle = Duration::from_micros((at.as_micros() % DUTY_CYCLE.as_micros()) as u64);
-        let wait =
-            if self.slow > 0 { (DUTY_CYCLE * 9 / 10).saturating_sub(into_cycle) } else { Duration::ZERO };
+        let (stall, cycle) = match self.slow {
+            0 => (self.stutter, self.stutter + SPURT),
+            _ => (DUTY_CYCLE * 9 / 10, DUTY_CYCLE),
+        };
+        let wait = stall.saturating_sub(Duration::from_micros((at.as_micros() % cycle.as_micros()) as u64));
         (self.paused == 0 && self.process.is_some()).then_some(at + wait)
     }
 

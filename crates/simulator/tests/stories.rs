@@ -106,6 +106,33 @@ fn a_leader_that_is_cut_off_from_the_other_groups_gives_way_within_two_seconds()
 }
 
 #[test]
+fn a_replica_that_is_slow_but_alive_costs_no_late_tick_and_one_election_at_most() {
+    let calm = shows(Weather::Squalls, &[]);
+    let stutters = [25, 60].map(|ms| Harm::Stutter { ms });
+    let harms = stutters.into_iter().chain([15, 80].map(|ms| Harm::Congest { ms })).chain([Harm::Swamp]);
+    // The favourite, which leads at first, and one of its followers.
+    for (harm, (replica, elections)) in harms.flat_map(|harm| [(harm, (0, 1)), (harm, (1, 0))]) {
+        let fault = strike(harm, Victim::Part(Address::Log(Group::Shard(ShardId(0)), ReplicaId(replica))));
+        for ((seed, show), (_, calm)) in shows(Weather::Squalls, &[fault]).iter().zip(&calm) {
+            assert_eq!(show.late_ticks, 0, "seed {seed}, {fault:?}: the worst took {:?}", show.worst_lag);
+            assert_eq!(show.elections, calm.elections + elections, "seed {seed}, {fault:?}");
+        }
+    }
+}
+
+#[test]
+fn when_every_replica_is_slow_the_lead_does_not_go_round() {
+    let calm = shows(Weather::Storm, &[]);
+    for harm in [Harm::Stutter { ms: 35 }, Harm::Congest { ms: 40 }, Harm::Swamp] {
+        let slow = Fault { lasts: seconds(20), ..strike(harm, Victim::AllReplicas) };
+        for ((seed, show), (_, calm)) in shows_of(seconds(25), Weather::Storm, &[slow]).iter().zip(&calm) {
+            // Each group's first election is among the calm ones, so this allows it two more.
+            assert!(show.elections <= 3 * calm.elections, "seed {seed}, {harm:?}: {}", show.elections);
+        }
+    }
+}
+
+#[test]
 fn after_a_power_cut_to_everything_the_same_world_goes_on() {
     for (seed, show) in shows(Weather::Storm, &[Fault { cue: Cue::Seal, ..strike(Harm::Kill, Victim::All) }])
     {

@@ -11,11 +11,12 @@ use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
 use super::{Job, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
-use crate::address::{ArchiveId, Group, ReplicaId};
+use crate::address::{ArchiveId, Group, ShardId};
 use crate::control::{Notice, Orders, Proposal};
 use crate::follower::Follower;
 use crate::message::{Inputs, PullInputs, Whose};
 use crate::packed::Packed;
+use crate::source::Source;
 use crate::{Address, Layout, Outbox};
 
 /// A pull waits until it can have this many ticks. One that is behind asks for all that it lacks, or slow
@@ -38,6 +39,8 @@ pub(super) struct Historian {
     shipped: Tick,
     propose_at: Time,
     duty: Duty,
+    /// By shard.
+    sources: Vec<Source>,
     landmark: Option<Snapshot>,
     next_wake: Time,
 }
@@ -62,6 +65,7 @@ impl Historian {
             shipped: Tick::OPENING,
             propose_at: Time::default(),
             duty: Duty::Standby,
+            sources: vec![Source::new(layout, id.index()); layout.shards.into()],
             landmark: None,
             next_wake: Time::NEVER,
         }
@@ -72,8 +76,12 @@ impl Historian {
         self.landmark = Some(landmark);
     }
 
-    pub fn hear(&mut self, from: Address, inputs: Inputs) {
-        if let (Duty::Gathering(gathering), Address::Log(Group::Shard(shard), _)) = (&mut self.duty, from) {
+    pub fn hear(&mut self, now: Time, from: Address, inputs: Inputs) {
+        let Address::Log(Group::Shard(shard), replica) = from else { return };
+        if let (Duty::Gathering(gathering), Some(source)) =
+            (&mut self.duty, self.sources.get_mut(shard.index()))
+        {
+            source.answered(now, replica, inputs.leader);
             gathering.hear(shard.index(), inputs);
         }
     }
@@ -97,7 +105,7 @@ impl Historian {
         if let Duty::Gathering(gathering) = &mut self.duty {
             gathering.copy_orders(follower);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
-            self.next_wake = gathering.pull(now, self.layout, notice.schedule, behind, out);
+            self.next_wake = gathering.pull(now, &self.sources, notice.schedule, behind, out);
             if let Some(pages) = gathering.take_if_complete() {
                 let parcel = Arc::new(Parcel { pages, landmark: self.landmark.take() });
                 self.duty = Duty::Shipping { next: Some((now, Job::Ship(parcel.clone()))), parcel };
@@ -148,7 +156,7 @@ impl Historian {
 
     fn gather(&self) -> Duty {
         let first = self.shipped.next();
-        let pull = Pull { from: first, replica: ReplicaId(self.id.0 % self.layout.replicas), overdue: None };
+        let pull = Pull { from: first, tries: 0, overdue: None };
         Duty::Gathering(Gathering {
             first,
             orders: Vec::new(),
@@ -171,7 +179,7 @@ struct Gathering {
 #[derive(Clone, Copy, Debug)]
 struct Pull {
     from: Tick,
-    replica: ReplicaId,
+    tries: u32,
     overdue: Option<Time>,
 }
 
@@ -194,23 +202,22 @@ impl Gathering {
     fn pull(
         &mut self,
         now: Time,
-        layout: Layout,
+        sources: &[Source],
         schedule: Schedule,
         behind: Duration,
         out: &mut Outbox<Job>,
     ) -> Time {
         let (last, mut next_wake) = (self.last(), Time::NEVER);
-        for (shard, pull) in layout.shards().zip(&mut self.pulls).filter(|(_, pull)| pull.from <= last) {
+        for (shard, pull) in (0..).map(ShardId).zip(&mut self.pulls).filter(|(_, pull)| pull.from <= last) {
             let least = last.min(pull.from + (PULL_TICKS - 1));
             let mut due = pull.overdue.unwrap_or(schedule.start_of(least) + behind);
             if now >= due {
-                if pull.overdue.is_some() {
-                    pull.replica = layout.replica_after(pull.replica);
-                }
+                pull.tries = if pull.overdue.is_some() { pull.tries + 1 } else { 0 };
+                let replica = sources[shard.index()].replica(pull.tries);
                 let through = schedule.tick_at(now - behind).clamp(least, last);
                 let bodies = Whose::Sealed { through, only: None };
                 let request = PullInputs { tag: pull.from.0, from: pull.from, bodies };
-                out.send(Address::Log(Group::Shard(shard), pull.replica), request);
+                out.send(Address::Log(Group::Shard(shard), replica), request);
                 due = now + PULL_PATIENCE;
                 pull.overdue = Some(due);
             }

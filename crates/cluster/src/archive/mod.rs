@@ -110,7 +110,7 @@ impl Part for Archive {
             Message::Deposit(deposit) => self.vault.deposit(deposit),
             Message::Keep(keep) => self.vault.keep(now, from, keep.checkpoint, out),
             Message::Withdraw(withdraw) => self.vault.withdraw(from, withdraw, out),
-            Message::Inputs(inputs) => self.historian.hear(from, inputs),
+            Message::Inputs(inputs) => self.historian.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),
             Message::NotLeader(hint) => self.follower.redirect(hint),
             _ => {}

@@ -199,7 +199,8 @@ impl Rig {
                 let sealed = sealed.min(through).min(pull.from + self.sent as u64 % 30);
                 let inputs = pull.from.through(sealed).map(|tick| (tick, vec![input(tick, shard.0)].into()));
                 self.machines[at].pulls += 1;
-                Inputs { tag: pull.tag, index: LogIndex(0), sealed, inputs: inputs.collect() }.into()
+                Inputs { tag: pull.tag, index: LogIndex(0), sealed, inputs: inputs.collect(), leader: None }
+                    .into()
             }
             (_, message) => return self.heard.push((at, message)),
         };

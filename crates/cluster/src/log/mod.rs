@@ -162,7 +162,7 @@ impl Part for Replica {
         self.log.keep_time(now, out);
         self.settle(now, out);
         self.machine_due = self.machine.wake(now, &mut self.log, out);
-        if self.log.may_compact()
+        if self.log.may_compact(now)
             && let Some(base) = self.machine.take_base()
         {
             self.log.compact(base);

@@ -108,6 +108,8 @@ pub struct Inputs {
     pub sealed: Tick,
     /// By tick. Within a tick, in any order.
     pub inputs: Vec<(Tick, Packed<Input>)>,
+    /// Who this replica believes leads, so that the asker can spare it.
+    pub leader: Option<ReplicaId>,
 }
 
 /// Anyone to any control replica. It is answered once there is a newer notice or `from` is sealed, or

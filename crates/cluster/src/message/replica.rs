@@ -14,7 +14,23 @@ use crate::log::{Base, Entry};
 pub struct Caucus {
     /// By replica: the latest life of each that the sender has heard of, its own included.
     pub lives: Vec<Life>,
+    pub postmark: Postmark,
     pub word: Word,
+}
+
+/// Lets the receiver time a round trip.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Postmark {
+    /// By the sender's clock.
+    pub sent: Time,
+    pub echo: Option<Echo>,
+}
+
+/// The postmark of the last word that came the other way, and how long ago that was heard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Echo {
+    pub sent: Time,
+    pub held: Duration,
 }
 
 /// One run of a replica, from its start to its death. A later one is made to compare greater.
@@ -37,7 +53,7 @@ pub struct Standing {
     pub last: LogEnd,
     /// It is known to hold all that it ever acknowledged, in any life.
     pub trusted: bool,
-    /// If it is able and willing to lead: how long it has lately taken to wake and to sync.
+    /// If it is able and willing to lead: how long it has lately taken to wake, to sync and to be answered.
     pub lag: Option<Duration>,
     /// The last tick that it could seal, by what it has heard from the other groups.
     pub may_seal: Tick,

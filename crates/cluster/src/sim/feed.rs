@@ -12,6 +12,7 @@ use crate::address::{Group, ReplicaId, ShardId};
 use crate::control::LotId;
 use crate::message::{Inputs, LogIndex, PullInputs, Whose};
 use crate::packed::Packed;
+use crate::source::Source;
 use crate::{Address, Layout};
 
 /// A seal normally arrives well within this of its window's end.
@@ -38,9 +39,9 @@ pub struct Feed {
 }
 
 /// What has been had from one shard.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Tap {
-    replica: ReplicaId,
+    source: Source,
     /// Of these bodies we have every input up to `sealed`, and every later one logged up to `index`.
     covered: Vec<BodyId>,
     sealed: Tick,
@@ -57,11 +58,14 @@ struct Pull {
 }
 
 impl Feed {
-    /// `spread` differs between a lot's lanes, so that they do not wait on the same replica.
-    pub fn new(lot: LotId, layout: Layout, spread: usize) -> Feed {
-        let replica = ReplicaId((spread % usize::from(layout.replicas)) as u8);
-        let taps = layout.shards().map(|_| Tap { replica, ..Tap::default() }).collect();
+    pub fn new(lot: LotId, layout: Layout) -> Feed {
+        let taps = layout.shards().map(|_| Tap::new(Source::new(layout, lot.index()))).collect();
         Feed { lot, taps, aim: None, batches: Batches::new() }
+    }
+
+    /// `rank` is this lane's place in its lot's role, so that no two of its lanes wait on the same replica.
+    pub fn set_rank(&mut self, rank: usize) {
+        self.taps.iter_mut().for_each(|tap| tap.source.spread(self.lot.index() + rank));
     }
 
     pub fn lot_of(inputs: &Inputs) -> LotId {
@@ -95,10 +99,8 @@ impl Feed {
     pub fn wake(&mut self, stage: &mut Stage) {
         for (shard, tap) in stage.layout.shards().zip(&mut self.taps) {
             let Some(pull) = tap.pull.as_mut().filter(|pull| stage.now >= pull.again) else { continue };
-            if pull.tries > 0 {
-                tap.replica = stage.layout.replica_after(tap.replica);
-            }
-            stage.out.send(Address::Log(Group::Shard(shard), tap.replica), pull.message.clone());
+            let replica = tap.source.replica(pull.tries);
+            stage.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
             pull.tries += 1;
             let expected = stage.notice.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
             // A portion may be read from disk, and asking the others too would keep all their disks busy.
@@ -111,12 +113,13 @@ impl Feed {
         }
     }
 
-    pub fn hear(&mut self, shard: ShardId, replica: ReplicaId, answer: Inputs) {
+    pub fn hear(&mut self, now: Time, shard: ShardId, replica: ReplicaId, answer: Inputs) {
         let Some(tap) = self.taps.get_mut(shard.index()) else { return };
         let Some(pull) = tap.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
         assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
         let whole = matches!(pull.message.bodies, Whose::These { .. });
-        (tap.replica, tap.covered, tap.sealed) = (replica, pull.covers, answer.sealed);
+        tap.source.answered(now, replica, answer.leader);
+        (tap.covered, tap.sealed) = (pull.covers, answer.sealed);
         tap.index = whole.then_some(answer.index);
         for (tick, inputs) in answer.inputs {
             self.batches.entry(tick).or_default().push(inputs);
@@ -148,6 +151,10 @@ pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) {
 }
 
 impl Tap {
+    fn new(source: Source) -> Tap {
+        Tap { source, covered: Vec::new(), sealed: Tick::OPENING, index: None, pull: None }
+    }
+
     fn pull_for(&self, lot: LotId, from: Tick, covers: Vec<BodyId>, far_behind: bool) -> Pull {
         let since = self.index.filter(|_| !far_behind);
         let is_known = |body: &BodyId| since.is_some() && self.covered.binary_search(body).is_ok();

@@ -55,14 +55,12 @@ impl Lane {
     pub fn start(lot: LotId, from: &Checkpoint, stage: &mut Stage) -> Lane {
         let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
         let expected = sums.map(|&(_, roster, sum)| (roster, sum)).unwrap_or_default();
-        let rank =
-            stage.notice.cast.role(lot).and_then(|role| role.nodes().position(|node| node == stage.me));
         let mut lane = Lane {
             lot,
             done: from.tick,
             history: History::default(),
             halos: Halos::new(lot),
-            feed: Feed::new(lot, stage.layout, lot.index() + rank.unwrap_or(0)),
+            feed: Feed::new(lot, stage.layout),
             duties: None,
             ground: Arc::new(Ground::new(&from.venue)),
             phase: Phase::Restoring { expected, ask_at: stage.now, tries: 0 },

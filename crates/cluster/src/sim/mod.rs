@@ -122,6 +122,7 @@ impl Sim {
         for (lot, role) in notice.cast.lots().filter(|(_, role)| is_news && role.has(me)) {
             let lane = self.lanes.entry(lot).or_insert_with(|| Lane::start(lot, &notice.kept, stage));
             lane.set_owner(role.owner == me, now, SHOW_BACK_TICKS);
+            lane.feed.set_rank(role.nodes().take_while(|&node| node != me).count());
         }
 
         let mut unfinished = false;
@@ -214,7 +215,7 @@ impl Part for Sim {
             (Address::Log(Group::Control, _), Message::Bulletin(bulletin)) => self.control.hear(bulletin),
             (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) => {
                 if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(&inputs)) {
-                    lane.feed.hear(shard, replica, inputs);
+                    lane.feed.hear(now, shard, replica, inputs);
                 }
             }
             (Address::Sim(_), Message::Halo(halo)) => {

@@ -1,9 +1,12 @@
 //! When each tick became final, and what it waited for.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use quayside_cluster::address::Group;
 use quayside_cluster::control::LotId;
+use quayside_cluster::event::Hindrance;
 use quayside_cluster::finality::HORIZON;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{FINAL_WITHIN, Time};
@@ -12,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::walk::Walk;
 use super::{Evidence, RECOVERY, millis};
-use crate::report::{SlowTick, Spread, Stage, Violations};
+use crate::report::{Hindered, SlowTick, Spread, Stage, Violations};
 
 /// When something happened, and where.
 type Sighting = (Time, Address);
@@ -183,7 +186,39 @@ pub fn blame(evidence: &Evidence, passage: &Passage, usual: &BTreeMap<Stage, Spr
     let (tick, at_s, lag_ms, stage) =
         (passage.tick, evidence.seconds(passage.due), passage.lag_ms(), worst.1);
     let process = passage.stages[stage as usize].map(|(_, part)| part.to_string());
-    SlowTick { tick, at_s, lag_ms, stage, process, stages_ms }
+    let hindered = match passage.stages[stage as usize] {
+        Some((sealed, Address::Log(group, _))) => hindered(evidence, group, passage.due..sealed),
+        _ => Vec::new(),
+    };
+    SlowTick { tick, at_s, lag_ms, stage, process, stages_ms, hindered }
+}
+
+/// Replicas tell of a wait when it is over, and ten times a second, so their word may come well after it.
+fn hindered(evidence: &Evidence, group: Group, wait: Range<Time>) -> Vec<Hindered> {
+    let told = wait.start + FINAL_WITHIN / 2..wait.end + FINAL_WITHIN / 2;
+    let mut replicas = BTreeMap::<Address, (Hindrance, bool)>::new();
+    let is_member = |part| matches!(part, Address::Log(its, _) if its == group);
+    for (part, at, event) in
+        evidence.all_events().filter(|&(part, at, _)| is_member(part) && told.contains(&at))
+    {
+        match *event {
+            Event::Hindered(more) => {
+                let (worst, _) = replicas.entry(part).or_default();
+                *worst = worst.or_worse(more);
+            }
+            Event::Leads(true) if at <= wait.end => replicas.entry(part).or_default().1 = true,
+            _ => {}
+        }
+    }
+    let ms = |span: Duration| span.as_micros() as f64 / 1000.0;
+    let row = |(part, (worst, took_the_lead)): (Address, (Hindrance, bool))| Hindered {
+        process: part.to_string(),
+        stall_ms: ms(worst.stall),
+        sync_ms: ms(worst.sync),
+        round_trip_ms: ms(worst.round_trip),
+        took_the_lead,
+    };
+    replicas.into_iter().map(row).collect()
 }
 
 /// P5 and P8: every digest that anyone gave or heard is the replay's, and all the script's ticks were replayed.

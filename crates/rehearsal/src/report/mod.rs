@@ -248,6 +248,18 @@ pub struct SlowTick {
     pub process: Option<String>,
     /// By stage. The last is missing if the tick never became final, and `lag_ms` then runs to the end.
     pub stages_ms: [Option<f64>; 4],
+    /// If it waited for a seal: what held up that group's replicas meanwhile, those that were.
+    pub hindered: Vec<Hindered>,
+}
+
+/// The longest of each kind of wait. A round trip that is longer than the stall is the network's doing.
+#[derive(Clone, Debug, Serialize)]
+pub struct Hindered {
+    pub process: String,
+    pub stall_ms: f64,
+    pub sync_ms: f64,
+    pub round_trip_ms: f64,
+    pub took_the_lead: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Guard, Limit, Report, SlowTick, Spread, Stage, Wave};
+use super::{Guard, Hindered, Limit, Report, SlowTick, Spread, Stage, Wave};
 
 /// A figure to a sensible number of digits, or a dash.
 pub(super) fn figure(value: impl Into<Option<f64>>) -> String {
@@ -209,7 +209,16 @@ impl Display for SlowTick {
             f,
             "{lag_ms:>7.1}  tick {tick} at {at_s:.1} s  ({stages})  waited to be {} by {process}",
             stage.name()
-        )
+        )?;
+        self.hindered.iter().try_for_each(|replica| write!(f, "\n             {replica}"))
+    }
+}
+
+impl Display for Hindered {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Hindered { process, stall_ms, sync_ms, round_trip_ms, .. } = self;
+        let lead = if self.took_the_lead { "; took the lead" } else { "" };
+        write!(f, "{process}: stall {stall_ms:.0}, sync {sync_ms:.0}, round trip {round_trip_ms:.0} ms{lead}")
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::Path;
 
 use quayside_cluster::log::{Disk, Entry, Shelf, Write};
@@ -17,8 +18,9 @@ use serde::de::DeserializeOwned;
 const GROUP: u64 = 1;
 const BASE: &[u8] = b"base";
 const PLEDGE: &[u8] = b"pledge";
-/// Space is freed by the file.
-const FILE_SIZE: ReadableSize = ReadableSize::mb(16);
+/// Space is freed by the file. To begin a file takes several syncs, and a group's replicas write the same
+/// bytes. So each start draws a size of its own, or all their disks would be held up at the same entry.
+const FILE_BYTES: Range<u64> = 14 << 20..16 << 20;
 /// A mark, a version and an alignment.
 const FILE_HEADER_BYTES: u64 = 53 + 8 + 8;
 const ENTRIES_IN_A_READ: u64 = 512;
@@ -44,10 +46,12 @@ pub struct EngineDisk {
 
 impl EngineDisk {
     pub fn open(folder: &Path) -> io::Result<EngineDisk> {
+        let file_size =
+            ReadableSize(FILE_BYTES.start + getrandom::u64()? % (FILE_BYTES.end - FILE_BYTES.start));
         let config = Config {
             dir: folder.to_string_lossy().into_owned(),
-            target_file_size: FILE_SIZE,
-            purge_threshold: FILE_SIZE,
+            target_file_size: file_size,
+            purge_threshold: file_size,
             // A seal would wait for it, and the archive compresses far better.
             batch_compression_threshold: ReadableSize(0),
             recovery_threads: 2,

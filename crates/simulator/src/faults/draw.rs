@@ -48,6 +48,7 @@ impl Fault {
                 siege(length, dice),
                 upheaval(length, dice),
                 ambush(layout, length, dice),
+                noisy_neighbours(length, dice),
             ]
             .concat(),
         }
@@ -129,6 +130,19 @@ fn ambush(layout: Layout, length: Duration, dice: &mut Dice) -> Vec<Fault> {
         Ordering::Greater => Fault::plain(at + span, cut, replica, span),
     };
     (0..).zip(replicas).map(fault).collect()
+}
+
+/// Now and then replicas are slow but alive, which has followers turn from a leader that is still speaking.
+fn noisy_neighbours(length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    use Victim::*;
+    let count = if dice.random_ratio(1, 3) { dice.random_range(1..8) } else { 0 };
+    let fault = |_| {
+        let ms = dice.random_range(10..90);
+        let harm = if dice.random() { Harm::Stutter { ms } } else { Harm::Congest { ms } };
+        let victim = *[Leader, Leader, Replica, Machine, AllReplicas].choose(dice).expect("some victims");
+        Fault::plain(up_to(length, dice), harm, victim, up_to(length / 5, dice))
+    };
+    (0..count).map(fault).collect()
 }
 
 impl Menu {

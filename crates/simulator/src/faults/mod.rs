@@ -34,6 +34,14 @@ pub enum Harm {
     Kill,
     Pause,
     Slow,
+    /// It runs for 3 ms, is kept from running for this long, and so on.
+    Stutter {
+        ms: u64,
+    },
+    /// A queue builds up on its machine's line, until all that it sends and all that it is sent waits this long.
+    Congest {
+        ms: u64,
+    },
     Cut {
         hears: bool,
         is_heard: bool,
@@ -71,6 +79,8 @@ pub enum Victim {
     Gate,
     Replica,
     Leader,
+    /// Every replica of every group.
+    AllReplicas,
     /// A majority of one group.
     Majority,
     /// Every control replica, and with them the venue's clock.

@@ -1,6 +1,7 @@
 //! Strikes faults, and undoes them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use quayside_cluster::address::{GateId, Group, NodeId};
 use quayside_cluster::control::Proposal;
@@ -26,6 +27,8 @@ pub struct Havoc {
     struck: BTreeMap<usize, (Harm, BTreeSet<Address>)>,
     /// Each fault that frays, with the senders and receivers that it keeps apart.
     frayed: BTreeSet<(usize, Address, Address)>,
+    /// Each fault that congests, with its onset.
+    congested: BTreeMap<usize, Duration>,
     backups: BTreeMap<Address, VecDeque<Disk>>,
     /// Disks that have lost something and may not have it back. P10 allows for only so many at a time.
     damaged: BTreeSet<Address>,
@@ -46,6 +49,17 @@ impl Havoc {
                 _ => true,
             }
         })
+    }
+
+    /// A queue grows by half of the time that passes, so the words that come out of it never stop.
+    pub fn queueing(&self, now: Duration, from: Address, to: Address) -> Duration {
+        let wait = |(fault, &onset): (&usize, &Duration)| match self.struck.get(fault)? {
+            (Harm::Congest { ms }, victims) if victims.contains(&from) || victims.contains(&to) => {
+                Some(Duration::from_millis(*ms).min((now - onset) / 2))
+            }
+            _ => None,
+        };
+        self.congested.iter().filter_map(wait).sum()
     }
 }
 
@@ -94,6 +108,8 @@ impl Show {
                 }
                 Harm::Pause => host.paused += 1,
                 Harm::Slow => host.slow += 1,
+                Harm::Stutter { ms } => host.stutter += Duration::from_millis(ms),
+                Harm::Congest { .. } => _ = self.havoc.congested.insert(index, now),
                 Harm::Swamp => host.swamped += 1,
                 Harm::Skew { ms } => host.skew += ms * 1000,
                 Harm::Full => host.disk.set_full(true),
@@ -166,6 +182,8 @@ impl Show {
             match harm {
                 Harm::Pause => host.paused -= 1,
                 Harm::Slow => host.slow -= 1,
+                Harm::Stutter { ms } => host.stutter -= Duration::from_millis(ms),
+                Harm::Congest { .. } => _ = self.havoc.congested.remove(&index),
                 Harm::Swamp => host.swamped -= 1,
                 Harm::Skew { ms } => host.skew -= ms * 1000,
                 Harm::Full => host.disk.set_full(false),
@@ -221,6 +239,7 @@ impl Show {
                 all().filter(|one| matches!(one, Address::Gate(_))).sample(dice, 1).into_iter().collect()
             }
             Victim::Replica => all().filter(is_replica).choose(dice).into_iter().collect(),
+            Victim::AllReplicas => all().filter(is_replica).collect(),
             Victim::Leader => leaders.filter(is_replica).choose(dice).into_iter().collect(),
             Victim::Director => leaders.filter(|one| !is_replica(one)).choose(dice).into_iter().collect(),
             Victim::Archive => layout.archives().choose(dice).into_iter().collect(),

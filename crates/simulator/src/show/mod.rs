@@ -175,8 +175,10 @@ impl Show {
         if from == to {
             self.agenda.after(Duration::ZERO, Happening::Message { from, to, message });
         } else if self.havoc.lets_through(Some(from), Some(to)) {
+            let queueing = self.havoc.queueing(self.agenda.now, from, to);
             for delay in self.script.network.copies(&mut self.dice) {
-                self.agenda.after(delay, Happening::Message { from, to, message: message.clone() });
+                self.agenda
+                    .after(queueing + delay, Happening::Message { from, to, message: message.clone() });
             }
         }
     }

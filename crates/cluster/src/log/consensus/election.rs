@@ -54,9 +54,14 @@ pub struct Election {
     pub quiet_since: Option<Time>,
     /// Ballots that this replica has stood or voted in since it last had a leader.
     pub ballots: u32,
+    /// Until when it is for the last candidate who asked.
+    pub backs_until: Time,
     pub peers: Vec<Peer>,
     pub draining: bool,
     pub handover_began: Time,
+    /// When this replica last proposed a seal that a tick was waiting for, and whether that was since the last beat.
+    pub sealed_at: Time,
+    pub just_sealed: bool,
     pub favourite_ailed: Time,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
@@ -78,9 +83,12 @@ impl Election {
             heard_leader: Time::default(),
             quiet_since: None,
             ballots: 0,
+            backs_until: Time::default(),
             peers: vec![Peer::default(); replicas.into()],
             draining: false,
             handover_began: Time::default(),
+            sealed_at: Time::default(),
+            just_sealed: false,
             favourite_ailed: Time::default(),
             may_seal: Tick::OPENING,
             out_of_touch_since: None,
@@ -97,6 +105,21 @@ impl Election {
             self.unsettled_until = until.min(now + ELECTION_REMEMBERED * MOST_ELECTIONS_REMEMBERED);
         }
         (self.last_leader, self.last_term, self.ballots) = (Some(leader), term, 0);
+    }
+
+    /// A leader that `trails` is as good as silent for that long, since that is what it adds to each seal. A
+    /// new one has had no time to show how near it is.
+    pub fn hear_leader(&mut self, now: Time, leader: ReplicaId, term: u64, trails: Duration) {
+        let is_new = (self.last_leader, self.last_term) != (Some(leader), term);
+        let heard = if is_new { now } else { now - trails };
+        self.heard_leader = self.heard_leader.max(heard);
+        self.quiet_since = self.quiet_since.max(Some(heard));
+        self.note_leader(now, leader, term);
+    }
+
+    /// Whether every election has been forgotten.
+    pub fn is_settled(&self, now: Time) -> bool {
+        now >= self.unsettled_until
     }
 
     /// A replica that has started again had really died, so an election was the right cure after all.
@@ -122,8 +145,11 @@ impl Election {
 
 impl Consensus {
     pub fn keep_time(&mut self, now: Time, out: &mut Outbox<Job>) {
+        self.lift_truce(now);
         if let Some(late) = self.pulse.beat(now) {
             self.election.beat(now, late);
+            self.echoes.quickest(now).into_iter().for_each(|trip| self.pulse.answered_in(trip));
+            out.events.extend(self.pulse.take_hindrance(now).map(Event::Hindered));
             if self.election.beats.is_multiple_of(BEATS_BETWEEN_STANDINGS) || self.trust.is_suspect() {
                 self.others().for_each(|other| self.tell_standing(now, other, out));
             }
@@ -192,6 +218,15 @@ impl Consensus {
     pub(super) fn stand(&mut self, now: Time) {
         self.election.quiet_since = Some(now);
         self.node.campaign().expect("standing is a local step");
+        self.call_truce(now, self.me);
+    }
+
+    /// This replica is for `candidate`, and the last leader must not talk it out of that.
+    pub(super) fn call_truce(&mut self, now: Time, candidate: ReplicaId) {
+        let ousted = self.election.last_leader.filter(|&leader| leader != candidate && leader != self.me);
+        if let Some(leader) = ousted.filter(|_| self.election.last_term == self.node.raft.term) {
+            self.truce.call(now, leader);
+        }
     }
 
     /// How well this replica would lead, if it would.

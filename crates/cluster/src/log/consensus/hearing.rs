@@ -16,6 +16,8 @@ use crate::{Address, Outbox};
 
 /// A follower whose one write has taken this long takes no more entries.
 const HUNG: Duration = Duration::from_secs(5);
+/// Having backed one candidate, a replica backs no other for this long. Four followers could split evenly.
+const BACKING: Duration = Duration::from_millis(10);
 
 impl Consensus {
     pub fn hear(&mut self, now: Time, from: Address, caucus: Caucus, out: &mut Outbox<Job>) {
@@ -26,11 +28,29 @@ impl Consensus {
         let news = self.trust.compare(from, &caucus.lives);
         for &other in &news.reborn {
             self.disregard_past_of(other);
+            self.echoes.forget(other);
             self.election.note_rebirth();
             self.tell_standing(now, other, out);
         }
-        match caucus.word {
-            _ if !news.current => {}
+        if news.current {
+            self.echoes.hear(now, from, caucus.postmark);
+            if let Some(caucus) = self.truce.screen(from, caucus) {
+                self.heed(now, from, caucus.word);
+            }
+        }
+    }
+
+    /// Hears the words that a truce has held up. Either end may have a new life by now.
+    pub(super) fn lift_truce(&mut self, now: Time) {
+        for (from, caucus) in self.truce.lift(now) {
+            if self.trust.compare(from, &caucus.lives).current {
+                self.heed(now, from, caucus.word);
+            }
+        }
+    }
+
+    fn heed(&mut self, now: Time, from: ReplicaId, word: Word) {
+        match word {
             Word::Standing(standing) => self.hear_standing(from, standing),
             Word::Raft(word) => {
                 let message = convert::word_to_raft(word, from, self.me, self.node.store().members());
@@ -50,7 +70,7 @@ impl Consensus {
             lag: self.offered_lag(now),
             may_seal: self.election.may_seal,
         };
-        out.messages.push(self.envelope(to, Word::Standing(standing)));
+        self.send(now, [self.envelope(to, Word::Standing(standing))], out);
     }
 
     /// Its new life may not hold what its last one acknowledged, nor know whom that voted for.
@@ -78,7 +98,11 @@ impl Consensus {
         let their_log = LogEnd { term: message.log_term, index: message.index };
         match message.msg_type {
             _ if self.trust.is_suspect() => false,
-            MessageType::MsgRequestPreVote => self.trust.may_vote_for(their_log) && !self.has_leader(now),
+            MessageType::MsgRequestPreVote => {
+                self.trust.may_vote_for(their_log)
+                    && !self.has_leader(now)
+                    && now >= self.election.backs_until
+            }
             MessageType::MsgRequestVote => self.trust.may_vote_for(their_log),
             MessageType::MsgTimeoutNow => self.may_stand(),
             // Entries would pile up in memory, and each heartbeat that is answered brings them again.
@@ -99,8 +123,7 @@ impl Consensus {
         let raft = &self.node.raft;
         let election = &mut self.election;
         if raft.leader_id == raft_id(from) && term == raft.term {
-            (election.heard_leader, election.quiet_since) = (now, Some(now));
-            election.note_leader(now, from, term);
+            election.hear_leader(now, from, term, self.echoes.leader_trails_by(now, from));
         } else if raft.state == StateRole::Leader && led.is_none() {
             election.note_leader(now, self.me, raft.term);
             election.peers.iter_mut().for_each(|peer| peer.followed = now);
@@ -115,6 +138,9 @@ impl Consensus {
         let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
         if outdone && self.election.ballots == 0 && quiet >= self.election.lease() && self.may_stand() {
             self.stand(now);
+        } else if kind == MessageType::MsgRequestPreVote && !outdone {
+            self.election.backs_until = now + BACKING;
+            self.call_truce(now, from);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 use raft::SnapshotStatus;
 
@@ -55,6 +55,7 @@ impl Consensus {
             // With no heir to take it, the lead would only pile up entries that cannot be written.
             self.node.raft.become_follower(term, raft::INVALID_ID);
         }
+        self.election.just_sealed = false;
     }
 
     fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
@@ -77,11 +78,29 @@ impl Consensus {
         }
         let best = self.others().filter(|&other| self.could_take_over(now, other));
         let best = best.min_by_key(|&other| (self.hears_less(other), self.lag_of(other)))?;
-        if self.offered_lag(now).is_none() || (self.is_far_slower_than(best) && !self.hears_less(best)) {
+        if self.scribe.is_failing() {
+            return Some(best);
+        } else if !self.has_time_to_hand_over(now) {
+            return None;
+        }
+        // If leading is itself what slows a replica, the lead would go round for ever. So it goes slowly.
+        let is_outdone =
+            self.is_far_slower_than(best) && !self.hears_less(best) && self.election.is_settled(now);
+        if self.offered_lag(now).is_none() || is_outdone {
             return Some(best);
         }
         let proven = now.since(self.election.favourite_ailed) > FAVOURITE_PROVES_ITSELF;
         (proven && self.could_take_over(now, favourite)).then_some(favourite)
+    }
+
+    /// Just after a seal the heir has most of a tick to take office, and gates to send again what was dropped.
+    fn has_time_to_hand_over(&self, now: Time) -> bool {
+        self.election.just_sealed || now.since(self.election.sealed_at) > TICK * 2
+    }
+
+    /// This replica is proposing a seal that a tick is waiting for.
+    pub fn seals(&mut self, now: Time) {
+        (self.election.sealed_at, self.election.just_sealed) = (now, true);
     }
 
     /// A leader that is cut off from another group cannot seal. Silence alone does not show that, as the other

@@ -1,12 +1,14 @@
 //! Drives the `raft` crate: its writes, its messages, its elections, and what it must not be trusted with.
 
 mod convert;
+mod echo;
 mod election;
 mod hearing;
 mod leading;
 mod pulse;
 mod scribe;
 mod store;
+mod truce;
 mod trust;
 
 use std::time::Duration;
@@ -18,12 +20,14 @@ use raft::{RawNode, StateRole};
 use super::disk::Recall;
 use super::{Base, Entry, Job, Pledge, Settings, Write};
 use crate::address::{Group, ReplicaId};
-use crate::message::{Caucus, LogEnd, NotLeader, Word};
-use crate::{Address, Event, Layout, Message, Outbox};
+use crate::message::{Caucus, LogEnd, NotLeader, Postmark, Word};
+use crate::{Address, Event, Layout, Outbox};
+use echo::Echoes;
 use election::Election;
 use pulse::Pulse;
 use scribe::Scribe;
 pub use store::Store;
+use truce::Truce;
 use trust::Trust;
 
 const MESSAGE_BYTES: u64 = 128 << 10;
@@ -31,6 +35,7 @@ const MESSAGES_IN_FLIGHT: usize = 32;
 /// With a megabyte to a fetch, a follower catches up at about 100 MB a second, and leaves its leader
 /// time for the show.
 const BETWEEN_FETCHES: Duration = Duration::from_millis(10);
+const COMPACTION_TURN: Duration = Duration::from_millis(300);
 
 /// What a machine must take in, in this order.
 pub enum Learnt {
@@ -47,6 +52,8 @@ pub struct Consensus {
     trust: Trust,
     election: Election,
     pulse: Pulse,
+    echoes: Echoes,
+    truce: Truce,
     /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
     /// committed is on a majority of disks, and a slow sync here should delay nobody.
     learnt: u64,
@@ -77,6 +84,8 @@ impl Consensus {
             trust: Trust::new(me, layout.replicas, nonce),
             election: Election::new(settings.favourite, layout.replicas),
             pulse: Pulse::default(),
+            echoes: Echoes::new(layout.replicas),
+            truce: Truce::default(),
             learnt,
             next_fetch: Time::default(),
             recalling: false,
@@ -105,9 +114,13 @@ impl Consensus {
         self.node.raft.raft_log.last_index()
     }
 
-    /// Whether a base at any entry that was learnt before this wake could be written now.
-    pub fn may_compact(&self) -> bool {
-        self.scribe.is_idle() && self.node.raft.raft_log.applied == self.learnt
+    /// Whether a base at any entry that was learnt before this wake could be written now. Replicas take
+    /// turns: freeing files holds up a disk's syncs, and a commit can do without one disk but not without two.
+    pub fn may_compact(&self, now: Time) -> bool {
+        let turn = now.0 / COMPACTION_TURN.as_micros() as u64 % u64::from(self.layout.replicas);
+        turn == u64::from(self.me.0)
+            && self.scribe.is_idle()
+            && self.node.raft.raft_log.applied == self.learnt
     }
 
     pub fn compact(&mut self, base: Base) {
@@ -134,7 +147,7 @@ impl Consensus {
         self.pulse.synced_in(self.scribe.busy_for(now));
         let sequel = self.scribe.written();
         self.node.on_persist_ready(sequel.ready);
-        out.messages.extend(sequel.messages);
+        self.send(now, sequel.messages, out);
     }
 
     pub fn not_written(&mut self, now: Time, write: Write) {
@@ -161,7 +174,11 @@ impl Consensus {
 
     pub fn next_wake(&self) -> Time {
         let fetch = if self.node.store().wants() { self.next_fetch } else { Time::NEVER };
-        self.pulse.next_beat().min(self.stands_at().unwrap_or(Time::NEVER)).min(fetch)
+        self.pulse
+            .next_beat()
+            .min(self.stands_at().unwrap_or(Time::NEVER))
+            .min(fetch)
+            .min(self.truce.ends_at())
     }
 
     /// Sends and writes whatever Raft has ready, and returns what has newly been committed.
@@ -212,8 +229,9 @@ impl Consensus {
         // What promises nothing need not wait for the disk.
         let (promises, others) = ready.take_persisted_messages().into_iter().partition(is_promise);
         let promises: Vec<_> = Vec::into_iter(promises).map(|message| self.post(now, message)).collect();
-        out.messages
-            .extend(ready.take_messages().into_iter().chain(others).map(|message| self.post(now, message)));
+        let others = ready.take_messages().into_iter().chain(others);
+        let others: Vec<_> = others.map(|message| self.post(now, message)).collect();
+        self.send(now, others, out);
         let number = ready.number();
         self.node.advance_append_async(ready);
         match self.scribe.last_sequel() {
@@ -223,13 +241,13 @@ impl Consensus {
             }
             None => {
                 self.node.on_persist_ready(number);
-                out.messages.extend(promises);
+                self.send(now, promises, out);
             }
         }
         base
     }
 
-    fn post(&mut self, now: Time, message: eraftpb::Message) -> (Address, Message) {
+    fn post(&mut self, now: Time, message: eraftpb::Message) -> (ReplicaId, Caucus) {
         let to = convert::replica(message.to).expect("Raft sends only to members");
         if message.msg_type == MessageType::MsgSnapshot {
             self.election.peers[to.index()].based = now;
@@ -237,8 +255,18 @@ impl Consensus {
         self.envelope(to, Word::Raft(convert::word_from_raft(message)))
     }
 
-    fn envelope(&self, to: ReplicaId, word: Word) -> (Address, Message) {
-        (Address::Log(self.group, to), Caucus { lives: self.trust.lives(), word }.into())
+    fn envelope(&self, to: ReplicaId, word: Word) -> (ReplicaId, Caucus) {
+        (to, Caucus { lives: self.trust.lives(), postmark: Postmark::default(), word })
+    }
+
+    /// A word is postmarked as it leaves, which may be a sync later than it was said.
+    fn send(&self, now: Time, words: impl IntoIterator<Item = (ReplicaId, Caucus)>, out: &mut Outbox<Job>) {
+        for (to, caucus) in words {
+            out.send(
+                Address::Log(self.group, to),
+                Caucus { postmark: self.echoes.postmark(now, to), ..caucus },
+            );
+        }
     }
 
     fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {

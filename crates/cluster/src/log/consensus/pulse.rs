@@ -4,9 +4,19 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
+use crate::event::Hindrance;
+use crate::stall::Trouble;
+
 pub const BEAT: Duration = Duration::from_millis(10);
 /// Two of these in a row must be slow before a replica counts as slow.
 const SPELL: Duration = Duration::from_millis(250);
+/// A wait up to this long is usual on a busy machine, and a tick can spare several.
+const HICCUP: Duration = Duration::from_millis(15);
+/// A mean hides rare stalls, and it is those that make a tick late. So one stall of 55 ms, or three of 30 in
+/// a row, counts as a slow replica's lag. A longer one counts for no more than this.
+const WORST_STUMBLE: Duration = Duration::from_millis(60);
+const STUMBLES_TO_LAG: u32 = 5;
+const HINDRANCE_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Mean {
@@ -32,8 +42,13 @@ pub struct Pulse {
     spell_ends: Time,
     waking: Mean,
     syncing: Mean,
-    /// In each of the last two spells: the mean lateness of a beat, plus the mean time of a sync.
+    answering: Mean,
+    /// In each of the last two spells: the mean lateness of a beat, plus the mean sync and round trip.
     lags: [Duration; 2],
+    stumbles: Trouble,
+    last_beat: Time,
+    hindrance: Hindrance,
+    hindrance_due: Time,
 }
 
 impl Pulse {
@@ -47,24 +62,47 @@ impl Pulse {
         if now < due {
             return None;
         }
-        self.next_beat = Some(now + BEAT);
-        self.waking.add(now.since(due));
+        let late = now.since(due);
+        (self.last_beat, self.next_beat) = (now, Some(now + BEAT));
+        self.waking.add(late);
+        self.hindrance.stall = self.hindrance.stall.max(late);
+        self.stumbles.add(now, late.saturating_sub(HICCUP).min(WORST_STUMBLE));
         if now >= self.spell_ends {
             self.spell_ends = now + SPELL;
-            self.lags = [self.lags[1], self.waking.take() + self.syncing.take()];
+            self.lags = [self.lags[1], self.waking.take() + self.syncing.take() + self.answering.take()];
         }
-        Some(now.since(due))
+        Some(late)
     }
 
     pub fn synced_in(&mut self, took: Duration) {
         self.syncing.add(took);
+        self.hindrance.sync = self.hindrance.sync.max(took);
+    }
+
+    pub fn answered_in(&mut self, took: Duration) {
+        self.answering.add(took);
+        self.hindrance.round_trip = self.hindrance.round_trip.max(took);
+    }
+
+    /// What has held this replica up since it last said, if it is time to say and anything has.
+    pub fn take_hindrance(&mut self, now: Time) -> Option<Hindrance> {
+        if now < self.hindrance_due {
+            return None;
+        }
+        self.hindrance_due = now + HINDRANCE_EVERY;
+        Some(std::mem::take(&mut self.hindrance))
+            .filter(|it| it.stall.max(it.sync).max(it.round_trip) > HICCUP)
     }
 
     pub fn lag_at_best(&self) -> Duration {
-        self.lags[0].min(self.lags[1])
+        self.lags[0].min(self.lags[1]) + self.stumbling()
     }
 
     pub fn lag_at_worst(&self) -> Duration {
-        self.lags[0].max(self.lags[1])
+        self.lags[0].max(self.lags[1]) + self.stumbling()
+    }
+
+    fn stumbling(&self) -> Duration {
+        self.stumbles.level(self.last_beat) / STUMBLES_TO_LAG
     }
 }

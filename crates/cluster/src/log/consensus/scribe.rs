@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
+use crate::Outbox;
+use crate::address::ReplicaId;
 use crate::log::{Base, Entry, Job, Pledge, Write};
-use crate::{Address, Message, Outbox};
+use crate::message::Caucus;
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -15,7 +17,7 @@ pub struct Sequel {
     /// The last of Raft's readies that the write covers, or 0.
     pub ready: u64,
     /// They promise what the write makes true.
-    pub messages: Vec<(Address, Message)>,
+    pub messages: Vec<(ReplicaId, Caucus)>,
 }
 
 #[derive(Debug, Default)]

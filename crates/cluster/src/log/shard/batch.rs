@@ -76,6 +76,7 @@ impl Gathering {
             index: LogIndex(0),
             sealed,
             inputs: inputs.map(|(tick, all)| (tick, all.into())).collect(),
+            leader: None,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::log::disk::Recall;
 use crate::log::waiting::Waiting;
-use crate::message::{PullInputs, Whose};
+use crate::message::{Inputs, PullInputs, Whose};
 use crate::{Address, Outbox};
 
 /// Nothing that a wake says leaves until it ends. So a wake answers with about this many inputs at most,
@@ -63,7 +63,7 @@ impl Counter {
                         false
                     }
                     _ => {
-                        let answer = state.answer(pull);
+                        let answer = Inputs { leader: log.leader(), ..state.answer(pull) };
                         spent += 1 + answer.inputs.iter().map(|(_, inputs)| inputs.len()).sum::<usize>();
                         out.send(asker, answer);
                         true

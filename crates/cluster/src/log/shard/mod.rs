@@ -121,6 +121,9 @@ impl Shard {
         let batch_at = |last: Time| next_batch(last, seal_at(due.next()));
         let may_batch = |desk: &Desk| desk.has_draft() && desk.entries_in_flight() < MOST_IN_FLIGHT;
         if due > desk.sealed || (may_batch(desk) && batch_at(self.last_batch) <= now) {
+            if due > desk.sealed {
+                log.seals(now);
+            }
             desk.propose(due, |batch| log.propose(encode(batch)));
             self.last_batch = now;
         }

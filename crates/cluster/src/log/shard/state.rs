@@ -218,7 +218,7 @@ impl State {
                 let inputs =
                     pull.from.through(self.reach).zip(by_tick).filter(|(_, inputs)| !inputs.is_empty());
                 let inputs = inputs.map(|(tick, inputs)| (tick, inputs.into())).collect();
-                Inputs { tag: pull.tag, index: self.applied, sealed: self.sealed, inputs }
+                Inputs { tag: pull.tag, index: self.applied, sealed: self.sealed, inputs, leader: None }
             }
             Whose::Sealed { .. } => {
                 let mut gathering = Gathering::new(pull);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::Event;
 use quayside_cluster::address::DirectorId;
+use quayside_cluster::event::Hindrance;
 use quayside_server::recorder::Recorded;
 use quayside_wire::Schedule;
 use quayside_world::Tick;
@@ -31,6 +32,20 @@ fn a_late_tick_is_put_down_to_the_stage_and_process_that_held_it_up() {
     show.hold_up(&[SIMS[1], DIRECTOR, GATES[0], GATES[1]], 5.0, 5.2);
     let worst = &show.check().worst_ticks[0];
     assert_eq!((worst.stage, worst.process.as_deref()), (Stage::Stepped, Some("sim-1")));
+}
+
+#[test]
+fn a_late_seal_is_told_with_what_held_up_the_replicas_of_its_group_then() {
+    let mut show = Show::flawless();
+    show.hold_up(&[replica(0), SIMS[0], SIMS[1], DIRECTOR, GATES[0], GATES[1]], 5.0, 5.2);
+    for (at_s, sync_ms) in [(2.0, 500), (5.25, 90)] {
+        let hindrance = Hindrance { sync: Duration::from_millis(sync_ms), ..Hindrance::default() };
+        let (at, event) = (time(at_s), Event::Hindered(hindrance));
+        show.events(replica(1)).push(Recorded { at, venue_time: at, event });
+    }
+    let worst = &show.check().worst_ticks[0];
+    let hindered = Vec::from_iter(worst.hindered.iter().map(|it| (it.process.clone(), it.sync_ms)));
+    assert_eq!((worst.stage, hindered), (Stage::Sealed, vec![(replica(1).to_string(), 90.0)]));
 }
 
 #[test]

@@ -54,8 +54,6 @@ pub struct Election {
     pub quiet_since: Option<Time>,
     /// Ballots that this replica has stood or voted in since it last had a leader.
     pub ballots: u32,
-    /// Until when it is for the last candidate who asked.
-    pub backs_until: Time,
     pub peers: Vec<Peer>,
     pub draining: bool,
     pub handover_began: Time,
@@ -83,7 +81,6 @@ impl Election {
             heard_leader: Time::default(),
             quiet_since: None,
             ballots: 0,
-            backs_until: Time::default(),
             peers: vec![Peer::default(); replicas.into()],
             draining: false,
             handover_began: Time::default(),

@@ -16,8 +16,8 @@ use crate::{Address, Outbox};
 
 /// A follower whose one write has taken this long takes no more entries.
 const HUNG: Duration = Duration::from_secs(5);
-/// Having backed one candidate, a replica backs no other for this long. Four followers could split evenly.
-const BACKING: Duration = Duration::from_millis(10);
+/// Replicas that stand within this of each other may each be asking the other before either has an answer.
+const AT_ONCE: Duration = Duration::from_millis(10);
 
 impl Consensus {
     pub fn hear(&mut self, now: Time, from: Address, caucus: Caucus, out: &mut Outbox<Job>) {
@@ -101,7 +101,7 @@ impl Consensus {
             MessageType::MsgRequestPreVote => {
                 self.trust.may_vote_for(their_log)
                     && !self.has_leader(now)
-                    && now >= self.election.backs_until
+                    && !self.goes_before(now, message)
             }
             MessageType::MsgRequestVote => self.trust.may_vote_for(their_log),
             MessageType::MsgTimeoutNow => self.may_stand(),
@@ -111,6 +111,16 @@ impl Consensus {
             }
             _ => true,
         }
+    }
+
+    /// Two who stand at once and back each other would split the vote. So the better log goes first, and of
+    /// equal ones the lower number.
+    fn goes_before(&self, now: Time, rival: &eraftpb::Message) -> bool {
+        let raft = &self.node.raft;
+        let (ours, theirs) =
+            (self.log_end(raft.raft_log.last_index()), LogEnd { term: rival.log_term, index: rival.index });
+        let has_just_stood = self.election.quiet_since.is_some_and(|since| now.since(since) < AT_ONCE);
+        raft.state == StateRole::PreCandidate && has_just_stood && (ours, rival.from) > (theirs, raft.id)
     }
 
     fn step(&mut self, now: Time, from: ReplicaId, message: eraftpb::Message) {
@@ -139,7 +149,6 @@ impl Consensus {
         if outdone && self.election.ballots == 0 && quiet >= self.election.lease() && self.may_stand() {
             self.stand(now);
         } else if kind == MessageType::MsgRequestPreVote && !outdone {
-            self.election.backs_until = now + BACKING;
             self.call_truce(now, from);
         }
     }

@@ -99,9 +99,7 @@ impl Consensus {
         match message.msg_type {
             _ if self.trust.is_suspect() => false,
             MessageType::MsgRequestPreVote => {
-                self.trust.may_vote_for(their_log)
-                    && !self.has_leader(now)
-                    && !self.goes_before(now, message)
+                self.trust.may_vote_for(their_log) && !self.has_leader(now) && !self.goes_before(now, message)
             }
             MessageType::MsgRequestVote => self.trust.may_vote_for(their_log),
             MessageType::MsgTimeoutNow => self.may_stand(),
@@ -148,8 +146,16 @@ impl Consensus {
         let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
         if outdone && self.election.ballots == 0 && quiet >= self.election.lease() && self.may_stand() {
             self.stand(now);
-        } else if kind == MessageType::MsgRequestPreVote && !outdone {
-            self.call_truce(now, from);
+        } else if kind == MessageType::MsgRequestPreVote && !outdone && term > raft.term {
+            self.back(now, from);
         }
+    }
+
+    fn back(&mut self, now: Time, candidate: ReplicaId) {
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::PreCandidate {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
+        self.call_truce(now, candidate);
     }
 }

@@ -41,11 +41,11 @@ fn a_late_seal_is_told_with_what_held_up_the_replicas_of_its_group_then() {
     for (at_s, sync_ms) in [(2.0, 500), (5.25, 90)] {
         let hindrance = Hindrance { sync: Duration::from_millis(sync_ms), ..Hindrance::default() };
         let (at, event) = (time(at_s), Event::Hindered(hindrance));
-        show.events(replica(1)).push(Recorded { at, venue_time: at, event });
+        show.events(replica(0)).push(Recorded { at, venue_time: at, event });
     }
     let worst = &show.check().worst_ticks[0];
     let hindered = Vec::from_iter(worst.hindered.iter().map(|it| (it.process.clone(), it.sync_ms)));
-    assert_eq!((worst.stage, hindered), (Stage::Sealed, vec![(replica(1).to_string(), 90.0)]));
+    assert_eq!((worst.stage, hindered), (Stage::Sealed, vec![(replica(0).to_string(), 90.0)]));
 }
 
 #[test]

@@ -10,14 +10,14 @@ const CACHE_LINE: usize = 64;
 /// Starts to bring `value` into the cache, and does not wait.
 #[inline]
 pub fn warm<T: ?Sized>(value: &T) {
-    let start = ptr::from_ref(value).cast::<u8>();
-    for offset in (0..start.addr() % CACHE_LINE + size_of_val(value)).step_by(CACHE_LINE) {
-        branches::prefetch_read_data::<u8, 1>(start.wrapping_add(offset));
-    }
+    warm_first(value, size_of_val(value));
 }
 
-/// The same for the start of a buffer, even an empty one, which is where its next item will go.
+/// The same for only its first `bytes`.
 #[inline]
-pub fn warm_start<T>(buffer: &[T]) {
-    branches::prefetch_read_data::<u8, 1>(buffer.as_ptr().cast());
+pub fn warm_first<T: ?Sized>(value: &T, bytes: usize) {
+    let start = ptr::from_ref(value).cast::<u8>();
+    for offset in (0..start.addr() % CACHE_LINE + bytes).step_by(CACHE_LINE) {
+        branches::prefetch_read_data::<u8, 1>(start.wrapping_add(offset));
+    }
 }

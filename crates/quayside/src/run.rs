@@ -38,6 +38,9 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Options { part, machine, config, data, record, sabotage } = self;
+        if let Some(Address::Gate(_)) = part {
+            quayside_server::process::start_again_with_huge_pages();
+        }
         let (config, home) = (Config::load(&config)?, Home(data));
         match (part, machine) {
             (Some(me), _) => {

@@ -10,6 +10,11 @@ const PARENT: &str = "QUAYSIDE_PARENT";
 /// More than a gate or a process of bots can serve. It takes 128 KB of the kernel's memory.
 const ROOM_FOR_FILES: u64 = 1 << 14;
 
+const TUNABLES: &str = "GLIBC_TUNABLES";
+/// Huge pages for the heap, and a heap that holds the large buffers too and does not give them back at once.
+const HUGE_HEAP: &str =
+    "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=16777216:glibc.malloc.trim_threshold=16777216";
+
 /// Who goes first when cores are short, as steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precedence {
@@ -49,6 +54,19 @@ pub fn die_with_parent() {
     if parent != std::os::unix::process::parent_id().to_string() {
         std::process::exit(1);
     }
+}
+
+/// A gate reads a dozen pages of each connection for each packet, and the processor remembers where only about
+/// 2,000 pages are. The C library can ask for huge ones, but has to be told before the program starts. So this
+/// starts the program again, in the same process, unless whoever started it has tuned the library already.
+pub fn start_again_with_huge_pages() {
+    if cfg!(not(target_env = "gnu")) || std::env::var_os(TUNABLES).is_some() {
+        return;
+    }
+    let again =
+        |program| Command::new(program).args(std::env::args_os().skip(1)).env(TUNABLES, HUGE_HEAP).exec();
+    let error = std::env::current_exe().map_or_else(|error| error, again);
+    tracing::warn!("cannot start again with huge pages, so each player will cost more: {error}");
 }
 
 /// The usual soft limit of 1,024 is too few for a gate, or for a log replica among 400 nodes. Call it

@@ -45,6 +45,13 @@ pub struct Launch {
     pub sabotage: Option<PathBuf>,
 }
 
+/// Whether an arrival ends it.
+#[derive(Clone, Copy)]
+enum Sleep {
+    Light,
+    Deep,
+}
+
 pub struct Shell {
     pub launch: Launch,
     poll: Poll,
@@ -83,7 +90,7 @@ impl Shell {
             }
             shell.arrivals.clear();
             shell.dispatch(&mut Outbox::<()>::default());
-            shell.wait_for(Duration::MAX)?;
+            shell.sleep(Duration::MAX, Sleep::Light)?;
         }
         Ok(Some(shell))
     }
@@ -140,7 +147,12 @@ impl Shell {
 
     /// Sleeps until something arrives, or `until`. It may return sooner.
     pub fn wait(&mut self, until: Time) -> io::Result<()> {
-        self.wait_for(until.since(self.now()))
+        self.sleep(until.since(self.now()), Sleep::Light)
+    }
+
+    /// Sleeps for `span` whatever arrives, and then takes all that has.
+    pub fn nap(&mut self, span: Duration) -> io::Result<()> {
+        self.sleep(span, Sleep::Deep)
     }
 
     /// How long it has slept in all, not counting sleep beyond what it asked for.
@@ -185,13 +197,18 @@ impl Shell {
         &self.sabotage
     }
 
-    fn wait_for(&mut self, span: Duration) -> io::Result<()> {
+    fn sleep(&mut self, span: Duration, sleep: Sleep) -> io::Result<()> {
         let now = Instant::now();
         let span = if self.arrivals.is_empty() { span.min(LONG_ABSENCE) } else { Duration::ZERO };
         let until = (now + span).min(self.started + self.clock.next_wake());
         let until = self.mesh.next_wake().map_or(until, |mesh| mesh.min(until));
-        let timeout =
-            if until > now { self.alarm.set(now, until).map(|()| None)? } else { Some(Duration::ZERO) };
+        let timeout = match sleep {
+            Sleep::Light if until > now => self.alarm.set(now, until).map(|()| None)?,
+            Sleep::Light | Sleep::Deep => {
+                std::thread::sleep(until.saturating_duration_since(now));
+                Some(Duration::ZERO)
+            }
+        };
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.events.clear(),
             result => result?,

@@ -51,6 +51,7 @@ pub struct Hub {
     webtransports: WebTransports,
     websockets: WebSockets,
     last_received: Instant,
+    longest_slice: Duration,
     next_sweep: Instant,
 }
 
@@ -81,8 +82,15 @@ impl Hub {
             webtransports,
             websockets,
             last_received: Instant::now(),
+            longest_slice: Duration::MAX,
             next_sweep: Instant::now(),
         }
+    }
+
+    /// For an owner who has something more urgent than its peers: reading and handshakes, on each transport,
+    /// then take at most `span` of a turn each, even after a stall.
+    pub fn keep_slices_within(&mut self, span: Duration) {
+        self.longest_slice = span;
     }
 
     /// Starts to connect. Messages may be sent at once, and the first few wait for the handshake.
@@ -177,7 +185,7 @@ impl Hub {
 
     /// Tells `listener` of what has arrived.
     pub fn receive(&mut self, mut listener: impl FnMut(ConnectionId, Event<'_>)) {
-        let turn = Turn { elsewhere: self.last_received.elapsed() };
+        let turn = Turn { elsewhere: self.last_received.elapsed().min(self.longest_slice) };
         self.webtransports.receive(turn, &mut listener);
         self.websockets.receive(turn, self.poll.registry(), &mut listener);
         let now = Instant::now();

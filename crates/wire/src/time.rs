@@ -61,20 +61,26 @@ impl Schedule {
     pub fn start_of(self, tick: Tick) -> Time {
         let ticks = i128::from(tick.0) - i128::from(self.tick.0);
         // Rounded up, so that `tick_at(start_of(tick))` is `tick`.
-        let micros = -(-ticks * i128::from(MICROS_PER_SECOND)).div_euclid(TICKS_PER_SECOND.into());
+        let micros = -divide(-ticks * i128::from(MICROS_PER_SECOND), TICKS_PER_SECOND);
         Time(saturate(i128::from(self.starts.0) + micros))
     }
 
     /// The last tick to have started by `time`.
     pub fn tick_at(self, time: Time) -> Tick {
         let micros = i128::from(time.0) - i128::from(self.starts.0);
-        let ticks = (micros * i128::from(TICKS_PER_SECOND)).div_euclid(MICROS_PER_SECOND.into());
+        let ticks = divide(micros * i128::from(TICKS_PER_SECOND), MICROS_PER_SECOND);
         Tick(saturate(i128::from(self.tick.0) + ticks))
     }
 
     pub fn window_closes(self, tick: Tick) -> Time {
         self.start_of(tick) + INPUT_WINDOW
     }
+}
+
+/// Rounds down. Only a hostile stamp needs the wide division, which is a call where the other is a multiply.
+#[inline]
+fn divide(wide: i128, by: u64) -> i128 {
+    i64::try_from(wide).map_or_else(|_| wide.div_euclid(by.into()), |it| it.div_euclid(by as i64).into())
 }
 
 fn saturate(wide: i128) -> u64 {

@@ -9,6 +9,7 @@ use crate::{Envelope, Malformed, Seat};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
+const STAMPED_BYTES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Up<'a> {
@@ -89,6 +90,16 @@ impl<'a> Up<'a> {
         });
     }
 
+    /// Reads a sound `Inputs` message, and no other, without gathering its inputs.
+    #[inline]
+    pub fn inputs(envelope: Envelope<'a>) -> Option<(BodyId, impl Iterator<Item = Stamped> + use<'a>)> {
+        let mut from = envelope.contents();
+        let body = from.get().ok().filter(|_| envelope.kind == INPUTS)?;
+        let (inputs, []) = from.0.as_chunks::<STAMPED_BYTES>() else { return None };
+        let read = |input: &[u8; STAMPED_BYTES]| Reader(input).get().expect("every bit pattern is an input");
+        (inputs.len() <= MAX_INPUTS).then(|| (body, inputs.iter().map(read)))
+    }
+
     pub fn decode(envelope: Envelope<'a>) -> Result<Up<'a>, Malformed> {
         let mut from = envelope.contents();
         let message = match envelope.kind {
@@ -119,7 +130,6 @@ fn hello<'a>(from: &mut Reader<'a>) -> Result<Up<'a>, Malformed> {
 }
 
 fn inputs(from: &mut Reader) -> Result<Vec<Stamped>, Malformed> {
-    const STAMPED_BYTES: usize = 16;
     let count = from.0.len().div_ceil(STAMPED_BYTES);
     if count > MAX_INPUTS {
         return Err(Malformed("it holds more than 64 inputs"));

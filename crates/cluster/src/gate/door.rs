@@ -198,6 +198,7 @@ impl Gate {
         match self.door.tickets.check(&ticket, now) {
             Ok(ticket) => {
                 self.lines.get_mut(&caller.outlet.connection).expect("the caller waits on it").tickets += 1;
+                self.recounted.insert(caller.outlet.connection);
                 if let Purpose::StandBy = purpose {
                     return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
                 }

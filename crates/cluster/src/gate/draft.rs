@@ -6,8 +6,9 @@ use quayside_wire::{FrameWriter, MAX_DATAGRAM, Record, Tier, Time};
 use quayside_world::{BodyId, Tick};
 
 use super::coarse::{CELLS_PER_FRAME, Coarse};
+use super::found::Found;
 use super::line::Outgoing;
-use super::picture::{Found, Picture};
+use super::picture::Picture;
 use super::player::Player;
 use crate::audience::Notes;
 
@@ -72,55 +73,77 @@ impl Draft {
         self.allowed_to_catch_up >= self.sections.first().map_or(0, Section::bytes)
     }
 
-    /// Adds the player's own body, first, and its nearest. Their ages count back from `tick`.
-    pub fn add_nearest(&mut self, tick: Tick, tier: Tier, own: Record, nearest: &[Found], picture: &Picture) {
+    /// Adds the player's own body, first, and its nearest, who are within `reach` of it. Their ages count
+    /// back from `tick`.
+    pub fn add_nearest(
+        &mut self,
+        tick: Tick,
+        tier: Tier,
+        own: Record,
+        reach: f32,
+        nearest: &Found,
+        picture: &Picture,
+    ) {
         let start = self.records.len();
-        self.records.extend(nearest.iter().map(|&one| picture.record(one)));
-        let added = &mut self.records[start..];
-        // It is among its own nearest, unless more than all of them stand on its very spot.
-        added.swap(0, added.iter().position(|other| other.body() == own.body()).unwrap_or(0));
-        added[0] = own;
-        self.make_sections(tick, tier, start);
+        self.records.push(own);
+        self.gather(nearest, picture);
+        self.make_sections(tick, tier, start, own.at(), reach);
     }
 
-    fn make_sections(&mut self, tick: Tick, tier: Tier, start: usize) {
-        let Some(first) = self.records.get(start) else { return };
+    /// How many more bodies the player's traffic allows.
+    pub fn spare_room(&self) -> usize {
+        let width = self.sections.first().map_or(Record::NARROW, |section| section.width);
+        (self.allowed / width).saturating_sub(2).min(MOST_SPARE)
+    }
+
+    /// Adds some of the far tier, who are within `reach` of `at`.
+    pub fn add_spare(&mut self, tick: Tick, at: [u32; 2], reach: f32, found: &Found, picture: &Picture) {
+        let start = self.records.len();
+        self.gather(found, picture);
+        self.make_sections(tick, Tier::Others, start, at, reach);
+    }
+
+    fn gather(&mut self, found: &Found, picture: &Picture) {
+        let all = picture.records();
+        self.records.extend(found.indices().iter().map(|&index| all[index as usize]));
+    }
+
+    fn make_sections(&mut self, tick: Tick, mut tier: Tier, mut start: usize, at: [u32; 2], reach: f32) {
+        let Some(&first) = self.records.get(start) else { return };
         if start == 0 {
             self.anchor = first.at();
         }
-        let (age, [x, y]) = (first.age(), self.anchor);
-        let (mut ids, mut reach, mut mixed) = (0, 0, false);
-        for record in &self.records[start..] {
-            ids |= record.body().0;
-            reach |= record.at()[0].abs_diff(x) | record.at()[1].abs_diff(y);
-            mixed |= record.age() != age;
+        let width = self.width(start, at, reach);
+        let differing = |bits, record: &Record| bits | (record.age() ^ first.age());
+        if self.records[start..].iter().fold(0, differing) == 0 {
+            let records = start..self.records.len();
+            return self.add_section(Section { tick: tick - first.age().into(), tier, width, records });
         }
         // Lots that are at different ticks get a section each, so that no body is passed off as newer
         // than it is. The sort is stable, and keeps the first body first.
-        if mixed {
-            self.records[start..].sort_by_key(|record| (record.age() != age, record.age()));
-        }
-        let (mut start, mut tier, width) = (start, tier, Record::width(BodyId(ids), reach));
-        for run in self.records[start..].chunk_by(|a, b| a.age() == b.age()) {
-            let records = start..start + run.len();
-            let section = Section { tick: tick - run[0].age().into(), tier, width, records };
-            self.allowed = self.allowed.saturating_sub(section.bytes());
-            self.allowed_to_catch_up = self.allowed_to_catch_up.saturating_sub(section.bytes());
-            self.sections.push(section);
-            (start, tier) = (start + run.len(), Tier::Others);
+        self.records[start..].sort_by_key(|record| (record.age() != first.age(), record.age()));
+        while let Some(age) = self.records.get(start).map(Record::age) {
+            let end = start + self.records[start..].iter().take_while(|record| record.age() == age).count();
+            self.add_section(Section { tick: tick - age.into(), tier, width, records: start..end });
+            (start, tier) = (end, Tier::Others);
         }
     }
 
-    /// Adds as many of the nearest of `found` as the player's traffic allows.
-    pub fn add_spare(&mut self, tick: Tick, found: &mut [Found], picture: &Picture) {
-        let width = self.sections.first().map_or(Record::NARROW, |section| section.width);
-        let room = (self.allowed / width).saturating_sub(2).min(MOST_SPARE);
-        if found.len() > room {
-            found.select_nth_unstable(room);
-        }
-        let start = self.records.len();
-        self.records.extend(found.iter().take(room).map(|&one| picture.record(one)));
-        self.make_sections(tick, Tier::Others, start);
+    /// Of the records from `start` on. Their places need a look only if some might be far from the anchor.
+    fn width(&self, start: usize, at: [u32; 2], reach: f32) -> usize {
+        let records = &self.records[start..];
+        let from_anchor = |[x, y]: [u32; 2]| x.abs_diff(self.anchor[0]).max(y.abs_diff(self.anchor[1]));
+        let farthest = match from_anchor(at) + reach as u32 + 1 {
+            near @ ..Record::NEAR_STEPS => near,
+            _ => records.iter().map(|record| from_anchor(record.at())).max().unwrap_or(0),
+        };
+        Record::width(BodyId(records.iter().fold(0, |ids, record| ids | record.body().0)), farthest)
+    }
+
+    fn add_section(&mut self, section: Section) {
+        self.allowed = self.allowed.saturating_sub(section.bytes());
+        self.allowed_to_catch_up = self.allowed_to_catch_up.saturating_sub(section.bytes());
+        self.sections.push(section);
     }
 
     /// Whether the player's traffic has room for it and their answers, even with a packet more than they fill.

@@ -1,12 +1,13 @@
 //! An input's way from a player to the log, and its answer's way back.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
 use super::Gate;
+use super::player::Player;
+use super::players::Slot;
 use crate::address::{ReplicaId, ShardId};
 use crate::message::Submitted;
 
@@ -15,25 +16,36 @@ use crate::message::Submitted;
 const ANSWER_WITHIN: Duration = Duration::from_millis(35);
 /// On a shared connection the packet's cost is shared too, and there is less to gain by waiting.
 const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(25);
+/// Those that no frame will take in time go together, on this beat, as each write to a connection costs.
+const SHARED_BEAT_MICROS: u64 = 8_000;
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
+/// No more players than this are answered without the gate looking up.
+const MOST_ALONE: usize = 256;
 
 impl Gate {
-    pub(super) fn take_inputs(&mut self, now: Time, arrived: Time, body: BodyId, inputs: &[Stamped]) {
-        let (Some(player), Some(posted)) = (self.players.get(body), &self.posted) else { return };
+    pub(super) fn take_inputs(
+        &mut self,
+        now: Time,
+        arrived: Time,
+        slot: Slot,
+        inputs: impl Iterator<Item = Stamped>,
+    ) {
+        let (Some(player), Some(posted)) = (self.players.at(slot), &self.posted) else { return };
+        let body = player.body;
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
-        // What is repeated by a player who is over their traffic is answered once they are not.
-        let may_repeat = player.traffic.spare(now) > 0;
-        for &Stamped { number, tick, intent } in inputs {
-            if let Some(answer) = player.recall(number) {
-                if may_repeat && player.owe(number, answer, now + REPEAT_WITHIN) {
-                    self.repeats_due.push_back((player.owed_by, body));
+        for Stamped { number, tick, intent } in inputs {
+            if player.answers.knows(number) {
+                // What is repeated by a player who is over their traffic is answered once they are not.
+                if !player.over_pace {
+                    player.answers.owe_again(number);
+                    player.owed_by = player.owed_by.min(now + REPEAT_WITHIN);
                 }
             } else if relay.awaits(body, number) {
                 continue;
             } else if !relay.is_full() && player.new_inputs.take(now) {
                 // A shard does not know when a body joined, and would accept an input that nobody applies.
-                let absent = (tick < player.since).then_some(Refusal::Absent);
+                let absent = (tick < player.answers.since).then_some(Refusal::Absent);
                 let objection = objection(posted.terms.schedule, tick, arrived).or(absent);
                 let submitted = Submitted { tick, input: Input { body, number, intent }, objection };
                 relay.submit(now, posted.terms.schedule.window_closes(tick), submitted);
@@ -41,6 +53,8 @@ impl Gate {
                 player.slow_down(now, &mut self.outgoing);
             }
         }
+        let owed_by = player.owed_by;
+        self.note_owed_by(slot, owed_by);
     }
 
     pub(super) fn hear_answers(
@@ -51,47 +65,53 @@ impl Gate {
     ) {
         let Some(relay) = self.relays.get_mut(shard.index()) else { return };
         relay.follow(leader);
-        self.players.warm(answers.iter().map(|&(body, ..)| body));
-        for (body, number, answer) in answers {
-            let Some(arrived) = relay.settle(now, body, number) else { continue };
+        let slots: Vec<_> = answers.iter().map(|&(body, ..)| self.players.slot_of(body)).collect();
+        slots.iter().flatten().for_each(|&slot| self.players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
+        for ((body, number, answer), slot) in answers.into_iter().zip(slots) {
+            let Some(arrived) = self.relays[shard.index()].settle(now, body, number) else { continue };
             self.verdicts.count(answer);
-            let Some(player) = self.players.get(body) else { continue };
-            player.remember(number, answer);
-            let latest = arrived + if player.shares { ANSWER_SHARED_WITHIN } else { ANSWER_WITHIN };
-            let frame_in_time = (now - TICK..=latest).contains(&player.sight.next_frame);
-            if player.owe(number, answer, if frame_in_time { latest } else { now }) {
-                self.answers_due.push(Reverse((player.owed_by, body)));
-            }
+            let Some((slot, Some(player))) = slot.map(|slot| (slot, self.players.at(slot))) else { continue };
+            player.answers.owe(number, answer);
+            player.owed_by = player.owed_by.min(answer_by(now, arrived, player));
+            let owed_by = player.owed_by;
+            self.note_owed_by(slot, owed_by);
         }
+    }
+
+    fn note_owed_by(&mut self, slot: Slot, owed_by: Time) {
+        self.players.note_owed_by(slot, owed_by);
+        self.answers_due = self.answers_due.min(owed_by);
     }
 
     /// Sends the answers that no frame has taken in time.
     pub(super) fn send_due_answers(&mut self, now: Time) {
-        while let Some(&Reverse((due, body))) = self.answers_due.peek()
-            && due <= now
-        {
-            self.answers_due.pop();
-            self.answer_alone(now, body);
+        if now < self.answers_due {
+            return;
         }
-        while let Some((_, body)) = self.repeats_due.pop_front_if(|(due, _)| *due <= now) {
-            self.answer_alone(now, body);
-        }
+        self.answers_due = self.players.take_overdue(now, MOST_ALONE, |player| {
+            // Otherwise they go with the next frame that there is room for.
+            if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
+                let bytes = player.send_answers(&mut self.outgoing);
+                player.traffic.spend(now, bytes + player.outlet.carrier.overhead());
+            }
+        });
     }
 
     /// Most deadlines are void by the time they come, so they are met to the millisecond and no closer.
     pub(super) fn next_answer_due(&self) -> Time {
-        let first = self.answers_due.peek().map(|&Reverse((due, _))| due);
-        let due = first.into_iter().chain(self.repeats_due.front().map(|&(due, _)| due)).min();
-        due.map_or(Time::NEVER, |due| due + Duration::from_millis(1))
+        self.answers_due + Duration::from_millis(1)
     }
+}
 
-    fn answer_alone(&mut self, now: Time, body: BodyId) {
-        let Some(player) = self.players.get(body).filter(|player| player.owed_by <= now) else { return };
-        // Otherwise they go with the next frame that there is room for.
-        if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
-            let bytes = player.send_answers(&mut self.outgoing);
-            player.traffic.spend(now, bytes + player.outlet.carrier.overhead());
-        }
+/// When an answer that has just come stops waiting for a frame.
+fn answer_by(now: Time, arrived: Time, player: &Player) -> Time {
+    let latest = arrived + if player.shares { ANSWER_SHARED_WITHIN } else { ANSWER_WITHIN };
+    if (now - TICK..=latest).contains(&player.next_frame) {
+        latest
+    } else if player.shares {
+        Time(now.0.next_multiple_of(SHARED_BEAT_MICROS)).min(latest)
+    } else {
+        now
     }
 }
 

@@ -69,9 +69,14 @@ impl Carrier {
 impl Outgoing {
     /// A packet to which `bytes` more can be appended.
     pub fn room(&mut self, to: Outlet, bytes: usize) -> &mut Vec<u8> {
+        let fits = |packet: &[u8]| packet.len() + bytes <= to.carrier.limit();
+        if matches!(&self.packets[self.next..self.end], [.., (last, packet)] if *last == to.connection && fits(packet))
+        {
+            return &mut self.packets[self.end - 1].1;
+        }
         let open = self.open.entry(to.connection).or_insert(usize::MAX);
         let waiting = (self.next..self.end).contains(open);
-        if !waiting || self.packets[*open].1.len() + bytes > to.carrier.limit() {
+        if !waiting || !fits(&self.packets[*open].1) {
             if self.end == self.packets.len() {
                 self.packets.push((to.connection, Vec::new()));
             }

@@ -10,7 +10,7 @@ use quayside_wire::{STEPS_PER_METRE, Time};
 use quayside_world::Place;
 
 use super::Out;
-use super::player::Players;
+use super::players::Players;
 use super::sight::Range;
 use crate::Address;
 use crate::audience::{Cells, Tiling};

@@ -5,16 +5,19 @@
 //! a `tableau` each, and `rounds` sends each player the frame that `sight` chooses and `draft` packs.
 
 mod allowance;
+mod answers;
 mod coarse;
 mod door;
 mod draft;
 mod exact;
 mod finals;
+mod found;
 mod inputs;
 mod line;
 mod lookout;
 mod picture;
 mod player;
+mod players;
 mod provisional;
 mod relay;
 mod relief;
@@ -26,14 +29,13 @@ mod strain;
 mod tableau;
 mod traffic;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Down, PlayerId, Reason, Seat, Terms, TicketChecker, Time, describe_venue, venue_tag};
-use quayside_world::{BodyId, Place};
+use quayside_world::Place;
 use rustc_hash::FxHashMap;
 
 use self::coarse::Coarse;
@@ -43,7 +45,8 @@ use self::finals::Finals;
 use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
 use self::lookout::Lookout;
-use self::player::{Player, Players};
+use self::player::Player;
+use self::players::Players;
 use self::provisional::Provisional;
 use self::relay::Relay;
 use self::relief::Burden;
@@ -81,6 +84,8 @@ pub struct Gate {
     posted: Option<Posted>,
 
     lines: FxHashMap<ConnectionId, Line>,
+    /// The connections whose number of players the shell has yet to be told.
+    recounted: BTreeSet<ConnectionId>,
     players: Players,
     door: Door,
     standbys: BTreeMap<PlayerId, (ConnectionId, Seat)>,
@@ -88,9 +93,8 @@ pub struct Gate {
 
     /// By shard.
     relays: Vec<Relay>,
-    /// When each player's answers stop waiting for a frame.
-    answers_due: BinaryHeap<Reverse<(Time, BodyId)>>,
-    repeats_due: VecDeque<(Time, BodyId)>,
+    /// No player's answers stop waiting for a frame before this.
+    answers_due: Time,
 
     lookout: Lookout,
     provisional: Provisional,
@@ -130,13 +134,13 @@ impl Gate {
             follower: Follower::new(layout, id.index()),
             posted: None,
             lines: FxHashMap::default(),
+            recounted: BTreeSet::new(),
             players: Players::default(),
             door: Door::new(tickets),
             standbys: BTreeMap::new(),
             outgoing: Outgoing::default(),
             relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
-            answers_due: BinaryHeap::new(),
-            repeats_due: VecDeque::new(),
+            answers_due: Time::NEVER,
             lookout: Lookout::new(Place::default()),
             provisional: Provisional::default(),
             finals: Finals::default(),

@@ -3,20 +3,27 @@
 //! Bodies are sorted into rows, and each row into buckets from west to east, by counting. A row's buckets
 //! span only the ground that it has bodies on, so neither a long venue nor an empty one costs anything.
 
+use std::ops::{Range, RangeInclusive};
+
+use fearless_simd::{Level, dispatch, prelude::*};
+use fearless_simd_macros::simd;
 use quayside_wire::Record;
+use quayside_world::BodyId;
+
+use super::found::{Found, SPARE_LANES};
 
 /// Farther than any two places are apart, in a view's steps.
-pub const EVERYWHERE: f32 = (1 << 25) as f32;
+const EVERYWHERE: f32 = (1 << 25) as f32;
 const BODIES_PER_BUCKET: u32 = 2;
+const LANE_NUMBERS: [u32; SPARE_LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
-/// A body that a search has found. They sort by distance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Found(u64);
-
-impl Found {
-    pub fn distance_squared(self) -> f32 {
-        f32::from_bits((self.0 >> 32) as u32)
-    }
+/// Where a player's nearest end.
+#[derive(Clone, Copy, Debug)]
+pub struct Edge {
+    /// Of the distance to the last of them.
+    pub square: f32,
+    /// Someone who is just as far was left out.
+    pub tied: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +54,10 @@ pub struct Picture {
     /// Where each bucket starts in `records`, and then where the last one ends.
     starts: Vec<u32>,
     records: Vec<Record>,
-    places: Vec<[f32; 2]>,
+    /// What searches read of the records, a vector at a time.
+    xs: Vec<f32>,
+    ys: Vec<f32>,
+    ids: Vec<u32>,
     /// Room to work in: each body's bucket, in the order in which they came.
     buckets: Vec<u32>,
 }
@@ -74,8 +84,14 @@ impl Picture {
             self.records[*next as usize] = *record;
             *next += 1;
         });
-        self.places.clear();
-        self.places.extend(self.records.iter().map(|record| record.at().map(|steps| steps as f32)));
+        self.xs.resize(count + SPARE_LANES, 0.0);
+        self.ys.resize(count + SPARE_LANES, 0.0);
+        self.ids.resize(count + SPARE_LANES, 0);
+        for (((record, x), y), id) in
+            self.records.iter().zip(&mut self.xs).zip(&mut self.ys).zip(&mut self.ids)
+        {
+            ([*x, *y], *id) = (record.at().map(|steps| steps as f32), record.body().0);
+        }
     }
 
     /// Returns how many places there are.
@@ -105,58 +121,187 @@ impl Picture {
     }
 
     #[inline]
-    pub fn record(&self, found: Found) -> Record {
-        self.records[found.0 as u32 as usize]
+    pub fn records(&self) -> &[Record] {
+        &self.records
     }
 
-    /// Every body within `reach` of `at`, in no order. `found` is only room to work in.
-    pub fn within<'a>(&self, at: [u32; 2], reach: f32, found: &'a mut Vec<Found>) -> &'a mut [Found] {
-        if found.len() < self.records.len() {
-            found.resize(self.records.len(), Found::default());
-        }
-        let ([x, y], steps, limit) = (at.map(|steps| steps as f32), reach as u32 + 1, reach * reach);
-        let row = |y: u32| (y.saturating_sub(self.south) >> self.shift) as usize;
-        let (west, east) = (at[0].saturating_sub(steps), at[0] + steps);
-        let mut count = 0;
-        for row in self.rows.iter().take(row(at[1] + steps) + 1).skip(row(at[1].saturating_sub(steps))) {
-            let (west, east) = (west.max(row.west), east.min(row.east));
-            if west > east {
-                continue;
-            }
-            let (first, end) = (self.starts[row.bucket(west)], self.starts[row.bucket(east) + 1]);
-            // Every candidate is written, and kept or not by a sum: a branch here would be a coin toss.
-            for (index, place) in (first..).zip(&self.places[first as usize..end as usize]) {
-                let squared = (place[0] - x) * (place[0] - x) + (place[1] - y) * (place[1] - y);
-                found[count] = Found(u64::from(squared.to_bits()) << 32 | u64::from(index));
-                count += usize::from(squared <= limit);
-            }
-        }
-        &mut found[..count]
+    /// The index of a body that is at most `steps` from `at` along each axis.
+    #[inline]
+    pub fn find(&self, body: BodyId, at: [u32; 2], steps: u32) -> Option<u32> {
+        dispatch!(Level::new(), simd => self.find_with(simd, body, at, steps))
     }
 
-    /// Exactly the `count` bodies nearest to `at`, or all if there are fewer. `reach` is a guess at how far
-    /// the last of them is, and is left as the truth: a crowd changes little in a tick, so the next search
-    /// looks at few that it does not keep.
-    pub fn nearest<'a>(
+    /// Finds exactly the `count` others who are nearest to the body at index `own`, or all if there are fewer.
+    /// `reach` is a guess at how far the last of them is, and is left as the truth: a crowd changes little
+    /// in a tick, so the next search looks at few that it does not keep.
+    #[inline]
+    pub fn neighbours(&self, own: u32, count: usize, reach: &mut f32, found: &mut Found) -> Edge {
+        let square = dispatch!(Level::new(), simd => self.neighbours_with(simd, own, count, reach, found));
+        let tied = found.indices().len() > count;
+        if tied {
+            found.break_ties(count, square);
+        }
+        Edge { square, tied }
+    }
+
+    /// Corrects `reach` to how far the last of the `count` bodies nearest to `at` is.
+    #[inline]
+    pub fn measure(&self, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Found) {
+        dispatch!(Level::new(), simd => self.measure_with(simd, at, count, reach, found));
+    }
+
+    /// Finds those whose distances from `at` have these `squares`, or only the nearest `most` of them.
+    #[inline]
+    pub fn ring(&self, at: [u32; 2], squares: RangeInclusive<f32>, most: usize, found: &mut Found) {
+        dispatch!(Level::new(), simd => self.ring_with(simd, at, squares, most, found));
+    }
+
+    #[simd]
+    fn find_with<S: Simd>(&self, simd: S, body: BodyId, at: [u32; 2], steps: u32) -> Option<u32> {
+        for run in self.runs(at, steps) {
+            for first in run.step_by(S::u32s::LEN) {
+                let ids = S::u32s::from_slice(simd, &self.ids[first..][..S::u32s::LEN]);
+                let index = first + ids.simd_eq(body.0).to_bitmask().trailing_zeros() as usize;
+                if index < self.records.len().min(first + S::u32s::LEN) {
+                    return Some(index as u32);
+                }
+            }
+        }
+        None
+    }
+
+    #[simd]
+    fn neighbours_with<S: Simd>(
         &self,
-        at: [u32; 2],
+        simd: S,
+        own: u32,
         count: usize,
         reach: &mut f32,
-        found: &'a mut Vec<Found>,
-    ) -> &'a [Found] {
-        if self.records.len() < count {
-            *reach = EVERYWHERE;
-            return self.within(at, EVERYWHERE, found);
+        found: &mut Found,
+    ) -> f32 {
+        let edge = self.widen(simd, self.records[own as usize].at(), 1 + count, reach, found);
+        found.keep_within(simd, edge, own);
+        edge
+    }
+
+    #[simd]
+    fn measure_with<S: Simd>(&self, simd: S, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Found) {
+        self.widen(simd, at, count, reach, found);
+    }
+
+    #[simd]
+    fn ring_with<S: Simd>(
+        &self,
+        simd: S,
+        at: [u32; 2],
+        squares: RangeInclusive<f32>,
+        most: usize,
+        found: &mut Found,
+    ) {
+        let limit = *squares.end();
+        self.scan(simd, at, squares, found);
+        if found.indices().len() > most {
+            let edge = if most == 0 { 0.0 } else { found.edge(simd, most, limit) };
+            found.break_ties(most, edge);
         }
-        let mut guess = *reach * 1.06 + 4.0;
-        let enough = loop {
-            match self.within(at, guess.min(EVERYWHERE), found).len() {
-                enough if enough >= count => break enough,
-                few => guess *= if few * 2 > count { 1.3 } else { 2.0 },
+    }
+
+    /// Finds at least the nearest `count`, and returns the square of the distance to the last of them.
+    #[inline(always)]
+    fn widen<S: Simd>(&self, simd: S, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Found) -> f32 {
+        let too_few = self.records.len() < count;
+        let mut guess = if too_few { EVERYWHERE } else { *reach * 1.03 + 4.0 };
+        loop {
+            let limit = guess.min(EVERYWHERE) * guess.min(EVERYWHERE);
+            self.scan(simd, at, 0.0..=limit, found);
+            match found.indices().len() {
+                few if few < count && !too_few => guess *= if few * 2 > count { 1.15 } else { 2.0 },
+                _ => {
+                    let edge = if too_few { limit } else { found.edge(simd, count, limit) };
+                    *reach = edge.sqrt();
+                    return edge;
+                }
             }
-        };
-        let (_, last, _) = found[..enough].select_nth_unstable(count - 1);
-        *reach = last.distance_squared().sqrt();
-        &found[..count]
+        }
+    }
+
+    #[inline(always)]
+    fn scan<S: Simd>(&self, simd: S, at: [u32; 2], squares: RangeInclusive<f32>, found: &mut Found) {
+        let ([x, y], (least, most), lanes) =
+            (at.map(|steps| steps as f32), squares.into_inner(), S::f32s::LEN);
+        let lane_numbers = S::u32s::from_slice(simd, &LANE_NUMBERS[..lanes]);
+        found.begin(self.records.len());
+        for run in self.runs(at, most.sqrt() as u32 + 2) {
+            let end = run.end as u32;
+            for first in run.step_by(lanes) {
+                let east = S::f32s::from_slice(simd, &self.xs[first..][..lanes]) - x;
+                let north = S::f32s::from_slice(simd, &self.ys[first..][..lanes]) - y;
+                let (indices, squares) = (lane_numbers + first as u32, east * east + north * north);
+                found.add::<S>(
+                    indices,
+                    squares,
+                    squares.simd_ge(least) & squares.simd_le(most) & indices.simd_lt(end),
+                );
+            }
+        }
+        found.end();
+    }
+
+    /// For each row, the bodies of the buckets that are within `steps` of `at` along each axis.
+    #[inline(always)]
+    fn runs(&self, [x, y]: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
+        let row = |y: u32| (y.saturating_sub(self.south) >> self.shift) as usize;
+        let rows = row(y.saturating_sub(steps))..self.rows.len().min(row(y + steps) + 1);
+        self.rows.get(rows).unwrap_or_default().iter().map(move |row| {
+            let (west, east) = (x.saturating_sub(steps).max(row.west), (x + steps).min(row.east));
+            if west > east {
+                return 0..0;
+            }
+            self.starts[row.bucket(west)] as usize..self.starts[row.bucket(east) + 1] as usize
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use quayside_wire::View;
+
+    use super::*;
+
+    proptest! {
+        /// Small grounds are full of ties, and a heap beside a loner is as uneven as a crowd gets.
+        #[test]
+        fn the_nearest_are_exact_from_any_guess(
+            seed: u64,
+            count in 1..400u32,
+            side in prop::sample::select(vec![1, 3, 12, 300, 2500]),
+            mut reach in 0.0..5000.0f32,
+        ) {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let mut place = |id| if id == 0 && seed.is_multiple_of(2) { 0 } else { 300 + random.u32(..side) };
+            let view = |id| View { body: BodyId(id), x: place(id), y: place(id), ..View::default() };
+            let records: Vec<_> = (0..count).map(view).map(Record::new).collect();
+            let (mut picture, mut found, at) = (Picture::default(), Found::default(), records[0].at());
+            picture.draw(records.iter(), 64);
+            let square = |record: &Record| (0..2).map(|axis| record.at()[axis].abs_diff(at[axis]).pow(2)).sum();
+            let squares = |found: &Found| {
+                let mut squares: Vec<u32> =
+                    found.indices().iter().map(|&index| square(&picture.records[index as usize])).collect();
+                squares.sort_unstable();
+                squares
+            };
+            let mut truth: Vec<u32> = records[1..].iter().map(square).collect();
+            truth.sort_unstable();
+
+            let own = picture.find(BodyId(0), at, 0).unwrap();
+            let edge = picture.neighbours(own, 30, &mut reach, &mut found);
+            prop_assert!(!found.indices().contains(&own));
+            prop_assert_eq!(&squares(&found)[..], &truth[..truth.len().min(30)]);
+            prop_assert_eq!(edge.tied, truth.len() > 30 && truth[29] == truth[30]);
+
+            picture.ring(at, 1.0..=EVERYWHERE, 50, &mut found);
+            prop_assert_eq!(squares(&found), Vec::from_iter(truth.into_iter().filter(|&it| it > 0).take(50)));
+        }
     }
 }

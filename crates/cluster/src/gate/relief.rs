@@ -14,7 +14,7 @@ const OVERLOADED_ONE_IN: usize = 8;
 pub struct Burden {
     address: Option<String>,
     busy_percent: u8,
-    /// Players are asked in the order of their slots, so that those who go together stand together, and
+    /// Players are asked in the order of their frames, so that those who go together stand together, and
     /// one who will not go is not asked again before the rest.
     next_slot: usize,
 }
@@ -40,10 +40,9 @@ impl Gate {
     pub(super) fn send_players_on(&mut self, now: Time, relief: &Relief) -> Event {
         let one_in = if self.is_overloaded() { OVERLOADED_ONE_IN } else { ONE_IN };
         let (wanted, mut players) = (self.players.count().div_ceil(one_in), 0);
-        let slots = self.players.slots();
         while players < wanted {
-            self.burden.next_slot = (self.burden.next_slot + 1) % slots.len();
-            if let Some(player) = &mut slots[self.burden.next_slot] {
+            self.burden.next_slot = (self.burden.next_slot + 1) % self.players.order().len();
+            if let Some(player) = self.players.at(self.players.order()[self.burden.next_slot]) {
                 player.send(now, Down::Move { address: &relief.address }, &mut self.outgoing);
                 players += 1;
             }

@@ -8,7 +8,8 @@ use quayside_world::Tick;
 
 use super::Gate;
 use super::draft::Draft;
-use super::picture::Found;
+use super::found::Found;
+use super::player::Player;
 use super::sight::Show;
 use super::strain::Strain;
 
@@ -22,6 +23,8 @@ const LEAST_SLICE: usize = 32;
 const MOST_SLICE: usize = 128;
 /// A scene that comes late is drawn into the round that is under way, but not more often than this.
 const REDRAW_AFTER: Duration = Duration::from_millis(8);
+/// A player is asked of memory while those before them get their frames.
+const WARM_AHEAD: usize = 2;
 const SORT_PLAYERS_EVERY: u64 = 30;
 const ADD_UP_GRID_EVERY: u64 = 15;
 
@@ -31,11 +34,13 @@ pub struct Rounds {
     tick: Tick,
     count: u64,
     under_way: Option<Round>,
+    /// The first final tick that any of its players so far is still to be shown.
+    needed: Option<Tick>,
     pub strain: Strain,
     drawn: Time,
     row_steps: u32,
     draft: Draft,
-    found: Vec<Found>,
+    found: Found,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +66,10 @@ impl Round {
 }
 
 impl Rounds {
+    fn note_needed(&mut self, tick: Option<Tick>) {
+        self.needed = self.needed.into_iter().chain(tick).min();
+    }
+
     pub fn next_wake(&self, schedule: Schedule) -> Time {
         self.under_way.map_or(schedule.start_of(self.tick.next()) + PATIENCE, Round::next_slice_due)
     }
@@ -87,10 +96,10 @@ impl Gate {
     fn start_round(&mut self, now: Time, tick: Tick) {
         let rounds = &mut self.rounds;
         if rounds.count.is_multiple_of(SORT_PLAYERS_EVERY) {
-            self.players.sort_by_place();
+            self.players.sort();
         }
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
-        rounds.under_way = Some(Round { started: now, slots: self.players.slots().len(), next_slot: 0 });
+        rounds.under_way = Some(Round { started: now, slots: self.players.order().len(), next_slot: 0 });
         if self.provisional.has_news(tick) && rounds.count.is_multiple_of(rounds.strain.stride().into()) {
             self.provisional.pass_the_turn();
         }
@@ -115,10 +124,13 @@ impl Gate {
         let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
         let show = Show { now, schedule, stride, provisional, finals, coarse };
         let end = round.due_by(now).min(round.next_slot + MOST_SLICE * stride as usize);
-        for slot in round.next_slot..end {
-            self.players.warm_after(slot);
-            let Some(player) = &mut self.players.slots()[slot] else { continue };
-            if player.hushed || !player.sight.is_in_turn(slot, rounds.count, stride) {
+        for nth in round.next_slot..end {
+            let (slot, soon) = (self.players.order()[nth], self.players.order().get(nth + WARM_AHEAD));
+            soon.inspect(|&&soon| self.players.warm(soon, size_of::<Player>()));
+            let Some(player) = self.players.at(slot) else { continue };
+            player.over_pace = player.traffic.spare(now) == 0;
+            if player.hushed || !player.sight.is_in_turn(nth, rounds.count, stride) {
+                rounds.note_needed(player.sight.next_final);
                 continue;
             }
             let (was_lost, next_final) = (player.sight.is_lost(), player.sight.next_final);
@@ -133,6 +145,9 @@ impl Gate {
             if player.sight.is_lost() != was_lost {
                 self.lookout.hurry();
             }
+            rounds.note_needed(player.sight.next_final);
+            let owed_by = player.owed_by;
+            self.players.note_owed_by(slot, owed_by);
         }
         rounds.under_way = Some(Round { next_slot: end, ..round });
     }
@@ -141,7 +156,7 @@ impl Gate {
     fn end_round(&mut self, now: Time, round: Round) {
         self.rounds.under_way = None;
         self.rounds.strain.note_round(now.since(round.started));
-        let needed = self.players.iter().filter_map(|player| player.sight.next_final).min();
+        let needed = self.rounds.needed.take();
         self.finals.forget_drawn_before(needed.unwrap_or(self.finals.latest()));
     }
 }

@@ -29,11 +29,7 @@ pub struct Line {
 
 impl Line {
     pub fn bodies(&self) -> impl Iterator<Item = BodyId> {
-        self.seats.keys().filter_map(|&seat| self.body_at(seat))
-    }
-
-    fn body_at(&self, seat: Seat) -> Option<BodyId> {
-        if let State::In(body) = self.seats.get(&seat)?.state { Some(body) } else { None }
+        self.seats.values().filter_map(|it| if let State::In(body) = it.state { Some(body) } else { None })
     }
 }
 
@@ -85,12 +81,16 @@ impl Gate {
         self.lines.insert(connection, line);
     }
 
+    /// Starts to bring into the cache those whom a packet is from. It pays to do this for several packets
+    /// before any of them is [`Gate::received`].
+    pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
+        let slots = envelopes(packet).flatten().filter_map(|it| self.players.slot_at(connection, it.seat));
+        slots.for_each(|slot| self.players.warm(slot, super::Player::BYTES_FOR_AN_INPUT));
+    }
+
     /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
     pub fn received(&mut self, now: Time, arrived: Time, connection: ConnectionId, packet: &[u8]) {
         self.now = self.now.max(now);
-        if let Some(line) = self.lines.get(&connection).filter(|line| line.tickets > 1) {
-            self.players.warm(envelopes(packet).flatten().filter_map(|envelope| line.body_at(envelope.seat)));
-        }
         for envelope in envelopes(packet) {
             match envelope {
                 Ok(envelope) => self.read(now, arrived, connection, envelope),
@@ -101,6 +101,7 @@ impl Gate {
 
     /// The connection has ended. Its players' bodies stay.
     pub fn closed(&mut self, connection: ConnectionId) {
+        self.recounted.remove(&connection);
         for sitting in self.lines.remove(&connection).into_iter().flat_map(|line| line.seats.into_values()) {
             if let State::In(body) = sitting.state {
                 self.players.remove(body);
@@ -108,25 +109,30 @@ impl Gate {
         }
     }
 
-    /// How many players with tickets use a connection. The shell sizes its allowances by this, and closes
-    /// one that has had none after a few seconds.
-    pub fn seats(&self, connection: ConnectionId) -> usize {
-        self.lines.get(&connection).map_or(0, |line| line.tickets.min(line.seats.len()))
+    /// A connection, and how many players with tickets now use it. The shell sizes its allowances by this,
+    /// and closes one that has had none after a few seconds.
+    pub fn poll_recount(&mut self) -> Option<(ConnectionId, usize)> {
+        let connection = self.recounted.pop_first()?;
+        let line = &self.lines[&connection];
+        Some((connection, line.tickets.min(line.seats.len()).max(1)))
     }
 
     fn read(&mut self, now: Time, arrived: Time, connection: ConnectionId, envelope: Envelope) {
-        let Some(line) = self.lines.get(&connection) else { return };
-        let (outlet, seat, sitting) = (line.outlet, envelope.seat, line.seats.get(&envelope.seat));
-        let former = sitting.and_then(|sitting| sitting.former);
-        let mut own = None;
-        if let Some(&Sitting { state: State::In(body), .. }) = sitting {
-            let player = self.players.get(body).expect("a seat's player is in");
+        let (seat, mut own) = (envelope.seat, None);
+        if let Some(slot) = self.players.slot_at(connection, seat) {
+            let player = self.players.at(slot).expect("a seat's player is in");
             player.silent = 0;
             if !player.messages.take(now) {
                 return player.slow_down(now, &mut self.outgoing);
             }
-            own = Some(body);
+            // Nearly every message ends here, having needed nothing but its player.
+            if let Some((_, inputs)) = Up::inputs(envelope).filter(|&(body, _)| body == player.body) {
+                return self.take_inputs(now, arrived, slot, inputs);
+            }
+            own = Some(player.body);
         }
+        let Some(line) = self.lines.get(&connection) else { return };
+        let (outlet, former) = (line.outlet, line.seats.get(&seat).and_then(|sitting| sitting.former));
         match (Up::decode(envelope), own) {
             (Err(fault), _) => self.expel(connection, seat, Reason::Malformed, &fault.to_string()),
             (Ok(Up::Hello { version, attempt, ticket }), _) => {
@@ -136,14 +142,13 @@ impl Gate {
             (Ok(Up::Bye { attempt }), _) => self.bye(connection, seat, attempt),
             (Ok(Up::StandBy { ticket }), _) => self.stand_by(now, outlet, seat, ticket),
             (Ok(_), None) => self.repeat_ending(connection, seat),
-            (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(own)) if body != own => {
+            (Ok(Up::Leave { body }), Some(own)) if body == own => self.leave(own),
+            (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(_)) => {
                 if Some(body) != former {
                     self.expel(connection, seat, Reason::Forbidden, "a player may move only their own body");
                 }
             }
-            (Ok(Up::Inputs { inputs, .. }), Some(own)) => self.take_inputs(now, arrived, own, &inputs),
             (Ok(Up::Hush { attempt }), Some(own)) => self.hush(own, attempt),
-            (Ok(Up::Leave { .. }), Some(own)) => self.leave(own),
             (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
             (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
         }
@@ -256,6 +261,7 @@ impl Gate {
     pub(super) fn sweep_seats(&mut self) {
         let mut vacant = Vec::new();
         for (&connection, line) in &mut self.lines {
+            let seats = line.seats.len();
             line.seats.retain(|_, sitting| {
                 sitting.age = sitting.age.saturating_add(1);
                 match sitting.state {
@@ -264,6 +270,7 @@ impl Gate {
                     State::Ended(_) => sitting.age <= ENDING_KEPT,
                 }
             });
+            self.recounted.extend((line.tickets > 1 && line.seats.len() < seats).then_some(connection));
             line.vacant = if line.seats.is_empty() { line.vacant + 1 } else { 0 };
             vacant.extend((line.vacant > IDLE_SECONDS).then_some(connection));
         }

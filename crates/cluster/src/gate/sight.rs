@@ -8,7 +8,8 @@ use quayside_world::Tick;
 use super::coarse::Coarse;
 use super::draft::Draft;
 use super::finals::Finals;
-use super::picture::{Found, Picture};
+use super::found::Found;
+use super::picture::{Edge, Picture};
 use super::player::Player;
 use super::provisional::Provisional;
 use crate::audience::Notes;
@@ -46,9 +47,11 @@ impl Default for Range {
 }
 
 impl Range {
-    fn look<'a>(&mut self, own: Record, picture: &Picture, found: &'a mut Vec<Found>) -> &'a [Found] {
-        self.at = Some(own.at());
-        picture.nearest(own.at(), 1 + NEAREST, &mut self.reach, found)
+    #[inline]
+    fn look(&mut self, own: u32, picture: &Picture, found: &mut Found) -> (Record, Edge) {
+        let record = picture.records()[own as usize];
+        self.at = Some(record.at());
+        (record, picture.neighbours(own, NEAREST, &mut self.reach, found))
     }
 }
 
@@ -71,8 +74,6 @@ pub struct Sight {
     thinned_in: Option<u32>,
     missing: u8,
     pub next_cell: u16,
-    /// When the next frame is expected.
-    pub next_frame: Time,
 }
 
 impl Sight {
@@ -103,14 +104,14 @@ pub struct Show<'a> {
 }
 
 impl Show<'_> {
-    pub fn choose(&self, player: &mut Player, draft: &mut Draft, found: &mut Vec<Found>) {
+    pub fn choose(&self, player: &mut Player, draft: &mut Draft, found: &mut Found) {
         let (provisional, most_finals) = self.share_out(&mut player.sight);
         let near = if provisional { self.choose_near(player, draft, found) } else { None };
         self.choose_finals(player, most_finals, draft, found);
-        if let Some(at) = near {
-            self.choose_far(&mut player.sight, at, draft, found);
+        if let Some((at, edge)) = near {
+            self.choose_far(&mut player.sight, at, edge, draft, found);
         }
-        player.sight.next_frame = self.now + TICK * self.stride;
+        player.next_frame = self.now + TICK * self.stride;
     }
 
     /// Whether the frame holds provisional state, and how many final ticks at most.
@@ -137,43 +138,39 @@ impl Show<'_> {
         &self,
         player: &mut Player,
         draft: &mut Draft,
-        found: &mut Vec<Found>,
-    ) -> Option<[u32; 2]> {
+        found: &mut Found,
+    ) -> Option<([u32; 2], Edge)> {
         let (provisional, sight) = (self.provisional, &mut player.sight);
         if std::mem::replace(&mut sight.shown, provisional.serial) == provisional.serial {
             return None;
         }
-        let own = provisional.everyone.find(player.body, sight.near.at.take(), found)?;
-        let tier = Tier::Own { last_input: own.last_input(player.last_input) };
         let picture = &provisional.everyone.picture;
-        draft.add_nearest(provisional.tick, tier, own, sight.near.look(own, picture, found), picture);
-        sight.near.at
+        let own = provisional.everyone.find(player.body, sight.near.at.take())?;
+        let (own, edge) = sight.near.look(own, picture, found);
+        let tier = Tier::Own { last_input: own.last_input(player.answers.last_input()) };
+        draft.add_nearest(provisional.tick, tier, own, sight.near.reach, found, picture);
+        Some((own.at(), edge))
     }
 
-    fn choose_far(&self, sight: &mut Sight, at: [u32; 2], draft: &mut Draft, found: &mut Vec<Found>) {
+    fn choose_far(&self, sight: &mut Sight, at: [u32; 2], near: Edge, draft: &mut Draft, found: &mut Found) {
         let Provisional { everyone, in_turn, tick, .. } = self.provisional;
         let moved = sight.far.at.map_or(0, |[x, y]| x.abs_diff(at[0]).max(y.abs_diff(at[1])));
         if sight.far_in == 0 || moved as f32 > sight.far.reach * FAR_HOLDS_FOR {
-            everyone.picture.nearest(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
+            everyone.picture.measure(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
             (sight.far.at, sight.far_in) = (Some(at), FAR_EVERY as u8);
         }
         sight.far_in -= 1;
-        // Whoever is as far as the last of the nearest may or may not be among them.
-        let (surely_near, maybe_near) =
-            (sight.near.reach.powi(2) * 0.9999, sight.near.reach.powi(2) * 1.0001);
-        let far = in_turn.within(at, sight.far.reach, found);
-        let mut count = 0;
-        for index in 0..far.len() {
-            let (one, squared) = (far[index], far[index].distance_squared());
-            let shown = squared < surely_near
-                || (squared <= maybe_near && draft.has_provisional(in_turn.record(one).body()));
-            far[count] = one;
-            count += usize::from(!shown);
+        let beyond = if near.tied { near.square } else { near.square.next_up() };
+        in_turn.ring(at, beyond..=(sight.far.reach * sight.far.reach).next_up(), draft.spare_room(), found);
+        if near.tied {
+            // Whoever is as far as the last of the nearest may or may not be among them.
+            let is_shown = |index| draft.has_provisional(in_turn.records()[index as usize].body());
+            found.retain(|index, square| square > near.square || !is_shown(index));
         }
-        draft.add_spare(*tick, &mut far[..count], in_turn);
+        draft.add_spare(*tick, at, sight.far.reach, found, in_turn);
     }
 
-    fn choose_finals(&self, player: &mut Player, most: usize, draft: &mut Draft, found: &mut Vec<Found>) {
+    fn choose_finals(&self, player: &mut Player, most: usize, draft: &mut Draft, found: &mut Found) {
         let sight = &mut player.sight;
         let behind_for = std::mem::take(&mut sight.behind_for);
         for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(most)) {
@@ -184,14 +181,16 @@ impl Show<'_> {
                 break;
             }
             sight.next_final = Some(drawn.tick.next());
-            if let Some(own) = drawn.everyone.find(player.body, sight.finals.at.take(), found) {
+            if let Some(own) = drawn.everyone.find(player.body, sight.finals.at.take()) {
                 sight.missing = 0;
                 let tier = Tier::Final { digest: drawn.digest };
                 let picture = &drawn.everyone.picture;
-                draft.add_nearest(drawn.tick, tier, own, sight.finals.look(own, picture, found), picture);
+                let (own, _) = sight.finals.look(own, picture, found);
+                draft.add_nearest(drawn.tick, tier, own, sight.finals.reach, found, picture);
             } else {
-                sight.missing =
-                    sight.missing.saturating_add((drawn.complete && drawn.tick >= player.since).into());
+                sight.missing = sight
+                    .missing
+                    .saturating_add((drawn.complete && drawn.tick >= player.answers.since).into());
             }
         }
     }

@@ -166,7 +166,8 @@ fn a_ticket_keeps_one_standby_which_gets_no_frames_until_it_says_hello() {
         rig.run(ms(20_000));
         assert!(is_ready(&mut rig, 9, 1) && !gets_frames(&mut rig, 9, Seat(0)));
     }
-    assert_eq!((rig.gate.players(), rig.gate.seats(ConnectionId(9))), (0, 1));
+    assert_eq!(rig.gate.players(), 0);
+    assert!(std::iter::from_fn(|| rig.gate.poll_recount()).any(|count| count == (ConnectionId(9), 1)));
     rig.hello(9, Seat(0), 2, 1);
     assert!(gets_frames(&mut rig, 9, Seat(0)));
 }

@@ -137,6 +137,7 @@ impl Rig {
 
     pub fn say_bytes(&mut self, connection: u32, packet: &[u8]) {
         let started = Instant::now();
+        self.gate.expect(ConnectionId(connection.into()), packet);
         self.gate.received(self.now, self.now, ConnectionId(connection.into()), packet);
         self.spent[0] += started.elapsed();
     }

@@ -1,20 +1,21 @@
 //! A gate's process: the players' connections and the inner mesh, on one thread.
 
 pub(crate) mod certificate;
+mod inbox;
 mod toil;
 mod vigil;
 
-use std::time::Duration;
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use quayside_cluster::address::GateId;
-use quayside_cluster::gate::{self, Carrier, Gate, Transmit};
+use quayside_cluster::gate::{self, Gate, Transmit};
 use quayside_cluster::{Outbox, Part};
-use quayside_transport::{
-    ConnectionId, Event, Hub, MAX_DATAGRAM_BYTES, MAX_WEBSOCKET_BYTES, Page, Pages, Transport,
-};
+use quayside_transport::{ConnectionId, Hub, MAX_DATAGRAM_BYTES, MAX_WEBSOCKET_BYTES, Page, Pages};
 
 pub use self::certificate::trust;
+use self::inbox::Inbox;
 use self::toil::Toil;
 use self::vigil::Vigil;
 use crate::mesh::bind_address;
@@ -23,24 +24,31 @@ use crate::{Launch, Shell, keys, misuse};
 const _: () = assert!(quayside_wire::MAX_DATAGRAM <= MAX_DATAGRAM_BYTES);
 const _: () = assert!(quayside_wire::MAX_BATCH <= MAX_WEBSOCKET_BYTES);
 
+/// An announcement waits for the players to be heard, or for them to be told, and in a long turn not for both.
+const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(2);
+/// More than a slice of frames takes, so that a gate which is behind still reads as much as it writes.
+const LONGEST_SLICE: Duration = Duration::from_millis(4);
+
 pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     let config = &shell.launch.config;
     let public = config.post(shell.launch.me)?.public.clone().expect("a gate has a public address");
     let mut hub = listen(&shell.launch, &public)?;
+    hub.keep_slices_within(LONGEST_SLICE);
     let mut gate = Gate::new(config.layout, id, keys::ticket_checker(config)?).reached_at(public);
     let mut toil = Toil::new(shell.rested());
     let mut vigil = Vigil::new(shell.registry(), &hub)?;
     let mut out = Outbox::default();
+    let mut inbox = Inbox::default();
     let mut draining = false;
     loop {
-        let now = shell.now();
-        shell.arrivals().for_each(|(from, message)| gate.handle(now, from, message, &mut out));
-        // A tick is final once this has been said, so it does not wait behind the players.
-        if !out.events.is_empty() {
-            shell.dispatch(&mut out);
-        }
+        let began = Instant::now();
+        hear_the_cluster(&mut shell, &mut gate, &mut out);
         hub.wait(Duration::ZERO)?;
-        let packets = hear_players(&shell, &mut hub, &mut gate);
+        let packets = inbox.hear(&shell, &mut hub, &mut gate);
+        if began.elapsed() > LISTEN_AGAIN_AFTER {
+            shell.nap(Duration::ZERO)?;
+            hear_the_cluster(&mut shell, &mut gate, &mut out);
+        }
         if shell.is_draining() && !std::mem::replace(&mut draining, true) {
             gate.drain();
         }
@@ -54,8 +62,17 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
         if shell.may_leave(draining && gate.is_drained()) {
             return Ok(());
         }
-        let patience = vigil.patience(shell.registry(), &hub, packets)?;
-        shell.wait(gate.next_wake().min(shell.now() + patience))?;
+        vigil.count(shell.registry(), &hub, packets)?;
+        vigil.rest(&mut shell, began, gate.next_wake(), hub.patience())?;
+    }
+}
+
+fn hear_the_cluster(shell: &mut Shell, gate: &mut Gate, out: &mut Outbox<Infallible>) {
+    let now = shell.now();
+    shell.arrivals().for_each(|(from, message)| gate.handle(now, from, message, out));
+    // A tick is final once this has been said, so it does not wait behind the players.
+    if !out.events.is_empty() {
+        shell.dispatch(out);
     }
 }
 
@@ -73,36 +90,10 @@ fn listen(launch: &Launch, public: &str) -> anyhow::Result<Hub> {
     })
 }
 
-/// Returns how many packets came.
-fn hear_players(shell: &Shell, hub: &mut Hub, gate: &mut Gate) -> u32 {
-    let now = shell.now();
-    let mut heard_from = Vec::new();
-    hub.receive(|id, event| {
-        let connection = gate::ConnectionId(id.0);
-        match event {
-            Event::Opened => gate.opened(now, connection, carrier(id.transport())),
-            Event::Message(..) if shell.sabotage().deaf => {}
-            Event::Message(packet, arrived) => {
-                let arrived = shell.time_at(arrived);
-                gate.received(now.max(arrived), arrived, connection, packet);
-                heard_from.push(id);
-            }
-            Event::Closed(ending) => {
-                tracing::debug!(connection = id.0, "a player's connection ended: {ending}");
-                gate.closed(connection);
-            }
-        }
-    });
-    for &id in &heard_from {
-        let seats = gate.seats(gate::ConnectionId(id.0));
-        if seats > 0 {
-            hub.admit(id, seats as u32);
-        }
-    }
-    heard_from.len() as u32
-}
-
 fn tell_players(shell: &Shell, hub: &mut Hub, gate: &mut Gate) {
+    while let Some((connection, players)) = gate.poll_recount() {
+        hub.admit(ConnectionId(connection.0), players as u32);
+    }
     while let Some(transmit) = gate.poll_transmit() {
         match transmit {
             Transmit::Packet(..) if shell.sabotage().mute => {}
@@ -114,11 +105,4 @@ fn tell_players(shell: &Shell, hub: &mut Hub, gate: &mut Gate) {
     let now = shell.now();
     gate.transmitted(now);
     hub.left_late().for_each(|(id, bytes)| gate.left_late(now, gate::ConnectionId(id.0), bytes));
-}
-
-fn carrier(transport: Transport) -> Carrier {
-    match transport {
-        Transport::WebTransport => Carrier::Datagrams,
-        Transport::WebSocket => Carrier::Stream,
-    }
 }

@@ -1,4 +1,4 @@
-//! Whether a player's packet wakes the gate.
+//! Whether a packet wakes the gate.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -7,9 +7,12 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use quayside_transport::Hub;
+use quayside_wire::Time;
+
+use crate::Shell;
 
 /// Waking costs more than a packet does. So a quiet gate is woken by each, and a busy one looks every
-/// millisecond and takes them by the dozen.
+/// millisecond and takes them by the dozen, the cluster's as well as its players'.
 pub struct Vigil {
     woken_by_packets: bool,
     packets: u32,
@@ -27,8 +30,17 @@ impl Vigil {
         Ok(Vigil { woken_by_packets: true, packets: 0, counted_since: Instant::now() })
     }
 
-    /// How long the gate may sleep, after a turn that took `packets`.
-    pub fn patience(&mut self, registry: &Registry, hub: &Hub, packets: u32) -> io::Result<Duration> {
+    /// Rests after a turn that `began` then, but not if the gate or its hub have work that is due.
+    pub fn rest(&self, shell: &mut Shell, began: Instant, due: Time, patience: Duration) -> io::Result<()> {
+        let now = shell.now();
+        if self.woken_by_packets || due <= now || patience.is_zero() {
+            return shell.wait(due.min(now + patience.min(Duration::from_secs(1))));
+        }
+        shell.nap(Self::LOOK_EVERY.saturating_sub(began.elapsed()))
+    }
+
+    /// After a turn that took `packets` from players.
+    pub fn count(&mut self, registry: &Registry, hub: &Hub, packets: u32) -> io::Result<()> {
         self.packets += packets;
         if self.counted_since.elapsed() >= Self::COUNT_FOR {
             let quiet = self.packets <= Self::BUSY_ABOVE;
@@ -39,8 +51,7 @@ impl Vigil {
             }
             *self = Vigil { woken_by_packets: quiet, packets: 0, counted_since: Instant::now() };
         }
-        let longest = if self.woken_by_packets { Duration::from_secs(1) } else { Self::LOOK_EVERY };
-        Ok(hub.patience().min(longest))
+        Ok(())
     }
 }
 

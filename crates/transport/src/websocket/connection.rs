@@ -26,6 +26,8 @@ const PAGE_WITHIN: Duration = Duration::from_secs(30);
 const MOST_UNSENT_BEYOND_ALLOWANCE: usize = 4 * MAX_WEBSOCKET_BYTES;
 const TLS_HANDSHAKE: u8 = 0x16;
 const TLS_DATA: u8 = 0x17;
+const TLS_HEADER_BYTES: usize = 5;
+const PEEK_BYTES: usize = 4 << 10;
 
 /// What a gate answers with.
 pub struct Host {
@@ -149,7 +151,8 @@ impl Connection {
         scratch: &mut [u8],
         mut tell: impl FnMut(Event<'_>),
     ) -> Result<bool, Ending> {
-        let most = self.next_record_bytes().map_or(scratch.len(), |bytes| bytes.min(scratch.len()));
+        let record = self.next_record(scratch);
+        let most = record.map_or(scratch.len(), |(bytes, _)| bytes.min(scratch.len()));
         let scratch = &mut scratch[..most];
         let (count, arrived) = match arrival::read(&self.pipe.socket, scratch) {
             Ok((0, _)) => return Err(Ending::because("the peer hung up")),
@@ -162,17 +165,22 @@ impl Connection {
         } else if let Err(ending) = self.digest(now, arrived, host, &scratch[..count], &mut tell) {
             self.fail(now, &ending, tell);
         }
-        Ok(count == scratch.len())
+        Ok(count == scratch.len() && record.is_none_or(|(_, more)| more))
     }
 
     /// A read is stamped with the arrival of its last byte. Records follow each other closely on a shared
     /// connection, so a gate takes them one at a time there. A wrong guess only splits a read.
-    fn next_record_bytes(&self) -> Option<usize> {
-        let mut header = [0; 5];
-        let is_shared = self.role == Role::Server && self.allowance.players() > 1;
-        let peeked = is_shared && self.pipe.socket.peek(&mut header).is_ok_and(|count| count == header.len());
-        let [TLS_DATA, 3, 3, high, low] = header else { return None };
-        peeked.then_some(header.len() + usize::from(u16::from_be_bytes([high, low])))
+    ///
+    /// Returns the record's length, and whether anything may follow it. Mostly nothing does, and to have seen
+    /// that saves two more system calls.
+    fn next_record(&self, scratch: &mut [u8]) -> Option<(usize, bool)> {
+        if self.role != Role::Server || self.allowance.players() <= 1 {
+            return None;
+        }
+        let count = self.pipe.socket.peek(&mut scratch[..PEEK_BYTES]).ok()?;
+        let [TLS_DATA, 3, 3, high, low, ..] = scratch[..count] else { return None };
+        let bytes = TLS_HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
+        Some((bytes, count > bytes || count == PEEK_BYTES))
     }
 
     fn charge(&mut self, now: Instant, bytes: usize) -> Result<(), Ending> {
@@ -270,6 +278,10 @@ impl Connection {
         match &mut self.phase {
             _ if message.len() > MAX_WEBSOCKET_BYTES => {}
             Phase::Open(_) if self.full_since.is_some() && self.pipe.unsent() > self.allowance.backlog() => {}
+            Phase::Open(socket) if self.role == Role::Server => {
+                // Whatever the library still holds comes first. It fails only once TLS has.
+                let _ = socket.flush(&mut self.pipe).map(|()| self.pipe.write_unmasked(message));
+            }
             Phase::Open(socket) => drop(socket.write(&mut self.pipe, Message::binary(message.to_vec()))),
             Phase::Head(_) if self.early.iter().map(Bytes::len).sum::<usize>() < self.allowance.backlog() => {
                 self.early.push(Bytes::copy_from_slice(message));

@@ -1,9 +1,11 @@
 //! The bytes of one TCP connection, with TLS taken off and put on.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 
 use mio::net::TcpStream;
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
 
 /// Reads give what [`Pipe::feed`] has put in, and writes wait for [`Pipe::drain`]. So neither makes a
 /// system call, and one call moves many messages.
@@ -54,6 +56,20 @@ impl Pipe {
             }
         }
         Ok(())
+    }
+
+    /// Writes a binary message as a server does. The library would copy it twice on its way to TLS.
+    pub fn write_unmasked(&mut self, message: &[u8]) -> io::Result<()> {
+        let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
+        let mut head = [0; 10];
+        header.format(message.len() as u64, &mut &mut head[..]).map_err(io::Error::other)?;
+        let parts = [&head[..header.len(message.len() as u64)], message];
+        self.unsent += parts[0].len() + parts[1].len();
+        match &mut self.layer {
+            // It has no limit, so it takes all.
+            Layer::Tls(tls) => tls.writer().write_vectored(&parts.map(IoSlice::new)).map(drop),
+            Layer::Plain { outgoing, .. } => parts.iter().try_for_each(|part| outgoing.write_all(part)),
+        }
     }
 
     /// Gives the kernel all that it will take. Returns whether that was everything.

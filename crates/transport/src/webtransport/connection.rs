@@ -1,6 +1,8 @@
 //! One WebTransport session, on a QUIC connection of its own. No sockets here.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,6 +10,7 @@ use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, 
 
 use super::http3::{self, DATAGRAM_PREFIX, Http3};
 use super::tuning::{self, HOLD_ACKS, PACKET_BYTES};
+use super::warmth::{KeySpots, Spot};
 use crate::allowance::Allowance;
 use crate::{Ending, Event};
 
@@ -23,6 +26,9 @@ pub struct Connection {
     /// Whether the path had no room for all that it last had to send.
     pub was_jammed: bool,
     quic: quinn_proto::Connection,
+    keys: KeySpots,
+    /// For how many players its congestion window is.
+    width: Arc<AtomicU32>,
     http3: Http3,
     phase: Phase,
     /// Datagrams that the path has had no room for. They wait here, where the oldest can still be dropped.
@@ -46,6 +52,8 @@ impl Connection {
         mut quic: quinn_proto::Connection,
         http3: Http3,
     ) -> Self {
+        let mut keys = KeySpots::default();
+        keys.update();
         Connection {
             handle,
             allowance: Allowance::new(now),
@@ -53,6 +61,8 @@ impl Connection {
             listed: false,
             was_jammed: false,
             all_room: quic.datagrams().send_buffer_space(),
+            keys,
+            width: tuning::width(&quic),
             quic,
             http3,
             phase: Phase::Opening,
@@ -61,13 +71,20 @@ impl Connection {
         }
     }
 
+    /// Starts to bring into the cache what every packet needs and quinn keeps in allocations of its own.
+    pub fn warm_belongings(&self) {
+        self.keys.warm();
+        Spot::of(self.quic.congestion_state()).warm();
+        Spot::of(&*self.width).warm();
+    }
+
     pub fn has_reached(&self) -> bool {
         self.quic.stats().udp_rx.datagrams > 0
     }
 
     pub fn admit(&mut self, players: u32) {
         if self.allowance.admit(players) {
-            tuning::widen(&self.quic, self.allowance.players());
+            self.width.store(self.allowance.players(), Ordering::Relaxed);
         }
     }
 
@@ -102,6 +119,7 @@ impl Connection {
             Ok(()) if self.deaf => {}
             Ok(()) => {
                 self.quic.handle_event(packet);
+                self.keys.update();
                 self.report(now, arrived, tell);
             }
             Err(ending) => self.fail(now, ending, tell),
@@ -127,11 +145,20 @@ impl Connection {
         }
     }
 
-    pub fn send(&mut self, message: &[u8]) {
-        if matches!(self.phase, Phase::Opening | Phase::Open) {
-            self.backlog_bytes += 1 + message.len();
-            self.backlog.push_back([&[DATAGRAM_PREFIX], message].concat().into());
+    pub fn send(&mut self, datagram: Bytes) {
+        if !matches!(self.phase, Phase::Opening | Phase::Open) {
+            return;
         }
+        if self.backlog.is_empty() && self.is_at_ease() {
+            return self.hand_over(datagram);
+        }
+        self.backlog_bytes += datagram.len();
+        self.backlog.push_back(datagram);
+    }
+
+    /// One that is too long for the path, or for the peer, is lost, as any datagram may be.
+    fn hand_over(&mut self, datagram: Bytes) {
+        let _ = self.quic.datagrams().send(datagram, true);
     }
 
     /// Writes the next packet into `buffer`. Once there is none, the backlog is within its allowance.
@@ -140,10 +167,10 @@ impl Connection {
             && self.next_joins_the_packet()
             && let Some(datagram) = self.pop_backlog()
         {
-            // Too long for the path, or for the peer: it is lost, as any datagram may be.
-            let _ = self.quic.datagrams().send(datagram, true);
+            self.hand_over(datagram);
         }
         let transmit = self.quic.poll_transmit(now, 1, buffer);
+        self.keys.update();
         while transmit.is_none() && self.backlog_bytes > self.allowance.backlog() {
             self.pop_backlog();
         }

@@ -3,11 +3,14 @@
 mod connection;
 mod http3;
 mod lobby;
+mod outbox;
 #[cfg(test)]
 mod tests;
 mod tuning;
 mod udp;
+mod warmth;
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Instant;
@@ -15,14 +18,18 @@ use std::{io, mem};
 
 use mio::Registry;
 use quinn_proto::{
-    ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig, Transmit,
+    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig,
+    Transmit,
 };
 use slotmap::{DefaultKey, SecondaryMap, SlotMap};
 
 use self::connection::Connection;
 use self::http3::Http3;
 use self::lobby::Lobby;
+use self::outbox::Outbox;
 use self::udp::{Packet, Udp};
+use self::warmth::Spot;
+pub use self::warmth::with_noted_keys;
 use crate::allowance::{Strangers, Turn};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
@@ -45,7 +52,18 @@ pub struct WebTransports {
     waiting: Lobby<Incoming>,
     strangers: Strangers,
     packets: Vec<Packet>,
+    routed: VecDeque<Routed>,
+    /// Messages that wait for the next flush, so that their connections are read only then.
+    outbox: Outbox,
     buffer: Vec<u8>,
+}
+
+/// A packet whose connection is known.
+struct Routed {
+    key: DefaultKey,
+    event: ConnectionEvent,
+    bytes: usize,
+    arrived: Instant,
 }
 
 impl WebTransports {
@@ -73,6 +91,8 @@ impl WebTransports {
             waiting: Lobby::new(),
             strangers: Strangers::default(),
             packets: Vec::new(),
+            routed: VecDeque::new(),
+            outbox: Outbox::default(),
             buffer: Vec::new(),
         }
     }
@@ -102,13 +122,12 @@ impl WebTransports {
     }
 
     pub fn send(&mut self, key: DefaultKey, message: &[u8]) {
-        if let Some(connection) = self.touch(key) {
-            connection.send(message);
-        }
+        self.outbox.push(key, message);
     }
 
     pub fn close(&mut self, key: DefaultKey, ending: &Ending) {
         // Once it is closed, QUIC sends nothing else.
+        self.empty_the_outbox(Instant::now());
         self.transmit(Instant::now(), key);
         if let Some(connection) = self.touch(key) {
             connection.close(Instant::now(), ending.clone());
@@ -127,7 +146,7 @@ impl WebTransports {
 
     pub fn has_work(&self) -> bool {
         self.sockets.iter().flatten().any(|socket| socket.readable)
-            || !self.to_flush.is_empty()
+            || !(self.to_flush.is_empty() && self.outbox.is_empty())
             || (self.waiting.count() > 0 && !self.strangers.is_full())
     }
 
@@ -142,7 +161,13 @@ impl WebTransports {
             && let Some(now) = slice.now()
         {
             socket.receive(&mut packets);
-            packets.drain(..).for_each(|packet| self.on_packet(now, packet, listener));
+            packets.drain(..).for_each(|packet| self.route(now, packet));
+            let mut routed = mem::take(&mut self.routed);
+            while let Some(packet) = routed.pop_front() {
+                self.warm(routed.iter().map(|later| later.key));
+                self.on_packet(now, packet, listener);
+            }
+            self.routed = routed;
         }
         self.packets = packets;
         if self.waiting.count() > 0 {
@@ -162,24 +187,53 @@ impl WebTransports {
         }
     }
 
-    pub fn flush(&mut self) {
-        let now = Instant::now();
-        let mut keys = mem::take(&mut self.to_flush);
-        self.left_late.clear();
-        for key in keys.drain(..) {
-            self.transmit(now, key);
-            let connection = &mut self.connections[key];
-            connection.listed = false;
-            match connection.due(now) {
-                Some(due) => self.due.insert(key, due),
-                None => self.due.remove(key),
-            };
-            if connection.is_gone() {
-                self.connections.remove(key);
-                self.due.remove(key);
+    fn empty_the_outbox(&mut self, now: Instant) {
+        let mut outbox = mem::take(&mut self.outbox);
+        while let Some((key, datagram)) = outbox.pop() {
+            self.warm(outbox.keys());
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.send(datagram);
+            // Small messages that follow each other share a packet.
+            if outbox.keys().next() != Some(key) {
+                self.serve(now, key);
             }
         }
+        self.outbox = outbox;
+    }
+
+    pub fn flush(&mut self) {
+        let now = Instant::now();
+        self.left_late.clear();
+        self.empty_the_outbox(now);
+        let mut keys = mem::take(&mut self.to_flush);
+        for key in keys.drain(..) {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.listed = false;
+            self.serve(now, key);
+        }
         self.to_flush = keys;
+    }
+
+    /// Called before each connection is served, with those that come after it. A connection is asked of memory
+    /// two places ahead, and what it points to one place ahead.
+    fn warm(&self, later: impl Iterator<Item = DefaultKey>) {
+        let mut later = later.map(|key| self.connections.get(key));
+        later.next().flatten().inspect(|next| next.warm_belongings());
+        later.next().flatten().inspect(|after| Spot::of::<Connection>(after).warm());
+    }
+
+    /// Sends all that a connection can, and notes when it must next be looked at.
+    fn serve(&mut self, now: Instant, key: DefaultKey) {
+        self.transmit(now, key);
+        let connection = &mut self.connections[key];
+        match connection.due(now) {
+            Some(due) => self.due.insert(key, due),
+            None => self.due.remove(key),
+        };
+        if connection.is_gone() {
+            self.connections.remove(key);
+            self.due.remove(key);
+        }
     }
 
     fn transmit(&mut self, now: Instant, key: DefaultKey) {
@@ -195,21 +249,25 @@ impl WebTransports {
         connection.confer(&mut self.endpoint);
     }
 
-    fn on_packet(&mut self, now: Instant, packet: Packet, listener: Listener<'_>) {
-        let bytes = packet.bytes.len();
+    fn on_packet(&mut self, now: Instant, packet: Routed, listener: Listener<'_>) {
+        let Routed { key, event, bytes, arrived } = packet;
+        let connection = &mut self.connections[key];
+        let was_at_ease = connection.is_at_ease();
+        connection.on_packet(now, arrived, event, bytes, tell(listener, key));
+        if was_at_ease && connection.is_at_ease() {
+            let hold = now + tuning::HOLD_ACKS;
+            self.due.insert(key, self.due.get(key).map_or(hold, |&due| due.min(hold)));
+        } else {
+            self.touch(key);
+        }
+    }
+
+    fn route(&mut self, now: Instant, packet: Packet) {
+        let (bytes, arrived) = (packet.bytes.len(), packet.arrived);
         self.buffer.clear();
         match self.endpoint.handle(now, packet.from, packet.to, None, packet.bytes, &mut self.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                let key = self.by_handle[handle.0];
-                let connection = &mut self.connections[key];
-                let was_at_ease = connection.is_at_ease();
-                connection.on_packet(now, packet.arrived, event, bytes, tell(listener, key));
-                if was_at_ease && connection.is_at_ease() {
-                    let hold = now + tuning::HOLD_ACKS;
-                    self.due.insert(key, self.due.get(key).map_or(hold, |&due| due.min(hold)));
-                } else {
-                    self.touch(key);
-                }
+                self.routed.push_back(Routed { key: self.by_handle[handle.0], event, bytes, arrived });
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.on_knock(now, incoming),
             Some(DatagramEvent::Response(transmit)) => send(&self.sockets, &transmit, &mut self.buffer),

@@ -63,7 +63,7 @@ impl End {
     ) {
         let Some(connection) = &mut self.connection else { return };
         if let Some(message) = message {
-            connection.send(message);
+            connection.send([&[super::http3::DATAGRAM_PREFIX], message].concat().into());
         } else if connection.is_at_ease() && !ms.is_multiple_of(tuning::HOLD_ACKS.as_millis() as u64) {
             return;
         }

@@ -14,6 +14,7 @@ use quinn_proto::{
     ClientConfig, ConnectError, Connection, ConnectionId, RttEstimator, ServerConfig, Side, TransportConfig,
 };
 
+use super::warmth::Noting;
 use crate::{Identity, Trust};
 
 /// How long an acknowledgement waits for a message to ride with. Nothing is ever sent again, so there is no
@@ -63,10 +64,10 @@ fn transport() -> TransportConfig {
     config
 }
 
-/// Widens a connection's window for the players who share it.
-pub fn widen(connection: &Connection, players: u32) {
+/// For how many players a connection's window is.
+pub fn width(connection: &Connection) -> Arc<AtomicU32> {
     let window = connection.congestion_state().clone_box().into_any().downcast::<FreshWindow>();
-    window.expect("every connection has this controller").players.store(players, Ordering::Relaxed);
+    window.expect("every connection has this controller").players
 }
 
 /// Congestion control for a flow whose rate is fixed and whose bytes go stale.
@@ -150,7 +151,7 @@ impl crypto::ServerConfig for Unhurried<QuicServerConfig> {
     }
 
     fn start_session(self: Arc<Self>, version: u32, params: &TransportParameters) -> Box<dyn Session> {
-        self.0.clone().start_session(version, &with_max_ack_delay(params, Side::Client))
+        Noting::over(self.0.clone().start_session(version, &with_max_ack_delay(params, Side::Client)))
     }
 }
 
@@ -161,6 +162,9 @@ impl crypto::ClientConfig for Unhurried<QuicClientConfig> {
         name: &str,
         params: &TransportParameters,
     ) -> Result<Box<dyn Session>, ConnectError> {
-        self.0.clone().start_session(version, name, &with_max_ack_delay(params, Side::Server))
+        self.0
+            .clone()
+            .start_session(version, name, &with_max_ack_delay(params, Side::Server))
+            .map(Noting::over)
     }
 }

@@ -1,0 +1,122 @@
+//! All who are in, through this gate: where each is kept, and the order in which they get their frames.
+
+use quayside_wire::{Seat, Time};
+use quayside_world::BodyId;
+use rustc_hash::FxHashMap;
+
+use super::line::ConnectionId;
+use super::player::Player;
+use crate::warm::warm_first;
+
+/// Where a player is kept for as long as they are in. Another may have it a second after they have gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot(u32);
+
+#[derive(Debug, Default)]
+pub struct Players {
+    slots: Vec<Option<Player>>,
+    /// Each slot's `owed_by`, or an earlier one. Apart, so that finding the few that are due reads no player.
+    owed_by: Vec<Time>,
+    /// It changes little, so that frames come evenly.
+    order: Vec<Slot>,
+    /// Those that are neither taken nor in the order.
+    free: Vec<Slot>,
+    by_body: FxHashMap<BodyId, Slot>,
+    by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
+}
+
+impl Players {
+    pub fn count(&self) -> usize {
+        self.by_body.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Player> + Clone {
+        self.slots.iter().flatten()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Player> {
+        self.slots.iter_mut().flatten()
+    }
+
+    pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {
+        self.at(self.slot_of(body)?)
+    }
+
+    #[inline]
+    pub fn at(&mut self, slot: Slot) -> Option<&mut Player> {
+        self.slots[slot.0 as usize].as_mut()
+    }
+
+    #[inline]
+    pub fn slot_of(&self, body: BodyId) -> Option<Slot> {
+        self.by_body.get(&body).copied()
+    }
+
+    #[inline]
+    pub fn slot_at(&self, connection: ConnectionId, seat: Seat) -> Option<Slot> {
+        self.by_seat.get(&(connection, seat)).copied()
+    }
+
+    /// Starts to bring the first `bytes` of a player into the cache.
+    #[inline]
+    pub fn warm(&self, slot: Slot, bytes: usize) {
+        warm_first(&self.slots[slot.0 as usize], bytes);
+    }
+
+    /// Of frames. Some of its slots may have been given up.
+    pub fn order(&self) -> &[Slot] {
+        &self.order
+    }
+
+    /// Must follow whatever brings a player's `owed_by` forward, and may follow whatever puts it off.
+    #[inline]
+    pub fn note_owed_by(&mut self, slot: Slot, owed_by: Time) {
+        self.owed_by[slot.0 as usize] = owed_by;
+    }
+
+    /// Hands over the `most` first players whose answers can wait no longer, and returns when the next one's cannot.
+    pub fn take_overdue(&mut self, now: Time, mut most: usize, mut pay: impl FnMut(&mut Player)) -> Time {
+        let mut next = Time::NEVER;
+        for (owed_by, player) in self.owed_by.iter_mut().zip(&mut self.slots) {
+            if *owed_by <= now && most > 0 {
+                most -= 1;
+                player.iter_mut().filter(|player| player.owed_by <= now).for_each(&mut pay);
+                let later = player.as_ref().map(|player| player.owed_by).filter(|&later| later > now);
+                *owed_by = later.unwrap_or(Time::NEVER);
+            }
+            next = next.min(*owed_by);
+        }
+        next
+    }
+
+    pub fn insert(&mut self, player: Player) -> &mut Player {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.owed_by.push(Time::NEVER);
+            Slot(self.slots.len() as u32 - 1)
+        });
+        self.order.push(slot);
+        assert!(self.by_body.insert(player.body, slot).is_none(), "one body has two seats");
+        let seat = (player.outlet.connection, player.seat);
+        assert!(self.by_seat.insert(seat, slot).is_none(), "one seat has two bodies");
+        self.slots[slot.0 as usize].insert(player)
+    }
+
+    pub fn remove(&mut self, body: BodyId) {
+        let slot = self.by_body.remove(&body).expect("a seat's player is in");
+        let player = self.slots[slot.0 as usize].take().expect("a body's slot is taken");
+        self.by_seat.remove(&(player.outlet.connection, player.seat));
+    }
+
+    /// Those who share a connection follow each other, so that it is written to once or twice in a round
+    /// and not in every slice. Then from south to north, as pictures are laid out: each player's search
+    /// finds in the processor's cache what the last few players' searches brought there.
+    pub fn sort(&mut self) {
+        let player = |slot: &Slot| self.slots[slot.0 as usize].as_ref();
+        self.free.extend(self.order.extract_if(.., |slot| player(slot).is_none()));
+        self.order.sort_by_cached_key(|slot| {
+            let player = player(slot)?;
+            Some((player.shares.then_some(player.outlet.connection), player.sight.near.at.map(|[_, y]| y)))
+        });
+    }
+}

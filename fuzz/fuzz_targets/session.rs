@@ -12,21 +12,22 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, u16, u8, &[u8])>| {
     session.follow_venue();
     for (deed, wait_ms, kind, contents) in steps {
         now += Duration::from_millis(wait_ms.into());
-        if session.needs_gate(now) {
-            session.connected(now);
-        }
         // A sound header, so that the fuzzer spends its time on what messages mean.
-        let header = [[128 + kind % 11, 0, 0].as_slice(), &(contents.len() as u16).to_le_bytes()].concat();
-        let _ = session.receive(now, &[&header, contents].concat(), |_| {});
+        let header = [[128 + kind % 12, 0, 0].as_slice(), &(contents.len() as u16).to_le_bytes()].concat();
+        let heard = [&header, contents].concat();
+        let _ = if deed == 2 { session.receive_from_standby(now, &heard) } else { session.receive(now, &heard, |_| {}) };
         match deed {
             0 => session.leave(now),
             1 => session.join(now),
             _ => drop(session.act(now, Default::default())),
         }
+        assert!(std::iter::from_fn(|| session.errand(now)).take(9).count() < 9);
         let mut packet = Vec::new();
-        while session.transmit(now, Seat(0), &mut packet) {
-            assert!(std::mem::take(&mut packet).len() <= MAX_DATAGRAM);
+        for write in [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate] {
+            while write(&mut session, now, Seat(0), &mut packet) {
+                assert!(std::mem::take(&mut packet).len() <= MAX_DATAGRAM);
+            }
         }
-        assert!(session.needs_gate(now) || session.next_wake() > now);
+        assert!(session.next_wake() > now);
     }
 });

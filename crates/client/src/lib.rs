@@ -9,4 +9,4 @@ mod session;
 
 pub use client::{Client, Error, Update};
 pub use quayside_transport as transport;
-pub use session::{Acted, CannotAct, Event, Session};
+pub use session::{Acted, CannotAct, Errand, Event, Session};

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quayside_client::{Event, Session};
+use quayside_client::{Errand, Event, Session};
 use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
 use quayside_cluster::gate::ConnectionId;
@@ -29,11 +29,20 @@ pub struct Players {
     narrate: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Call {
+    gate: GateId,
+    connection: ConnectionId,
+}
+
 struct Player {
     session: Session,
     link: Link,
-    gate: GateId,
-    connection: ConnectionId,
+    call: Call,
+    standby: Option<Call>,
+    old_call: Option<Call>,
+    /// The last to be dialled.
+    dialled: Call,
     heading: u8,
     last_final: Tick,
     /// When they next act, or try the door again.
@@ -55,6 +64,7 @@ impl Players {
             let delay = Duration::from_millis(15) + up_to(Duration::from_millis(285), dice);
             let comes = up_to(Duration::from_secs(2), dice);
             agenda.at(comes, Happening::PlayerTurn(index));
+            let call = Call { gate: GateId(index as u16 % script.gates), connection: ConnectionId(index as u64) };
             Player {
                 session: Session::new(&issuer.issue(&ticket)),
                 link: Link {
@@ -64,8 +74,10 @@ impl Players {
                     duplicate: 0.01,
                     stray: 0.002,
                 },
-                gate: GateId(index as u16 % script.gates),
-                connection: ConnectionId(index as u64),
+                call,
+                standby: None,
+                old_call: None,
+                dialled: call,
                 heading: dice.random(),
                 last_final: Tick::OPENING,
                 act_at: comes,
@@ -91,9 +103,9 @@ impl Players {
     /// A player who is changing gates anyway is not timed.
     pub fn lose_gates(&mut self, now: Duration, victims: &BTreeSet<Address>) {
         let hit = |player: &&mut Player| {
-            player.session.is_seated() && victims.contains(&Address::Gate(player.gate))
+            player.session.is_seated() && victims.contains(&Address::Gate(player.call.gate))
         };
-        self.all.iter_mut().filter(hit).for_each(|player| player.stranded = Some((now, player.gate)));
+        self.all.iter_mut().filter(hit).for_each(|player| player.stranded = Some((now, player.call.gate)));
     }
 
     /// The longest from a fault of a player's gate to their next welcome.
@@ -131,23 +143,23 @@ impl Players {
                 player.act(now, oracle, dice);
             }
         }
-        if player.session.needs_gate(now) {
-            player.gate = GateId((player.gate.0 + 1) % self.gates);
-            player.connection.0 += 1 << INDEX_BITS;
-            player.session.connected(now);
-            narrate(
-                self.narrate,
-                now,
-                format_args!("player-{index} turns to {}", Address::Gate(player.gate)),
-            );
+        while let Some(errand) = player.session.errand(now) {
+            player.run(errand, self.gates);
+            let gate = Address::Gate(player.standby.filter(|_| errand == Errand::DialStandby).unwrap_or(player.call).gate);
+            narrate(self.narrate, now, format_args!("player-{index} {errand:?}, {gate}"));
         }
+        let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
         let mut packet = Vec::new();
-        while player.session.transmit(now, Seat(0), &mut packet) {
-            let (gate, connection) = (Address::Gate(player.gate), player.connection);
-            for delay in player.link.copies(dice) {
-                agenda.after(delay, Happening::Up { gate, connection, packet: packet.clone() });
+        for (call, write) in [Some(player.call), player.standby, player.old_call].into_iter().zip(writers) {
+            while write(&mut player.session, now, Seat(0), &mut packet) {
+                if let Some(Call { gate, connection }) = call {
+                    for delay in player.link.copies(dice) {
+                        let (gate, packet) = (Address::Gate(gate), packet.clone());
+                        agenda.after(delay, Happening::Up { gate, connection, packet });
+                    }
+                }
+                packet.clear();
             }
-            packet.clear();
         }
         player.book(index, agenda);
     }
@@ -161,16 +173,21 @@ impl Players {
     ) -> Result<(), Breach> {
         let (index, now) = (index_of(connection), agenda.now);
         let player = &mut self.all[index];
-        if player.connection != connection {
+        let is_on = |call: Option<Call>| call.is_some_and(|call| call.connection == connection);
+        let on_standby = is_on(player.standby);
+        if !(on_standby || is_on(Some(player.call)) || is_on(player.old_call)) {
             return Ok(());
         }
         let (body, mut events) = (player.session.body(), Vec::new());
-        let read = player.session.receive(now, packet, |event| events.push(event));
+        let read = match on_standby {
+            true => player.session.receive_from_standby(now, packet),
+            false => player.session.receive(now, packet, |event| events.push(event)),
+        };
         read.map_err(|why| Breach::new(11, format!("a gate sent a malformed packet: {why:?}")))?;
         for event in events {
             match &event {
                 Event::TurnedAway { .. } | Event::Left(_) | Event::Ended { .. } => player.outside = true,
-                Event::Move { .. } => player.session.disconnected(),
+                Event::Joined(_) | Event::Resumed => player.old_call = None,
                 Event::Frame(frame) => {
                     let finals = frame.scenes().filter(|scene| scene.is_final()).map(|scene| scene.tick);
                     player.last_final = finals.fold(player.last_final, Tick::max);
@@ -198,6 +215,27 @@ impl Players {
 }
 
 impl Player {
+    fn run(&mut self, errand: Errand, gates: u16) {
+        match errand {
+            Errand::Dial => self.call = self.dial(gates),
+            Errand::DialStandby => self.standby = Some(self.dial(gates)),
+            Errand::DropStandby => self.standby = None,
+            Errand::Switch | Errand::Move => {
+                self.old_call = Some(self.call).filter(|_| errand == Errand::Move);
+                self.call = self.standby.take().expect("the session knows whether there is a standby");
+            }
+        }
+    }
+
+    /// The next gate that is not the present one.
+    fn dial(&mut self, gates: u16) -> Call {
+        let after = |gate: GateId| GateId((gate.0 + 1) % gates);
+        let next = after(self.dialled.gate);
+        self.dialled.gate = if next == self.call.gate { after(next) } else { next };
+        self.dialled.connection.0 += 1 << INDEX_BITS;
+        self.dialled
+    }
+
     fn act(&mut self, now: Duration, oracle: &mut Oracle, dice: &mut Dice) {
         match dice.random_range(0..400) {
             ..100 if self.outside => {
@@ -207,7 +245,7 @@ impl Player {
             0 => self.session.leave(now),
             1..3 => {
                 // Whoever hangs up on a sound gate may well turn back to the failed one, by their own choice.
-                self.stranded.take_if(|(_, failed)| *failed != self.gate);
+                self.stranded.take_if(|(_, failed)| *failed != self.call.gate);
                 self.session.disconnected();
             }
             3..12 => {

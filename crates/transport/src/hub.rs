@@ -102,14 +102,6 @@ impl Hub {
         Ok(ConnectionId::new(transport, key))
     }
 
-    /// Whether anything has come back on a connection that was dialled, if only a part of its handshake.
-    pub fn has_reached(&self, id: ConnectionId) -> bool {
-        match id.transport() {
-            Transport::WebTransport => self.webtransports.has_reached(id.key()),
-            Transport::WebSocket => self.websockets.has_reached(id.key()),
-        }
-    }
-
     /// Says how many players with tickets use a connection, which sets its allowances. Both ends
     /// of a shared connection must. A gate closes one of which this is never said, after a few seconds.
     pub fn admit(&mut self, id: ConnectionId, players: u32) {

@@ -1,31 +1,48 @@
-//! Which gate a player uses, and over which transport.
+//! Which gates a player uses, and over which transport.
 
 use std::time::Duration;
 
 use quayside_transport::{ConnectionId, Hub, Route, Transport};
+
+use crate::Errand;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
 const FALL_BACK_AFTER: Duration = Duration::from_millis(300);
 /// The least time between two tries, for when they fail at once.
 const REST: Duration = Duration::from_millis(100);
 
+/// What a connection is for: see [`Errand`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Present,
+    Standby,
+    Old,
+}
+
+impl Role {
+    pub const ALL: [Role; 3] = [Role::Present, Role::Standby, Role::Old];
+}
+
 pub struct Dialler {
     pub hub: Hub,
     gates: Vec<Route>,
     next_gate: usize,
+    /// The gate to dial next, if the present one has named it.
+    named: Option<Route>,
+    /// By role.
+    calls: [Option<Call>; 3],
     rests_until: Duration,
-    /// Where the session's packets go.
-    pub current: Option<ConnectionId>,
-    /// The last connection on which the player was seated, until they are seated on another.
-    pub old: Option<ConnectionId>,
-    fallback: Fallback,
     pub last_failure: String,
 }
 
-enum Fallback {
-    Needless,
-    Due(Duration, Route),
-    Racing(ConnectionId),
+/// One try at one gate.
+struct Call {
+    route: Route,
+    /// Where its packets go.
+    line: Option<ConnectionId>,
+    /// A WebSocket that is racing that, and before then when one will.
+    rival: Option<ConnectionId>,
+    falls_back_at: Option<Duration>,
 }
 
 impl Dialler {
@@ -35,10 +52,9 @@ impl Dialler {
             hub,
             next_gate: seed % gates.len(),
             gates,
+            named: None,
+            calls: Default::default(),
             rests_until: Duration::ZERO,
-            current: None,
-            old: None,
-            fallback: Fallback::Needless,
             last_failure: "nothing came back".into(),
         }
     }
@@ -48,90 +64,103 @@ impl Dialler {
     }
 
     pub fn next_wake(&self) -> Duration {
-        if let Fallback::Due(at, _) = self.fallback { at } else { Duration::MAX }
+        self.calls.iter().flatten().filter_map(|call| call.falls_back_at).min().unwrap_or(Duration::MAX)
     }
 
-    /// Whether anything at all has come from the present gate, by either transport.
-    pub fn has_reached(&self) -> bool {
-        let rival = if let Fallback::Racing(rival) = self.fallback { Some(rival) } else { None };
-        self.current.into_iter().chain(rival).any(|id| self.hub.has_reached(id))
-    }
-
-    /// Dials `gate`, or the next of the list.
-    pub fn move_on(&mut self, now: Duration, gate: Option<Route>, was_seated: bool) {
-        let left = if was_seated { std::mem::replace(&mut self.old, self.current) } else { self.current };
-        self.hang_up(left);
-        self.call_off_fallback();
-
-        let route = gate.unwrap_or_else(|| {
-            self.next_gate = (self.next_gate + 1) % self.gates.len();
-            self.gates[self.next_gate].clone()
-        });
-        self.current = self.dial(&route, Transport::WebTransport);
-        self.fallback = Fallback::Due(now + FALL_BACK_AFTER, route);
-        self.rests_until = now + REST;
-    }
-
-    pub fn wake(&mut self, now: Duration) {
-        if let Fallback::Due(at, route) = &self.fallback
-            && now >= *at
-        {
-            let rival = self.dial(&route.clone(), Transport::WebSocket);
-            self.fallback = rival.map_or(Fallback::Needless, Fallback::Racing);
+    pub fn run(&mut self, now: Duration, errand: Errand) {
+        match errand {
+            Errand::Dial => self.call(now, Role::Present),
+            Errand::DialStandby => self.call(now, Role::Standby),
+            Errand::DropStandby => self.hang_up(Role::Standby),
+            Errand::Switch => self.recast(Role::Standby, Role::Present),
+            Errand::Move => {
+                self.recast(Role::Present, Role::Old);
+                self.recast(Role::Standby, Role::Present);
+            }
         }
     }
 
-    /// Returns whether the fallback has won, and is now the current connection.
-    pub fn on_opened(&mut self, id: ConnectionId) -> bool {
-        let won = matches!(self.fallback, Fallback::Racing(rival) if rival == id);
-        if won {
-            let loser = self.current.replace(id);
-            self.hang_up(loser);
-            self.fallback = Fallback::Needless;
-        } else if self.current == Some(id) {
-            self.call_off_fallback();
+    pub fn name_next(&mut self, gate: Route) {
+        self.named = Some(gate);
+    }
+
+    pub fn send(&mut self, role: Role, packet: &[u8]) {
+        if let Some(Call { line: Some(line), .. }) = self.calls[role as usize] {
+            self.hub.send(line, packet);
+        }
+    }
+
+    pub fn role_of(&self, id: ConnectionId) -> Option<Role> {
+        let has = |call: &Call| [call.line, call.rival].contains(&Some(id));
+        Role::ALL.into_iter().find(|&role| self.calls[role as usize].as_ref().is_some_and(has))
+    }
+
+    pub fn wake(&mut self, now: Duration) {
+        for call in self.calls.iter_mut().flatten() {
+            if call.falls_back_at.take_if(|at| now >= *at).is_some() {
+                let dialled = self.hub.dial(&call.route, Transport::WebSocket);
+                call.rival = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
+            }
+        }
+    }
+
+    /// Returns whether the fallback has won the race.
+    pub fn on_opened(&mut self, role: Role, id: ConnectionId) -> bool {
+        let call = self.calls[role as usize].as_mut().expect("the connection has this role");
+        let (won, raced) = (call.rival == Some(id), [call.line.replace(id), call.rival.take()]);
+        call.falls_back_at = None;
+        for loser in raced.into_iter().flatten().filter(|&other| other != id) {
+            self.hub.close(loser, "the player has another connection");
         }
         won
     }
 
-    /// Returns whether that leaves no way to the present gate.
-    pub fn on_closed(&mut self, id: ConnectionId, reason: String) -> bool {
+    /// Returns whether that leaves no way to its gate.
+    pub fn on_closed(&mut self, role: Role, id: ConnectionId, reason: String) -> bool {
         self.last_failure = reason;
-        self.old.take_if(|old| *old == id);
-        self.current.take_if(|current| *current == id);
-        if matches!(self.fallback, Fallback::Racing(rival) if rival == id) {
-            self.fallback = Fallback::Needless;
-        }
-        self.current.is_none() && matches!(self.fallback, Fallback::Needless)
+        let is_over = |call: &mut Call| {
+            call.line.take_if(|line| *line == id);
+            call.rival.take_if(|rival| *rival == id);
+            call.line.or(call.rival).is_none() && call.falls_back_at.is_none()
+        };
+        self.calls[role as usize].take_if(is_over).is_some()
     }
 
-    pub fn on_seated(&mut self) {
-        let old = self.old.take();
-        self.hang_up(old);
-    }
-
-    fn dial(&mut self, route: &Route, transport: Transport) -> Option<ConnectionId> {
-        self.hub.dial(route, transport).inspect_err(|error| self.last_failure = error.to_string()).ok()
-    }
-
-    fn call_off_fallback(&mut self) {
-        if let Fallback::Racing(rival) = std::mem::replace(&mut self.fallback, Fallback::Needless) {
-            self.hang_up(Some(rival));
+    pub fn hang_up(&mut self, role: Role) {
+        let call = self.calls[role as usize].take();
+        for id in call.into_iter().flat_map(|call| [call.line, call.rival]).flatten() {
+            self.hub.close(id, "the player has no more use for this connection");
         }
     }
 
-    fn hang_up(&mut self, id: Option<ConnectionId>) {
-        if let Some(id) = id {
-            self.hub.close(id, "the player has another connection");
-        }
+    fn recast(&mut self, from: Role, to: Role) {
+        self.hang_up(to);
+        self.calls[to as usize] = self.calls[from as usize].take();
+    }
+
+    fn call(&mut self, now: Duration, role: Role) {
+        let route = self.named.take().unwrap_or_else(|| self.pick());
+        self.hang_up(role);
+        let dialled = self.hub.dial(&route, Transport::WebTransport);
+        let line = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
+        let falls_back_at = Some(now + FALL_BACK_AFTER);
+        self.calls[role as usize] = Some(Call { route, line, rival: None, falls_back_at });
+        self.rests_until = now + REST;
+    }
+
+    /// The next of the list that is not in use. If all are, one address may still be many gates'.
+    fn pick(&mut self) -> Route {
+        let is_used = |gate: &Route| self.calls.iter().flatten().any(|call| call.route.address == gate.address);
+        let mut turns = (1..=self.gates.len()).map(|turn| (self.next_gate + turn) % self.gates.len());
+        let next = (self.next_gate + 1) % self.gates.len();
+        self.next_gate = turns.find(|&gate| !is_used(&self.gates[gate])).unwrap_or(next);
+        self.gates[self.next_gate].clone()
     }
 }
 
 impl Drop for Dialler {
     fn drop(&mut self) {
-        for id in [self.current, self.old].into_iter().flatten() {
-            self.hub.close(id, "the player has gone");
-        }
+        Role::ALL.into_iter().for_each(|role| self.hang_up(role));
         self.hub.flush();
     }
 }

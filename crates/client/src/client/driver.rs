@@ -9,9 +9,9 @@ use quayside_wire::{Answer, Finding, Seat, Section};
 use quayside_world::{BodyId, InputNumber, Tick};
 use tokio::sync::{broadcast, oneshot};
 
-use super::dialler::Dialler;
+use super::dialler::{Dialler, Role};
 use super::{Error, Update};
-use crate::{Event, Session};
+use crate::{Errand, Event, Session};
 
 /// For the first gate. A player who has been in keeps trying for ever.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -70,15 +70,20 @@ impl Driver {
         shared.ending.clone().map_or(Ok(()), Err)?;
 
         let session = &mut shared.session;
-        let unreachable = now >= session.must_reach_gate_by() && !self.dialler.has_reached();
-        if (session.needs_gate(now) || unreachable) && now >= self.dialler.rests_until() {
-            self.move_on(session, now, None);
+        while now >= self.dialler.rests_until()
+            && let Some(errand) = session.errand(now)
+        {
+            if matches!(errand, Errand::Dial | Errand::Switch) && session.body().is_some() {
+                self.publish(Update::Reconnecting);
+            }
+            self.dialler.run(now, errand);
         }
         self.dialler.wake(now);
         self.transmit(session, now);
         self.see_in(session, now)?;
 
-        let due = if session.needs_gate(now) { self.dialler.rests_until() } else { session.next_wake() };
+        // What is still due is an errand, which waits for the dialler.
+        let due = Some(session.next_wake()).filter(|&due| due > now).unwrap_or(self.dialler.rests_until());
         Ok(due.min(self.dialler.next_wake()).saturating_sub(now))
     }
 
@@ -93,56 +98,49 @@ impl Driver {
         }
     }
 
-    fn move_on(&mut self, session: &mut Session, now: Duration, gate: Option<Route>) {
-        if session.body().is_some() {
-            self.publish(Update::Reconnecting);
-        }
-        self.dialler.move_on(now, gate, session.is_seated());
-        session.connected(now);
-    }
-
     fn transmit(&mut self, session: &mut Session, now: Duration) {
-        let Dialler { hub, current, old, .. } = &mut self.dialler;
+        let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
         let mut packet = Vec::new();
-        let mut send = |to: Option<ConnectionId>, packet: &mut Vec<u8>| {
-            to.into_iter().for_each(|to| hub.send(to, packet));
-            packet.clear();
-        };
-        while session.transmit(now, Seat(0), &mut packet) {
-            send(*current, &mut packet);
+        for (role, write) in Role::ALL.into_iter().zip(writers) {
+            while write(session, now, Seat(0), &mut packet) {
+                self.dialler.send(role, &packet);
+                packet.clear();
+            }
         }
-        while session.transmit_to_old_gate(now, Seat(0), &mut packet) {
-            send(*old, &mut packet);
-        }
-        hub.flush();
+        self.dialler.hub.flush();
     }
 
     fn hear(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, heard: Heard) {
+        let Some(role) = self.dialler.role_of(id) else { return };
         match heard {
-            Heard::Opened => {
-                if self.dialler.on_opened(id) {
-                    shared.session.connected(now);
-                }
-            }
-            Heard::Closed(reason) => {
-                if self.dialler.on_closed(id, reason) {
-                    shared.session.disconnected();
-                }
-            }
+            Heard::Opened => match (self.dialler.on_opened(role, id), role) {
+                (true, Role::Present) => shared.session.connected(now),
+                (true, Role::Standby) => shared.session.standby_opened(now),
+                _ => {}
+            },
+            Heard::Closed(reason) => match (self.dialler.on_closed(role, id, reason), role) {
+                (true, Role::Present) => shared.session.disconnected(),
+                (true, Role::Standby) => shared.session.standby_disconnected(),
+                _ => {}
+            },
             Heard::Packet(packet) => {
                 let mut events = Vec::new();
-                if let Err(malformed) = shared.session.receive(now, &packet, |event| events.push(event)) {
+                let read = match role {
+                    Role::Standby => shared.session.receive_from_standby(now, &packet),
+                    _ => shared.session.receive(now, &packet, |event| events.push(event)),
+                };
+                if let Err(malformed) = read {
                     self.dialler.last_failure = malformed.to_string();
                 }
-                events.into_iter().for_each(|event| self.on_event(shared, now, id, event));
+                events.into_iter().for_each(|event| self.on_event(shared, id, event));
             }
         }
     }
 
-    fn on_event(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, event: Event<'_>) {
+    fn on_event(&mut self, shared: &mut Shared, id: ConnectionId, event: Event<'_>) {
         match event {
             Event::Joined(_) | Event::Resumed => {
-                self.dialler.on_seated();
+                self.dialler.hang_up(Role::Old);
                 let body = shared.session.body().expect("a seated player has a body");
                 self.publish(Update::Connected { body, transport: id.transport() });
             }
@@ -154,10 +152,13 @@ impl Driver {
             }
             Event::Frame(frame) => frame.sections().for_each(|section| self.publish(owned(section))),
             Event::Venue(venue) => self.publish(Update::Venue(venue)),
-            Event::Move { address } if self.dialler.current == Some(id) => {
-                self.move_on(&mut shared.session, now, Route::resolve(address).ok());
+            Event::Move { address } => {
+                if let Ok(gate) = Route::resolve(address) {
+                    self.dialler.hang_up(Role::Standby);
+                    shared.session.standby_disconnected();
+                    self.dialler.name_next(gate);
+                }
             }
-            Event::Move { .. } => {}
             Event::TurnedAway { reason, retry_after } => {
                 shared.ending = Some(Error::TurnedAway { reason, retry_after })
             }

@@ -1,9 +1,11 @@
 //! One player's side of the protocol: bytes and time in, bytes and events out.
 
 mod clock;
+mod errands;
 mod inputs;
 mod questions;
 mod receive;
+mod standby;
 mod watch;
 
 use std::time::Duration;
@@ -12,11 +14,14 @@ use quayside_wire::{Schedule, Seat, Stamped, Terms, Time, Up, VERSION, Welcome};
 use quayside_world::{BodyId, Intent, Tick};
 
 use self::clock::Clock;
+pub use self::errands::Errand;
+use self::errands::OldSeat;
 use self::inputs::Inputs;
 pub use self::inputs::{Acted, CannotAct};
 use self::questions::Questions;
 pub use self::receive::Event;
-use self::watch::Watch;
+use self::standby::Standby;
+use self::watch::{WORD_WITHIN, Watch};
 
 const NEVER: Duration = Duration::MAX;
 const HELLO_EVERY: Duration = Duration::from_millis(150);
@@ -33,9 +38,10 @@ const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 ///
 /// Every `now` is the time on one monotonic clock of the owner's, from any origin. The owner's loop is:
 ///
-/// 1. if [`Session::needs_gate`], connect to one (another, if it had one) and call [`Session::connected`];
+/// 1. run each [`Session::errand`] that is due;
 /// 2. [`Session::receive`] what has come, and [`Session::act`] as the player does;
-/// 3. [`Session::transmit`] until it returns false, and sleep no later than [`Session::next_wake`].
+/// 3. [`Session::transmit`] until it returns false, and the same for the standby and the old gate;
+/// 4. sleep no later than [`Session::next_wake`].
 #[derive(Debug)]
 pub struct Session {
     ticket: Box<str>,
@@ -47,6 +53,10 @@ pub struct Session {
     clock_error_us: i64,
     ping_due: Duration,
     watch: Watch,
+    standby: Standby,
+    /// When the present gate first asked.
+    asked_to_move: Option<Duration>,
+    old_seat: Option<OldSeat>,
     /// While the player has a body.
     inputs: Option<Inputs>,
     /// The last body that the player had and has no more. A gate may still hear old word of it from the log.
@@ -90,6 +100,9 @@ impl Session {
             clock_error_us: 0,
             ping_due: NEVER,
             watch: Watch::default(),
+            standby: Standby::default(),
+            asked_to_move: None,
+            old_seat: None,
             inputs: None,
             gone: None,
             questions: Questions::default(),
@@ -106,39 +119,12 @@ impl Session {
         self.clock_error_us = micros;
     }
 
-    /// Whether the player wants to be in and has no gate, or one that has stopped serving.
-    pub fn needs_gate(&self, now: Duration) -> bool {
-        now >= self.needs_gate_at()
-    }
-
-    /// If the transport has had no packet at all from a new gate by then, the owner should dial another. That
-    /// is two round trips sooner than the session could tell.
-    pub fn must_reach_gate_by(&self) -> Duration {
-        match self.line {
-            Line::Greeting { .. } => self.watch.deadline_for_reaching(self.round_trip()),
-            _ => NEVER,
-        }
-    }
-
-    /// From now on, what is transmitted goes to a new gate. It need not have finished its handshake.
-    pub fn connected(&mut self, now: Duration) {
-        self.line = Line::Unused;
-        if !matches!(self.wish, Wish::StayOut) {
-            self.greet(now);
-        }
-    }
-
-    /// The connection has ended. The player can go on acting, and their inputs wait for the next.
-    pub fn disconnected(&mut self) {
-        self.line = Line::None;
-    }
-
     /// Tries again, after being turned away, ended, or having left. A leave that has been sent cannot be taken
     /// back: if that body is still there, this ends in [`Event::Left`], and the next try gets a new one.
     pub fn join(&mut self, now: Duration) {
         self.wish = Wish::Play;
         if matches!(self.line, Line::Unused) {
-            self.greet(now);
+            self.greet(now, now + self.round_trip() + WORD_WITHIN);
         }
         self.see_leave_through(now);
     }
@@ -218,9 +204,10 @@ impl Session {
         self.clock.estimate().map_or(ASSUMED_ROUND_TRIP, |path| path.round_trip)
     }
 
-    /// When there will next be something to transmit, or a gate needed. [`Duration::MAX`] is never.
+    /// When there will next be something to transmit, or an errand. [`Duration::MAX`] is never.
     pub fn next_wake(&self) -> Duration {
-        self.next_packet().min(self.needs_gate_at())
+        let packets = self.next_packet().min(self.standby.ask_due()).min(self.next_to_old_gate());
+        self.errands().map(|(due, _)| due).fold(packets, Duration::min)
     }
 
     /// Appends one packet, which fits a datagram, if one is due. A player alone on a connection has seat 0.
@@ -242,45 +229,22 @@ impl Session {
         out.len() > start
     }
 
-    /// While a new gate has not yet welcomed the player, appends the inputs that are due for the old one.
-    /// An owner that keeps the old connection until [`Event::Resumed`] thus moves without a late input.
-    pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
-        let (round_trip, greeting) = (self.round_trip(), matches!(self.line, Line::Greeting { .. }));
-        let inputs = self.inputs.as_mut().filter(|inputs| greeting && inputs.due() <= now);
-        let start = out.len();
-        inputs.into_iter().for_each(|inputs| inputs.write(now, round_trip, seat, out));
-        out.len() > start
+    /// That of the last hello. A `Bye` with it frees the seat, on a shared connection that goes on without
+    /// this player. A standby's is 0.
+    pub fn attempt(&self) -> u32 {
+        self.attempt
     }
 
-    /// The message that frees the present seat, for a shared connection that goes on without this player.
-    /// Take it before [`Session::connected`].
-    pub fn bye(&self) -> Up<'static> {
-        Up::Bye { attempt: self.attempt }
-    }
-
-    fn greet(&mut self, now: Duration) {
+    fn greet(&mut self, now: Duration, word_due: Duration) {
         self.attempt += 1;
         self.line = Line::Greeting { hello_due: now, welcome: None };
-        self.ping_due = now;
-        self.watch.on_new_gate(now);
+        (self.ping_due, self.asked_to_move) = (now, None);
+        self.watch.on_new_gate(word_due);
     }
 
     fn see_leave_through(&mut self, now: Duration) {
         if self.is_seated() && self.inputs.as_ref().is_some_and(|inputs| inputs.given_up) {
             self.leave(now);
-        }
-    }
-
-    fn needs_gate_at(&self) -> Duration {
-        match (&self.line, self.wish) {
-            (_, Wish::StayOut) | (Line::Unused, _) => NEVER,
-            (Line::None, _) => Duration::ZERO,
-            (Line::Greeting { .. }, _) => self.watch.deadline_for_welcome(self.round_trip()),
-            (Line::Seated, wish) => {
-                let leaving = if let Wish::Leave { since, .. } = wish { Some(since) } else { None };
-                let waiting_since = self.inputs.as_ref().and_then(Inputs::waiting_since).or(leaving);
-                self.watch.deadline_in_play(self.round_trip(), waiting_since)
-            }
         }
     }
 

@@ -37,8 +37,8 @@ pub enum Event<'a> {
         finding: Finding,
     },
     Venue(Venue),
-    /// The gate asks the player to move to this one, or to any other if the address is empty. It goes on
-    /// serving meanwhile: see [`Session::transmit_to_old_gate`].
+    /// The gate asks the player to move to this one, or to any other if the address is empty. The errands
+    /// see to it: the next standby should be dialled there.
     Move {
         address: &'a str,
     },
@@ -81,6 +81,9 @@ impl Session {
                 if !self.clock.is_settled() {
                     self.hurry_ping(now);
                 }
+                if self.is_seated() {
+                    self.standby.on_path(now, self.round_trip());
+                }
                 self.on_terms(pong.terms);
                 if greeting {
                     self.watch.on_first_word(now);
@@ -115,7 +118,11 @@ impl Session {
             Down::VenuePart(part) => {
                 self.questions.on_venue_part(part).map(Event::Venue).into_iter().for_each(tell)
             }
-            Down::Move { address } if matches!(self.line, Line::Seated) => tell(Event::Move { address }),
+            Down::Move { address } if self.is_seated() && self.asked_to_move.is_none() => {
+                self.asked_to_move = Some(now);
+                self.standby.ask_at_once(now);
+                tell(Event::Move { address });
+            }
             Down::Close(close) => self.on_close(close, tell),
             // A reply to something that is over.
             _ => {}
@@ -179,7 +186,7 @@ impl Session {
             return;
         };
         let welcome = **welcome;
-        self.line = Line::Seated;
+        (self.line, self.old_seat) = (Line::Seated, None);
         self.watch.on_welcome(now, self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
             inputs.resume(now, &welcome);
@@ -206,7 +213,7 @@ impl Session {
     }
 
     fn go_out<'a>(&mut self, event: Event<'a>, tell: &mut impl FnMut(Event<'a>)) {
-        self.wish = Wish::StayOut;
+        (self.wish, self.old_seat) = (Wish::StayOut, None);
         // After any other ending the body stays, and joining again finds it and the missing answers.
         if !matches!(event, Event::Ended { reason, .. } if reason != Reason::ShownOut) {
             self.abandon(tell);

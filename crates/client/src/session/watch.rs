@@ -3,26 +3,53 @@
 use std::time::Duration;
 
 /// Eighteen frames. Much less, and a hiccup of the cluster would send the whole house to other gates.
-const SILENT_AFTER: Duration = Duration::from_millis(600);
+const SILENT: Patience = Patience::millis(300, 600);
 /// Beyond the round trip. It outlasts an election in the log, which no other gate would cure.
-const UNANSWERED_AFTER: Duration = Duration::from_millis(700);
-/// Beyond the round trip: for a new gate's first word, and for its welcome.
-const FIRST_WORD_WITHIN: Duration = Duration::from_millis(500);
-const WELCOME_WITHIN: Duration = Duration::from_millis(1_500);
-/// Beyond the round trip, for any packet of a handshake. There is time for a WebSocket to be tried too.
-const REACHED_WITHIN: Duration = Duration::from_millis(400);
-/// A sound gate may be silent for this long, when all of a dead one's players come to it at once.
-const HANDSHAKES_QUEUE_FOR: Duration = Duration::from_millis(1_100);
+const UNANSWERED: Patience = Patience::millis(500, 700);
+/// Beyond the round trips, for a new gate's first word.
+pub const WORD_WITHIN: Duration = Duration::from_millis(250);
+/// Beyond that. A sound gate's handshakes queue when all of a dead one's players come at once, and whoever
+/// gives up goes to the back of another queue. So a silent gate is raced early, and left late.
+const UNHEARD: Patience = Patience::millis(0, 1_500);
+const UNWELCOMED: Patience = Patience::millis(500, 1_500);
 /// For the first frame after a welcome, since a new body joins a few ticks later.
 const FIRST_FRAME_WITHIN: Duration = Duration::from_millis(1_500);
-const MOST_DOUBLINGS: u32 = 3;
+const MOST_DOUBLINGS: u32 = 2;
+
+struct Patience {
+    doubt: Duration,
+    give_up: Duration,
+}
+
+impl Patience {
+    const fn millis(doubt: u64, give_up: u64) -> Patience {
+        Patience { doubt: Duration::from_millis(doubt), give_up: Duration::from_millis(give_up) }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Deadlines {
+    /// When to get another gate ready.
+    pub doubt: Duration,
+    pub give_up: Duration,
+}
+
+impl Deadlines {
+    pub fn at(both: Duration) -> Deadlines {
+        Deadlines { doubt: both, give_up: both }
+    }
+
+    fn min(self, other: Deadlines) -> Deadlines {
+        Deadlines { doubt: self.doubt.min(other.doubt), give_up: self.give_up.min(other.give_up) }
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Watch {
     /// Gates tried since one last served. When the whole venue is down, each is given longer than the last,
     /// so that a full house does not stampede.
     tried: u32,
-    /// When this gate was first greeted, or last gave a welcome or an answer.
+    /// When this gate's first word is due, or when it last gave a welcome or an answer.
     answered: Duration,
     /// When it was last heard, if at all. Once playing, only frames and answers count: a gate that is cut
     /// off from the cluster still returns pings.
@@ -30,17 +57,19 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn on_new_gate(&mut self, now: Duration) {
-        *self = Watch { tried: self.tried.saturating_add(1), answered: now, heard: None };
+    pub fn on_new_gate(&mut self, word_due: Duration) {
+        *self = Watch { tried: self.tried.saturating_add(1), answered: word_due, heard: None };
     }
 
     pub fn on_first_word(&mut self, now: Duration) {
-        self.heard = Some(now);
+        if self.heard.replace(now).is_none() {
+            self.answered = now;
+        }
     }
 
     /// What is sent again now cannot be answered before `round_trip` has passed.
     pub fn on_welcome(&mut self, now: Duration, round_trip: Duration) {
-        (self.answered, self.heard) = (now + round_trip, Some(now + FIRST_FRAME_WITHIN - SILENT_AFTER));
+        (self.answered, self.heard) = (now + round_trip, Some(now + FIRST_FRAME_WITHIN - SILENT.give_up));
     }
 
     /// Being turned away is an answer too.
@@ -55,26 +84,27 @@ impl Watch {
         }
     }
 
-    pub fn deadline_for_reaching(&self, round_trip: Duration) -> Duration {
-        self.answered + (round_trip + self.stretched(REACHED_WITHIN)).max(HANDSHAKES_QUEUE_FOR)
+    pub fn heard(&self) -> Option<Duration> {
+        self.heard
     }
 
-    pub fn deadline_for_welcome(&self, round_trip: Duration) -> Duration {
-        let within = if self.heard.is_some() { WELCOME_WITHIN } else { FIRST_WORD_WITHIN };
-        // Two round trips are the transport's handshake.
-        self.answered + 3 * round_trip + self.stretched(within)
+    pub fn for_welcome(&self, round_trip: Duration) -> Deadlines {
+        let patience = if self.heard.is_some() { UNWELCOMED } else { UNHEARD };
+        let Deadlines { doubt, give_up } = self.after(self.answered, patience);
+        // Some handshakes take a round trip more than was reckoned with.
+        Deadlines { doubt, give_up: give_up + round_trip }
     }
 
     /// `waiting_since` is when the oldest thing that has no answer was first sent.
-    pub fn deadline_in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Duration {
-        let silent = self.heard.unwrap_or(self.answered) + self.stretched(SILENT_AFTER);
-        let unanswered =
-            |since: Duration| (since + round_trip).max(self.answered) + self.stretched(UNANSWERED_AFTER);
+    pub fn in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Deadlines {
+        let silent = self.after(self.heard.unwrap_or(self.answered), SILENT);
+        let unanswered = |since: Duration| self.after((since + round_trip).max(self.answered), UNANSWERED);
         waiting_since.map_or(silent, |since| silent.min(unanswered(since)))
     }
 
     /// The first two get no longer: one machine's fault may take a second gate with it.
-    fn stretched(&self, patience: Duration) -> Duration {
-        patience * (1 << self.tried.saturating_sub(2).min(MOST_DOUBLINGS))
+    fn after(&self, from: Duration, patience: Patience) -> Deadlines {
+        let stretch = 1 << self.tried.saturating_sub(2).min(MOST_DOUBLINGS);
+        Deadlines { doubt: from + patience.doubt * stretch, give_up: from + patience.give_up * stretch }
     }
 }

@@ -1,5 +1,6 @@
 //! What a session promises its player.
 
+mod gates;
 mod stage;
 
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use quayside_wire::{Answer, Down, Refusal, Schedule, Seat};
 use quayside_world::{BodyId, Tick};
 
-use self::stage::{Ailment, BODY, Link, Stage, ms};
+use self::stage::{BODY, Link, Stage, ms};
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -95,42 +96,6 @@ fn each_input_is_answered_once_over_a_terrible_link_and_across_gates() {
         assert!(stage.gates_used > 5);
         stage.assert_each_input_was_answered_once_as_logged();
     }
-}
-
-#[test]
-fn a_player_is_playing_again_within_2_s_of_their_gate_failing() {
-    for ailment in [Ailment::Dead, Ailment::CutOff, Ailment::CannotReachTheLog] {
-        for (seed, delay_ms) in (0..30).zip([15, 50, 300].into_iter().cycle()) {
-            let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
-            stage.play(seconds(5), 30);
-            stage.ailment = Some(ailment);
-            stage.play(seconds(2), 30);
-
-            assert!(stage.gates_used == 2 && stage.session.is_seated(), "{ailment:?}, seed {seed}");
-            assert_eq!(stage.session.body(), Some(BODY));
-            let back = stage.acted.len();
-            stage.play(seconds(1), 30);
-            stage.play(seconds(2), 0);
-            assert_eq!(stage.late_share(back), 0.0);
-            stage.assert_each_input_was_answered_once_as_logged();
-        }
-    }
-}
-
-#[test]
-fn a_sound_gate_is_not_left_and_a_venue_that_is_down_is_not_stampeded() {
-    let mut stage = Stage::joined(1, Link { loss: 0.05, ..usual(300) });
-    stage.play(seconds(600), 10);
-    assert_eq!(stage.gates_used, 1);
-
-    stage.link.delay_ms = 20;
-    stage.play(seconds(20), 10);
-    (stage.ailment, stage.outage) = (Some(Ailment::Dead), true);
-    stage.play(seconds(60), 30);
-    assert!((5..25).contains(&stage.gates_used), "{}", stage.gates_used);
-    stage.outage = false;
-    stage.play(seconds(10), 0);
-    stage.assert_each_input_was_answered_once_as_logged();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_client::{Acted, Event, Session};
+use quayside_client::{Acted, Errand, Event, Session};
 use quayside_wire::{
     Answer, Down, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Record, Refusal, Schedule, Seat, Terms, Tier,
     Time, Up, Welcome, envelopes,
@@ -25,7 +25,7 @@ pub struct Link {
     pub duplicate: f64,
 }
 
-/// What is wrong with the gate that the player is at. The next one is sound.
+/// What is wrong with a gate.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ailment {
     Dead,
@@ -33,6 +33,18 @@ pub enum Ailment {
     CutOff,
     /// It also sends frames.
     CannotReachTheLog,
+    /// It serves, and asks its player to move.
+    Draining,
+}
+
+/// A connection, each to a gate of its own.
+#[derive(Clone, Copy, Default)]
+struct Call {
+    /// What is sent before this waits for the handshake.
+    opens: Duration,
+    ailment: Option<Ailment>,
+    seated: bool,
+    hushed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -47,21 +59,32 @@ pub struct Stage {
     pub link: Link,
     /// Nothing is delivered before this, as when a process at either end is not run.
     pub held_until: Duration,
-    pub ailment: Option<Ailment>,
-    /// Every gate is as the ailment says.
+    /// Every gate is dead.
     pub outage: bool,
+    /// So are this many of those that are dialled next.
+    pub dead_ahead: u32,
+    /// Round trips before a first message: 1 for this client, 2 in a browser, 3 for a WebSocket.
+    pub handshake: u32,
+    /// How long a handshake waits at its gate.
+    pub queue: Duration,
     pub epoch: Time,
     pub terms: Terms,
+    /// Those that were said hello to.
     pub gates_used: u32,
     pub packets_up: u32,
+    pub packets_to_standby: u32,
+    /// When each frame was heard.
+    pub frames: Vec<Duration>,
     pub acted: Vec<Acted>,
     /// The log's answers, and those that the player was told, with when.
     pub logged: BTreeMap<InputNumber, Answer>,
     pub told: Vec<(Duration, InputNumber, Answer)>,
     pub left: bool,
     random: fastrand::Rng,
-    flying: BTreeMap<(Duration, u64), (Way, u32, Vec<u8>)>,
-    seated: bool,
+    flying: BTreeMap<(Duration, u64), (Way, usize, Vec<u8>)>,
+    calls: Vec<Call>,
+    /// Of the calls: the present one, the standby, and the old one.
+    roles: [Option<usize>; 3],
 }
 
 impl Stage {
@@ -71,19 +94,24 @@ impl Stage {
             now: ms(seed % 1_000),
             link,
             held_until: Duration::ZERO,
-            ailment: None,
             outage: false,
+            dead_ahead: 0,
+            handshake: 0,
+            queue: Duration::ZERO,
             epoch: EPOCH,
             terms: Terms { version: 1, schedule: Schedule { tick: Tick(100), starts: EPOCH }, venue: 0 },
             gates_used: 0,
             packets_up: 0,
+            packets_to_standby: 0,
+            frames: Vec::new(),
             acted: Vec::new(),
             logged: BTreeMap::new(),
             told: Vec::new(),
             left: false,
             random: fastrand::Rng::with_seed(seed),
             flying: BTreeMap::new(),
-            seated: false,
+            calls: Vec::new(),
+            roles: [None; 3],
         }
     }
 
@@ -107,17 +135,32 @@ impl Stage {
                 self.flying.first_entry().filter(|packet| packet.key().0.max(self.held_until) <= self.now)
             {
                 match packet.remove() {
-                    (_, gate, _) if gate != self.gates_used => {}
-                    (Way::Up, _, packet) => self.serve(&packet),
-                    (Way::Down, _, packet) => self.hear(&packet),
+                    // A player who moves hangs up behind what is still on its way.
+                    (Way::Up, call, packet) if self.calls[call].hushed => self.serve(call, &packet),
+                    (_, call, _) if !self.roles.contains(&Some(call)) => {}
+                    (Way::Up, call, packet) => self.serve(call, &packet),
+                    (Way::Down, call, packet) => self.hear(call, &packet),
                 }
             }
-            self.send_frame();
+            self.roles.into_iter().flatten().for_each(|call| self.send_frame(call));
             if self.random.u32(..1_000) < per_second {
                 self.act();
             }
             self.drive_session();
         }
+    }
+
+    /// Of the gate that the player is at.
+    pub fn afflict(&mut self, ailment: Ailment) {
+        self.calls[self.roles[0].unwrap()].ailment = Some(ailment);
+    }
+
+    pub fn dials(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn has_standby(&self) -> bool {
+        self.roles[1].is_some()
     }
 
     pub fn act(&mut self) {
@@ -143,37 +186,67 @@ impl Stage {
         if self.now < self.session.next_wake() {
             return;
         }
-        if self.session.needs_gate(self.now) {
-            self.ailment = self.ailment.filter(|_| self.outage);
-            (self.gates_used, self.seated) = (self.gates_used + 1, false);
-            self.session.connected(self.now);
+        while let Some(errand) = self.session.errand(self.now) {
+            let [present, standby, old] = self.roles;
+            self.roles = match errand {
+                Errand::Dial => [Some(self.dial()), standby, old],
+                Errand::DialStandby => [present, Some(self.dial()), old],
+                Errand::DropStandby => [present, None, old],
+                Errand::Switch => [standby, None, old],
+                Errand::Move => [standby, None, present],
+            };
+            self.gates_used += u32::from(self.roles[0] != present);
         }
+        let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
         let mut packet = Vec::new();
-        while self.session.transmit(self.now, Seat(0), &mut packet) {
-            assert!((1..=MAX_DATAGRAM).contains(&packet.len()));
-            self.packets_up += 1;
-            self.launch(Way::Up, std::mem::take(&mut packet));
+        for (call, write) in self.roles.into_iter().zip(writers) {
+            while write(&mut self.session, self.now, Seat(0), &mut packet) {
+                assert!((1..=MAX_DATAGRAM).contains(&packet.len()));
+                self.packets_up += 1;
+                self.packets_to_standby += u32::from(call == self.roles[1]);
+                self.launch(Way::Up, call.unwrap(), std::mem::take(&mut packet));
+            }
         }
         assert!(self.session.next_wake() > self.now);
     }
 
-    fn hear(&mut self, packet: &[u8]) {
+    fn dial(&mut self) -> usize {
+        let round_trip = ms(2 * self.link.delay_ms + self.link.jitter_ms);
+        let opens = self.now + self.handshake * round_trip + self.queue;
+        let ailment = Some(Ailment::Dead).filter(|_| self.dead_ahead > 0);
+        self.dead_ahead = self.dead_ahead.saturating_sub(1);
+        self.calls.push(Call { opens, ailment, ..Call::default() });
+        self.calls.len() - 1
+    }
+
+    fn hear(&mut self, call: usize, packet: &[u8]) {
+        if self.roles[1] == Some(call) {
+            return self.session.receive_from_standby(self.now, packet).unwrap();
+        }
         let note = |event| match event {
             Event::Answered { input, answer } => self.told.push((self.now, input.number, answer)),
+            Event::Frame(_) => self.frames.push(self.now),
+            Event::Resumed => self.roles[2] = None,
             Event::Left(_) => self.left = true,
             _ => {}
         };
         self.session.receive(self.now, packet, note).unwrap();
     }
 
-    fn serve(&mut self, packet: &[u8]) {
+    /// As far as it shows in replies.
+    fn ailment(&self, call: usize) -> Option<Ailment> {
+        let own = self.calls[call].ailment.filter(|&ailment| ailment != Ailment::Draining);
+        if self.outage { Some(Ailment::Dead) } else { own }
+    }
+
+    fn serve(&mut self, call: usize, packet: &[u8]) {
         let (time, terms) = (self.venue_time(), self.terms);
         for envelope in envelopes(packet) {
-            let reply = match (Up::decode(envelope.unwrap()).unwrap(), self.ailment) {
+            let reply = match (Up::decode(envelope.unwrap()).unwrap(), self.ailment(call)) {
                 (_, Some(Ailment::Dead)) => continue,
                 (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: time, terms }),
                 (Up::Hello { attempt, .. }, None) => {
-                    self.seated = true;
+                    self.calls[call].seated = true;
                     let last_input = self.logged.keys().last().copied().unwrap_or_default();
                     Down::Welcome(Welcome {
                         attempt,
@@ -184,7 +257,7 @@ impl Stage {
                         terms,
                     })
                 }
-                (Up::Inputs { body, inputs }, None) if self.seated => {
+                (Up::Inputs { body, inputs }, None) if self.calls[call].seated => {
                     let answer = |tick| match time <= terms.schedule.window_closes(tick) {
                         true => Answer::Accepted(tick),
                         false => Answer::Refused(Refusal::Late),
@@ -195,30 +268,39 @@ impl Stage {
                     Down::Answers(body, inputs.iter().map(log).collect())
                 }
                 (Up::Leave { body }, None) => Down::Left { body },
+                (Up::StandBy { .. }, None) => Down::Ready,
+                (Up::Hush { .. }, _) => {
+                    self.calls[call].hushed = true;
+                    continue;
+                }
                 _ => continue,
             };
             let mut packet = Vec::new();
             reply.encode(Seat(0), &mut packet);
-            self.launch(Way::Down, packet);
+            self.launch(Way::Down, call, packet);
         }
     }
 
-    fn send_frame(&mut self) {
-        let sends = matches!(self.ailment, None | Some(Ailment::CannotReachTheLog));
-        if self.seated && sends && self.now.as_millis().is_multiple_of(33) {
+    fn send_frame(&mut self, call: usize) {
+        let Call { seated, hushed, ailment, .. } = self.calls[call];
+        let sends = matches!(self.ailment(call), None | Some(Ailment::CannotReachTheLog));
+        if seated && !hushed && sends && self.now.as_millis().is_multiple_of(33) {
             let mut packet = Vec::new();
             let tick = self.terms.schedule.tick_at(self.venue_time() - ms(15));
             FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, Tier::Others, Record::NARROW, &[]);
-            self.launch(Way::Down, packet);
+            if ailment == Some(Ailment::Draining) {
+                Down::Move { address: "" }.encode(Seat(0), &mut packet);
+            }
+            self.launch(Way::Down, call, packet);
         }
     }
 
-    fn launch(&mut self, way: Way, packet: Vec<u8>) {
+    fn launch(&mut self, way: Way, call: usize, packet: Vec<u8>) {
         let Link { delay_ms, jitter_ms, loss, duplicate } = self.link;
         let copies = usize::from(self.random.f64() >= loss) + usize::from(self.random.f64() < duplicate);
         for _ in 0..copies {
-            let arrives = self.now + ms(delay_ms + self.random.u64(..=jitter_ms));
-            self.flying.insert((arrives, self.random.u64(..)), (way, self.gates_used, packet.clone()));
+            let arrives = self.now.max(self.calls[call].opens) + ms(delay_ms + self.random.u64(..=jitter_ms));
+            self.flying.insert((arrives, self.random.u64(..)), (way, call, packet.clone()));
         }
     }
 }

@@ -7,6 +7,10 @@ use fastrand::Rng;
 use super::cues::Directions;
 use crate::scenario::Link;
 
+/// QUIC's first timeout, as our client sets it. Each further one is twice as long.
+const SENT_AGAIN_AFTER: Duration = Duration::from_millis(300);
+const MOST_LOSSES: u32 = 5;
+
 #[derive(Debug)]
 pub struct EmulatedLink {
     base: Duration,
@@ -52,6 +56,17 @@ impl EmulatedLink {
         first.into_iter().chain(second)
     }
 
+    /// How long that many round trips take, when each packet that is lost is sent again, and so is the one
+    /// that ends the handshake.
+    pub fn handshake(&mut self, round_trips: u32) -> Duration {
+        let trips: Duration = (0..2 * round_trips).map(|_| self.draw()).sum();
+        let wait_out_losses = |_| {
+            let losses = (0..MOST_LOSSES).take_while(|_| self.rng.f32() < self.loss).count();
+            SENT_AGAIN_AFTER * ((1 << losses) - 1)
+        };
+        trips + (0..=2 * round_trips).map(wait_out_losses).sum::<Duration>()
+    }
+
     fn draw(&mut self) -> Duration {
         Duration::from_micros((self.delay_micros + self.rng.u32(..=self.jitter_micros)).into())
     }
@@ -72,5 +87,13 @@ mod tests {
         let millis = || fates.iter().flatten().map(Duration::as_millis);
         assert_eq!((millis().min(), millis().filter(|&ms| ms < 120).max()), (Some(100), Some(119)));
         assert!(millis().all(|ms| ms <= 120));
+    }
+
+    #[test]
+    fn a_handshake_pays_its_round_trips_and_a_timeout_for_each_loss() {
+        let mut link = EmulatedLink::new(&Link { loss: 0.1, ..Link::PERFECT }, Duration::from_millis(100), 1);
+        let millis: Vec<_> = (0..10_000).map(|_| link.handshake(1).as_millis()).collect();
+        let taking = |ms| millis.iter().filter(|&&took| took == ms).count();
+        assert!((7_100..7_500).contains(&taking(200)) && (2_000..2_400).contains(&taking(500)));
     }
 }

@@ -95,6 +95,12 @@ impl Performance {
         Ok(std::mem::take(&mut scribe.record()))
     }
 
+    /// Before a first message can be sent: QUIC's, or those of TCP, TLS and the upgrade. A connection is
+    /// shared only to save the rehearsal work, and stands for each player's own by WebTransport.
+    fn handshake_round_trips(&self) -> u32 {
+        if self.transport == Transport::WebSocket && self.players_per_connection.get() == 1 { 3 } else { 1 }
+    }
+
     /// This part's players, with neighbours next to each other.
     fn cast(&self) -> Vec<(Role, Seating)> {
         let roles = role::deal(&self.scenario);

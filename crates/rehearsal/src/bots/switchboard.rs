@@ -1,7 +1,7 @@
 //! One thread's connections, and who sits where on each.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quayside_client::transport::{ConnectionId, Event, Hub, Transport};
 use quayside_wire::{MAX_BATCH, MAX_DATAGRAM, Seat, Time};
@@ -27,6 +27,7 @@ pub struct Line {
     gate: usize,
     shared: bool,
     timetable: Timetable,
+    is_open: bool,
     /// Each seat's player, by its place in the troupe, until it hangs up.
     seats: Vec<Option<u32>>,
     seated: u16,
@@ -66,7 +67,8 @@ impl<'a> Switchboard<'a> {
         Ok(Switchboard { performance, hub, lines: FxHashMap::default(), shared: Vec::new(), most_lines: 0 })
     }
 
-    pub fn connect(&mut self, now: Time, player: u32, gate: usize, alone: bool) -> io::Result<Hookup> {
+    /// Also says whether the connection is open already.
+    pub fn connect(&mut self, now: Time, player: u32, gate: usize, alone: bool) -> io::Result<(Hookup, bool)> {
         let room = self.performance.players_per_connection.get();
         let shared = !alone && room > 1;
         let has_room = |line: &Line| {
@@ -81,7 +83,8 @@ impl<'a> Switchboard<'a> {
         line.seats.push(Some(player));
         line.seated += 1;
         self.hub.admit(connection, line.seated.into());
-        Ok(Hookup { connection, seat: Seat(line.seats.len() as u16 - 1), timetable: line.timetable })
+        let seat = Seat(line.seats.len() as u16 - 1);
+        Ok((Hookup { connection, seat, timetable: line.timetable }, line.is_open))
     }
 
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
@@ -94,6 +97,7 @@ impl<'a> Switchboard<'a> {
             gate,
             shared,
             timetable,
+            is_open: false,
             seats: Vec::new(),
             seated: 0,
             heard: now,
@@ -140,33 +144,28 @@ impl<'a> Switchboard<'a> {
         }
     }
 
-    pub fn has_reached(&self, hookup: Hookup) -> bool {
-        self.hub.has_reached(hookup.connection)
-    }
-
     pub fn deafen(&mut self, hookup: Hookup) {
         self.hub.deafen(hookup.connection);
     }
 
-    /// Does not wait. `hear` gets each packet and when it arrived, or none for a connection that has ended.
+    /// Does not wait. 
     pub fn receive(
         &mut self,
         now: Time,
-        mut hear: impl FnMut(&Line, Option<(&[u8], Instant)>),
+        mut hear: impl FnMut(&Line, Event),
     ) -> io::Result<()> {
         self.hub.wait(Duration::ZERO)?;
-        self.hub.receive(|connection, event| match event {
-            Event::Opened => {}
-            Event::Message(packet, arrived) => {
+        self.hub.receive(|connection, event| match &event {
+            Event::Opened | Event::Message(..) => {
                 if let Some(line) = self.lines.get_mut(&connection) {
-                    line.heard = now;
-                    hear(line, Some((packet, arrived)));
+                    (line.heard, line.is_open) = (now, true);
+                    hear(line, event);
                 }
             }
             Event::Closed(ending) => {
                 tracing::debug!("a connection ended: {ending}");
                 self.shared.retain(|&other| other != connection);
-                self.lines.remove(&connection).inspect(|line| hear(line, None));
+                self.lines.remove(&connection).inspect(|line| hear(line, event));
             }
         });
         Ok(())

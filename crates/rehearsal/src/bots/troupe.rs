@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_client::transport::ConnectionId;
+use quayside_client::transport::{ConnectionId, Event};
 use quayside_wire::{Down, Envelope, Time, envelopes};
 
 use super::player::{Due, Player, moment, sampling};
@@ -119,12 +119,11 @@ impl<'a> Troupe<'a> {
     fn read(&mut self) -> io::Result<()> {
         let Troupe { clock, players, board, backstage, runs, .. } = self;
         backstage.watch.advance(clock.now());
-        board.receive(clock.now(), |line, packet| {
+        board.receive(clock.now(), |line, event| {
             let now = clock.now();
-            let Some((packet, arrived)) = packet else {
-                return line
-                    .players()
-                    .for_each(|(index, hookup)| players[index as usize].lose(now, hookup, backstage));
+            let Event::Message(packet, arrived) = event else {
+                let tell = if let Event::Opened = event { Player::shake_hands } else { Player::lose };
+                return line.players().for_each(|(index, on)| tell(&mut players[index as usize], now, on, backstage));
             };
             find_runs(now, line, packet, &backstage.watch, runs);
             let hearers = runs.iter().map(|&(index, ..)| &players[index as usize]);
@@ -141,12 +140,12 @@ impl<'a> Troupe<'a> {
             let present = self.clock.now().0 / 1000;
             let Some(millisecond) = self.backstage.wheel.take(present, slot) else { return Ok(true) };
             slot.warm();
-            self.send(slot)?;
+            self.send(slot);
             let turns = self.turns_through(millisecond);
             warm_players(turns.clone().map(|(_, index)| &self.players[index]), warm, Player::warm_for_tick);
             let now = self.clock.now();
             for ((index, due), bytes) in slot.iter().filter(|((_, due), _)| !matches!(due, Due::Up(_))) {
-                self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage)?;
+                self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage);
             }
             // All that is due in one millisecond takes a tenth of one, so the clock is read once.
             let now = self.clock.now();
@@ -159,7 +158,7 @@ impl<'a> Troupe<'a> {
     }
 
     /// An input is timed from when it is handled, so only its own packet comes between that and the socket.
-    fn send(&mut self, slot: &Slot<(u32, Due)>) -> io::Result<()> {
+    fn send(&mut self, slot: &Slot<(u32, Due)>) {
         let Troupe { clock, players, board, backstage, outgoing, .. } = self;
         outgoing.clear();
         for (nth, ((index, due), _)) in slot.iter().enumerate() {
@@ -173,11 +172,10 @@ impl<'a> Troupe<'a> {
         for packet in outgoing.chunk_by(|a, b| a.0 == b.0) {
             let now = clock.now();
             for ((index, due), bytes) in packet.iter().map(|&(_, nth)| slot.get(nth)) {
-                players[index as usize].handle(now, due, bytes, board, backstage)?;
+                players[index as usize].handle(now, due, bytes, board, backstage);
             }
             board.flush_line(packet[0].0);
         }
-        Ok(())
     }
 
     /// Takes the turns that are due by the end of this millisecond.

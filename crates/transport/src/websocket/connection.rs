@@ -96,10 +96,6 @@ impl Connection {
         &mut self.pipe.socket
     }
 
-    pub fn has_reached(&self) -> bool {
-        self.pipe.socket.peer_addr().is_ok()
-    }
-
     pub fn admit(&mut self, players: u32) {
         if self.allowance.admit(players) {
             self.bound_kernel_backlog();

@@ -76,10 +76,6 @@ impl WebSockets {
         self.insert(registry, Connection::dialled(Instant::now(), socket, tls, &http::request(route)))
     }
 
-    pub fn has_reached(&self, key: DefaultKey) -> bool {
-        self.connections.get(key).is_some_and(|connection| connection.has_reached())
-    }
-
     pub fn admit(&mut self, key: DefaultKey, players: u32) {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);

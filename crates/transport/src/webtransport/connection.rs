@@ -78,10 +78,6 @@ impl Connection {
         Spot::of(&*self.width).warm();
     }
 
-    pub fn has_reached(&self) -> bool {
-        self.quic.stats().udp_rx.datagrams > 0
-    }
-
     pub fn admit(&mut self, players: u32) {
         if self.allowance.admit(players) {
             self.width.store(self.allowance.players(), Ordering::Relaxed);

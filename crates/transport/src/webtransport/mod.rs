@@ -111,10 +111,6 @@ impl WebTransports {
         Ok(self.insert(Connection::new(now, handle, quic, http3)))
     }
 
-    pub fn has_reached(&self, key: DefaultKey) -> bool {
-        self.connections.get(key).is_some_and(|connection| connection.has_reached())
-    }
-
     pub fn admit(&mut self, key: DefaultKey, players: u32) {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);

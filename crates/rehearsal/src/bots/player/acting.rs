@@ -1,6 +1,5 @@
 //! What a player does in its moment of each tick.
 
-use std::io;
 use std::time::Duration;
 
 use quayside_wire::{Seat, Stamped, Time, Up};
@@ -34,15 +33,15 @@ impl Player {
         moment: Time,
         board: &mut Switchboard,
         backstage: &mut Backstage,
-    ) -> io::Result<()> {
+    ) {
         let start = backstage.performance.start;
         if self.mind.is_cued(moment.since(start)) {
-            self.take_cues(now, moment, board, backstage)?;
+            self.take_cues(now, moment, board, backstage);
         }
-        let is_playing = self.session.is_seated() || self.old_hookup.is_some();
+        let is_playing = self.session.is_seated() || self.old_call.is_some();
         let body = self.session.body().filter(|_| is_playing);
         let Some(witness) = self.witness.as_mut().filter(|witness| Some(witness.body()) == body) else {
-            return Ok(());
+            return;
         };
 
         // It hears the beat by its own clock.
@@ -54,7 +53,6 @@ impl Player {
             self.act(now, intent, backstage);
         }
         self.sample(now, backstage);
-        Ok(())
     }
 
     fn take_cues(
@@ -63,7 +61,7 @@ impl Player {
         moment: Time,
         board: &mut Switchboard,
         backstage: &mut Backstage,
-    ) -> io::Result<()> {
+    ) {
         let performance = backstage.performance;
         let place = self.witness.as_mut().and_then(|witness| witness.place(now));
         for deed in self.mind.take_cues(&performance.scenario, moment.since(performance.start), place) {
@@ -74,7 +72,7 @@ impl Player {
                 _ => {}
             }
         }
-        self.follow_directions(now, board, backstage)
+        self.follow_directions(now, board, backstage);
     }
 
     /// Makes the link what the cues that hold say it is.
@@ -83,7 +81,7 @@ impl Player {
         now: Time,
         board: &mut Switchboard,
         backstage: &mut Backstage,
-    ) -> io::Result<()> {
+    ) {
         let delay = self.link.delay();
         self.link.direct(self.mind.directions());
         if self.link.delay() < delay && delay >= NEAR {
@@ -93,9 +91,8 @@ impl Player {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
             self.attendance.end_stall(now, 2 * self.link.longest());
-            held.iter().try_for_each(|(due, bytes)| self.handle(now, due, bytes, board, backstage))?;
+            held.iter().for_each(|(due, bytes)| self.handle(now, due, bytes, board, backstage));
         }
-        Ok(())
     }
 
     fn act(&mut self, now: Time, intent: Intent, backstage: &mut Backstage) {
@@ -163,7 +160,7 @@ impl Player {
                 Abuse::Deaf => self.go_deaf(board),
                 Abuse::Flood | Abuse::Future | Abuse::Stale => {}
             }
-            self.send_packet(now, self.hookup, backstage);
+            self.send_packet(now, self.call, backstage);
         }
     }
 
@@ -173,7 +170,7 @@ impl Player {
         ledger.made(at, input, Band::of(self.link.delay()), Lead::None, &mut backstage.watch);
         backstage.packet.clear();
         Up::encode_inputs(Seat(0), ledger.body(), [input].into_iter(), &mut backstage.packet);
-        self.send_packet(at, self.hookup, backstage);
+        self.send_packet(at, self.call, backstage);
     }
 }
 

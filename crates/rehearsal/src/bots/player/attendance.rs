@@ -1,6 +1,5 @@
 //! Coming and going: joining, being turned away, and leaving.
 
-use std::io;
 use std::time::Duration;
 
 use quayside_client::Event;
@@ -30,6 +29,10 @@ pub struct Attendance {
     abuses: Vec<Abuse>,
     pub home_gate: usize,
     pub gate: usize,
+    /// The last gate to have failed it.
+    pub shunned: Option<usize>,
+    /// The one that it has been sent to, until it dials that.
+    pub named: Option<usize>,
     /// Gates tried since it was last seated.
     pub tries: u32,
     /// It is not trying to be in. It starts to at `away_until`.
@@ -44,8 +47,6 @@ pub struct Attendance {
     pub stall_ended: Time,
     pub outage: Option<Outage>,
     pub deaf: bool,
-    /// What frees its seat at the gate that it is moving from.
-    pub old_bye: Vec<u8>,
 }
 
 impl Attendance {
@@ -57,6 +58,8 @@ impl Attendance {
             abuses: Vec::new(),
             home_gate,
             gate: home_gate,
+            shunned: None,
+            named: None,
             tries: 0,
             outside: true,
             away_until: performance.start + role.joins,
@@ -67,7 +70,6 @@ impl Attendance {
             stall_ended: Time::default(),
             outage: None,
             deaf: false,
-            old_bye: Vec::new(),
         }
     }
 
@@ -152,17 +154,13 @@ impl Player {
         event: Event,
         board: &mut Switchboard,
         backstage: &mut Backstage,
-    ) -> io::Result<()> {
+    ) {
         let watch = &mut backstage.watch;
         match event {
             Event::Joined(_) | Event::Resumed => self.settle_in(now, backstage),
-            Event::Move { address } if self.old_hookup.is_none() => {
-                let gates = &backstage.performance.gates;
-                let named = gates.iter().position(|gate| gate.to_string() == address);
-                let gate = named.unwrap_or_else(|| self.other_gate(gates.len()));
-                self.old_hookup = self.hookup;
-                self.attendance.old_bye = self.hookup.map(|hookup| self.bye(hookup)).unwrap_or_default();
-                self.dial(now, gate, board)?;
+            Event::Move { address } => {
+                let named = backstage.performance.gates.iter().position(|gate| gate.to_string() == address);
+                named.into_iter().for_each(|gate| self.head_for(gate, board));
             }
             Event::TurnedAway { reason: why, .. } => {
                 self.mourn(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
@@ -189,7 +187,6 @@ impl Player {
             }
             _ => {}
         }
-        Ok(())
     }
 
     fn go_outside(&mut self, until: Time, board: &mut Switchboard) {

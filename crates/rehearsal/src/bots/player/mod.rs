@@ -25,6 +25,7 @@ use super::wheel::Slot;
 use crate::record::{Exact, mix};
 pub use acting::sampling;
 use attendance::Attendance;
+use dialling::Call;
 
 const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
 
@@ -40,6 +41,8 @@ pub enum Due {
     DownAtMoment(Hookup),
     /// So has the news that the connection has ended, at the gate's end or at its own.
     Closed(Hookup),
+    /// The handshake is over.
+    Opened(Hookup),
     HangUp(Hookup),
 }
 
@@ -56,9 +59,10 @@ pub struct Player {
     mind: Mind,
     session: Session,
     link: EmulatedLink,
-    hookup: Option<Hookup>,
+    call: Option<Call>,
+    standby: Option<Call>,
     /// While it moves to another gate, the one that still serves it.
-    old_hookup: Option<Hookup>,
+    old_call: Option<Call>,
     /// What a stall is holding back.
     held: Option<Box<Slot<Due>>>,
     witness: Option<Witness>,
@@ -90,8 +94,9 @@ impl Player {
                 role.delay,
                 mix(role.seed),
             ),
-            hookup: None,
-            old_hookup: None,
+            call: None,
+            standby: None,
+            old_call: None,
             held: None,
             witness: None,
             attendance: Attendance::new(performance, role, seating.district),
@@ -108,21 +113,18 @@ impl Player {
         bytes: &[u8],
         board: &mut Switchboard,
         backstage: &mut Backstage,
-    ) -> io::Result<()> {
+    ) {
         match (due, &mut self.held) {
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
-            (Due::Up(hookup), None) => {
-                self.put_on_socket(now, hookup, bytes, board);
-                return Ok(());
-            }
-            (Due::Down(hookup), None) => self.hear(now, hookup, bytes, board, backstage)?,
+            (Due::Up(hookup), None) => return self.put_on_socket(now, hookup, bytes, board),
+            (Due::Down(hookup), None) => self.hear(now, hookup, bytes, board, backstage),
             (Due::DownAtMoment(hookup), None) => return self.hear(now, hookup, bytes, board, backstage),
             (Due::Closed(hookup), None) => self.notice_loss(hookup),
+            (Due::Opened(hookup), None) => self.notice_opening(now, hookup),
             (Due::HangUp(hookup), None) => board.hang_up(hookup, bytes),
         }
         self.transmit(now, backstage);
-        Ok(())
     }
 
     /// Its turn in a tick, which was due at `moment`.
@@ -138,9 +140,9 @@ impl Player {
         }
         if moment < backstage.end {
             backstage.watch.behind_script(now.since(moment));
-            self.follow_script(now, moment, board, backstage)?;
+            self.follow_script(now, moment, board, backstage);
         } else if self.mind.end_script() {
-            self.follow_directions(now, board, backstage)?;
+            self.follow_directions(now, board, backstage);
             self.stop_coming_and_going(now);
         }
         // A thread that is behind has not heard its gates, and dialling others would put it further behind.

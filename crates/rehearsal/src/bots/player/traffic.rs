@@ -1,15 +1,14 @@
 //! The way of a packet between a player's session and the socket.
 
-use std::io;
-
-use quayside_client::Event;
 use quayside_client::transport::Transport;
+use quayside_client::{Event, Session};
 use quayside_wire::{
     Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Record, Seat, Section, Tier, Time,
     Up, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, StateSum};
 
+use super::dialling::{Call, is_on};
 use super::{Due, Player, uptime};
 use crate::bots::switchboard::{Hookup, Switchboard};
 use crate::bots::troupe::Backstage;
@@ -36,15 +35,15 @@ fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
 impl Player {
     /// Puts what the session has to say on the link, and sees that it is woken for the next.
     pub(super) fn transmit(&mut self, now: Time, backstage: &mut Backstage) {
-        let Some(hookup) = self.hookup else { return };
         backstage.packet.clear();
-        while self.session.transmit(uptime(now), hookup.seat, &mut backstage.packet) {
-            self.send_packet(now, Some(hookup), backstage);
-        }
-        if let Some(old) = self.old_hookup
-            && self.session.transmit_to_old_gate(uptime(now), old.seat, &mut backstage.packet)
-        {
-            self.send_packet(now, Some(old), backstage);
+        let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
+        // A hello waits for the handshake. A standby's question is lost, or the session would stay due.
+        let calls = [self.call.filter(|call| call.is_open), self.standby, self.old_call];
+        for (call, write) in calls.into_iter().zip(writers).filter_map(|(call, write)| Some((call?, write))) {
+            while write(&mut self.session, uptime(now), call.hookup.seat, &mut backstage.packet) {
+                self.send_packet(now, Some(call), backstage);
+                backstage.packet.clear();
+            }
         }
         // The wheel rounds down, and a session that is woken early does nothing.
         let wake =
@@ -56,8 +55,8 @@ impl Player {
     }
 
     /// Takes the packet that has been built backstage.
-    pub(super) fn send_packet(&mut self, now: Time, hookup: Option<Hookup>, backstage: &mut Backstage) {
-        if let Some(hookup) = hookup.filter(|_| !backstage.packet.is_empty()) {
+    pub(super) fn send_packet(&mut self, now: Time, call: Option<Call>, backstage: &mut Backstage) {
+        if let Some(Call { hookup, .. }) = call.filter(|call| call.is_open && !backstage.packet.is_empty()) {
             let possible = self.link.delay()..=self.link.longest();
             let times = self.link.carry().map(|delay| hookup.timetable.departure(now, delay, &possible));
             backstage.carry(times, self.index, Due::Up(hookup));
@@ -165,9 +164,11 @@ impl Player {
         packet: &[u8],
         board: &mut Switchboard,
         backstage: &mut Backstage,
-    ) -> io::Result<()> {
-        if ![self.hookup, self.old_hookup].contains(&Some(hookup)) {
-            return Ok(());
+    ) {
+        if is_on(self.standby, hookup) {
+            return self.session.receive_from_standby(uptime(now), packet).expect("it could be read");
+        } else if !is_on(self.call, hookup) && !is_on(self.old_call, hookup) {
+            return;
         }
         let mut news = Vec::new();
         let tell = |event| match event {
@@ -178,10 +179,9 @@ impl Player {
         for event in news {
             match event {
                 Event::Exact { finding, .. } => self.close_question(Some(finding), &backstage.watch),
-                event => self.on_news(now, event, board, backstage)?,
+                event => self.on_news(now, event, board, backstage),
             }
         }
-        Ok(())
     }
 
     pub(super) fn close_question(&mut self, finding: Option<Finding>, watch: &Watch) {

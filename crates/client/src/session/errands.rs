@@ -1,0 +1,156 @@
+//! When to dial, and when to change gate. The session decides, and its owner has the connections.
+
+use std::time::Duration;
+
+use quayside_wire::{Down, Malformed, Seat, Up, envelopes};
+
+use super::inputs::Inputs;
+use super::watch::{Deadlines, WORD_WITHIN};
+use super::{Line, NEVER, Session, Wish};
+
+/// The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost.
+const HUSH_EVERY: Duration = Duration::from_millis(20);
+
+/// Something to do to the player's connections. Each dial should be to a gate that is not in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    /// Hang up the present connection, if there is one, and dial another.
+    Dial,
+    DialStandby,
+    DropStandby,
+    /// Hang up the present connection. The standby becomes the present one.
+    Switch,
+    /// The same, but the present one becomes the old one, which is kept until [`Event::Resumed`]. The
+    /// player thus moves without a late input.
+    ///
+    /// [`Event::Resumed`]: super::Event::Resumed
+    Move,
+}
+
+/// The seat that the player is moving from.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct OldSeat {
+    attempt: u32,
+    hush_due: Duration,
+}
+
+impl Session {
+    /// The next errand that is due, which the session takes to be done.
+    pub fn errand(&mut self, now: Duration) -> Option<Errand> {
+        let (_, errand) = self.errands().find(|&(due, _)| due <= now)?;
+        let round_trip = self.round_trip();
+        // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
+        let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
+        let errand = if errand == Errand::Switch && is_overdue { Errand::Dial } else { errand };
+        match errand {
+            Errand::Dial => self.connected(now),
+            Errand::DialStandby => self.standby.dial(now),
+            Errand::DropStandby => self.standby_disconnected(),
+            Errand::Switch | Errand::Move => {
+                if errand == Errand::Move {
+                    self.old_seat = Some(OldSeat { attempt: self.attempt, hush_due: now });
+                }
+                let call = self.standby.take(now).expect("there is a standby to change to");
+                self.greet(now, call.word_due(now, round_trip));
+            }
+        }
+        Some(errand)
+    }
+
+    /// From now on, what is transmitted goes to a new connection. It need not have finished its handshake.
+    pub fn connected(&mut self, now: Duration) {
+        self.line = Line::Unused;
+        if !matches!(self.wish, Wish::StayOut) {
+            self.greet(now, now + 2 * self.round_trip() + WORD_WITHIN);
+        }
+    }
+
+    /// The connection has ended. The player can go on acting, and their inputs wait for the next.
+    pub fn disconnected(&mut self) {
+        self.line = Line::None;
+    }
+
+    /// Its handshake is over. An owner whose transport keeps what is sent before that need not say so.
+    pub fn standby_opened(&mut self, now: Duration) {
+        self.standby.ask_at_once(now);
+    }
+
+    pub fn standby_disconnected(&mut self) {
+        self.standby.call = None;
+    }
+
+    /// Appends a packet for the standby connection, if one is due.
+    pub fn transmit_to_standby(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
+        let asks = self.standby.ask(now, self.round_trip());
+        if asks {
+            Up::StandBy { ticket: &self.ticket }.encode(seat, out);
+        }
+        asks
+    }
+
+    pub fn receive_from_standby(&mut self, now: Duration, packet: &[u8]) -> Result<(), Malformed> {
+        for envelope in envelopes(packet) {
+            match Down::decode(envelope?)? {
+                Some(Down::Ready) => self.standby.on_ready(now),
+                Some(Down::Close(_)) => self.standby.on_refused(),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends a packet for the old connection, if one is due: see [`Errand::Move`].
+    pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
+        let (round_trip, due) = (self.round_trip(), self.next_to_old_gate());
+        let Some(old) = self.old_seat.as_mut().filter(|_| due <= now) else { return false };
+        old.hush_due = now + HUSH_EVERY;
+        Up::Hush { attempt: old.attempt }.encode(seat, out);
+        let inputs = self.inputs.iter_mut().filter(|inputs| inputs.due() <= now);
+        inputs.for_each(|inputs| inputs.write(now, round_trip, seat, out));
+        true
+    }
+
+    pub(super) fn next_to_old_gate(&self) -> Duration {
+        let inputs = self.inputs.as_ref().map_or(NEVER, Inputs::due);
+        self.old_seat.map_or(NEVER, |old| old.hush_due.min(inputs))
+    }
+
+    /// What may have to be done, and from when. Of two that are due, the first goes first.
+    pub(super) fn errands(&self) -> impl Iterator<Item = (Duration, Errand)> {
+        let Deadlines { doubt, give_up } = self.deadlines();
+        let wants_gate = give_up != NEVER;
+        let Some(call) = self.standby.call else {
+            let needed = self.asked_to_move.unwrap_or(doubt);
+            let dial_standby = if wants_gate { self.standby.dial_due(needed) } else { NEVER };
+            return [(give_up, Errand::Dial), (dial_standby, Errand::DialStandby)].into_iter();
+        };
+        let served = self.watch.heard().filter(|_| self.is_seated() && self.asked_to_move.is_none());
+        let drop = if wants_gate { self.standby.drop_due(self.round_trip(), served) } else { Duration::ZERO };
+        let change = match (&self.line, call.ready) {
+            // A gate that is leaving still serves, so there is time to hear that the other is sound.
+            (Line::Seated, ready) if self.asked_to_move.is_some_and(|asked| ready > Some(asked)) => {
+                (Duration::ZERO, Errand::Move)
+            }
+            (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
+            _ => (give_up, Errand::Switch),
+        };
+        [(drop, Errand::DropStandby), change].into_iter()
+    }
+
+    fn deadlines(&self) -> Deadlines {
+        match (&self.line, self.wish) {
+            (_, Wish::StayOut) | (Line::Unused, _) => Deadlines::at(NEVER),
+            (Line::None, _) => Deadlines::at(Duration::ZERO),
+            // Only a reading of the clock is missing, which another gate would not bring sooner.
+            (Line::Greeting { welcome: Some(_), .. }, _) => {
+                Deadlines::at(self.watch.for_welcome(self.round_trip()).give_up)
+            }
+            (Line::Greeting { .. }, _) => self.watch.for_welcome(self.round_trip()),
+            (Line::Seated, wish) => {
+                let leaving = if let Wish::Leave { since, .. } = wish { Some(since) } else { None };
+                let waiting_since = self.inputs.as_ref().and_then(Inputs::waiting_since).or(leaving);
+                self.watch.in_play(self.round_trip(), waiting_since)
+            }
+        }
+    }
+}

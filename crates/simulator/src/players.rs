@@ -64,7 +64,8 @@ impl Players {
             let delay = Duration::from_millis(15) + up_to(Duration::from_millis(285), dice);
             let comes = up_to(Duration::from_secs(2), dice);
             agenda.at(comes, Happening::PlayerTurn(index));
-            let call = Call { gate: GateId(index as u16 % script.gates), connection: ConnectionId(index as u64) };
+            let call =
+                Call { gate: GateId(index as u16 % script.gates), connection: ConnectionId(index as u64) };
             Player {
                 session: Session::new(&issuer.issue(&ticket)),
                 link: Link {
@@ -145,7 +146,9 @@ impl Players {
         }
         while let Some(errand) = player.session.errand(now) {
             player.run(errand, self.gates);
-            let gate = Address::Gate(player.standby.filter(|_| errand == Errand::DialStandby).unwrap_or(player.call).gate);
+            let gate = Address::Gate(
+                player.standby.filter(|_| errand == Errand::DialStandby).unwrap_or(player.call).gate,
+            );
             narrate(self.narrate, now, format_args!("player-{index} {errand:?}, {gate}"));
         }
         let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];

@@ -150,7 +150,8 @@ impl Dialler {
 
     /// The next of the list that is not in use. If all are, one address may still be many gates'.
     fn pick(&mut self) -> Route {
-        let is_used = |gate: &Route| self.calls.iter().flatten().any(|call| call.route.address == gate.address);
+        let is_used =
+            |gate: &Route| self.calls.iter().flatten().any(|call| call.route.address == gate.address);
         let mut turns = (1..=self.gates.len()).map(|turn| (self.next_gate + turn) % self.gates.len());
         let next = (self.next_gate + 1) % self.gates.len();
         self.next_gate = turns.find(|&gate| !is_used(&self.gates[gate])).unwrap_or(next);

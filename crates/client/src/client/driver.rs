@@ -39,7 +39,7 @@ pub struct Driver {
 /// What the transport said, kept until the hub is free to be used again.
 enum Heard {
     Opened,
-    Packet(Vec<u8>),
+    Packet(Vec<u8>, Instant),
     Closed(String),
 }
 
@@ -63,7 +63,7 @@ impl Driver {
         let mut heard = Vec::new();
         self.dialler.hub.receive(|id, event| match event {
             transport::Event::Opened => heard.push((id, Heard::Opened)),
-            transport::Event::Message(packet, _) => heard.push((id, Heard::Packet(packet.to_vec()))),
+            transport::Event::Message(packet, at) => heard.push((id, Heard::Packet(packet.to_vec(), at))),
             transport::Event::Closed(ending) => heard.push((id, Heard::Closed(ending.0))),
         });
         heard.into_iter().for_each(|(id, heard)| self.hear(shared, now, id, heard));
@@ -123,7 +123,8 @@ impl Driver {
                 (true, Role::Standby) => shared.session.standby_disconnected(),
                 _ => {}
             },
-            Heard::Packet(packet) => {
+            Heard::Packet(packet, arrived) => {
+                let now = arrived.saturating_duration_since(shared.origin);
                 let mut events = Vec::new();
                 let read = match role {
                     Role::Standby => shared.session.receive_from_standby(now, &packet),

@@ -10,7 +10,7 @@ const NEAR: Duration = Duration::from_millis(250);
 /// For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
 const FAR_AFTER: Duration = Duration::from_millis(700);
 
-/// For how long one quick frame outweighs the pings. Longer than a few frames, in case those are slow or lost.
+/// For how long one quick frame or answer outweighs the pings. Longer than a few frames, in case those are slow or lost.
 const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
 
 /// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
@@ -19,6 +19,8 @@ const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
 struct Sample {
     up: i64,
     down: i64,
+    /// For how long it lay at the gate before it was read.
+    wait: i64,
 }
 
 impl Sample {
@@ -40,7 +42,7 @@ pub struct Estimate {
     offset: i64,
     /// Whether the path is beyond doubt longer than [`NEAR`].
     pub is_far: bool,
-    /// Hardly any packet takes longer than this to the gate.
+    /// Hardly any packet takes longer than this to the gate, and through it.
     pub longest_way_up: Duration,
     pub round_trip: Duration,
 }
@@ -81,6 +83,7 @@ impl Clock {
     const PLAIN_STEP_US: i64 = 60_000;
     /// Assumed of every path, since a few samples can agree by chance.
     const LEAST_JITTER_US: i64 = 15_000;
+    const MOST_FOR_A_BUSY_GATE_US: i64 = 66_000;
 
     pub fn estimate(&self) -> Option<&Estimate> {
         self.estimate.as_ref()
@@ -102,6 +105,13 @@ impl Clock {
         }
     }
 
+    /// So does a quick answer, which a busy gate's frames may be too old and too few to do.
+    pub fn on_answer(&mut self, now: Duration, acted: Duration) {
+        if now < acted + 2 * NEAR {
+            self.near_until = now + QUICK_FRAME_COUNTS_FOR;
+        }
+    }
+
     pub fn is_settled(&self) -> bool {
         let in_doubt = self.far_since.is_some() && !self.is_far();
         self.on_this_path >= Self::ENOUGH && !in_doubt && self.steps_doubted == 0
@@ -112,7 +122,8 @@ impl Clock {
         // Far beyond any real time, and small enough that no sum of a few overflows.
         let micros = |time: u64| time.min(1 << 56) as i64;
         let up = micros(pong.received.0) - micros(pong.echo);
-        let sample = Sample { up, down: micros(now.as_micros() as u64) - micros(pong.sent.0) };
+        let down = micros(now.as_micros() as u64) - micros(pong.sent.0);
+        let sample = Sample { up, down, wait: (micros(pong.sent.0) - micros(pong.received.0)).max(0) };
 
         // No trip takes less than no time. If these would, one of the clocks has jumped in between.
         self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);
@@ -179,6 +190,14 @@ impl Clock {
         kept.unwrap_or(measured)
     }
 
+    /// The log seals a tick a few milliseconds after its window closes, so what reaches a busy gate just in
+    /// time is still refused. Pongs say how long that gate leaves packets unread. An input then waits about
+    /// as long again, while the gate reads on.
+    fn busy_gate(&self) -> i64 {
+        let longest = self.samples.iter().map(|sample| sample.wait).max().expect("there is a sample");
+        (2 * longest).min(Self::MOST_FOR_A_BUSY_GATE_US)
+    }
+
     fn reckon(&self, offset: i64) -> Estimate {
         let count = self.on_this_path;
         let mut ups = [0; Self::KEPT];
@@ -199,7 +218,7 @@ impl Clock {
         Estimate {
             offset,
             is_far: span(one_way - doubt) >= NEAR,
-            longest_way_up: span(ups[0] + seen + unseen),
+            longest_way_up: span(ups[0] + seen + unseen + self.busy_gate()),
             round_trip: span(2 * (one_way + seen)),
         }
     }

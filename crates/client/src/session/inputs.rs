@@ -124,16 +124,19 @@ impl Inputs {
         Ok(Acted { input: self.last, lead: tick.0 - present.0 })
     }
 
-    /// Gives the input, unless it has been answered before.
+    /// Gives the input and when the player acted, unless it has been answered before.
     #[inline]
-    pub fn answer(&mut self, number: InputNumber) -> Option<Stamped> {
+    pub fn answer(&mut self, number: InputNumber) -> Option<(Stamped, Duration)> {
         // Answers mostly come in order, and most are repeats.
         if number <= self.unanswered.front()?.input.number {
-            return self.unanswered.pop_front_if(|it| it.input.number == number).map(|it| it.input);
+            return self
+                .unanswered
+                .pop_front_if(|it| it.input.number == number)
+                .map(|it| (it.input, it.acted));
         }
         let at = self.unanswered.iter().position(|it| it.input.number >= number)?;
         let at = Some(at).filter(|&at| self.unanswered[at].input.number == number)?;
-        self.unanswered.remove(at).map(|it| it.input)
+        self.unanswered.remove(at).map(|it| (it.input, it.acted))
     }
 
     /// Repeats nothing of its own accord before `until`.

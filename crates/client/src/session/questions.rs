@@ -2,19 +2,29 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Seat, Up, VenuePart, read_venue, venue_tag};
+use quayside_wire::{Finding, Seat, Up, VenuePart, read_venue, venue_tag};
 use quayside_world::{BodyId, Tick, Venue};
 
 use super::NEVER;
 
 /// As many as fit a packet that is full of inputs.
 const MOST_EXACT: usize = 4;
+/// A gate that is cut off, or whose nodes are being replaced, cannot find out. These outlast either.
+const MOST_TRIES: u8 = 4;
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const MOST_VENUE_BYTES: u32 = 16 << 20;
 
 #[derive(Debug, Default)]
 pub struct Questions {
-    exact: Vec<(Tick, BodyId, Duration)>,
+    exact: Vec<Query>,
     venue: Option<Box<Fetch>>,
+}
+
+#[derive(Debug)]
+struct Query {
+    about: (Tick, BodyId),
+    due: Duration,
+    tries: u8,
 }
 
 #[derive(Debug, Default)]
@@ -27,14 +37,20 @@ struct Fetch {
 impl Questions {
     pub fn ask_exact(&mut self, tick: Tick, body: BodyId) -> bool {
         let has_room = self.exact.len() < MOST_EXACT;
-        self.exact.extend(has_room.then_some((tick, body, Duration::ZERO)));
+        self.exact.extend(has_room.then_some(Query { about: (tick, body), due: Duration::ZERO, tries: 0 }));
         has_room
     }
 
-    /// Returns whether this had been asked.
-    pub fn on_exact(&mut self, tick: Tick, body: BodyId) -> bool {
-        let at = self.exact.iter().position(|asked| (asked.0, asked.1) == (tick, body));
-        at.map(|at| self.exact.remove(at)).is_some()
+    /// Returns whether this had been asked, and is now settled.
+    pub fn on_exact(&mut self, now: Duration, about: (Tick, BodyId), finding: &Finding) -> bool {
+        let Some(at) = self.exact.iter().position(|query| query.about == about) else { return false };
+        let query = &mut self.exact[at];
+        (query.tries, query.due) = (query.tries + 1, now + TRY_AGAIN_AFTER);
+        let settled = *finding != Finding::TryAgain || query.tries == MOST_TRIES;
+        if settled {
+            self.exact.remove(at);
+        }
+        settled
     }
 
     pub fn follow_venue(&mut self) {
@@ -69,12 +85,12 @@ impl Questions {
     }
 
     pub fn due(&self) -> Duration {
-        let exact = self.exact.iter().map(|&(_, _, due)| due);
+        let exact = self.exact.iter().map(|query| query.due);
         exact.chain(self.venue.as_ref().map(|fetch| fetch.due)).min().unwrap_or(NEVER)
     }
 
     pub fn write(&mut self, now: Duration, again_at: Duration, seat: Seat, out: &mut Vec<u8>) {
-        for (tick, body, due) in self.exact.iter_mut().filter(|(_, _, due)| *due <= now) {
+        for Query { about: (tick, body), due, .. } in self.exact.iter_mut().filter(|query| query.due <= now) {
             Up::AskExact { tick: *tick, body: *body }.encode(seat, out);
             *due = again_at;
         }

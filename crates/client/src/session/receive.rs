@@ -51,7 +51,8 @@ pub enum Event<'a> {
 }
 
 impl Session {
-    /// Takes a packet, or one [`Envelope`](quayside_wire::Envelope)'s bytes on a shared connection.
+    /// Takes a packet, or one [`Envelope`](quayside_wire::Envelope)'s bytes on a shared connection. If it is
+    /// known when the packet arrived, give that as `now`: a busy owner then does not seem far from the venue.
     pub fn receive<'a>(
         &mut self,
         now: Duration,
@@ -112,7 +113,7 @@ impl Session {
                 let until = now + Duration::from_millis(retry_ms.into());
                 self.inputs.iter_mut().for_each(|inputs| inputs.hold_repeats(until));
             }
-            Down::Exact { tick, body, finding } if self.questions.on_exact(tick, body) => {
+            Down::Exact { tick, body, finding } if self.questions.on_exact(now, (tick, body), &finding) => {
                 tell(Event::Exact { tick, body, finding });
             }
             Down::VenuePart(part) => {
@@ -153,7 +154,8 @@ impl Session {
         tell: &mut impl FnMut(Event<'a>),
     ) {
         let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
-        let Some(input) = inputs.and_then(|inputs| inputs.answer(number)) else { return };
+        let Some((input, acted)) = inputs.and_then(|inputs| inputs.answer(number)) else { return };
+        self.clock.on_answer(now, acted);
         if matches!(self.line, Line::Seated) {
             self.watch.on_answer(now);
         }

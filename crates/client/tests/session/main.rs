@@ -5,7 +5,7 @@ mod stage;
 
 use std::time::Duration;
 
-use quayside_wire::{Answer, Down, Refusal, Schedule, Seat};
+use quayside_wire::{Answer, Down, Finding, Refusal, Schedule, Seat};
 use quayside_world::{BodyId, Tick};
 
 use self::stage::{BODY, Link, Stage, ms};
@@ -71,6 +71,51 @@ fn a_near_player_stops_stamping_ahead_soon_after_a_lag_ends() {
         }
         println!("{delay_ms} ms: last stamped ahead after {slowest} ms");
         assert!((1..within_ms).contains(&slowest), "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn so_does_one_whose_gate_sends_old_frames() {
+    for seed in 0..100 {
+        let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(290) });
+        stage.frame_age = ms(120);
+        stage.play(ms(4_000 + 13 * seed), 30);
+        stage.link.delay_ms = 140;
+        for _ in 0..10 {
+            stage.act();
+            stage.play(ms(33), 0);
+        }
+        let since = stage.acted.len();
+        stage.play(seconds(3), 30);
+        assert!(stage.acted[since - 10].lead > 0 && stage.acted[since..].iter().all(|it| it.lead == 0));
+    }
+}
+
+#[test]
+fn a_far_player_leaves_a_busy_gate_time_to_pass_their_inputs_on() {
+    for (delay_ms, sloth_ms) in [(275, 25), (300, 10), (300, 25), (300, 40)] {
+        let late = |seed| {
+            let mut stage = Stage::joined(seed, usual(delay_ms));
+            stage.sloth_ms = sloth_ms;
+            stage.play(seconds(5), 30);
+            let settled = stage.acted.len();
+            stage.play(seconds(20), 30);
+            stage.late_share(settled)
+        };
+        let late = (0..40).map(late).sum::<f64>() / 40.0;
+        println!("{delay_ms} ms, up to {sloth_ms} ms unread: {:.3}% refused", late * 100.0);
+        assert!(late < 0.0005);
+    }
+}
+
+#[test]
+fn a_query_that_the_gate_cannot_answer_just_now_is_asked_a_few_more_times() {
+    for (puzzles, finding) in [(4, Finding::Absent), (5, Finding::TryAgain)] {
+        let mut stage = Stage::joined(1, Link { delay_ms: 20, ..Link::default() });
+        stage.puzzles = puzzles;
+        stage.session.ask_exact(Tick(1), BODY);
+        stage.play(seconds(3), 0);
+        assert_eq!(stage.findings, [finding]);
     }
 }
 

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use quayside_client::{Acted, Errand, Event, Session};
 use quayside_wire::{
-    Answer, Down, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Record, Refusal, Schedule, Seat, Terms, Tier,
-    Time, Up, Welcome, envelopes,
+    Answer, Down, Finding, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Record, Refusal, Schedule, Seat, Terms,
+    Tier, Time, Up, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 pub const BODY: BodyId = BodyId(7);
+const GRACE: Duration = Duration::from_millis(8);
 const EPOCH: Time = Time(1_800_000_000_000_000);
 
 pub fn ms(count: u64) -> Duration {
@@ -50,7 +51,8 @@ struct Call {
 #[derive(Clone, Copy)]
 enum Way {
     Up,
-    Down,
+    /// After this long at the gate.
+    Down(Duration),
 }
 
 pub struct Stage {
@@ -65,6 +67,10 @@ pub struct Stage {
     pub dead_ahead: u32,
     /// Round trips before a first message: 1 for this client, 2 in a browser, 3 for a WebSocket.
     pub handshake: u32,
+    /// A gate leaves packets unread for up to this long. What then misses the seal is refused.
+    pub sloth_ms: u64,
+    /// Frames are this old when they leave.
+    pub frame_age: Duration,
     /// How long a handshake waits at its gate.
     pub queue: Duration,
     pub epoch: Time,
@@ -80,6 +86,9 @@ pub struct Stage {
     pub logged: BTreeMap<InputNumber, Answer>,
     pub told: Vec<(Duration, InputNumber, Answer)>,
     pub left: bool,
+    /// It takes this many queries to get an exact state.
+    pub puzzles: u32,
+    pub findings: Vec<Finding>,
     random: fastrand::Rng,
     flying: BTreeMap<(Duration, u64), (Way, usize, Vec<u8>)>,
     calls: Vec<Call>,
@@ -97,6 +106,8 @@ impl Stage {
             outage: false,
             dead_ahead: 0,
             handshake: 0,
+            sloth_ms: 0,
+            frame_age: ms(15),
             queue: Duration::ZERO,
             epoch: EPOCH,
             terms: Terms { version: 1, schedule: Schedule { tick: Tick(100), starts: EPOCH }, venue: 0 },
@@ -108,6 +119,8 @@ impl Stage {
             logged: BTreeMap::new(),
             told: Vec::new(),
             left: false,
+            puzzles: 0,
+            findings: Vec::new(),
             random: fastrand::Rng::with_seed(seed),
             flying: BTreeMap::new(),
             calls: Vec::new(),
@@ -139,7 +152,7 @@ impl Stage {
                     (Way::Up, call, packet) if self.calls[call].hushed => self.serve(call, &packet),
                     (_, call, _) if !self.roles.contains(&Some(call)) => {}
                     (Way::Up, call, packet) => self.serve(call, &packet),
-                    (Way::Down, call, packet) => self.hear(call, &packet),
+                    (Way::Down(_), call, packet) => self.hear(call, &packet),
                 }
             }
             self.roles.into_iter().flatten().for_each(|call| self.send_frame(call));
@@ -227,6 +240,7 @@ impl Stage {
             Event::Answered { input, answer } => self.told.push((self.now, input.number, answer)),
             Event::Frame(_) => self.frames.push(self.now),
             Event::Resumed => self.roles[2] = None,
+            Event::Exact { finding, .. } => self.findings.push(finding),
             Event::Left(_) => self.left = true,
             _ => {}
         };
@@ -241,10 +255,12 @@ impl Stage {
 
     fn serve(&mut self, call: usize, packet: &[u8]) {
         let (time, terms) = (self.venue_time(), self.terms);
+        let wait = if self.sloth_ms > 0 { ms(self.random.u64(..=self.sloth_ms)) } else { Duration::ZERO };
+        let read = time + wait;
         for envelope in envelopes(packet) {
             let reply = match (Up::decode(envelope.unwrap()).unwrap(), self.ailment(call)) {
                 (_, Some(Ailment::Dead)) => continue,
-                (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: time, terms }),
+                (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: read, terms }),
                 (Up::Hello { attempt, .. }, None) => {
                     self.calls[call].seated = true;
                     let last_input = self.logged.keys().last().copied().unwrap_or_default();
@@ -258,7 +274,7 @@ impl Stage {
                     })
                 }
                 (Up::Inputs { body, inputs }, None) if self.calls[call].seated => {
-                    let answer = |tick| match time <= terms.schedule.window_closes(tick) {
+                    let answer = |tick| match time.max(read - GRACE) <= terms.schedule.window_closes(tick) {
                         true => Answer::Accepted(tick),
                         false => Answer::Refused(Refusal::Late),
                     };
@@ -268,6 +284,11 @@ impl Stage {
                     Down::Answers(body, inputs.iter().map(log).collect())
                 }
                 (Up::Leave { body }, None) => Down::Left { body },
+                (Up::AskExact { tick, body }, None) => {
+                    self.puzzles = self.puzzles.saturating_sub(1);
+                    let finding = if self.puzzles > 0 { Finding::TryAgain } else { Finding::Absent };
+                    Down::Exact { tick, body, finding }
+                }
                 (Up::StandBy { .. }, None) => Down::Ready,
                 (Up::Hush { .. }, _) => {
                     self.calls[call].hushed = true;
@@ -277,7 +298,7 @@ impl Stage {
             };
             let mut packet = Vec::new();
             reply.encode(Seat(0), &mut packet);
-            self.launch(Way::Down, call, packet);
+            self.launch(Way::Down(wait), call, packet);
         }
     }
 
@@ -286,12 +307,12 @@ impl Stage {
         let sends = matches!(self.ailment(call), None | Some(Ailment::CannotReachTheLog));
         if seated && !hushed && sends && self.now.as_millis().is_multiple_of(33) {
             let mut packet = Vec::new();
-            let tick = self.terms.schedule.tick_at(self.venue_time() - ms(15));
+            let tick = self.terms.schedule.tick_at(self.venue_time() - self.frame_age);
             FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, Tier::Others, Record::NARROW, &[]);
             if ailment == Some(Ailment::Draining) {
                 Down::Move { address: "" }.encode(Seat(0), &mut packet);
             }
-            self.launch(Way::Down, call, packet);
+            self.launch(Way::Down(Duration::ZERO), call, packet);
         }
     }
 
@@ -299,7 +320,8 @@ impl Stage {
         let Link { delay_ms, jitter_ms, loss, duplicate } = self.link;
         let copies = usize::from(self.random.f64() >= loss) + usize::from(self.random.f64() < duplicate);
         for _ in 0..copies {
-            let arrives = self.now.max(self.calls[call].opens) + ms(delay_ms + self.random.u64(..=jitter_ms));
+            let leaves = if let Way::Down(wait) = way { self.now + wait } else { self.now };
+            let arrives = leaves.max(self.calls[call].opens) + ms(delay_ms + self.random.u64(..=jitter_ms));
             self.flying.insert((arrives, self.random.u64(..)), (way, call, packet.clone()));
         }
     }

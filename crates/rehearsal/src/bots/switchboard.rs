@@ -68,7 +68,13 @@ impl<'a> Switchboard<'a> {
     }
 
     /// Also says whether the connection is open already.
-    pub fn connect(&mut self, now: Time, player: u32, gate: usize, alone: bool) -> io::Result<(Hookup, bool)> {
+    pub fn connect(
+        &mut self,
+        now: Time,
+        player: u32,
+        gate: usize,
+        alone: bool,
+    ) -> io::Result<(Hookup, bool)> {
         let room = self.performance.players_per_connection.get();
         let shared = !alone && room > 1;
         let has_room = |line: &Line| {
@@ -148,12 +154,8 @@ impl<'a> Switchboard<'a> {
         self.hub.deafen(hookup.connection);
     }
 
-    /// Does not wait. 
-    pub fn receive(
-        &mut self,
-        now: Time,
-        mut hear: impl FnMut(&Line, Event),
-    ) -> io::Result<()> {
+    /// Does not wait.
+    pub fn receive(&mut self, now: Time, mut hear: impl FnMut(&Line, Event)) -> io::Result<()> {
         self.hub.wait(Duration::ZERO)?;
         self.hub.receive(|connection, event| match &event {
             Event::Opened | Event::Message(..) => {

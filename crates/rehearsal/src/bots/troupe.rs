@@ -123,7 +123,9 @@ impl<'a> Troupe<'a> {
             let now = clock.now();
             let Event::Message(packet, arrived) = event else {
                 let tell = if let Event::Opened = event { Player::shake_hands } else { Player::lose };
-                return line.players().for_each(|(index, on)| tell(&mut players[index as usize], now, on, backstage));
+                return line
+                    .players()
+                    .for_each(|(index, on)| tell(&mut players[index as usize], now, on, backstage));
             };
             find_runs(now, line, packet, &backstage.watch, runs);
             let hearers = runs.iter().map(|&(index, ..)| &players[index as usize]);
@@ -144,8 +146,9 @@ impl<'a> Troupe<'a> {
             let turns = self.turns_through(millisecond);
             warm_players(turns.clone().map(|(_, index)| &self.players[index]), warm, Player::warm_for_tick);
             let now = self.clock.now();
+            let times = (now, now.min(Time(millisecond * 1000 + 500)));
             for ((index, due), bytes) in slot.iter().filter(|((_, due), _)| !matches!(due, Due::Up(_))) {
-                self.players[index as usize].handle(now, due, bytes, &mut self.board, &mut self.backstage);
+                self.players[index as usize].handle(times, due, bytes, &mut self.board, &mut self.backstage);
             }
             // All that is due in one millisecond takes a tenth of one, so the clock is read once.
             let now = self.clock.now();
@@ -172,7 +175,7 @@ impl<'a> Troupe<'a> {
         for packet in outgoing.chunk_by(|a, b| a.0 == b.0) {
             let now = clock.now();
             for ((index, due), bytes) in packet.iter().map(|&(_, nth)| slot.get(nth)) {
-                players[index as usize].handle(now, due, bytes, board, backstage);
+                players[index as usize].handle((now, now), due, bytes, board, backstage);
             }
             board.flush_line(packet[0].0);
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use quayside_cluster::Event;
+use quayside_wire::TICK;
 use quayside_world::Tick;
 use rustc_hash::FxHashMap;
 
@@ -15,13 +16,15 @@ pub fn figures(evidence: &Evidence, measured: &[Passage]) -> Rollback {
     let mut late =
         BTreeMap::<Tick, [u32; 2]>::from_iter(measured.iter().map(|passage| (passage.tick, [0, 0])));
     let (mut depths, mut passes, mut steps) = (Vec::new(), FxHashMap::default(), [0, 0]);
-    for (node, _, event) in evidence.all_events() {
+    for (node, at, event) in evidence.all_events() {
         let Event::RolledBack { frame, lot, depth, late_inputs, stepped, skipped } = event else { continue };
         let Some([any, six_ticks]) = late.get_mut(frame) else { continue };
         *any += late_inputs.iter().skip(1).sum::<u32>();
         *six_ticks += late_inputs.iter().skip(6).sum::<u32>();
         depths.push(f64::from(*depth));
-        *passes.entry((node, *lot, *frame)).or_insert(0) += 1;
+        // A schedule that restarts plays its first few tick numbers again, and those are other frames.
+        let era = evidence.record.schedules.iter().filter(|schedule| schedule.starts <= at + TICK).count();
+        *passes.entry((node, *lot, era, *frame)).or_insert(0) += 1;
         steps = [steps[0] + u64::from(*skipped), steps[1] + u64::from(stepped + skipped)];
     }
     if depths.is_empty() {

@@ -12,7 +12,7 @@ use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
 use super::{Evidence, RECOVERY, doors, guards, millis, overlap, players, rollback, share};
-use crate::record::Exact;
+use crate::record::{Exact, Outcome};
 use crate::report::{Cluster, Costs, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
@@ -148,10 +148,13 @@ fn unprovoked_overload(evidence: &Evidence, troubles: &Troubles) -> Option<Strin
 fn queries(evidence: &Evidence, walk: &Walk) -> Option<String> {
     let asked = &evidence.record.exact;
     let age = |exact: &Exact| millis(walk.calendar.start_of(exact.tick), exact.asked) / 1000.0;
-    let ages = Vec::from_iter(asked.iter().filter(|exact| !exact.answered).map(age));
+    let ages = Vec::from_iter(asked.iter().filter(|exact| exact.outcome != Outcome::Answered).map(age));
     let (failed, youngest) = (ages.len(), ages.into_iter().reduce(f64::min)?);
+    let [not_kept, not_now, not_awaited] = [Outcome::NoLongerKept, Outcome::NotNow, Outcome::NotAwaited]
+        .map(|outcome| asked.iter().filter(|exact| exact.outcome == outcome).count());
     Some(format!(
-        "{failed} of {} queries for exact state did not get it; the youngest of their ticks was {youngest:.1} s old",
+        "{failed} of {} queries for exact state did not get it ({not_kept} no longer kept, {not_now} told to try \
+         again, {not_awaited} not waited for); the youngest of their ticks was {youngest:.1} s old",
         asked.len()
     ))
 }

@@ -43,7 +43,7 @@ impl<'a> ViewAudit<'a> {
     pub fn new(record: &'a Record) -> ViewAudit<'a> {
         let mut ticks = FxHashMap::<Tick, Claims>::default();
         record.final_views.iter().for_each(|views| ticks.entry(views.tick).or_default().views.push(views));
-        for exact in record.exact.iter().filter(|exact| exact.answered) {
+        for exact in record.exact.iter().filter(|exact| exact.outcome == crate::record::Outcome::Answered) {
             ticks.entry(exact.tick).or_default().exact.push(exact);
         }
         for glimpse in &record.glimpses {

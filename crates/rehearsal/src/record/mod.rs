@@ -31,7 +31,7 @@ pub use inputs::{Band, InputCounts, SentInput, Tally};
 pub use samples::{Sampler, Samples};
 pub use second::Second;
 pub(crate) use views::mix;
-pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, ViewMark};
+pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, Outcome, ViewMark};
 
 use crate::scenario::Abuse;
 

@@ -70,9 +70,19 @@ pub struct Exact {
     pub asked: Time,
     pub tick: Tick,
     pub body: BodyId,
-    pub answered: bool,
+    pub outcome: Outcome,
     /// `StateSum::of(&[body])`. None if the venue said that the tick has no such body, or did not answer.
     pub state: Option<StateSum>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Answered,
+    NoLongerKept,
+    /// The gate could not find out, however often the client asked.
+    NotNow,
+    /// The player left, or the run ended, first.
+    NotAwaited,
 }
 
 /// Everyone that one honest player was shown in a run of consecutive ticks. Glimpses are a sample.

@@ -10,7 +10,7 @@ use crate::bots::abuse;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::troupe::Backstage;
 use crate::bots::watch::{Lead, Witness};
-use crate::record::{Band, Exact};
+use crate::record::{Band, Exact, Outcome};
 use crate::scenario::{Abuse, Deed, Line, Scenario};
 
 /// A player who is nearer than this never has cause to stamp ahead.
@@ -55,13 +55,7 @@ impl Player {
         self.sample(now, backstage);
     }
 
-    fn take_cues(
-        &mut self,
-        now: Time,
-        moment: Time,
-        board: &mut Switchboard,
-        backstage: &mut Backstage,
-    ) {
+    fn take_cues(&mut self, now: Time, moment: Time, board: &mut Switchboard, backstage: &mut Backstage) {
         let performance = backstage.performance;
         let place = self.witness.as_mut().and_then(|witness| witness.place(now));
         for deed in self.mind.take_cues(&performance.scenario, moment.since(performance.start), place) {
@@ -91,7 +85,7 @@ impl Player {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
             self.attendance.end_stall(now, 2 * self.link.longest());
-            held.iter().for_each(|(due, bytes)| self.handle(now, due, bytes, board, backstage));
+            held.iter().for_each(|(due, bytes)| self.handle((now, now), due, bytes, board, backstage));
         }
     }
 
@@ -118,7 +112,7 @@ impl Player {
         let tick = last_final - (self.rng.u64(..quayside_wire::KEPT_TICKS * 3 / 4) >> self.rng.u32(..7));
         let anyone = BodyId(self.rng.u32(1..=backstage.performance.scenario.players()));
         let body = if self.rng.bool() { witness.body() } else { anyone };
-        let question = Exact { asked: now, tick, body, answered: false, state: None };
+        let question = Exact { asked: now, tick, body, outcome: Outcome::NotAwaited, state: None };
         self.question = self.session.ask_exact(tick, body).then(|| Box::new(question));
     }
 

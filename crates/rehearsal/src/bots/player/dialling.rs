@@ -127,10 +127,14 @@ impl Player {
     fn other_gate(&mut self, gates: usize) -> usize {
         let Attendance { gate: present, shunned, tries, .. } = self.attendance;
         let reach = if tries < 2 { NEARBY_GATES.min(gates - 1) } else { gates - 1 };
-        let mut others = Vec::from_iter((1..=reach).flat_map(|by| [by, gates - by]).map(|by| (present + by) % gates));
+        let mut others =
+            Vec::from_iter((1..=reach).flat_map(|by| [by, gates - by]).map(|by| (present + by) % gates));
         self.rng.shuffle(&mut others);
         let standby = self.standby.map(|call| usize::from(call.gate));
-        others.into_iter().min_by_key(|&gate| (Some(gate) == standby, Some(gate) == shunned)).unwrap_or(present)
+        others
+            .into_iter()
+            .min_by_key(|&gate| (Some(gate) == standby, Some(gate) == shunned))
+            .unwrap_or(present)
     }
 
     fn dial(
@@ -150,7 +154,8 @@ impl Player {
     fn greet_on(&mut self, now: Time, call: Option<Call>) {
         let call = call.expect("the session knows whether there is a standby");
         let attendance = &mut self.attendance;
-        (attendance.gate, attendance.away_until, attendance.deaf) = (call.gate.into(), now + REDIAL_AFTER, false);
+        (attendance.gate, attendance.away_until, attendance.deaf) =
+            (call.gate.into(), now + REDIAL_AFTER, false);
         attendance.tries += 1;
         self.call = Some(Call { attempt: self.session.attempt(), ..call });
     }
@@ -171,7 +176,9 @@ impl Player {
 
     /// Whatever is on its link is lost.
     pub(super) fn hang_up(&mut self, board: &mut Switchboard) {
-        [&mut self.call, &mut self.standby, &mut self.old_call].into_iter().for_each(|call| hang_up(call, board));
+        [&mut self.call, &mut self.standby, &mut self.old_call]
+            .into_iter()
+            .for_each(|call| hang_up(call, board));
         self.session.disconnected();
         self.session.standby_disconnected();
         self.witness.iter_mut().for_each(Witness::look_away);

@@ -106,9 +106,10 @@ impl Player {
         }
     }
 
+    /// `due_at` is earlier than `now` by as much as the thread is behind.
     pub fn handle(
         &mut self,
-        now: Time,
+        (now, due_at): (Time, Time),
         due: Due,
         bytes: &[u8],
         board: &mut Switchboard,
@@ -118,8 +119,10 @@ impl Player {
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
             (Due::Up(hookup), None) => return self.put_on_socket(now, hookup, bytes, board),
-            (Due::Down(hookup), None) => self.hear(now, hookup, bytes, board, backstage),
-            (Due::DownAtMoment(hookup), None) => return self.hear(now, hookup, bytes, board, backstage),
+            (Due::Down(hookup), None) => self.hear((now, due_at), hookup, bytes, board, backstage),
+            (Due::DownAtMoment(hookup), None) => {
+                return self.hear((now, now), hookup, bytes, board, backstage);
+            }
             (Due::Closed(hookup), None) => self.notice_loss(hookup),
             (Due::Opened(hookup), None) => self.notice_opening(now, hookup),
             (Due::HangUp(hookup), None) => board.hang_up(hookup, bytes),

@@ -13,7 +13,7 @@ use super::{Due, Player, uptime};
 use crate::bots::switchboard::{Hookup, Switchboard};
 use crate::bots::troupe::Backstage;
 use crate::bots::watch::Watch;
-use crate::record::{Announced, BreachKind};
+use crate::record::{Announced, BreachKind, Outcome};
 
 /// What a packet costs on the wire beyond its messages, on a connection of the player's own.
 fn overhead_bytes(transport: Transport) -> usize {
@@ -125,7 +125,7 @@ impl Player {
             let moments = delays.map(|delay| self.first_moment_after(now + delay));
             backstage.carry(moments, self.index, Due::DownAtMoment(hookup));
         } else {
-            backstage.carry(delays.map(|delay| now + delay), self.index, Due::Down(hookup));
+            backstage.carry(delays.map(|delay| arrived + delay), self.index, Due::Down(hookup));
         }
     }
 
@@ -156,10 +156,10 @@ impl Player {
         }
     }
 
-    /// A packet has come through the link.
+    /// A packet has come through the link. Like the client library, the player knows when it `arrived`.
     pub(super) fn hear(
         &mut self,
-        now: Time,
+        (now, arrived): (Time, Time),
         hookup: Hookup,
         packet: &[u8],
         board: &mut Switchboard,
@@ -175,7 +175,7 @@ impl Player {
             Event::Frame(_) | Event::Answered { .. } => {}
             event => news.push(event),
         };
-        self.session.receive(uptime(now), packet, tell).expect("only what could be read was passed on");
+        self.session.receive(uptime(arrived), packet, tell).expect("only what could be read was passed on");
         for event in news {
             match event {
                 Event::Exact { finding, .. } => self.close_question(Some(finding), &backstage.watch),
@@ -186,7 +186,12 @@ impl Player {
 
     pub(super) fn close_question(&mut self, finding: Option<Finding>, watch: &Watch) {
         let Some(mut question) = self.question.take() else { return };
-        question.answered = matches!(finding, Some(Finding::Found(..) | Finding::Absent));
+        question.outcome = match finding {
+            Some(Finding::Found(..) | Finding::Absent) => Outcome::Answered,
+            Some(Finding::NoLongerKept) => Outcome::NoLongerKept,
+            Some(Finding::TryAgain | Finding::NotFinalYet) => Outcome::NotNow,
+            None => Outcome::NotAwaited,
+        };
         if let Some(Finding::Found(_, body)) = finding {
             question.state = Some(StateSum::of(&[body]));
         }

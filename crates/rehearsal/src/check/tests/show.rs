@@ -179,7 +179,13 @@ impl Show {
         let marks = world.bodies().iter().map(|body| ViewMark::of(body.id, &View::of(body)));
         record.final_views.push(FinalViews::of(tick, marks));
         let state = world.body(BodyId(5)).map(|&body| StateSum::of(&[body]));
-        record.exact.push(Exact { asked: at(500), tick, body: BodyId(5), answered: true, state });
+        record.exact.push(Exact {
+            asked: at(500),
+            tick,
+            body: BodyId(5),
+            outcome: crate::record::Outcome::Answered,
+            state,
+        });
         if tick == Tick(LANDMARK_EVERY) {
             let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(Venue::plaza()) }.into();
             self.landmark =

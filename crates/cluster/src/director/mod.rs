@@ -4,6 +4,7 @@
 //! It keeps nothing on disk: it starts from the kept checkpoint and asks the lanes for their reports since.
 
 mod casting;
+mod contact;
 mod health;
 mod keeper;
 mod overload;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use self::contact::Contact;
 use self::health::Health;
 use self::keeper::Keeper;
 use self::overload::Overload;
@@ -39,9 +41,7 @@ const BEAT_EVERY: Duration = Duration::from_millis(50);
 /// A report that has not come this long after its window closed may have been lost.
 const CHASE_AFTER: Duration = Duration::from_millis(45);
 const CHASE_AGAIN: Duration = Duration::from_millis(30);
-/// A director that hears no new orders for this long may be the one that is cut off or paused. It then
-/// judges nobody until it has had time to hear from everybody.
-const BLACKOUT: Duration = Duration::from_millis(180);
+/// Back in contact, a director judges nobody until it has had time to hear from everybody.
 const TO_LOOK_AROUND: Duration = Duration::from_millis(300);
 const SUBSCRIPTION_LASTS: Duration = Duration::from_secs(2);
 /// The most announcements that are sent again for one request.
@@ -68,8 +68,7 @@ pub struct Director {
     draining: bool,
     stalls: StallMeter,
     trouble: Trouble,
-    /// The last orders, when they came, and since when orders have been coming steadily.
-    contact: (Option<Tick>, Time, Time),
+    contact: Contact,
     next_chase: Time,
     next_beat: Time,
     next_wake: Time,
@@ -95,7 +94,7 @@ impl Director {
             draining: false,
             stalls: StallMeter::default(),
             trouble: Trouble::default(),
-            contact: Default::default(),
+            contact: Contact::default(),
             next_chase: Time::default(),
             next_beat: Time::default(),
             next_wake: Time::default(),
@@ -192,25 +191,13 @@ impl Director {
         }
     }
 
-    /// Since when this director has been hearing the log without a break, if it is now.
-    fn in_contact_since(&mut self, now: Time) -> Option<Time> {
-        let (orders, heard, since) = &mut self.contact;
-        if now.since(*heard) > BLACKOUT {
-            *since = now;
-        }
-        if std::mem::replace(orders, self.control.last_orders()) != *orders {
-            *heard = now;
-        }
-        (now.since(*heard) <= BLACKOUT).then_some(*since)
-    }
-
     fn lead_or_stand_by(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
         let fit = !self.draining && !self.trouble.is_grave(now);
-        let since = self.in_contact_since(now);
+        let since = self.contact.unbroken_since(now, self.control.last_orders());
         if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
             self.keeper.wake(now, tally, &self.control, self.layout, out);
             // Nodes that fall silent together with the log may be well, and this director deaf.
-            let hears = now.since(self.contact.1) < health::SHORTEST_FATAL_SILENCE;
+            let hears = self.contact.silence(now) < health::SHORTEST_FATAL_SILENCE;
             if hears && since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
                 self.placing.wake(now, &mut self.health, &self.control, out);
             }

@@ -12,13 +12,16 @@ use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
 use super::provisional::Provisional;
-use crate::control::{LotId, Orders};
+use crate::audience::Audience;
+use crate::control::{LotId, Orders, Role};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Outlook};
-use crate::message::{Deposit, Report, Withdraw};
+use crate::message::{self, Deposit, Report, Withdraw};
 use crate::placement::{SURVEY_EVERY, Surveyor};
 use crate::{Address, Event};
 
 const WITHDRAW_PATIENCE: Duration = Duration::from_millis(40);
+/// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
+const SHOW_BACK_TICKS: u64 = 15;
 
 pub struct Lane {
     pub lot: LotId,
@@ -37,7 +40,7 @@ pub struct Lane {
 pub struct Duties {
     pub provisional: Provisional,
     /// The last tick whose final state the gates have been sent.
-    pub shown: Tick,
+    shown: Tick,
     surveyor: Surveyor,
 }
 
@@ -83,12 +86,26 @@ impl Lane {
         !matches!(self.phase, Phase::Restoring { .. })
     }
 
-    /// Takes up or lays down an owner's duties. `unshown` is how many ticks the last owner may have missed.
-    pub fn set_owner(&mut self, owns: bool, now: Time, unshown: u64) {
+    /// Takes up or lays down an owner's duties.
+    pub fn play(&mut self, role: &Role, stage: &Stage) {
+        let owns = role.owner == stage.me;
         if owns != self.duties.is_some() {
-            let (provisional, surveyor) = (Provisional::new(now), Surveyor::default());
-            self.duties = owns.then_some(Duties { provisional, shown: self.done - unshown, surveyor });
+            let (provisional, surveyor) = (Provisional::new(stage.now), Surveyor::default());
+            self.duties =
+                owns.then_some(Duties { provisional, shown: self.done - SHOW_BACK_TICKS, surveyor });
         }
+        self.feed.set_rank(role.nodes().take_while(|&node| node != stage.me).count());
+    }
+
+    /// An owner sends the gates the final ticks that it has not yet.
+    pub fn show(&mut self, audience: &mut Audience, stage: &mut Stage) {
+        let Some(duties) = &mut self.duties else { return };
+        let (now, cast) = (stage.now, stage.notice.cast.id);
+        let unshown = duties.shown.next().max(stage.charts.last_final() - SHOW_BACK_TICKS);
+        for Stepped { tick, bodies, .. } in self.history.from(unshown) {
+            audience.show(now, self.lot, cast, *tick, message::Lane::Final, bodies, stage.out);
+        }
+        duties.shown = self.done;
     }
 
     /// Goes on to the end of the next tick if it can, and says whether it got there.

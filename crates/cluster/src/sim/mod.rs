@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{RULES_VERSION, Solver, Tick};
+use quayside_world::{Body, RULES_VERSION, Solver, Tick};
 
 use self::charts::Charts;
 use self::feed::Feed;
@@ -36,8 +36,8 @@ pub const PULSE_EVERY: Duration = Duration::from_millis(50);
 pub const SPARE_PULSE_EVERY: Duration = Duration::from_millis(200);
 /// A lane that is catching up lets messages in and out after this many ticks.
 const TICKS_A_TURN: usize = 2;
-/// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
-const SHOW_BACK_TICKS: u64 = 15;
+/// One gap between passes counts as no more missed frames than this.
+const MOST_MISSED: u64 = 15;
 const REPORTS_A_CHASE: usize = 64;
 /// After this long without a final tick, a lane gives up its place to serve one that is far behind.
 const STUCK: Duration = Duration::from_secs(3);
@@ -105,60 +105,50 @@ impl Sim {
     fn run_lanes(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Pass>) -> bool {
         let is_news = std::mem::replace(&mut self.obeyed, notice.version) != notice.version;
         if is_news {
-            assert_eq!(notice.rules, RULES_VERSION, "this world is stepped by another version of the rules");
-            let kept = notice.kept.tick;
-            // The log need not keep what a lane behind the checkpoint lacks, and starting afresh is quicker.
-            let given_up = self.lanes.extract_if(.., |&lot, lane| {
-                lane.done < kept || !notice.cast.role(lot).is_some_and(|r| r.has(self.me))
-            });
-            self.retired.extend(given_up.map(|(lot, lane)| (lot, lane.history)));
-            self.retired.retain(|(_, history)| history.from(kept - KEPT_TICKS).next().is_some());
-            self.charts.start_at(&notice.kept);
-            self.control.keep_from(self.is_cast().then_some(kept.next()));
+            self.give_up_lanes(notice);
         }
-
         let (me, layout, control, charts) = (self.me, self.layout, &self.control, &self.charts);
         let stage = &mut Stage { now, me, layout, notice, control, charts, solver: &mut self.solver, out };
         for (lot, role) in notice.cast.lots().filter(|(_, role)| is_news && role.has(me)) {
             let lane = self.lanes.entry(lot).or_insert_with(|| Lane::start(lot, &notice.kept, stage));
-            lane.set_owner(role.owner == me, now, SHOW_BACK_TICKS);
-            lane.feed.set_rank(role.nodes().take_while(|&node| node != me).count());
+            lane.play(role, stage);
         }
-
         let mut unfinished = false;
         for lane in self.lanes.values_mut() {
             unfinished |= (0..TICKS_A_TURN).all(|_| lane.advance(stage));
-            let Some(duties) = &mut lane.duties else { continue };
-            let unshown = duties.shown.next().max(charts.last_final() - SHOW_BACK_TICKS);
-            for stepped in lane.history.from(unshown) {
-                let (tick, bodies) = (stepped.tick, &stepped.bodies);
-                self.audience.show(
-                    now,
-                    lane.lot,
-                    notice.cast.id,
-                    tick,
-                    message::Lane::Final,
-                    bodies,
-                    stage.out,
-                );
-            }
-            duties.shown = lane.done;
+            lane.show(&mut self.audience, stage);
         }
-
-        // One pass at a time, lot after lot. A worker that is short of time misses frames, and no queue grows.
-        let turn = self.lanes.keys().copied().filter(|_| !self.passing);
-        let (had_turn, waiting): (Vec<_>, Vec<_>) = turn.partition(|&lot| lot <= self.last_pass);
-        for lot in waiting.into_iter().chain(had_turn) {
-            let lane = self.lanes.get_mut(&lot).expect("just listed");
-            let Some(duties) = &mut lane.duties else { continue };
-            let Some((pass, missed)) = duties.provisional.pass(lot, &lane.feed, stage) else { continue };
-            stage.out.begin(pass);
-            (self.last_pass, self.passing) = (lot, true);
+        // One pass at a time. A worker that is short of time misses frames, and no queue grows.
+        if !self.passing
+            && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, stage)
+        {
+            (self.last_pass, self.passing) = (pass.lot, true);
             self.pulse.frames_run += 1;
-            self.pulse.frames_missed += missed.min(SHOW_BACK_TICKS) as u32;
-            break;
+            self.pulse.frames_missed += missed.min(MOST_MISSED) as u32;
+            stage.out.begin(pass);
         }
         unfinished
+    }
+
+    /// Those that this node is no longer cast for, and those that are behind the kept checkpoint: the log
+    /// need not keep what they lack, and starting afresh is quicker.
+    fn give_up_lanes(&mut self, notice: &Notice) {
+        assert_eq!(notice.rules, RULES_VERSION, "this world is stepped by another version of the rules");
+        let kept = notice.kept.tick;
+        let given_up = self.lanes.extract_if(.., |&lot, lane| {
+            lane.done < kept || !notice.cast.role(lot).is_some_and(|role| role.has(self.me))
+        });
+        self.retired.extend(given_up.map(|(lot, lane)| (lot, lane.history)));
+        self.retired.retain(|(_, history)| history.from(kept - KEPT_TICKS).next().is_some());
+        self.charts.start_at(&notice.kept);
+        self.control.keep_from(self.is_cast().then_some(kept.next()));
+    }
+
+    /// A lot's bodies in a final tick, if any lane here has stepped it, now or before.
+    fn recall(&self, lot: LotId, tick: Tick) -> Option<&[Body]> {
+        let retired = self.retired.iter().filter(|(of, _)| *of == lot).map(|(_, history)| history);
+        let mut histories = self.lanes.get(&lot).map(|lane| &lane.history).into_iter().chain(retired);
+        histories.find_map(|history| Some(&**history.bodies(tick)?))
     }
 
     fn is_cast(&self) -> bool {
@@ -206,6 +196,13 @@ impl Sim {
     }
 }
 
+/// The first pass that is due, with the lots taking turns from the one after `last`.
+fn next_pass(lanes: &mut BTreeMap<LotId, Lane>, last: LotId, stage: &Stage) -> Option<(Pass, u64)> {
+    let (had_turn, waiting): (Vec<_>, Vec<_>) = lanes.values_mut().partition(|lane| lane.lot <= last);
+    let mut turns = waiting.into_iter().chain(had_turn);
+    turns.find_map(|lane| lane.duties.as_mut()?.provisional.pass(lane.lot, &lane.feed, stage))
+}
+
 impl Part for Sim {
     type Job = Pass;
     type Done = Forecast;
@@ -250,14 +247,7 @@ impl Part for Sim {
                 }
             }
             (Address::Gate(gate), Message::ExactQuery(query)) => {
-                let history = |lot, tick| {
-                    let retired =
-                        self.retired.iter().filter(|(of, _)| *of == lot).map(|(_, history)| history);
-                    let mut histories =
-                        self.lanes.get(&lot).map(|lane| &lane.history).into_iter().chain(retired);
-                    histories.find_map(|history| Some(&**history.bodies(tick)?))
-                };
-                Audience::answer(gate, query, history, out);
+                Audience::answer(gate, query, |lot, tick| self.recall(lot, tick), out);
             }
             _ => {}
         }

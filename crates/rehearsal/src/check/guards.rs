@@ -14,8 +14,6 @@ use crate::record::{Band, InputCounts, Samples, Second};
 use crate::report::Limit::{AtLeast, AtMost};
 use crate::report::{Guard, Limit, Rollback, Spread, Verdict};
 
-/// Players nearer than this never stamp ahead.
-const NEAR_MS: u32 = 250;
 /// With fewer inputs than this in a band, one refusal would be more than its whole allowance.
 const ENOUGH_INPUTS: u64 = 1000;
 
@@ -120,7 +118,7 @@ impl Judge {
             self.add(&name, "%", AtLeast(99.9), accepted(counts(&self.all)), judged.and_then(accepted));
         }
         let of_near = |period: &Period, count: fn(InputCounts) -> u64| {
-            let near = Band::all().zip(period.bots.inputs).filter(|(band, _)| band.from_ms() < NEAR_MS);
+            let near = Band::all().zip(period.bots.inputs).filter(|(band, _)| band.is_near());
             let near = near.filter(|(_, counts)| counts.sent > 0);
             near.map(|(_, counts)| count(counts) as f64).reduce(|a, b| a + b)
         };

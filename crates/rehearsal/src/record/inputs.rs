@@ -55,6 +55,11 @@ impl Band {
         Band((delay.as_millis() / u128::from(Band::WIDTH_MS)).min(Band::COUNT as u128 - 1) as u8)
     }
 
+    /// Under 250 ms, where nobody has cause to stamp ahead.
+    pub fn is_near(self) -> bool {
+        self.from_ms() < 250
+    }
+
     pub fn all() -> impl Iterator<Item = Band> {
         (0..Band::COUNT as u8).map(Band)
     }

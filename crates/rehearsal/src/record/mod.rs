@@ -93,9 +93,6 @@ pub struct Life {
     /// The numbers that were sent, but got no answer or only "too old to tell". The log may hold each of
     /// them once, or not at all.
     pub unsettled: RoaringBitmap,
-    /// All that was sent to it, transport overhead included, and for how long it was in.
-    pub bytes_received: u64,
-    pub time_in: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

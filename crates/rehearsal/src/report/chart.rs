@@ -1,8 +1,8 @@
 //! Lines over the time of a run, as SVG.
 
 use super::Report;
+use super::facts::figure;
 use super::html::escape;
-use super::terminal::figure;
 
 const WIDTH: f64 = 1080.0;
 const LEFT: f64 = 56.0;

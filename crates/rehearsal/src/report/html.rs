@@ -1,7 +1,7 @@
 //! `report.html`: one file, with no script and nothing fetched.
 
-use super::terminal::figure;
-use super::{Report, Verdict, plots};
+use super::facts::{figure, percent};
+use super::{Picture, Report, Verdict, plots};
 
 const PROMISES: [&str; 11] = [
     "saved when acknowledged",
@@ -19,50 +19,13 @@ const PROMISES: [&str; 11] = [
 
 pub fn page(report: &Report) -> String {
     let (name, verdict, run) = (escape(&report.run.name), report.verdict, &report.run);
-    let crowd = report.series.picture.as_ref().map(|picture| {
-        let lots = picture.lots.len();
-        let about = format!(
-            "At {:.1} s, when the largest island was largest. Each of the {lots} lots has a colour.",
-            picture.at_s
-        );
-        section("The crowd", &about, plots::crowd(picture))
-    });
-    let body = [
+    let head = [
         tiles(report),
         promises(report),
         list("reasons", &report.reasons),
         list("reasons excuses", excuses(report).as_slice()),
-        section(
-            "Finality",
-            "Milliseconds from each tick's scheduled start to the end of each stage. The input window closes at 300.",
-            plots::finality(report) + &worst_ticks(report) + &faults(report),
-        ),
-        section(
-            "Guards",
-            &format!(
-                "The figure covers all {} s after warm-up. What is judged leaves out what a fault or declared overload excuses, which left {} s in which every guard was judged.",
-                figure(run.duration_s - run.warmup_s),
-                report.guards_judged_s
-            ),
-            guards(report),
-        ),
-        section(
-            "At the players",
-            "The p99 of each second, in milliseconds beyond the player's own delay.",
-            plots::players(report) + &spreads(report),
-        ),
-        section("Islands", "From the replay, and the handoffs in the log.", plots::islands(report)),
-        crowd.unwrap_or_default(),
-        section(
-            "The run",
-            "",
-            table(
-                "facts",
-                &[],
-                report.facts().into_iter().map(|(heading, fact)| vec![heading.into(), escape(&fact)]),
-            ),
-        ),
     ];
+    let body = Vec::from_iter(head.into_iter().chain(sections(report)));
     format!(
         r#"<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
@@ -75,6 +38,33 @@ pub fn page(report: &Report) -> String {
         figure(run.duration_s),
         body.join("\n"),
     )
+}
+
+fn sections(report: &Report) -> [String; 6] {
+    let about_finality = "Milliseconds from each tick's scheduled start to the end of each stage. The input window closes at 300.";
+    let about_guards = format!(
+        "The figure covers all {} s after warm-up. What is judged leaves out what a fault or declared overload \
+         excuses, which left {} s in which every guard was judged.",
+        figure(report.run.duration_s - report.run.warmup_s),
+        report.guards_judged_s
+    );
+    let about_players = "The p99 of each second, in milliseconds beyond the player's own delay.";
+    let facts = report.facts().into_iter().map(|(heading, fact)| vec![heading.into(), escape(&fact)]);
+    [
+        section("Finality", about_finality, plots::finality(report) + &worst_ticks(report) + &faults(report)),
+        section("Guards", &about_guards, guards(report)),
+        section("At the players", about_players, plots::players(report) + &spreads(report)),
+        section("Islands", "From the replay, and the handoffs in the log.", plots::islands(report)),
+        report.series.picture.as_ref().map(crowd).unwrap_or_default(),
+        section("The run", "", table("facts", &[], facts)),
+    ]
+}
+
+fn crowd(picture: &Picture) -> String {
+    let (at_s, lots) = (picture.at_s, picture.lots.len());
+    let about =
+        format!("At {at_s:.1} s, when the largest island was largest. Each of the {lots} lots has a colour.");
+    section("The crowd", &about, plots::crowd(picture))
 }
 
 pub fn escape(text: &str) -> String {
@@ -113,10 +103,7 @@ fn tiles(report: &Report) -> String {
         (figure(report.finality_ms.max) + " ms", "worst lag after warm-up"),
         (format!("{} of {}", report.ticks.late, report.ticks.total), "ticks late"),
         (report.players.joined.to_string(), "players"),
-        (
-            figure(report.inputs.in_window_accepted_share.map(|share| 100.0 * share)) + "%",
-            "in-window inputs accepted",
-        ),
+        (percent(report.inputs.in_window_accepted_share), "in-window inputs accepted"),
         (figure(report.cluster.server_cores), "server cores"),
     ];
     let tiles = tiles.map(|(value, name)| format!("<div><b>{value}</b>{name}</div>"));

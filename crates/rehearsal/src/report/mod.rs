@@ -1,6 +1,7 @@
 //! What a check found. `report.json` is this, field for field; `docs/checking.md` explains it.
 
 mod chart;
+mod facts;
 mod html;
 mod plots;
 mod spread;

@@ -2,148 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Guard, Hindered, Limit, Report, SlowTick, Spread, Stage, Wave};
-
-/// A figure to a sensible number of digits, or a dash.
-pub(super) fn figure(value: impl Into<Option<f64>>) -> String {
-    let Some(value) = value.into() else { return "-".into() };
-    let digits = match value.abs() {
-        _ if value.fract() == 0.0 => 0,
-        // A share just under 100% must not round up to its limit.
-        99.0..100.0 => return format!("{:.3}", (value * 1000.0).floor() / 1000.0),
-        1000.0.. => 0,
-        10.0.. => 1,
-        _ => 2,
-    };
-    format!("{value:.digits$}")
-}
-
-impl Report {
-    /// Each spread, with its name.
-    pub(super) fn spreads(&self) -> Vec<(String, Spread)> {
-        let stage = |stage: Stage| (format!("· {}, ms", stage.name()), self.stages_ms[&stage]);
-        let others = [
-            ("acknowledgement, ms", self.ack_extra_ms),
-            ("provisional age, ms", self.provisional_age_ms),
-            ("final age, ms", self.final_age_ms),
-            ("input shows, ms", self.input_shows_ms),
-            ("playing again, ms", self.playing_again_ms),
-            ("traffic, kbit/s", self.kbit_per_player),
-            ("correction, cm", self.correction_cm),
-            ("overlap, cm", self.overlap_cm),
-            ("late inputs a tick", self.rollback.late_inputs_per_tick),
-            ("· six or more ticks late", self.rollback.six_ticks_late_per_tick),
-            ("rollback depth, ticks", self.rollback.depth_ticks),
-        ];
-        let finality = [("finality, ms".to_owned(), self.finality_ms)].into_iter();
-        let stages = [Stage::Sealed, Stage::Stepped, Stage::Announced].map(stage);
-        finality.chain(stages).chain(others.map(|(name, spread)| (name.to_owned(), spread))).collect()
-    }
-
-    /// The counts, each as a heading and a sentence.
-    pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
-        let Report { run, players, doors, cluster, inputs, ticks, islands, replay, .. } = self;
-        let count = |count: Option<usize>| figure(count.map(|count| count as f64));
-        let percent = |share: Option<f64>| figure(share.map(|share| share * 100.0));
-        let mut facts = vec![
-            (
-                "players",
-                format!(
-                    "{} of {} joined, {} refused; {} {} connections, {} to each",
-                    players.joined,
-                    players.wanted,
-                    players.refused,
-                    players.connections,
-                    run.transport,
-                    run.players_per_connection
-                ),
-            ),
-            (
-                "joins",
-                format!(
-                    "{} answered, {} of them in the busiest second, after {}",
-                    doors.joins_answered,
-                    doors.most_answered_in_a_second,
-                    doors.answer_ms.in_words()
-                ),
-            ),
-            (
-                "cluster",
-                format!(
-                    "{} of {} sim nodes owned bodies, on {} machines; {} server cores, {} for bots",
-                    cluster.sim_nodes_owning_bodies,
-                    cluster.sim_nodes,
-                    cluster.machines,
-                    figure(cluster.server_cores),
-                    figure(cluster.bot_cores)
-                ),
-            ),
-            (
-                "inputs",
-                format!(
-                    "{} sent, {} acknowledged, {} refused, {} unanswered; {}% of those in the window accepted",
-                    inputs.sent,
-                    inputs.acknowledged,
-                    inputs.refused,
-                    inputs.unanswered,
-                    percent(inputs.in_window_accepted_share)
-                ),
-            ),
-            (
-                "ticks",
-                format!(
-                    "{} in all, {} late, {} of them outside faults",
-                    ticks.total, ticks.late, ticks.late_outside_faults
-                ),
-            ),
-            (
-                "islands",
-                format!(
-                    "largest {}, in up to {} pieces; {} merges, {} splits and {} bodies handed off a second; {}% of the {} bodies in lasting islands were with their island ({}% if newcomers count at once)",
-                    count(islands.largest),
-                    count(islands.most_pieces),
-                    figure(islands.merges_per_s),
-                    figure(islands.splits_per_s),
-                    figure(islands.handoffs_per_s),
-                    percent(islands.whole_share),
-                    figure(islands.whole_share_of.map(f64::round)),
-                    percent(islands.whole_share_by_heir)
-                ),
-            ),
-            (
-                "replay",
-                format!(
-                    "{} ticks, {} mismatches, {} times real time; {} archived bytes an input",
-                    replay.ticks,
-                    replay.mismatches,
-                    figure(replay.times_real_time),
-                    figure(self.archive_bytes_per_input)
-                ),
-            ),
-        ];
-        facts.extend(doors.returns.iter().map(|wave| ("returns", wave.to_string())));
-        let restarts = self.schedule_restarts.iter();
-        facts.extend(restarts.map(|it| {
-            (
-                "schedule",
-                format!("restarted at tick {} ({:.1} s), {:.0} ms later", it.tick, it.at_s, it.skipped_ms),
-            )
-        }));
-        facts.extend(
-            self.overloaded_s
-                .iter()
-                .map(|[from, to]| ("overload", format!("declared from {from:.1} to {to:.1} s"))),
-        );
-        if ticks.late_past_aim > 0 {
-            facts.push((
-                "aim",
-                format!("{} ticks were still late 2 s after a majority was back", ticks.late_past_aim),
-            ));
-        }
-        facts.extend(self.notes.iter().map(|note| ("note", note.clone())));
-        facts
-    }
-}
+use super::facts::figure;
+use super::{Guard, Hindered, Limit, Report, SlowTick, Spread, Wave};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -184,7 +44,7 @@ impl Spread {
         [self.p50, self.p99, self.p999, self.max].map(figure)
     }
 
-    fn in_words(self) -> String {
+    pub(super) fn in_words(self) -> String {
         let [p50, p99, _, max] = self.figures();
         format!("{p50} ms (p99 {p99}, at most {max})")
     }

@@ -13,8 +13,6 @@ use crate::bots::watch::{Lead, Witness};
 use crate::record::{Band, Exact, Outcome};
 use crate::scenario::{Abuse, Deed, Line, Scenario};
 
-/// A player who is nearer than this never has cause to stamp ahead.
-const NEAR: Duration = Duration::from_millis(250);
 /// On a line that is quicker than this, a frame's age shows that the player is near.
 const PLAINLY_NEAR: Duration = Duration::from_millis(150);
 /// Beyond its way down: for the next frame, and one or two that are lost.
@@ -78,7 +76,7 @@ impl Player {
     ) {
         let delay = self.link.delay();
         self.link.direct(self.mind.directions());
-        if self.link.delay() < delay && delay >= NEAR {
+        if self.link.delay() < delay && !Band::of(delay).is_near() {
             self.lag_ended = now;
         }
         if self.mind.directions().stalled {

@@ -25,8 +25,6 @@ pub struct Witness {
     counted_from: Time,
     /// Since the first frame on the present connection.
     reception: Option<Reception>,
-    /// Since the start of the second that `reception` is counting.
-    bytes: u64,
     /// When the latest second of traffic began to arrive, and its bytes so far.
     second: (Time, usize),
     glimpse: Option<Box<Glimpse>>,
@@ -35,7 +33,7 @@ pub struct Witness {
 
 #[derive(Clone, Copy, Debug)]
 struct Reception {
-    counted_to: Time,
+    tidied: Time,
     last_grid: Time,
     cells: usize,
 }
@@ -54,8 +52,6 @@ impl Witness {
             abuses: abuses.to_vec(),
             accepted: Default::default(),
             unsettled: Default::default(),
-            bytes_received: 0,
-            time_in: Duration::ZERO,
         };
         Witness {
             ledger: Ledger::new(welcome.body, welcome.last_input, abuses.is_empty()),
@@ -63,7 +59,6 @@ impl Witness {
             last_final: Tick::OPENING,
             counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
-            bytes: 0,
             second: (now, 0),
             glimpse: None,
             life: Box::new(life),
@@ -102,12 +97,11 @@ impl Witness {
             }
         }
         self.second.1 += bytes;
-        self.bytes += bytes as u64;
     }
 
     /// The player may steer by it from `known_from`.
     pub fn frame(&mut self, now: Time, frame: Frame, known_from: Time, watch: &mut Watch) {
-        self.reception.get_or_insert(Reception { counted_to: now, last_grid: now, cells: 0 });
+        self.reception.get_or_insert(Reception { tidied: now, last_grid: now, cells: 0 });
         for section in frame.sections() {
             match section {
                 Section::Scene(scene) => self.scene(now, scene, known_from, watch),
@@ -163,17 +157,14 @@ impl Witness {
     pub fn tick(&mut self, now: Time, watch: &mut Watch) {
         let Some(reception) = &mut self.reception else { return };
         watch.counts.player_ticks += u64::from(self.ledger.honest && now >= self.counted_from);
-        let span = now.since(reception.counted_to);
-        if span < SECOND {
+        if now.since(reception.tidied) < SECOND {
             return;
         }
         if self.ledger.honest && now.since(reception.last_grid) > GRID_OVERDUE {
             watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
         }
-        reception.counted_to = now;
+        reception.tidied = now;
         self.ledger.tidy(watch);
-        self.life.time_in += span;
-        self.life.bytes_received += std::mem::take(&mut self.bytes);
     }
 
     /// Notes everyone who is shown in a few ticks, starting soon.
@@ -199,7 +190,7 @@ impl Witness {
 
     /// The connection is gone, or the player has stopped looking.
     pub fn look_away(&mut self) {
-        (self.reception, self.bytes, self.glimpse) = (None, 0, None);
+        (self.reception, self.glimpse) = (None, None);
         self.ledger.look_away();
     }
 

@@ -134,8 +134,6 @@ impl Show {
             abuses: Vec::new(),
             accepted: Tally::default(),
             unsettled: Default::default(),
-            bytes_received: 0,
-            time_in: Duration::ZERO,
         };
         let (folder, lives) = (TempDir::new().unwrap(), present(JOINS).map(life).collect());
         let evidence = Evidence {

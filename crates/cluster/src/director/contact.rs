@@ -1,0 +1,34 @@
+//! Whether a director hears the log. One that does not may itself be cut off or paused, so the silence of
+//! others tells it nothing.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+/// Orders come every tick. This long without new ones breaks the contact.
+const BLACKOUT: Duration = Duration::from_millis(180);
+
+#[derive(Default)]
+pub struct Contact {
+    last_orders: Option<Tick>,
+    heard: Time,
+    since: Time,
+}
+
+impl Contact {
+    /// Takes note of the latest orders, and tells since when they have come without a break, if they do now.
+    pub fn unbroken_since(&mut self, now: Time, last_orders: Option<Tick>) -> Option<Time> {
+        if self.silence(now) > BLACKOUT {
+            self.since = now;
+        }
+        if self.last_orders != last_orders {
+            (self.last_orders, self.heard) = (last_orders, now);
+        }
+        (self.silence(now) <= BLACKOUT).then_some(self.since)
+    }
+
+    pub fn silence(&self, now: Time) -> Duration {
+        now.since(self.heard)
+    }
+}

@@ -26,7 +26,7 @@ struct Options {
     players: usize,
     #[arg(long, default_value_t = 1)]
     per_connection: usize,
-    #[arg(long)]
+    #[arg(long, conflicts_with = "round_trip_ms")]
     websocket: bool,
     #[arg(long, default_value_t = 20)]
     inputs_per_s: u32,

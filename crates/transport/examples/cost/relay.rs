@@ -8,7 +8,7 @@ use std::{io, thread};
 #[derive(Clone, Copy, clap::Args)]
 pub struct Path {
     /// Puts a relay between each process of players and the gate.
-    #[arg(long, conflicts_with = "websocket")]
+    #[arg(long)]
     round_trip_ms: Option<u64>,
     /// The share of packets that the relay loses, each way.
     #[arg(long, default_value_t = 0.0, requires = "round_trip_ms")]
@@ -19,10 +19,16 @@ pub struct Path {
 }
 
 impl Path {
+    pub fn one_way(self) -> Duration {
+        Duration::from_millis(self.round_trip_ms.unwrap_or(0)) / 2
+    }
+
     /// Returns the address to dial in place of the gate's.
     pub fn relay_to(self, gate: SocketAddr) -> io::Result<SocketAddr> {
-        let Some(round_trip_ms) = self.round_trip_ms else { return Ok(gate) };
-        let delay = Duration::from_millis(round_trip_ms) / 2;
+        if self.round_trip_ms.is_none() {
+            return Ok(gate);
+        }
+        let delay = self.one_way();
         let (near, far) = (UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?);
         let address = near.local_addr()?;
         let (player, gate) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::from(gate)));

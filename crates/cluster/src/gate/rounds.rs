@@ -1,5 +1,5 @@
-//! When frames are sent. In each tick a *round* goes through the players once, a slice at a time, so that
-//! neither the network nor an input ever waits behind more than about a millisecond of frames.
+//! When frames are sent. In each tick a *round* goes through the players once, as fast as it can: the pictures
+//! then stay in the processor's cache. It goes a slice at a time, so that no input or announcement waits long.
 
 use std::time::Duration;
 
@@ -15,12 +15,11 @@ use super::strain::Strain;
 
 /// A round starts once every lot has shown its tick, and at the latest this long after the tick starts.
 const PATIENCE: Duration = Duration::from_millis(42);
-const SLICE_EVERY: Duration = Duration::from_millis(1);
-/// A round is spread over at most this many slices. Each of them adds to the age of what the last player sees.
-const SLICES: usize = 22;
-/// A small gate does not wake for less than this, and no gate does more without looking up.
-const LEAST_SLICE: usize = 32;
+/// So many frames take a millisecond or two.
 const MOST_SLICE: usize = 128;
+/// On a machine so slow that the turn from one slice to the next takes longer than this, slices get smaller.
+const LONGEST_TURN: Duration = Duration::from_millis(8);
+const LEAST_SLICE: usize = 16;
 /// A scene that comes late is drawn into the round that is under way, but not more often than this.
 const REDRAW_AFTER: Duration = Duration::from_millis(8);
 /// A player is asked of memory while those before them get their frames.
@@ -36,6 +35,8 @@ pub struct Rounds {
     under_way: Option<Round>,
     /// The first final tick that any of its players so far is still to be shown.
     needed: Option<Tick>,
+    /// How many times slices have been halved.
+    halvings: u32,
     pub strain: Strain,
     drawn: Time,
     row_steps: u32,
@@ -46,37 +47,34 @@ pub struct Rounds {
 #[derive(Clone, Copy, Debug)]
 struct Round {
     started: Time,
+    last_slice: Time,
     slots: usize,
     next_slot: usize,
 }
 
-impl Round {
-    fn slice(self) -> usize {
-        self.slots.div_ceil(SLICES).max(LEAST_SLICE)
-    }
-
-    fn next_slice_due(self) -> Time {
-        self.started + SLICE_EVERY * (self.next_slot / self.slice()) as u32
-    }
-
-    fn due_by(self, now: Time) -> usize {
-        let slices = (now.since(self.started).as_micros() / SLICE_EVERY.as_micros()) as usize + 1;
-        self.slots.min(slices.saturating_mul(self.slice()))
-    }
-}
-
 impl Rounds {
+    fn fit_slices(&mut self, now: Time) {
+        match self.under_way.map(|round| now.since(round.last_slice)) {
+            Some(turn) if turn > LONGEST_TURN && MOST_SLICE >> self.halvings > LEAST_SLICE => {
+                self.halvings += 1
+            }
+            Some(turn) if turn < LONGEST_TURN / 2 => self.halvings = self.halvings.saturating_sub(1),
+            _ => {}
+        }
+    }
+
     fn note_needed(&mut self, tick: Option<Tick>) {
         self.needed = self.needed.into_iter().chain(tick).min();
     }
 
     pub fn next_wake(&self, schedule: Schedule) -> Time {
-        self.under_way.map_or(schedule.start_of(self.tick.next()) + PATIENCE, Round::next_slice_due)
+        self.under_way.map_or(schedule.start_of(self.tick.next()) + PATIENCE, |round| round.started)
     }
 }
 
 impl Gate {
     pub(super) fn wake_rounds(&mut self, now: Time, schedule: Schedule) {
+        self.rounds.fit_slices(now);
         if let Some(round) = self.rounds.under_way.filter(|round| round.next_slot == round.slots) {
             self.end_round(now, round);
         }
@@ -88,7 +86,7 @@ impl Gate {
         if self.rounds.under_way.is_none() && next <= present && ready() {
             self.start_round(now, next);
         }
-        if let Some(round) = self.rounds.under_way.filter(|round| now >= round.next_slice_due()) {
+        if let Some(round) = self.rounds.under_way {
             self.send_slice(now, schedule, round);
         }
     }
@@ -99,7 +97,8 @@ impl Gate {
             self.players.sort();
         }
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
-        rounds.under_way = Some(Round { started: now, slots: self.players.order().len(), next_slot: 0 });
+        rounds.under_way =
+            Some(Round { started: now, last_slice: now, slots: self.players.order().len(), next_slot: 0 });
         if self.provisional.has_news(tick) && rounds.count.is_multiple_of(rounds.strain.stride().into()) {
             self.provisional.pass_the_turn();
         }
@@ -123,7 +122,7 @@ impl Gate {
         let stride = rounds.strain.stride();
         let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
         let show = Show { now, schedule, stride, provisional, finals, coarse };
-        let end = round.due_by(now).min(round.next_slot + MOST_SLICE * stride as usize);
+        let end = round.slots.min(round.next_slot + (MOST_SLICE >> rounds.halvings) * stride as usize);
         for nth in round.next_slot..end {
             let (slot, soon) = (self.players.order()[nth], self.players.order().get(nth + WARM_AHEAD));
             soon.inspect(|&&soon| self.players.warm(soon, size_of::<Player>()));
@@ -149,7 +148,7 @@ impl Gate {
             let owed_by = player.owed_by;
             self.players.note_owed_by(slot, owed_by);
         }
-        rounds.under_way = Some(Round { next_slot: end, ..round });
+        rounds.under_way = Some(Round { last_slice: now, next_slot: end, ..round });
     }
 
     /// A wake after its last slice, so that the time which the shell took to send that slice counts too.

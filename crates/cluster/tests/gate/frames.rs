@@ -324,6 +324,7 @@ fn an_understudy_shows_the_final_ticks_of_an_owner_that_has_died() {
 fn the_last_players_of_a_round_do_not_skip_to_the_next_ticks_scenes() {
     let mut rig = Rig::new(Crowd::scattered(7, 1, &[(800, [2.0, 2.0, 30.0, 30.0])]), 2);
     rig.admit(1..=800);
+    rig.packet_cost = ms(22) / 800;
     // One lot shows every other tick, so every other round starts late and runs into the next tick's scenes.
     rig.lose = Box::new(|from, message| {
         let skipped = |lane, tick: Tick| lane == Lane::Provisional && tick.0.is_multiple_of(2);
@@ -404,4 +405,21 @@ fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
             );
         }
     }
+}
+
+#[test]
+fn a_gate_on_a_very_slow_machine_still_looks_up_every_few_milliseconds() {
+    let mut rig = small_venue();
+    rig.admit(1..=300);
+    rig.packet_cost = ms(1) / 5;
+    rig.run(ms(2000));
+    assert_eq!(rig.gate.players(), 300);
+
+    let mut turn = || {
+        let began = rig.now;
+        rig.run(ms(1) / 1000);
+        rig.now.since(began)
+    };
+    let longest = (0..200).map(|_| turn()).max().unwrap();
+    assert!((ms(2)..=ms(16)).contains(&longest), "{longest:?}");
 }

@@ -12,7 +12,7 @@ use quayside_wire::Time;
 use crate::Shell;
 
 /// Waking costs more than a packet does. So a quiet gate is woken by each, and a busy one looks every
-/// millisecond and takes them by the dozen, the cluster's as well as its players'.
+/// 2 ms and takes them by the dozen, the cluster's as well as its players'.
 pub struct Vigil {
     woken_by_packets: bool,
     packets: u32,
@@ -20,9 +20,9 @@ pub struct Vigil {
 }
 
 impl Vigil {
-    const LOOK_EVERY: Duration = Duration::from_millis(1);
+    const LOOK_EVERY: Duration = Duration::from_millis(2);
     const COUNT_FOR: Duration = Duration::from_millis(100);
-    /// Two for each look.
+    /// Four for each look.
     const BUSY_ABOVE: u32 = 200;
 
     pub fn new(registry: &Registry, hub: &Hub) -> io::Result<Vigil> {

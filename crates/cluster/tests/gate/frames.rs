@@ -409,7 +409,7 @@ fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
 
 #[test]
 fn a_gate_on_a_very_slow_machine_still_looks_up_every_few_milliseconds() {
-    let mut rig = small_venue();
+    let mut rig = Rig::new(Crowd::scattered(10, 1, &[(300, [2.0, 2.0, 20.0, 20.0])]), 2);
     rig.admit(1..=300);
     rig.packet_cost = ms(1) / 5;
     rig.run(ms(2000));

@@ -72,7 +72,7 @@ def print_outcome(report, log):
     print(report["verdict"], f"joined {report['players']['joined']}, late {report['ticks']['late']};", end=" ")
     print("; ".join(f"{name[:-3]} {report[name]['p99']:.0f}/{report[name]['max']:.0f}" for name in SPREADS))
     complaints = re.findall(r"(?:overload |guard missed: |bots fell |^  P[0-9]+ )(.*)", log, re.MULTILINE)
-    print("; ".join(re.sub(r" \(at .*", "", it) for it in complaints)[:600])
+    print("; ".join(re.sub(r" \(at .*", "", it) for it in complaints)[:420])
 
 
 def main():

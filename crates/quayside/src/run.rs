@@ -38,7 +38,7 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Options { part, machine, config, data, record, sabotage } = self;
-        if let Some(Address::Gate(_)) = part {
+        if let Some(Address::Gate(_) | Address::Log(..)) = part {
             quayside_server::process::start_again_with_huge_pages();
         }
         let (config, home) = (Config::load(&config)?, Home(data));

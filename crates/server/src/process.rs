@@ -20,9 +20,9 @@ const HUGE_HEAP: &str =
 pub enum Precedence {
     /// The log, the directors and the final lanes: every tick waits for all of them.
     Finality = 0,
-    /// Gates, and the bots that play through them.
+    /// Provisional lanes, gates, and the bots that play through them: a frame waits for each in turn.
     Players = 3,
-    /// What can be put off: provisional lanes, plans and archives.
+    /// What can be put off: plans and archives.
     Spare = 8,
 }
 
@@ -56,8 +56,8 @@ pub fn die_with_parent() {
     }
 }
 
-/// A gate reads a dozen pages of each connection for each packet, and the processor remembers where only about
-/// 2,000 pages are. The C library can ask for huge ones, but has to be told before the program starts. So this
+/// Gates and shards read a few pages of each player's for each packet, and the processor remembers where
+/// only about 2,000 pages are. The C library can ask for huge ones, but has to be told before the program starts. So this
 /// starts the program again, in the same process, unless whoever started it has tuned the library already.
 pub fn start_again_with_huge_pages() {
     if cfg!(not(target_env = "gnu")) || std::env::var_os(TUNABLES).is_some() {

@@ -29,7 +29,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
         Address::Sim(id) => {
-            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Precedence::Spare)
+            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Precedence::Players)
         }
 
         Address::Director(id) => {

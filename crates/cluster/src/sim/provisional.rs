@@ -14,7 +14,7 @@ use crate::control::LotId;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
 /// edge is wrong, and the error must not travel this far before the pass ends.
-const RIM: i32 = units(1.5);
+const RIM: i32 = units(0.75);
 /// When the window of one tick closes, this many later ones have started.
 const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
 /// A frame waits this long into its tick for a fresh final state, and the inputs that come with it.

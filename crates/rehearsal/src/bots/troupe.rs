@@ -22,7 +22,7 @@ use crate::record::BreachKind;
 const LISTEN_AT_LEAST: Duration = Duration::from_secs(1);
 const LISTEN_AT_MOST: Duration = Duration::from_secs(30);
 /// A thread that is behind reads its sockets again after this many milliseconds of script.
-const MOST_SLOTS_IN_A_TURN: usize = 4;
+const MOST_SCRIPT_IN_A_TURN: u64 = 8;
 
 /// What a thread's players share, apart from their connections.
 pub struct Backstage<'a> {
@@ -136,28 +136,35 @@ impl<'a> Troupe<'a> {
         })
     }
 
-    /// Says whether that was all.
+    /// Says whether that was all. The links keep their time even if the script cannot: answers that waited
+    /// for it would have players repeat all their inputs, and put the thread further behind.
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
-        for _ in 0..MOST_SLOTS_IN_A_TURN {
-            let present = self.clock.now().0 / 1000;
-            let Some(millisecond) = self.backstage.wheel.take(present, slot) else { return Ok(true) };
+        let present = self.clock.now().0 / 1000;
+        let (tick, index) = self.next_turn;
+        let last = moment(self.first_moments[index], tick).0 / 1000 + MOST_SCRIPT_IN_A_TURN;
+        while let Some(millisecond) = self.backstage.wheel.take(present, slot) {
             slot.warm();
             self.send(slot);
-            let turns = self.turns_through(millisecond);
+            let turns = self.turns_through(millisecond.min(last));
             warm_players(turns.clone().map(|(_, index)| &self.players[index]), warm, Player::warm_for_tick);
             let now = self.clock.now();
             let times = (now, now.min(Time(millisecond * 1000 + 500)));
             for ((index, due), bytes) in slot.iter().filter(|((_, due), _)| !matches!(due, Due::Up(_))) {
                 self.players[index as usize].handle(times, due, bytes, &mut self.board, &mut self.backstage);
             }
-            // All that is due in one millisecond takes a tenth of one, so the clock is read once.
-            let now = self.clock.now();
-            for (tick, index) in turns {
-                let player = &mut self.players[index];
-                player.tick(now, player.moment(tick), &mut self.board, &mut self.backstage)?;
-            }
+            self.play(turns)?;
         }
-        Ok(false)
+        Ok(present <= last)
+    }
+
+    /// A millisecond's turns take a tenth of one, so the clock is read once.
+    fn play(&mut self, turns: impl Iterator<Item = Turn>) -> io::Result<()> {
+        let now = self.clock.now();
+        for (tick, index) in turns {
+            let player = &mut self.players[index];
+            player.tick(now, player.moment(tick), &mut self.board, &mut self.backstage)?;
+        }
+        Ok(())
     }
 
     /// An input is timed from when it is handled, so only its own packet comes between that and the socket.

@@ -71,11 +71,9 @@ impl Player {
         board: &mut Switchboard,
     ) {
         let (true, Some(witness)) = (board.send(hookup, packet), &mut self.witness) else { return };
-        for message in envelopes(packet).flatten().flat_map(Up::decode) {
-            if let Up::Inputs { body, inputs } = message
-                && body == witness.body()
-            {
-                witness.ledger.sent(now, inputs.iter().map(|input| input.number));
+        for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
+            if body == witness.body() {
+                witness.ledger.sent(now, inputs.map(|input| input.number));
             }
         }
     }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use quayside_wire::{Scene, Time};
 use quayside_world::{BodyId, Digest, Tick};
@@ -14,8 +15,11 @@ use super::Scribe;
 use super::marks::{Marks, OWN};
 use crate::record::{Announced, BreachKind, FinalViews, ViewMark};
 
-/// How many ticks a thread keeps open. A view that comes later opens its tick again, which is only slower.
-const OPEN_TICKS: usize = 4;
+/// A thread keeps a tick open until it has had no view of it for this long. One that comes later opens its
+/// tick again, which is only slower.
+const OPEN_FOR: Duration = Duration::from_millis(80);
+/// A thread that is catching up may be seconds further on one connection than on another.
+const MOST_OPEN: usize = 64;
 
 /// The ticks that any thread has open.
 #[derive(Debug, Default)]
@@ -65,54 +69,63 @@ impl Drop for Pool {
 }
 
 /// One tick, as one thread has seen it.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Sheet {
+    announced: Announced,
+    pool: Arc<Pool>,
     marks: Marks,
-    open: Option<(Announced, Arc<Pool>)>,
+    last_used: Time,
 }
 
 impl Sheet {
-    fn hand_in(&mut self) {
-        let Some((announced, pool)) = self.open.take() else { return };
-        let marks = self.marks.take();
-        pool.sheets.lock().expect("no bot has panicked").push((announced.first_heard, marks));
-    }
-}
-
-impl Drop for Sheet {
-    fn drop(&mut self) {
-        self.hand_in();
+    /// Gives back its table, empty.
+    fn hand_in(mut self) -> Marks {
+        let marks = (self.announced.first_heard, self.marks.take());
+        self.pool.sheets.lock().expect("no bot has panicked").push(marks);
+        self.marks
     }
 }
 
 #[derive(Debug)]
 pub struct Finals {
     scribe: Arc<Scribe>,
-    sheets: [Sheet; OPEN_TICKS],
+    /// In the order in which they were opened.
+    sheets: Vec<Sheet>,
 }
 
 impl Finals {
     pub fn new(scribe: Arc<Scribe>) -> Finals {
-        Finals { scribe, sheets: Default::default() }
+        Finals { scribe, sheets: Vec::new() }
     }
 
     /// The scene's first view is the player's own.
     pub fn compare(&mut self, now: Time, digest: Digest, scene: &Scene) {
-        let tick = scene.tick;
-        let sheet = &mut self.sheets[tick.0 as usize % OPEN_TICKS];
-        if sheet.open.as_ref().is_none_or(|(announced, pool)| (pool.tick, announced.digest) != (tick, digest))
-        {
-            let (announced, pool) = (Announced { digest, first_heard: now }, Pool::open(&self.scribe, tick));
-            self.scribe.record().note_announced(tick, announced);
-            sheet.hand_in();
-            sheet.open = Some((announced, pool));
-        }
-        let (_, pool) = sheet.open.as_ref().expect("it was just opened");
+        let is_its = |sheet: &Sheet| (sheet.pool.tick, sheet.announced.digest) == (scene.tick, digest);
+        let at = self.sheets.iter().rposition(is_its).unwrap_or_else(|| self.open(now, scene.tick, digest));
+        let Sheet { pool, marks, last_used, .. } = &mut self.sheets[at];
+        *last_used = now;
         let mut own = OWN;
         scene.for_each_view(|view| {
-            if !sheet.marks.compare(ViewMark(ViewMark::of(view.body, &view).0 | std::mem::take(&mut own))) {
+            if !marks.compare(ViewMark(ViewMark::of(view.body, &view).0 | std::mem::take(&mut own))) {
                 pool.differs(now, view.body);
             }
         });
+    }
+
+    fn open(&mut self, now: Time, tick: Tick, digest: Digest) -> usize {
+        let (announced, pool) = (Announced { digest, first_heard: now }, Pool::open(&self.scribe, tick));
+        self.scribe.record().note_announced(tick, announced);
+        let mut marks = Marks::default();
+        let mut is_full = self.sheets.len() >= MOST_OPEN;
+        let is_done = |sheet: &mut Sheet| std::mem::take(&mut is_full) || now > sheet.last_used + OPEN_FOR;
+        self.sheets.extract_if(.., is_done).for_each(|sheet| marks = sheet.hand_in());
+        self.sheets.push(Sheet { announced, pool, marks, last_used: now });
+        self.sheets.len() - 1
+    }
+}
+
+impl Drop for Finals {
+    fn drop(&mut self) {
+        self.sheets.drain(..).for_each(|sheet| drop(sheet.hand_in()));
     }
 }

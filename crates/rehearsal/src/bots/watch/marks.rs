@@ -11,15 +11,12 @@ pub const OWN: u64 = 1;
 /// Ids count up from 1, so only a venue that is very old, or wrong, shows one beyond this.
 const TABLED_IDS: usize = 1 << 20;
 
-/// A full house makes 37 million comparisons a second, so one is a load and a store, and has no branch that
-/// could be guessed wrong.
+/// A full house makes 37 million comparisons a second, so one that finds nothing new is a single load.
 #[derive(Debug, Default)]
 pub struct Marks {
     /// The lower half of each body's mark, by its id. Zero for none.
     table: Vec<u32>,
-    /// The first `count` are the bodies in the table. It is longer than the table.
     tabled: Vec<BodyId>,
-    count: usize,
     others: BTreeMap<BodyId, u32>,
 }
 
@@ -28,27 +25,33 @@ impl Marks {
     #[inline]
     pub fn compare(&mut self, mark: ViewMark) -> bool {
         let (body, new) = (mark.body(), mark.0 as u32);
-        let Some(first) = self.table.get_mut(body.0 as usize) else { return self.compare_beyond_table(mark) };
-        self.tabled[self.count] = body;
-        self.count += usize::from(*first == 0);
-        agrees(first, new)
+        let index = body.0 as usize;
+        self.table.get(index).is_some_and(|&first| first | OWN as u32 == new ^ OWN as u32)
+            || self.note(body, new)
     }
 
-    #[cold]
-    fn compare_beyond_table(&mut self, mark: ViewMark) -> bool {
-        let index = mark.body().0 as usize;
-        if index >= TABLED_IDS {
-            return agrees(self.others.entry(mark.body()).or_default(), mark.0 as u32);
+    /// For a body's first view, its own player's, or one that differs.
+    #[inline(never)]
+    fn note(&mut self, body: BodyId, new: u32) -> bool {
+        let index = body.0 as usize;
+        if (self.table.len()..TABLED_IDS).contains(&index) {
+            self.table.resize((index + 1).next_multiple_of(4096), 0);
         }
-        self.table.resize((index + 1).next_power_of_two(), 0);
-        self.tabled.resize(self.table.len() + 1, BodyId(0));
-        self.compare(mark)
+        let first = match self.table.get_mut(index) {
+            Some(first) => {
+                self.tabled.extend((*first == 0).then_some(body));
+                first
+            }
+            None => self.others.entry(body).or_default(),
+        };
+        *first = if *first == 0 { new } else { *first | new & OWN as u32 };
+        *first ^ new <= OWN as u32
     }
 
     /// In no order. It leaves none.
     pub fn take(&mut self) -> Vec<ViewMark> {
-        let tabled = self.tabled[..std::mem::take(&mut self.count)].iter();
-        let tabled = tabled.map(|&body| (body, std::mem::take(&mut self.table[body.0 as usize])));
+        let tabled = self.tabled.drain(..);
+        let tabled = tabled.map(|body| (body, std::mem::take(&mut self.table[body.0 as usize])));
         let all = tabled.chain(std::mem::take(&mut self.others));
         all.map(|(body, half)| ViewMark::from_halves(body, half)).collect()
     }
@@ -60,13 +63,6 @@ impl Marks {
             .chain(self.others.iter().map(|(&id, half)| (id, half)));
         all.map(|(body, &half)| ViewMark::from_halves(body, half))
     }
-}
-
-#[inline]
-fn agrees(first: &mut u32, new: u32) -> bool {
-    let kept = std::hint::select_unpredictable(*first == 0, new, *first);
-    *first = kept | new & OWN as u32;
-    kept ^ new <= OWN as u32
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ pub enum Event {
     /// A log replica has become its group's leader, or a director the one that places islands; or it has
     /// stopped being so.
     Leads(bool),
-    /// A log replica has been without a leader for a second, and says what it waits for.
+    /// A log replica has been without a leader for a second, or may seal no more, and says what it waits for.
     Waits(String),
     /// A group's leader has learnt that a seal is committed.
     Sealed { tick: Tick },

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::Layout;
+use quayside_cluster::log::MOST_UNKEPT_TICKS;
 use quayside_cluster::placement::Sizing;
 use quayside_world::{Block, Bounds, Place, Venue, units};
 use rand::seq::IndexedRandom;
@@ -36,6 +37,7 @@ pub struct Script {
     pub sizing: Sizing,
     pub venue: Venue,
     pub capacity: u32,
+    pub most_unkept_ticks: u64,
     pub players: usize,
     /// Between parts.
     pub network: Link,
@@ -86,6 +88,8 @@ impl Script {
             sizing: Sizing { usual_lot: dice.random_range(8..24) },
             venue: small_venue(dice),
             capacity: if dice.random_ratio(1, 4) { players as u32 - 3 } else { u32::MAX },
+            // Now and then it is so short that a storm can reach it.
+            most_unkept_ticks: if storm && seed.is_multiple_of(7) { 120 } else { MOST_UNKEPT_TICKS },
             players,
             network: Link { delay: Duration::from_micros(100), jitter, loss, duplicate, stray },
             longest_job: Duration::from_millis(dice.random_range(1..if storm { 20 } else { 5 })),

@@ -106,6 +106,37 @@ fn a_leader_that_is_cut_off_from_the_other_groups_gives_way_within_two_seconds()
 }
 
 #[test]
+fn a_leader_that_is_cut_off_only_from_gates_or_directors_gives_way_once() {
+    let calm = shows_of(seconds(30), Weather::Squalls, &[]);
+    let shard = Group::Shard(ShardId(0));
+    let cuts =
+        [(shard, Harm::LoseGates), (Group::Control, Harm::LoseGates), (Group::Control, Harm::LoseDirectors)];
+    for (group, harm) in cuts {
+        let cut =
+            Fault { lasts: seconds(25), ..strike(harm, Victim::Part(Address::Log(group, ReplicaId(0)))) };
+        for ((seed, show), (_, calm)) in shows_of(seconds(30), Weather::Squalls, &[cut]).iter().zip(&calm) {
+            assert_eq!((show.elections, show.late_ticks), (calm.elections + 1, 0), "seed {seed}, {cut:?}");
+            // Under a second's inputs, of thirty.
+            assert!(show.refused < calm.refused + calm.accepted / 30, "seed {seed}, {cut:?}: {show:#?}");
+        }
+    }
+}
+
+#[test]
+fn with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is() {
+    let siege = Fault::plain(seconds(3), Harm::Kill, Victim::MostArchives, seconds(15));
+    let blow = Fault::plain(seconds(12), Harm::Kill, Victim::AllSims, seconds(1));
+    (0..8).into_par_iter().for_each(|seed| {
+        let (weather, length, faults) = (Weather::Storm, seconds(20), vec![siege, blow]);
+        let calm = Script::in_weather(Weather::Calm, seed);
+        let show = play(&Script { weather, length, faults, most_unkept_ticks: 150, ..calm });
+        let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+        assert!((120..=150).contains(&show.deepest_replay), "seed {seed}: {show:#?}");
+        assert_eq!(show.schedule_restarts, 1, "seed {seed}");
+    });
+}
+
+#[test]
 fn a_replica_that_is_slow_but_alive_costs_no_late_tick_and_one_election_at_most() {
     let calm = shows(Weather::Squalls, &[]);
     let stutters = [25, 60].map(|ms| Harm::Stutter { ms });

@@ -17,7 +17,7 @@ mod waiting;
 use std::io;
 
 use quayside_wire::Time;
-use quayside_world::Venue;
+use quayside_world::{TICKS_PER_SECOND, Venue};
 
 use crate::address::{Group, ReplicaId};
 use crate::{Address, Event, Layout, Message, Outbox, Part};
@@ -40,7 +40,13 @@ pub struct Settings {
     pub venue: Venue,
     /// Joins are refused past this many bodies.
     pub capacity: u32,
+    /// Orders are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
+    pub most_unkept_ticks: u64,
 }
+
+/// A recovery needs every tick's orders and chart since the kept checkpoint, so sim nodes and directors hold them
+/// all. If a majority of the archives stay away for this long, the venue waits for them rather than grow further.
+pub const MOST_UNKEPT_TICKS: u64 = 20 * 60 * TICKS_PER_SECOND;
 
 /// What a group does with its log.
 trait Machine: Send {
@@ -140,6 +146,9 @@ impl Part for Replica {
     type Done = Done;
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
+        if matches!(message, Message::Submit(_) | Message::Usher(_) | Message::Beat(_)) {
+            self.log.called_by(now, from);
+        }
         match message {
             Message::Caucus(caucus) => self.log.hear(now, from, caucus, out),
             message => self.machine.handle(now, from, message, &self.log, out),

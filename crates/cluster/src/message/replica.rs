@@ -7,6 +7,7 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
+use crate::Address;
 use crate::log::{Base, Entry};
 
 /// One replica to another of its group.
@@ -44,6 +45,8 @@ pub struct Life {
 pub enum Word {
     Standing(Standing),
     Raft(RaftWord),
+    /// A follower to its leader, with each standing: the gates and directors that have just called it.
+    Callers(Vec<Address>),
 }
 
 /// How a replica is. Each tells the others many times a second.
@@ -57,6 +60,8 @@ pub struct Standing {
     pub lag: Option<Duration>,
     /// The last tick that it could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
+    /// It lately led, and did not hear gates or directors that a follower did.
+    pub missed_callers: bool,
 }
 
 /// Where a log ends. Raft prefers the greater.

@@ -1,4 +1,4 @@
-//! A cluster whose parts a test starts and stops one by one, while players play and note every answer.
+//! A cluster whose parts a test starts and stops one by one, while a crowd plays and notes every answer.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -20,6 +20,9 @@ use quayside_world::{BodyId, Intent, Stance, Tick};
 use tempfile::TempDir;
 
 use crate::{PATIENCE, PROGRAM, take_turn, wait_until};
+
+/// Each sends up to 50 inputs a second, so that every batch, seal and handover has some in it.
+const CROWD: usize = 120;
 
 pub struct Show {
     pub launcher: Launcher,
@@ -52,7 +55,7 @@ impl Show {
         config.parts.keys().for_each(|&part| launcher.start(part).unwrap());
         let mut show = Show { launcher, players: Vec::new(), over: Arc::default(), _folder, _turn };
         wait_until("ticks are final", || config.gates().all(|(gate, _)| show.status(gate).tick.is_some()));
-        (0..4).for_each(|_| show.admit());
+        (0..CROWD).for_each(|_| show.admit());
         show.play_on();
         (show, whole)
     }
@@ -127,6 +130,7 @@ impl Show {
         let history = History::of(&self.launcher.config).unwrap();
         assert_eq!(replay::replay(&history, replay::Options::default(), note).unwrap().mismatches, 0);
         assert_eq!(logged, told);
+        println!("{} inputs were accepted, and each is in the history once", told.values().flatten().count());
     }
 }
 

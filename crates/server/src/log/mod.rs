@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use anyhow::Context;
 use quayside_cluster::address::{Group, ReplicaId};
-use quayside_cluster::log::{Replica, Settings};
+use quayside_cluster::log::{MOST_UNKEPT_TICKS, Replica, Settings};
 use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;
@@ -25,6 +25,7 @@ pub fn run(shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()>
         favourite: favourites(config)[&group],
         venue: config.venue.clone(),
         capacity: config.capacity.unwrap_or(u32::MAX),
+        most_unkept_ticks: MOST_UNKEPT_TICKS,
     };
     let began = Instant::now();
     let (replica, disk) = recover(&settings, data)

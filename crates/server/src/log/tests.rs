@@ -16,6 +16,7 @@ fn contents(disk: &mut impl Disk) -> (Shelf, Vec<Entry>) {
 
 fn settings(shards: u8) -> Settings {
     Settings {
+        most_unkept_ticks: quayside_cluster::log::MOST_UNKEPT_TICKS,
         layout: Layout { shards, replicas: 3, directors: 1, archives: 1 },
         group: Group::Control,
         replica: ReplicaId(0),

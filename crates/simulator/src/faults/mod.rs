@@ -50,6 +50,9 @@ pub enum Harm {
     Fray,
     /// A log replica loses its links to every replica of the other groups, and keeps all the rest.
     Estrange,
+    /// A log replica loses its links to every gate, or to every director, and keeps all the rest.
+    LoseGates,
+    LoseDirectors,
     /// Its syncs, plans and provisional passes take far longer, and all else is quick.
     Swamp,
     /// Killed, and its disk emptied as if its machine had been replaced, or put back as it was a while ago.

@@ -115,7 +115,11 @@ impl Show {
                 Harm::Full => host.disk.set_full(true),
                 Harm::Drain => host.ask_to_leave(now),
                 Harm::Fray => self.fray(index, address),
-                Harm::Estrange => self.estrange(index, address),
+                Harm::Estrange => self.part(index, address, |other| is_of_another_group(address, other)),
+                Harm::LoseGates => self.part(index, address, |other| matches!(other, Address::Gate(_))),
+                Harm::LoseDirectors => {
+                    self.part(index, address, |other| matches!(other, Address::Director(_)))
+                }
                 Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier => {}
             }
             if may_damage {
@@ -152,11 +156,8 @@ impl Show {
         }
     }
 
-    fn estrange(&mut self, fault: usize, victim: Address) {
-        let Address::Log(own, _) = victim else { return };
-        for &other in
-            self.hosts.keys().filter(|other| matches!(other, Address::Log(group, _) if *group != own))
-        {
+    fn part(&mut self, fault: usize, victim: Address, from: impl Fn(Address) -> bool) {
+        for other in self.hosts.keys().copied().filter(|&other| from(other)) {
             self.havoc.frayed.extend([(fault, victim, other), (fault, other, victim)]);
         }
     }
@@ -188,7 +189,8 @@ impl Show {
                 Harm::Skew { ms } => host.skew -= ms * 1000,
                 Harm::Full => host.disk.set_full(false),
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
-                Harm::Cut { .. } | Harm::Fray | Harm::Estrange | Harm::NoStore | Harm::MoveBarrier => {}
+                Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier => {}
+                Harm::Estrange | Harm::LoseGates | Harm::LoseDirectors => {}
             }
             self.schedule(address, self.agenda.now);
         }
@@ -266,6 +268,10 @@ impl Show {
             Victim::All => all().collect(),
         }
     }
+}
+
+fn is_of_another_group(one: Address, other: Address) -> bool {
+    matches!((one, other), (Address::Log(ours, _), Address::Log(theirs, _)) if ours != theirs)
 }
 
 fn names(parts: &BTreeSet<Address>) -> Vec<String> {

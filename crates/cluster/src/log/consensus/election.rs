@@ -35,12 +35,14 @@ const BEATS_BETWEEN_STANDINGS: u64 = 5;
 const BEATS_BEFORE_COMPLAINT: u64 = 100;
 
 /// What this replica has noticed of another.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Peer {
     /// When it last answered us as a follower.
     pub followed: Time,
     /// When we last sent it a base.
     pub based: Time,
+    /// When it last told us who was calling it, and who was.
+    pub callers: (Time, Vec<Address>),
 }
 
 #[derive(Debug)]
@@ -150,6 +152,7 @@ impl Consensus {
             if self.election.beats.is_multiple_of(BEATS_BETWEEN_STANDINGS) || self.trust.is_suspect() {
                 self.others().for_each(|other| self.tell_standing(now, other, out));
             }
+            self.callers.forget_old(now);
             self.lead(now);
             self.complain(now, out);
         }
@@ -159,6 +162,7 @@ impl Consensus {
         if self.term_led().is_none() {
             self.election.favourite_ailed = now;
             self.election.out_of_touch_since = None;
+            self.callers.judge(now, false);
         }
         let since = self.election.quiet_since.get_or_insert(now);
         *since = now.min(*since);

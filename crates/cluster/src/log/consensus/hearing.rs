@@ -40,6 +40,11 @@ impl Consensus {
         }
     }
 
+    /// A gate or a director has said something that is meant for the leader.
+    pub fn called_by(&mut self, now: Time, caller: Address) {
+        self.callers.hear(now, caller);
+    }
+
     /// Hears the words that a truce has held up. Either end may have a new life by now.
     pub(super) fn lift_truce(&mut self, now: Time) {
         for (from, caucus) in self.truce.lift(now) {
@@ -52,6 +57,7 @@ impl Consensus {
     fn heed(&mut self, now: Time, from: ReplicaId, word: Word) {
         match word {
             Word::Standing(standing) => self.hear_standing(from, standing),
+            Word::Callers(callers) => self.election.peers[from.index()].callers = (now, callers),
             Word::Raft(word) => {
                 let message = convert::word_to_raft(word, from, self.me, self.node.store().members());
                 if self.admits(now, &message) {
@@ -69,8 +75,13 @@ impl Consensus {
             trusted: self.trust.is_trusted(),
             lag: self.offered_lag(now),
             may_seal: self.election.may_seal,
+            missed_callers: self.callers.is_doubted(now),
         };
         self.send(now, [self.envelope(to, Word::Standing(standing))], out);
+        let callers = self.callers.calling(now);
+        if self.leader() == Some(to) && !callers.is_empty() {
+            self.send(now, [self.envelope(to, Word::Callers(callers))], out);
+        }
     }
 
     /// Its new life may not hold what its last one acknowledged, nor know whom that voted for.

@@ -23,6 +23,8 @@ const BASE_PATIENCE: Duration = Duration::from_millis(500);
 const NEWS_APART: u64 = 6;
 /// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
 const NEWS_PATIENCE: Duration = Duration::from_millis(300);
+/// A follower that has callers names them twice in this time.
+const CALLERS_HOLD: Duration = Duration::from_millis(110);
 
 impl Consensus {
     /// A leader's work in one beat.
@@ -43,11 +45,13 @@ impl Consensus {
         let out_of_touch = self.others().any(|other| self.hears_more(now, other));
         self.election.out_of_touch_since =
             self.election.out_of_touch_since.or(Some(now)).filter(|_| out_of_touch);
+        let misses = self.others().any(|other| self.has_other_callers(now, other));
+        let is_cut_off = self.callers.judge(now, misses);
         let since_handover = now.since(self.election.handover_began);
         if since_handover > HANDOVER_PATIENCE {
             self.node.raft.abort_leader_transfer();
         }
-        if let Some(heir) = self.heir(now).filter(|_| since_handover > BETWEEN_HANDOVERS) {
+        if let Some(heir) = self.heir(now, is_cut_off).filter(|_| since_handover > BETWEEN_HANDOVERS) {
             self.election.handover_began = now;
             self.election.favourite_ailed = now;
             self.node.transfer_leader(raft_id(heir));
@@ -63,11 +67,12 @@ impl Consensus {
     }
 
     /// The follower that should lead instead of this replica, if one should.
-    fn heir(&mut self, now: Time) -> Option<ReplicaId> {
+    fn heir(&mut self, now: Time, is_cut_off: bool) -> Option<ReplicaId> {
         let favourite = self.election.favourite;
         let own_lag = self.pulse.lag_at_worst();
         let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(own_lag * 2));
-        if !keeps_up || self.hears_less(favourite) || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
+        let hears_all = !self.hears_less(favourite) && !self.missed_callers(favourite);
+        if !keeps_up || !hears_all || !self.has_followed(now, favourite, QUORUM_PATIENCE) {
             self.election.favourite_ailed = now;
         }
         if self.election.out_of_touch_since.is_some_and(|since| now.since(since) > NEWS_PATIENCE) {
@@ -76,16 +81,25 @@ impl Consensus {
                 .filter(|&other| self.hears_more(now, other))
                 .min_by_key(|&other| self.lag_of(other));
         }
+        if is_cut_off {
+            return self
+                .others()
+                .filter(|&other| self.has_other_callers(now, other))
+                .min_by_key(|&other| self.lag_of(other));
+        }
         let best = self.others().filter(|&other| self.could_take_over(now, other));
-        let best = best.min_by_key(|&other| (self.hears_less(other), self.lag_of(other)))?;
+        let best = best
+            .min_by_key(|&other| (self.hears_less(other), self.missed_callers(other), self.lag_of(other)))?;
         if self.scribe.is_failing() {
             return Some(best);
         } else if !self.has_time_to_hand_over(now) {
             return None;
         }
         // If leading is itself what slows a replica, the lead would go round for ever. So it goes slowly.
-        let is_outdone =
-            self.is_far_slower_than(best) && !self.hears_less(best) && self.election.is_settled(now);
+        let is_outdone = self.is_far_slower_than(best)
+            && !self.hears_less(best)
+            && !self.missed_callers(best)
+            && self.election.is_settled(now);
         if self.offered_lag(now).is_none() || is_outdone {
             return Some(best);
         }
@@ -109,6 +123,18 @@ impl Consensus {
         let theirs = self.trust.standing(other).map(|standing| standing.may_seal);
         theirs.is_some_and(|theirs| theirs > self.election.may_seal + NEWS_APART)
             && self.could_take_over(now, other)
+    }
+
+    /// Whether a follower that would lead well is being called by somebody whom this replica does not hear.
+    fn has_other_callers(&self, now: Time, other: ReplicaId) -> bool {
+        let (told, callers) = &self.election.peers[other.index()].callers;
+        let would_serve =
+            !self.hears_less(other) && !self.missed_callers(other) && self.could_take_over(now, other);
+        now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers) && would_serve
+    }
+
+    fn missed_callers(&self, other: ReplicaId) -> bool {
+        self.trust.standing(other).is_some_and(|standing| standing.missed_callers)
     }
 
     fn hears_less(&self, other: ReplicaId) -> bool {

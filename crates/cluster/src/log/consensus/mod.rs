@@ -1,5 +1,6 @@
 //! Drives the `raft` crate: its writes, its messages, its elections, and what it must not be trusted with.
 
+mod callers;
 mod convert;
 mod echo;
 mod election;
@@ -22,6 +23,7 @@ use super::{Base, Entry, Job, Pledge, Settings, Write};
 use crate::address::{Group, ReplicaId};
 use crate::message::{Caucus, LogEnd, NotLeader, Postmark, Word};
 use crate::{Address, Event, Layout, Outbox};
+use callers::Callers;
 use echo::Echoes;
 use election::Election;
 use pulse::Pulse;
@@ -54,6 +56,7 @@ pub struct Consensus {
     pulse: Pulse,
     echoes: Echoes,
     truce: Truce,
+    callers: Callers,
     /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
     /// committed is on a majority of disks, and a slow sync here should delay nobody.
     learnt: u64,
@@ -86,6 +89,7 @@ impl Consensus {
             pulse: Pulse::default(),
             echoes: Echoes::new(layout.replicas),
             truce: Truce::default(),
+            callers: Callers::default(),
             learnt,
             next_fetch: Time::default(),
             recalling: false,

@@ -57,6 +57,11 @@ impl Control {
         }
     }
 
+    fn ceiling(&self) -> Tick {
+        self.state.notice.as_ref().map_or(Tick::OPENING, |notice| notice.kept.tick)
+            + self.settings.most_unkept_ticks
+    }
+
     /// Proposes what is due, and returns when more will be.
     fn propose(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
         let fit = self.objection().is_none();
@@ -135,6 +140,10 @@ impl Machine for Control {
             before.next().through(sealed).for_each(|tick| out.note(Event::Sealed { tick }));
             chair.committed(out);
         }
+        if (before.next()..=sealed).contains(&self.ceiling()) {
+            let what = "no checkpoint has been kept for too long; see that a majority of the archives run, and can write";
+            out.note(Event::Waits(what.into()));
+        }
         if let Some(what) = self.objection().filter(|_| before == Tick::OPENING) {
             out.note(Event::Alarm { tick: sealed, what });
         }
@@ -167,6 +176,7 @@ impl Machine for Control {
     }
 
     fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
+        self.pace.ceiling = self.ceiling();
         log.may_seal(self.pace.limit().unwrap_or(Tick::OPENING));
         if self.pulls_stirred && log.is_trusted() {
             self.serve_pulls(now, log, out);

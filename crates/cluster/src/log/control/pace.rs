@@ -29,11 +29,13 @@ pub struct Due {
 pub struct Pace {
     /// By shard.
     heard: Vec<Option<Progress>>,
+    /// No later tick may be sealed until another checkpoint is kept.
+    pub ceiling: Tick,
 }
 
 impl Pace {
     pub fn new(shards: u8) -> Pace {
-        Pace { heard: vec![None; shards.into()] }
+        Pace { heard: vec![None; shards.into()], ceiling: Tick(u64::MAX) }
     }
 
     pub fn hear(&mut self, shard: ShardId, progress: Progress) {
@@ -43,7 +45,7 @@ impl Pace {
         }
     }
 
-    /// When the tick after `sealed` will be due, unless it waits for a shard.
+    /// When the tick after `sealed` will be due, unless it waits for a shard or a checkpoint.
     pub fn next_seal(&self, sealed: Tick, schedule: Option<Schedule>) -> Time {
         match (self.limit(), schedule) {
             (Some(limit), Some(schedule)) if sealed < limit => {
@@ -76,7 +78,8 @@ impl Pace {
 
     /// None until every shard has been heard from.
     pub fn limit(&self) -> Option<Tick> {
-        self.heard.iter().map(|heard| heard.map(|progress| progress.sealed + MOST_TICKS_AHEAD)).min()?
+        let slowest = self.heard.iter().map(|heard| heard.map(|progress| progress.sealed)).min()??;
+        Some(self.ceiling.min(slowest + MOST_TICKS_AHEAD))
     }
 }
 

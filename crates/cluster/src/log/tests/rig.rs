@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::witness::Witness;
 use crate::address::{Group, ReplicaId};
 use crate::log::shard::Batch;
-use crate::log::{Job, MemoryDisk, Replica, Settings};
+use crate::log::{Job, MOST_UNKEPT_TICKS, MemoryDisk, Replica, Settings};
 use crate::message::{Caucus, RaftKind, Word};
 use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
 
@@ -176,7 +176,8 @@ impl Rig {
     pub fn start(&mut self, address: Address) {
         let Address::Log(group, replica) = address else { panic!("{address} is no replica") };
         let (layout, capacity, favourite) = (self.layout, self.capacity, ReplicaId(0));
-        let settings = Settings { layout, group, replica, favourite, venue: Venue::plaza(), capacity };
+        let (venue, most_unkept_ticks) = (Venue::plaza(), MOST_UNKEPT_TICKS);
+        let settings = Settings { layout, group, replica, favourite, venue, capacity, most_unkept_ticks };
         let (nonce, now) = (self.rng.u64(..), self.now);
         let node = self.node(address);
         if node.replica.is_none() {

@@ -1,7 +1,8 @@
 import { QuaysideError, type Setback } from "./errors.js";
 import { dial } from "./line/dial.js";
-import type { Dial, Line, Transport } from "./line/line.js";
+import type { Dial, Transport } from "./line/line.js";
 import { type Event, Session } from "./session/session.js";
+import { type Role, Switchboard } from "./switchboard.js";
 import { Malformed } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
@@ -37,32 +38,28 @@ export type Update =
 
 export type UpdateOf<Kind extends Update["kind"]> = Extract<Update, { kind: Kind }>;
 
-interface Connection {
-  gate: string;
-  line: Line;
-  transport?: Transport;
-}
-
 /** One player in a venue. It keeps time, repeats what is lost, and changes gate when one fails. */
 export class Client {
   /** Shown at every new gate. Replace it before its ticket expires. */
   admission: Admission;
-  readonly #dial: Dial;
+  readonly #board: Switchboard;
   readonly #session = new Session();
   readonly #subscribers = new Set<(update: Update) => void>();
   readonly #waiters = new Set<{ needsBody: boolean; fail(error: QuaysideError): void }>();
   readonly #timer = setInterval(() => this.#onTimer(), PUMP_EVERY_MS);
   #lastTimer = performance.now();
-  #turn = Math.floor(Math.random() * 2 ** 16);
-  #present: Connection | undefined;
-  /** The gate that asked us to move, until the new one has answered. */
-  #former: Connection | undefined;
   #closedBy: Setback | undefined;
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
   constructor(admission: Admission, options: Options = {}) {
     if (admission.gates.length === 0) throw new RangeError("Name at least one gate.");
-    [this.admission, this.#dial] = [admission, options.dial ?? dial];
+    this.admission = admission;
+    this.#board = new Switchboard(options.dial ?? dial, {
+      opened: (role) => role === "standby" ? this.#session.standby.onOpen() : this.#session.connected(performance.now()),
+      received: (role, packet) => this.#receive(role, packet),
+      closed: (role) =>
+        role === "standby" ? this.#dropStandby() : role === "present" && this.#session.disconnected(),
+    });
   }
 
   /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in. */
@@ -147,45 +144,34 @@ export class Client {
 
   #onTimer(): void {
     const now = performance.now();
-    if (now - this.#lastTimer > PAUSED_AFTER_MS) this.#session.watch.excuse(now - this.#lastTimer);
+    const pause = now - this.#lastTimer;
+    if (pause > PAUSED_AFTER_MS)
+      [this.#session.watch, this.#session.standby].forEach((it) => it.excuse(pause));
     this.#lastTimer = now;
-    if (this.#session.needsGate(now)) {
-      const wasTrying = this.#present !== undefined;
-      this.#hangUp();
-      this.#connect(this.#nextGate());
-      if (wasTrying) this.#publish({ kind: "reconnecting" });
-    }
+    const { ticket, gates, certificates = [], plainWebSocket = false } = this.admission;
+    const errand = this.#session.errand(now, ticket);
+    const wasTrying = this.#board.calls.present !== undefined;
+    if (errand) this.#board.run(errand, gates, { certificates, plainWebSocket });
+    if (wasTrying && (errand === "dial" || errand === "switch")) this.#publish({ kind: "reconnecting" });
     this.#pump();
   }
 
-  #nextGate(): string {
-    const { gates } = this.admission;
-    return gates[++this.#turn % gates.length]!;
+  #dropStandby(): void {
+    this.#board.hangUp("standby");
+    this.#session.standby.drop();
   }
 
-  #connect(gate: string): void {
-    const { ticket, certificates = [], plainWebSocket = false } = this.admission;
-    this.#session.connecting(performance.now(), ticket);
-    const line = this.#dial(
-      { gate, certificates, plainWebSocket },
-      {
-        opened: (transport) => {
-          connection.transport = transport;
-          this.#session.connected(performance.now());
-        },
-        received: (packet) => this.#receive(connection, packet),
-        closed: () => connection === this.#present && this.#session.disconnected(),
-      },
-    );
-    const connection: Connection = (this.#present = { gate, line });
-  }
-
-  #receive(from: Connection, packet: Uint8Array): void {
+  #receive(from: Role, packet: Uint8Array): void {
     const now = performance.now();
-    const messages = attempt(() => decode(packet)) ?? [];
-    // The gate that is being left has no say in the new seat.
-    const heard = messages.filter((it) => from === this.#present || it.kind !== "Close");
-    for (const message of heard) this.#session.receive(now, message).forEach((it) => this.#handle(it));
+    for (const message of attempt(() => decode(packet)) ?? []) {
+      if (from === "standby") {
+        if (message.kind === "Ready") this.#session.standby.onReady(now);
+        if (message.kind === "Close") this.#dropStandby();
+        // The gate that is being left has no say in the new seat.
+      } else if (from === "present" || message.kind !== "Close") {
+        this.#session.receive(now, message).forEach((it) => this.#handle(it));
+      }
+    }
     // A hidden page's timers are slowed to one a second or less, but its packets still come.
     this.#pump();
   }
@@ -193,26 +179,32 @@ export class Client {
   #handle(event: Event): void {
     if (this.#closedBy) return;
     if (event.kind === "move") {
-      [this.#former, this.#present] = [this.#present, undefined];
-      return this.#connect(event.address || this.#nextGate());
+      if (!event.address || event.address === this.#board.calls.standby?.gate) return;
+      this.#board.named = event.address;
+      return this.#dropStandby();
     }
     if (event.kind === "seated") {
-      this.#former?.line.close();
-      this.#former = undefined;
+      this.#board.hangUp("old");
       if (!event.resumed) this.#abandonInputs();
-      const { gate, transport } = this.#present!;
+      const { gate, transport } = this.#board.calls.present!;
       return this.#publish({ ...event, kind: "connected", gate, transport: transport! });
     }
     this.#publish(event);
-    if (event.kind === "turnedAway") (this.#hangUp(), this.#abandonInputs());
+    if (event.kind === "turnedAway") (this.#board.hangUp(), this.#abandonInputs());
     if (event.kind === "left") this.#end("Gone");
     if (event.kind === "ended") this.#end(event.reason);
   }
 
   #pump(): void {
-    const send = (to: Connection, messages: Up[]) => messages.length > 0 && to.line.send(encode(messages));
-    if (this.#present?.transport) send(this.#present, this.#session.transmit(performance.now()));
-    if (this.#former) send(this.#former, this.#session.transmitInputs(performance.now()));
+    const [now, session] = [performance.now(), this.#session];
+    const send = (role: Role, due: () => Up[]) => {
+      const to = this.#board.calls[role];
+      const messages = to?.transport ? due() : [];
+      if (messages.length > 0) to!.line.send(encode(messages));
+    };
+    send("present", () => session.transmit(now));
+    send("standby", () => session.transmitToStandby(now, this.admission.ticket));
+    send("old", () => session.transmitToOldGate(now));
   }
 
   #publish(update: Update): void {
@@ -223,15 +215,10 @@ export class Client {
     this.#waiters.forEach((waiter) => waiter.needsBody && waiter.fail(new QuaysideError("Gone")));
   }
 
-  #hangUp(): void {
-    [this.#present, this.#former].forEach((connection) => connection?.line.close());
-    this.#present = this.#former = undefined;
-  }
-
   #end(reason: Setback): void {
     this.#closedBy ??= reason;
     clearInterval(this.#timer);
-    this.#hangUp();
+    this.#board.hangUp();
     this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(reason)));
   }
 }

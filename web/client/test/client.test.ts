@@ -17,7 +17,11 @@ const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
 class Gates {
   readonly dead = new Set<string>();
   readonly dialled: string[] = [];
+  readonly draining = new Set<string>();
+  /** Those that a player has asked for no more frames. */
+  readonly hushed = new Set<string>();
   isFull = false;
+  handshakeTrips = 1;
   readonly #verdicts = new Map<number, number[]>();
   #packets = 0;
 
@@ -34,16 +38,19 @@ class Gates {
     };
     const reply = (kind: number, contents: number[]) =>
       carry(() => listener.received(Uint8Array.of(kind, 0, 0, ...unsigned(2, contents.length), ...contents)));
-    const frames = setInterval(() => reply(134, [0, 0, 0, 0, 0, 0]), 33);
+    const frames = setInterval(() => {
+      reply(134, [0, 0, 0, 0, 0, 0]);
+      if (this.draining.has(gate)) reply(138, []);
+    }, 33);
     this.dialled.push(gate);
-    setTimeout(() => isOpen && listener.opened("WebSocket"), 2 * this.delayMs);
+    setTimeout(() => isOpen && listener.opened("WebSocket"), 2 * this.delayMs * this.handshakeTrips);
     return {
-      send: (packet) => carry(() => this.#hear(new Reader(packet), reply)),
+      send: (packet) => carry(() => this.#hear(gate, new Reader(packet), reply)),
       close: () => ((isOpen = false), clearInterval(frames)),
     };
   };
 
-  #hear(packet: Reader, reply: (kind: number, contents: number[]) => void): void {
+  #hear(gate: string, packet: Reader, reply: (kind: number, contents: number[]) => void): void {
     const now = performance.now() + AHEAD_MS;
     while (packet.left > 0) {
       const kind = packet.take(3)[0];
@@ -52,6 +59,8 @@ class Gates {
       if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
       if (kind === 2) reply(131, [...contents, ...micros, ...micros, ...TERMS]);
+      if (kind === 8) reply(139, []);
+      if (kind === 9) this.hushed.add(gate);
       const inputs = new Reader(kind === 3 ? contents.subarray(4) : new Uint8Array());
       while (inputs.left > 0) {
         const [number, tick] = [inputs.unsigned(4), inputs.unsigned(8), inputs.take(4)];
@@ -97,6 +106,11 @@ test.each([
   expect(outcomes.filter(({ answer, lead }) => answer !== "Accepted" || lead > it.mostLead)).toEqual([]);
 });
 
+test("a player who is just nearer than 250 ms never stamps ahead", async () => {
+  const outcomes = await play(await joined(new Gates(245)), 200);
+  expect(outcomes.filter(({ answer, lead }) => answer !== "Accepted" || lead > 0)).toEqual([]);
+});
+
 test("a gate that falls silent is left for another within 2 s, and every input is answered", async () => {
   const gates = new Gates(100);
   const client = await joined(gates);
@@ -107,6 +121,32 @@ test("a gate that falls silent is left for another within 2 s, and every input i
   expect((await back) - diedAt).toBeLessThan(2_000);
   expect(new Set(gates.dialled)).toEqual(new Set(ADMISSION.gates));
   expect([outcomes[0]!.answer, outcomes.at(-1)!.answer]).toEqual(["Late", "Accepted"]);
+});
+
+test.each([15, 100, 300])(
+  "so it is from %d ms, where a handshake takes three round trips",
+  async (delayMs) => {
+    const gates = Object.assign(new Gates(delayMs), { handshakeTrips: 3 });
+    const client = new Client(ADMISSION, gates);
+    const first = client.next("connected");
+    await pass(12_000);
+    expect(gates.dialled.length > 1).toBe(delayMs === 300);
+    gates.dead.add((await first).gate);
+    const [diedAt, back] = [performance.now(), client.next("connected").then(() => performance.now())];
+    await play(client, 30);
+    expect((await back) - diedAt).toBeLessThan(2_000);
+  },
+);
+
+test("a player who is asked to move hushes the old gate, and no input is late", async () => {
+  const gates = new Gates(100);
+  const client = await joined(gates);
+  const [old, moved] = [gates.dialled[0]!, client.next("connected")];
+  gates.draining.add(old);
+
+  const outcomes = await play(client, 30);
+  expect([(await moved).gate === old, [...gates.hushed]]).toEqual([false, [old]]);
+  expect(outcomes.filter(({ answer }) => answer !== "Accepted")).toEqual([]);
 });
 
 test("joining a full venue says so, and a client that waits gets in when there is room", async () => {

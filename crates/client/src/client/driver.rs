@@ -115,7 +115,7 @@ impl Driver {
         match heard {
             Heard::Opened => match (self.dialler.on_opened(role, id), role) {
                 (true, Role::Present) => shared.session.connected(now),
-                (true, Role::Standby) => shared.session.standby_opened(now),
+                (_, Role::Standby) => shared.session.standby_opened(now),
                 _ => {}
             },
             Heard::Closed(reason) => match (self.dialler.on_closed(role, id, reason), role) {

@@ -70,9 +70,9 @@ impl Session {
         self.line = Line::None;
     }
 
-    /// Its handshake is over. An owner whose transport keeps what is sent before that need not say so.
+    /// Its handshake is over. It saves a round trip to say so.
     pub fn standby_opened(&mut self, now: Duration) {
-        self.standby.ask_at_once(now);
+        self.standby.on_open(now);
     }
 
     pub fn standby_disconnected(&mut self) {
@@ -132,6 +132,8 @@ impl Session {
                 (Duration::ZERO, Errand::Move)
             }
             (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
+            // Any gate that is there is better than one that has not said a word.
+            (Line::Greeting { .. }, None) if call.is_open && self.watch.heard().is_none() => (doubt, Errand::Switch),
             _ => (give_up, Errand::Switch),
         };
         [(drop, Errand::DropStandby), change].into_iter()

@@ -37,13 +37,14 @@ pub struct Call {
     ask_due: Duration,
     /// When its gate last said so.
     pub ready: Option<Duration>,
+    pub is_open: bool,
     refused: bool,
 }
 
 impl Call {
     /// When a sound gate should have replied to something that is sent `now`.
     pub fn word_due(&self, now: Duration, round_trip: Duration) -> Duration {
-        let opens = if self.ready.is_some() { now } else { self.dialled + round_trip };
+        let opens = if self.is_open { now } else { self.dialled + round_trip };
         opens + round_trip + WORD_WITHIN
     }
 }
@@ -63,7 +64,7 @@ impl Standby {
     }
 
     pub fn dial(&mut self, now: Duration) {
-        self.call = Some(Call { dialled: now, ask_due: now, ready: None, refused: false });
+        self.call = Some(Call { dialled: now, ask_due: now, ready: None, is_open: false, refused: false });
         self.rests_until = now + REST * (1 << self.tries.min(MOST_DOUBLINGS));
         self.tries = self.tries.saturating_add(1);
     }
@@ -102,12 +103,17 @@ impl Standby {
         self.call.iter_mut().for_each(|call| call.ask_due = now);
     }
 
+    pub fn on_open(&mut self, now: Duration) {
+        self.call.iter_mut().for_each(|call| (call.is_open, call.ask_due) = (true, now));
+    }
+
     pub fn on_refused(&mut self) {
         self.call.iter_mut().for_each(|call| call.refused = true);
     }
 
     pub fn on_ready(&mut self, now: Duration) {
         if let Some(call) = &mut self.call {
+            call.is_open = true;
             (call.ready, call.ask_due, self.tries) = (Some(now), now + ASK_EVERY, 0);
         }
     }

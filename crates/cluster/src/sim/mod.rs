@@ -59,6 +59,8 @@ pub struct Sim {
     progress: (Tick, Time),
     /// The lot whose pass the worker has, or had last.
     last_pass: LotId,
+    /// The frame of each lot's last pass. A lot can be taken away and given back within one.
+    passed: BTreeMap<LotId, Tick>,
     passing: bool,
     pulse: Pulse,
     next_pulse: Time,
@@ -93,6 +95,7 @@ impl Sim {
             obeyed: 0,
             progress: Default::default(),
             last_pass: LotId(0),
+            passed: BTreeMap::new(),
             passing: false,
             pulse: Pulse::default(),
             next_pulse: Time::default(),
@@ -121,6 +124,7 @@ impl Sim {
         // One pass at a time. A worker that is short of time misses frames, and no queue grows.
         if !self.passing
             && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, stage)
+            && self.passed.insert(pass.lot, pass.frame) != Some(pass.frame)
         {
             (self.last_pass, self.passing) = (pass.lot, true);
             self.pulse.frames_run += 1;

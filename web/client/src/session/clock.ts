@@ -2,6 +2,8 @@
 interface Sample {
   up: number;
   down: number;
+  /** For how long it lay at the gate before it was read. */
+  wait: number;
 }
 
 const KEPT = 16;
@@ -14,6 +16,9 @@ const RECENT = 5;
 const DRIFT_MS = 3;
 /** Assumed of every path, since a few samples can agree by chance. */
 const LEAST_JITTER_MS = 15;
+/** A player who is nearer than this, one way, always stamps the tick in which they act. */
+const NEAR_MS = 250;
+const MOST_FOR_A_BUSY_GATE_MS = 66;
 
 /** What a player knows of the venue's clock, and of the path to it. All in milliseconds. */
 export interface Path {
@@ -21,8 +26,10 @@ export interface Path {
   offset: number;
   /** Of late, in the median. */
   roundTrip: number;
-  /** Hardly any packet takes longer than this to the gate. */
+  /** Hardly any packet takes longer than this to the gate, and through it. */
   longestWayUp: number;
+  /** Whether the path is beyond doubt too long to stamp the present tick. */
+  isFar: boolean;
 }
 
 export class Clock {
@@ -35,7 +42,7 @@ export class Clock {
 
   /** `asked` and `heard` are on the player's clock, `received` and `sent` on the venue's. */
   learn(asked: number, received: number, sent: number, heard: number): void {
-    const sample = { up: received - asked, down: heard - sent };
+    const sample = { up: received - asked, down: heard - sent, wait: sent - received };
     // No trip takes less than no time. If these would, one of the clocks has jumped in between.
     const agrees = (old: Sample) => Math.min(old.up + sample.down, sample.up + old.down) >= -DRIFT_MS;
     this.#samples = [...this.#samples.filter(agrees), sample].slice(-KEPT);
@@ -49,10 +56,14 @@ function reckon(samples: Sample[]): Path {
   const recent = samples.slice(-RECENT);
   const ups = recent.map((it) => it.up - offset);
   const usualWayUp = median(ups);
+  const oneWay = (Math.min(...recent.map((it) => it.up)) + Math.min(...recent.map((it) => it.down))) / 2;
+  // What reaches a busy gate just in time is passed on too late for the log's seal.
+  const busyGate = Math.min(MOST_FOR_A_BUSY_GATE_MS, 2 * Math.max(0, ...samples.map((it) => it.wait)));
   return {
     offset,
+    isFar: oneWay - (2 * LEAST_JITTER_MS) / recent.length >= NEAR_MS,
     roundTrip: median(recent.map((it) => it.up + it.down)),
-    longestWayUp: usualWayUp + Math.max(LEAST_JITTER_MS, usualWayUp - Math.min(...ups)),
+    longestWayUp: usualWayUp + Math.max(LEAST_JITTER_MS, usualWayUp - Math.min(...ups)) + busyGate,
   };
 }
 

@@ -7,9 +7,11 @@ import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
 import { Inputs, REPEAT_GAP_MS } from "./inputs.js";
 import { Questions } from "./questions.js";
-import { Watch } from "./watch.js";
+import { Standby } from "./standby.js";
+import { type Deadlines, HANDSHAKE_TRIPS, Watch, WORD_WITHIN_MS } from "./watch.js";
 
-const HELLO_EVERY_MS = 300;
+const HELLO_EVERY_MS = 150;
+const HUSH_EVERY_MS = 20;
 const PING_EVERY_MS = 1000;
 const HURRIED_PING_EVERY_MS = 80;
 const ASK_AGAIN_AFTER_MS = 200;
@@ -29,6 +31,12 @@ export type Event =
   /** For a reason that another gate would share. */
   | { kind: "ended"; reason: Reason; why: string };
 
+/**
+ * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
+ * After a `move` the old one is kept until the player is seated, so that no input is late.
+ */
+export type Errand = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
+
 type Line =
   | { is: "none"; until: number }
   | { is: "greeting"; ticket: string; helloDue: number; welcome?: Welcome }
@@ -42,10 +50,13 @@ export class Session {
   terms: Terms | undefined;
   readonly questions = new Questions();
   readonly watch = new Watch();
+  readonly standby = new Standby();
   readonly #clock = new Clock();
   #line: Line = { is: "none", until: 0 };
   #attempt = 0;
   #pingDue = 0;
+  #askedToMove: number | undefined;
+  #oldSeat: { attempt: number; hushDue: number } | undefined;
   #leaving: { since: number; due: number } | undefined;
   #inputs: Inputs | undefined;
 
@@ -66,19 +77,18 @@ export class Session {
     return this.terms && this.path && tickAt(this.terms, now + this.path.offset);
   }
 
-  /** Whether the player wants to be in, and has no gate or one that has stopped serving. */
-  needsGate(now: number): boolean {
-    if (this.#line.is === "none") return now >= this.#line.until;
-    if (this.#line.is === "greeting") return now >= this.watch.deadlineForWelcome(this.roundTrip);
-    const waitingSince = this.#inputs?.waitingSince ?? this.#leaving?.since;
-    return now >= this.watch.deadlineInPlay(this.roundTrip, waitingSince);
-  }
-
-  /** From now on, what is transmitted goes to a new gate. It need not have finished its handshake. */
-  connecting(now: number, ticket: string): void {
-    this.#attempt += 1;
-    this.#line = { is: "greeting", ticket, helloDue: now };
-    this.watch.onNewGate(now);
+  /** The next errand that is due, which the session takes to be done. */
+  errand(now: number, ticket: string): Errand | undefined {
+    const [errand, { standby, roundTrip }] = [this.#dueErrand(now), this];
+    if (errand === "dial") this.#greet(now, ticket, now + (HANDSHAKE_TRIPS + 1) * roundTrip + WORD_WITHIN_MS);
+    if (errand === "dialStandby") standby.dial(now);
+    if (errand === "dropStandby") standby.drop();
+    if (errand === "move") this.#oldSeat = { attempt: this.#attempt, hushDue: now };
+    if (errand === "switch" || errand === "move") {
+      this.#greet(now, ticket, standby.wordDue(now, roundTrip));
+      standby.take(now);
+    }
+    return errand;
   }
 
   connected(now: number): void {
@@ -95,9 +105,9 @@ export class Session {
   act(now: number, intent: Intent): Input | undefined {
     const [inputs, present] = [this.#inputs, this.tickAt(now)];
     if (!inputs || inputs.isBacklogged || this.#leaving || present === undefined) return;
-    // The first tick whose window this can reach, with one repeat. Only for a far player is it to come.
+    // The first tick whose window this can reach, with one repeat.
     const arrives = now + this.path!.longestWayUp + REPEAT_GAP_MS;
-    const inReach = this.tickAt(arrives - INPUT_WINDOW_MS)! + 1;
+    const inReach = this.path!.isFar ? this.tickAt(arrives - INPUT_WINDOW_MS)! + 1 : 0;
     return inputs.add(now, Math.floor(Math.max(present, inReach, inputs.since)), intent);
   }
 
@@ -123,10 +133,15 @@ export class Session {
     return messages;
   }
 
-  /** The inputs that are due. While moving, the old gate can be sent these until the new one answers. */
-  transmitInputs(now: number): Up[] {
-    const inputs = this.#inputs?.takeDue(now, this.roundTrip);
-    return inputs?.length ? [{ kind: "Inputs", body: this.body!, inputs }] : [];
+  transmitToStandby(now: number, ticket: string): Up[] {
+    return this.standby.ask(now, this.roundTrip) ? [{ kind: "StandBy", ticket }] : [];
+  }
+
+  transmitToOldGate(now: number): Up[] {
+    const [old, inputs] = [this.#oldSeat, this.#dueInputs(now)];
+    if (!old || now < old.hushDue) return inputs;
+    old.hushDue = now + HUSH_EVERY_MS;
+    return [{ kind: "Hush", attempt: old.attempt }, ...inputs];
   }
 
   receive(now: number, message: Down): Event[] {
@@ -141,6 +156,7 @@ export class Session {
       case "Pong":
         this.#clock.learn(Number(message.echo) / 1000, message.received / 1000, message.sent / 1000, now);
         if (line.is === "greeting") this.watch.onWord(now);
+        if (line.is === "seated") this.standby.onPath(now, this.roundTrip);
         return this.#onTerms(now, message.terms);
       case "Welcome":
         if (isOurs && line.is === "greeting") line.welcome = message;
@@ -159,7 +175,10 @@ export class Session {
         return venue ? [{ kind: "venue", venue }] : [];
       }
       case "Move":
-        return line.is === "seated" ? [{ kind: "move", address: message.address }] : [];
+        if (line.is !== "seated" || this.#askedToMove !== undefined) return [];
+        this.#askedToMove = now;
+        this.standby.askAtOnce();
+        return [{ kind: "move", address: message.address }];
       case "Ready":
         return [];
       case "Close":
@@ -167,9 +186,49 @@ export class Session {
     }
   }
 
+  #dueErrand(now: number): Errand | undefined {
+    const { standby, roundTrip } = this;
+    const [line, asked, { doubt, giveUp }] = [this.#line, this.#askedToMove, this.#deadlines()];
+    if (line.is === "none" && now < line.until) return standby.isDialled ? "dropStandby" : undefined;
+    if (!standby.isDialled) {
+      if (now >= giveUp) return "dial";
+      return now >= standby.dialDue(asked ?? doubt) ? "dialStandby" : undefined;
+    }
+    const isServed = line.is === "seated" && asked === undefined;
+    if (now >= standby.dropDue(roundTrip, isServed ? this.watch.heard : undefined)) return "dropStandby";
+    // A gate that is leaving still serves, so there is time to hear that the other is sound.
+    if (line.is === "seated" && (standby.ready ?? 0) > (asked ?? Infinity)) return "move";
+    // Any gate that is there is better than one that has not said a word.
+    const isBetter = standby.ready !== undefined || (standby.isOpen && this.watch.heard === undefined);
+    if (line.is === "greeting" && isBetter && now >= doubt) return "switch";
+    // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
+    if (now >= giveUp) return now < standby.wordDue(now, roundTrip) ? "switch" : "dial";
+  }
+
+  #deadlines(): Deadlines {
+    if (this.#line.is === "none") return { doubt: this.#line.until, giveUp: this.#line.until };
+    if (this.#line.is === "greeting") return this.watch.forWelcome(this.roundTrip);
+    return this.watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? this.#leaving?.since);
+  }
+
+  #greet(now: number, ticket: string, wordDue: number): void {
+    this.#attempt += 1;
+    [this.#line, this.#askedToMove, this.#pingDue] = [
+      { is: "greeting", ticket, helloDue: now },
+      undefined,
+      now,
+    ];
+    this.watch.onNewGate(wordDue);
+  }
+
+  #dueInputs(now: number): Up[] {
+    const inputs = this.#inputs?.takeDue(now, this.roundTrip);
+    return inputs?.length ? [{ kind: "Inputs", body: this.body!, inputs }] : [];
+  }
+
   #play(now: number): Up[] {
     const againAt = now + this.roundTrip + ASK_AGAIN_AFTER_MS;
-    const messages = [...this.transmitInputs(now), ...this.questions.takeDue(now, againAt)];
+    const messages = [...this.#dueInputs(now), ...this.questions.takeDue(now, againAt)];
     if (this.#leaving && this.#leaving.due <= now && this.#inputs!.waitingSince === undefined) {
       this.#leaving.due = now + ASK_AGAIN_AFTER_MS;
       messages.push({ kind: "Leave", body: this.body! });
@@ -199,7 +258,7 @@ export class Session {
     }
     const welcome = this.#line.is === "greeting" && this.#line.welcome;
     if (!welcome || !this.path) return [];
-    this.#line = { is: "seated" };
+    [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
     this.watch.onWelcome(now, this.roundTrip);
     const resumed = welcome.body === this.body;
     if (resumed) this.#inputs!.resume(now, welcome);

@@ -22,7 +22,17 @@ export type Up =
   | { kind: "Bye" | "Hush"; attempt: number }
   | { kind: "StandBy"; ticket: string };
 
-const KINDS = { Hello: 1, Ping: 2, Inputs: 3, Leave: 4, AskExact: 5, AskVenue: 6, Bye: 7, StandBy: 8, Hush: 9 };
+const KINDS = {
+  Hello: 1,
+  Ping: 2,
+  Inputs: 3,
+  Leave: 4,
+  AskExact: 5,
+  AskVenue: 6,
+  Bye: 7,
+  StandBy: 8,
+  Hush: 9,
+};
 
 /** Writes one packet. A player who is alone on a connection has seat 0. */
 export function encode(messages: (Up & { seat?: number })[]): Uint8Array<ArrayBuffer> {

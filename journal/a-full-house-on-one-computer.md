@@ -83,4 +83,4 @@ The first 13 s of peak.toml with 20,000 players joining, 400 nodes and K = 200, 
 | After (c9f3354) | 325, 324, 320 | pass, pass, pass |
 
 One failure was acceptance at a delay of 250 to 300 ms, 99.878%. The other counted two rollback passes in one frame, which we have not
-explained: a stall should not be able to cause that. The earlier tables were all measured before this change.
+reproduced. The code allowed it: a node that lost a lot and got it back forgot its last frame. It no longer does. The earlier tables were all measured before this change.

@@ -40,6 +40,26 @@ We found three ways for that to happen, and each now has a test.
    back across a tick's start, and the rule that stamps never decrease then counted as a lead. Now the player's present tick never
    decreases either.
 
+## A busy gate, and a busy player
+
+At full house, two runs of five accepted only 99.84% of the inputs that came in time from 300 ms and more. A far player aims to
+arrive about 10 ms before the window closes, the log seals 8 ms after it, and a busy gate takes longer than that to pass an input on. A pong
+says for how long its ping lay unread, so the player now aims earlier by twice the longest of the last 16, and by two ticks at most.
+On a gate that keeps up that is a millisecond or two. Refused, in %, in virtual time, with 24,000 inputs a column:
+
+| One way; unread for up to, ms | 275; 25 | 300; 10 | 300; 25 | 300; 40 |
+|---|---|---|---|---|
+| Before | 0.67 | 0 | 0.70 | 9.68 |
+| After | 0 | 0 | 0 | 0 |
+
+A near player can do nothing of the kind, except send the repeat of a lost input earlier.
+
+One `gatecrash` run had 20 inputs stamped ahead from the band of 200 to 250 ms. That is two seconds of one player, and our reading is that they
+joined in the rush, while their thread of bots was behind; the record was not kept. A session was told when a pong was *read*. Now the client gives it
+the kernel's stamp, and a bot the moment at which its link let the pong go. What a thread is behind in *sending* still lengthens the path.
+
+After a lag, a young frame shows that a player is near again, but an overloaded gate's frames are not young. An answer that comes within 500 ms now shows it too.
+
 ## Leaving a gate
 
 A dead, a paused and a cut-off gate all say nothing, and a cut-off one even returns pings. So only frames and answers count
@@ -61,4 +81,4 @@ No tick was late in either. The earlier run repeated its hello every 300 ms rath
 behind on an overloaded computer; we cannot say how much is due to which. The bots' delay is added above the transport, so their
 handshakes are quick. A real player pays one more round trip with our client and two in a browser, which by arithmetic
 misses the 2 s beyond about 240 and 170 ms one way.
-Keeping a second connection ready would cure it, and is not built.
+Both have since changed: see [changing-gate.md](changing-gate.md).

@@ -36,7 +36,15 @@ The token bucket only cut the far crowd. The nearest, answers and pongs could ru
 33 ms and 1,100 bytes kept free, cost players with the widest records 2.9% of their far crowd, and a test caught it; it has
 slots of 16 ms and 300 bytes. The bots also counted bytes when they read them, which makes a burst of their own lateness,
 and now count by the kernel's stamp. With the first try, the most in a second was 285 to 299 kbit in eight runs, and **302** in one with shared
-connections. Packets that bunch after the gate could do that, and so could two gates that serve one player in one second.
+connections. Later, full houses reached 302 and 328, and `chaos` 422. The gate counted bytes when it wrote them, and they can leave later in three ways:
+
+1. **The player stops acknowledging**, as a bot does when its machine stalls. QUIC's window fills, four frames wait, and they then leave together at the start of a full second.
+   That is up to 38 kbit. The transport now says what it sends late, and the gate counts that again.
+2. **The gate is not run** between writing a slice and sending it. If that takes over 8 ms, the slice is now counted from when it left.
+3. **Two gates serve one player**: see [changing-gate.md](changing-gate.md).
+
+With 500 players at a median of 267 kbit, and the bots stopped eight times for 250 to 400 ms, the most in a second was 300.7 before and 291.1 after; one run each.
+Stopping the gate instead gave 294.3 before, so we have not seen the second way pass the limit. What TCP holds back in the kernel, and what a network bunches, a gate still cannot see.
 
 ## After a lag
 
@@ -58,10 +66,12 @@ leaver had given up a sound gate. We found one way for that to happen: the gate'
 first word. Any packet of the handshake comes in one, so its absence now ends the try: 1.9 s. Our first limit, 400 ms beyond the round trip, took `chaos` from
 2.3 to 2.8 s. We suspect that near players left sound gates whose handshakes were queued, so nobody now gives up in under 1.1 s.
 The first 46 s of `chaos` still miss the 2 s about half the time: 1.85 and 2.20 s before all this, 3.05 s with the first limit, and 1.84, 1.91,
-2.42 and 2.65 s now. Keeping a second connection ready is still the cure that we know of, and is not built.
+2.42 and 2.65 s now. The suspicion was right, and the limit no cure: see [changing-gate.md](changing-gate.md).
 
 ## Exact state
 
 A node that left a lot threw its history away, and its successor starts from a checkpoint. Now it keeps that history and gates ask it too.
 `chaos` went from 9 to 4 unanswered of 2,271. `far-side` and `revolving-door` still have 1.4 to 4.4%. The bots count a question as
-unanswered when its player leaves, and a restarted gate knows no digests from before its start; we have not counted how much each explains.
+unanswered when its player leaves, and a restarted gate knows no digests from before its start; we had not counted how much each explains.
+
+The report now counts them by cause, and the Rust client asks three more times when it is told to try again, through whichever gate it has by then.

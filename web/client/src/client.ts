@@ -55,7 +55,8 @@ export class Client {
     if (admission.gates.length === 0) throw new RangeError("Name at least one gate.");
     this.admission = admission;
     this.#board = new Switchboard(options.dial ?? dial, {
-      opened: (role) => role === "standby" ? this.#session.standby.onOpen() : this.#session.connected(performance.now()),
+      opened: (role) =>
+        role === "standby" ? this.#session.standby.onOpen() : this.#session.connected(performance.now()),
       received: (role, packet) => this.#receive(role, packet),
       closed: (role) =>
         role === "standby" ? this.#dropStandby() : role === "present" && this.#session.disconnected(),

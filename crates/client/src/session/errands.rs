@@ -133,7 +133,9 @@ impl Session {
             }
             (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
             // Any gate that is there is better than one that has not said a word.
-            (Line::Greeting { .. }, None) if call.is_open && self.watch.heard().is_none() => (doubt, Errand::Switch),
+            (Line::Greeting { .. }, None) if call.is_open && self.watch.heard().is_none() => {
+                (doubt, Errand::Switch)
+            }
             _ => (give_up, Errand::Switch),
         };
         [(drop, Errand::DropStandby), change].into_iter()

@@ -196,7 +196,9 @@ impl Stage {
     }
 
     fn drive_session(&mut self) {
-        if self.roles[1].is_some_and(|call| self.calls[call].opens == self.now && self.ailment(call).is_none()) {
+        if self.roles[1]
+            .is_some_and(|call| self.calls[call].opens == self.now && self.ailment(call).is_none())
+        {
             self.session.standby_opened(self.now);
         }
         if self.now < self.session.next_wake() {

@@ -7,8 +7,9 @@ use quayside_world::{BodyId, Input, InputNumber, Tick};
 use rustc_hash::FxHashMap;
 
 use super::MOST_TICKS_AHEAD;
+use super::accounts::Account;
 use super::batch::Batch;
-use super::state::{Account, State};
+use super::state::State;
 use crate::log::Job;
 use crate::message::{Answers, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};

@@ -1,5 +1,6 @@
 //! A shard: answers the inputs of some of the bodies, seals their ticks, and hands them to whoever asks.
 
+mod accounts;
 mod batch;
 mod closed;
 mod counter;
@@ -19,6 +20,7 @@ use super::{Base, Entry, Job, Machine, encode};
 use crate::address::{Group, ReplicaId, ShardId};
 use crate::follower::Follower;
 use crate::message::{Answers, NotLeader, Progress, Submit};
+use crate::warm::warm;
 use crate::{Address, Event, Layout, Message, Outbox};
 pub use batch::{Batch, recall};
 use counter::Counter;
@@ -80,13 +82,14 @@ impl Shard {
             }
             return;
         };
-        self.state.warm(submit.inputs.iter().map(|one| one.input.body));
+        let (mut inputs, accounts) = (submit.inputs, &self.state.accounts);
+        inputs.retain(|one| self.layout.shard_of(one.input.body) == self.id);
+        let folios: Vec<_> = inputs.iter().map(|one| accounts.find(one.input.body)).collect();
+        folios.iter().flatten().for_each(|&folio| warm(&accounts[folio]));
         let mut answers = Vec::new();
-        for submitted in
-            submit.inputs.into_iter().filter(|one| self.layout.shard_of(one.input.body) == self.id)
-        {
+        for (submitted, folio) in inputs.into_iter().zip(folios) {
             let (body, number) = (submitted.input.body, submitted.input.number);
-            let account = self.state.account(body);
+            let account = folio.map(|folio| &accounts[folio]);
             match account.map_or_else(
                 || self.state.answer_to_stranger(body, number),
                 |known| known.ledger.answer(number),

@@ -4,32 +4,19 @@ use std::collections::VecDeque;
 
 use quayside_wire::Answer;
 use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::accounts::{Account, Accounts, Folio};
 use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
 use super::closed::Closed;
-use super::ledger::Ledger;
-use super::recent::{Position, Recent};
+use super::recent::Recent;
 use super::{REMEMBERED_TICKS, SUMMARY_EVERY};
 use crate::log::bookmarks::Bookmarks;
 use crate::log::{Base, Entry, decode, encode};
 use crate::message::{Inputs, LogIndex, PullInputs, Whose};
-use crate::warm::warm;
 
 /// Inputs stay in memory this long at most, whoever may still need them.
 const MOST_TICKS_IN_MEMORY: u64 = 8 * TICKS_PER_SECOND;
-
-#[derive(Debug, Default)]
-pub struct Account {
-    pub ledger: Ledger,
-    /// No accepted input is for a later tick.
-    pub reach: Tick,
-    pub closed: bool,
-    /// The last seal when it was last answered, or closed.
-    touched: Tick,
-    latest: Position,
-}
 
 /// All that must outlive the entries up to one seal, once their answers may be forgotten and their
 /// inputs are archived. It is small, because the answers themselves are in the entries that follow.
@@ -47,7 +34,7 @@ pub struct State {
     pub applied: LogIndex,
     pub sealed: Tick,
     reach: Tick,
-    accounts: FxHashMap<BodyId, Account>,
+    pub accounts: Accounts,
     closed: Closed,
     recent: Recent,
     /// Every input for this tick or a later one is in `recent`.
@@ -65,7 +52,7 @@ impl State {
             applied: LogIndex(0),
             sealed: Tick::OPENING,
             reach: Tick::OPENING,
-            accounts: FxHashMap::default(),
+            accounts: Accounts::default(),
             closed: Closed::new(shards),
             recent: Recent::default(),
             in_memory_from: Tick::OPENING,
@@ -77,16 +64,17 @@ impl State {
 
     pub fn restore(base: &Base) -> State {
         let Summary { sealed, reach, highest, closed } = decode(&base.summary);
-        let accounts = highest.into_iter().map(|(body, highest)| {
-            let mut account = Account { reach, closed: closed.contains(body), ..Account::default() };
-            (account.ledger.highest, account.ledger.floor) = (highest, highest);
-            (body, account)
-        });
+        let mut accounts = Accounts::default();
+        for (body, highest) in highest {
+            let folio = accounts.find_or_open(body);
+            accounts[folio] = Account { reach, closed: closed.contains(body), ..Account::default() };
+            (accounts[folio].ledger.highest, accounts[folio].ledger.floor) = (highest, highest);
+        }
         State {
             applied: LogIndex(base.index),
             sealed,
             reach,
-            accounts: accounts.collect(),
+            accounts,
             closed,
             recent: Recent::default(),
             in_memory_from: reach.next(),
@@ -97,13 +85,7 @@ impl State {
     }
 
     pub fn account(&self, body: BodyId) -> Option<&Account> {
-        self.accounts.get(&body)
-    }
-
-    /// Before a batch: asks for its accounts, and then for their latest pages.
-    pub fn warm(&self, bodies: impl Iterator<Item = BodyId>) {
-        let accounts: Vec<_> = bodies.filter_map(|body| self.account(body)).inspect(|it| warm(*it)).collect();
-        accounts.iter().for_each(|account| account.ledger.warm());
+        self.accounts.find(body).map(|folio| &self.accounts[folio])
     }
 
     /// A body with no account has sent nothing yet, or left so long ago that its answers are forgotten.
@@ -114,19 +96,22 @@ impl State {
     pub fn apply(&mut self, entry: &Entry) {
         let batch = Batch::of(entry);
         self.applied = LogIndex(entry.index);
-        self.warm(batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter()).map(|input| input.body));
+        let inputs = batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter());
+        let folios: Vec<_> = inputs.map(|input| self.accounts.find_or_open(input.body)).collect();
+        let mut coming = &folios[..];
         for (tick, inputs) in &batch.accepted {
-            self.accept(*tick, inputs);
+            self.accept(*tick, inputs, coming);
+            coming = &coming[inputs.len()..];
         }
         for &(body, number, refusal) in &batch.refused {
-            let account = self.accounts.entry(body).or_default();
-            account.ledger.refuse(number, refusal, self.sealed);
-            account.touched = self.sealed;
+            let folio = self.accounts.find_or_open(body);
+            self.accounts[folio].ledger.refuse(number, refusal, self.sealed);
+            self.accounts[folio].touched = self.sealed;
         }
         for &body in &batch.closed {
             if !self.closed.contains(body) {
-                let account = self.accounts.entry(body).or_default();
-                (account.closed, account.touched) = (true, self.sealed);
+                let folio = self.accounts.find_or_open(body);
+                (self.accounts[folio].closed, self.accounts[folio].touched) = (true, self.sealed);
                 self.closed.insert(body);
             }
         }
@@ -142,18 +127,20 @@ impl State {
         }
     }
 
-    fn accept(&mut self, tick: Tick, inputs: &[Input]) {
+    /// `folios` are those of `inputs`, and then of the rest of their batch.
+    fn accept(&mut self, tick: Tick, inputs: &[Input], folios: &[Folio]) {
         assert!(tick > self.sealed, "an input was accepted for a sealed tick");
         self.reach = self.reach.max(tick);
         self.bookmarks.note(tick, self.applied.0);
         self.recent.expect(self.applied, tick, inputs.len());
-        for &input in inputs {
-            let account = self.accounts.entry(input.body).or_default();
+        for (nth, &input) in inputs.iter().enumerate() {
+            self.accounts.warm(&folios[nth..]);
+            let account = &mut self.accounts[folios[nth]];
             assert!(!account.closed, "an input was accepted for a body that has left");
             account.ledger.accept(input.number, tick, self.sealed);
             account.reach = account.reach.max(tick);
             account.touched = self.sealed;
-            account.latest = self.recent.push(tick, input, account.latest);
+            self.accounts.link(folios[nth], |latest| self.recent.push(tick, input, latest));
         }
     }
 
@@ -165,7 +152,7 @@ impl State {
     }
 
     fn summary(&self) -> Summary {
-        let highest = self.accounts.iter().map(|(&body, account)| (body, account.ledger.highest)).collect();
+        let highest = self.accounts.iter().map(|(body, account)| (body, account.ledger.highest)).collect();
         Summary { sealed: self.sealed, reach: self.reach, highest, closed: self.closed.clone() }
     }
 
@@ -177,10 +164,11 @@ impl State {
         {
             let summary: Summary = decode(&base.summary);
             for (body, highest) in summary.highest {
-                let Some(account) = self.accounts.get_mut(&body) else { continue };
+                let Some(folio) = self.accounts.find(body) else { continue };
+                let account = &mut self.accounts[folio];
                 account.ledger.forget(summary.sealed, highest);
                 if account.closed && account.touched < summary.sealed {
-                    self.accounts.remove(&body);
+                    self.accounts.forget(body);
                 }
             }
             self.bookmarks.offer_base(summary.reach, base.clone());
@@ -206,12 +194,18 @@ impl State {
             Whose::These { known, since, fresh } => {
                 let all = self.recent.start_of_ticks(pull.from);
                 let new = all.max(self.recent.start_after(*since));
+                // Room for what a tick usually brings, as growing each list would cost more than filling it.
+                let room = (known.len() + fresh.len()) / 4;
                 let mut by_tick = vec![Vec::new(); self.reach.since(pull.from) as usize + 1];
                 for (bodies, start) in [(known, new), (fresh, all)] {
-                    let latest = bodies.iter().filter_map(|body| Some(self.accounts.get(body)?.latest));
+                    let latest = bodies.iter().filter_map(|&body| self.accounts.latest(body));
                     self.recent.trace(latest.collect(), start, |tick, input| {
                         if tick >= pull.from {
-                            by_tick[tick.since(pull.from) as usize].push(input);
+                            let inputs = &mut by_tick[tick.since(pull.from) as usize];
+                            if inputs.is_empty() {
+                                inputs.reserve(room);
+                            }
+                            inputs.push(input);
                         }
                     });
                 }

@@ -1,0 +1,113 @@
+//! What a shard keeps for each body.
+//!
+//! Inputs come in no order of body, and the accounts do not fit the cache. So a batch first finds all its
+//! *folios*, in a table that is small, and then asks for each account a few inputs before it needs it.
+
+use std::ops::{Index, IndexMut};
+
+use quayside_world::{BodyId, Tick};
+use rustc_hash::FxHashMap;
+
+use super::ledger::Ledger;
+use super::recent::Position;
+use crate::warm::warm;
+
+/// How many inputs' work it takes for memory to answer.
+const AHEAD: usize = 12;
+
+#[derive(Debug, Default)]
+#[repr(align(64))]
+pub struct Account {
+    pub ledger: Ledger,
+    /// No accepted input is for a later tick.
+    pub reach: Tick,
+    pub closed: bool,
+    /// The last seal when it was last answered, or closed.
+    pub touched: Tick,
+}
+
+const _: () = assert!(size_of::<Account>() == 64, "an account is one line of the cache");
+
+/// Where an account is, for as long as it is open.
+#[derive(Clone, Copy, Debug)]
+pub struct Folio(u32);
+
+#[derive(Debug, Default)]
+pub struct Accounts {
+    folios: FxHashMap<BodyId, Folio>,
+    accounts: Vec<Account>,
+    /// Of each one's latest input. A pull reads nothing else, so they are kept together.
+    latest: Vec<Position>,
+    free: Vec<Folio>,
+}
+
+impl Accounts {
+    #[inline]
+    pub fn find(&self, body: BodyId) -> Option<Folio> {
+        self.folios.get(&body).copied()
+    }
+
+    #[inline]
+    pub fn find_or_open(&mut self, body: BodyId) -> Folio {
+        self.find(body).unwrap_or_else(|| self.open(body))
+    }
+
+    #[cold]
+    fn open(&mut self, body: BodyId) -> Folio {
+        let folio = self.free.pop().unwrap_or_else(|| {
+            self.accounts.push(Account::default());
+            self.latest.push(Position::default());
+            Folio(self.accounts.len() as u32 - 1)
+        });
+        self.folios.insert(body, folio);
+        folio
+    }
+
+    pub fn forget(&mut self, body: BodyId) {
+        if let Some(folio) = self.folios.remove(&body) {
+            self[folio] = Account::default();
+            self.link(folio, |_| Position::default());
+            self.free.push(folio);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (BodyId, &Account)> {
+        self.folios.iter().map(|(&body, &folio)| (body, &self[folio]))
+    }
+
+    #[inline]
+    pub fn latest(&self, body: BodyId) -> Option<Position> {
+        Some(self.latest[self.find(body)?.0 as usize])
+    }
+
+    /// `push` is given the position of the account's latest input, and gives that of the next.
+    #[inline]
+    pub fn link(&mut self, folio: Folio, push: impl FnOnce(Position) -> Position) {
+        let latest = &mut self.latest[folio.0 as usize];
+        *latest = push(*latest);
+    }
+
+    /// Asks for one of the accounts that are `coming`, and for the latest page of a nearer one.
+    #[inline]
+    pub fn warm(&self, coming: &[Folio]) {
+        let account = |ahead: usize| coming.get(ahead).map(|&folio| &self[folio]);
+        account(2 * AHEAD).into_iter().for_each(warm);
+        account(AHEAD).into_iter().for_each(|account| account.ledger.warm());
+    }
+}
+
+impl Index<Folio> for Accounts {
+    type Output = Account;
+
+    #[inline]
+    fn index(&self, folio: Folio) -> &Account {
+        &self.accounts[folio.0 as usize]
+    }
+}
+
+impl IndexMut<Folio> for Accounts {
+    #[inline]
+    fn index_mut(&mut self, folio: Folio) -> &mut Account {
+        &mut self.accounts[folio.0 as usize]
+    }
+}

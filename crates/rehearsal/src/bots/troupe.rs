@@ -12,7 +12,7 @@ use super::player::{Due, Player, moment, sampling};
 use super::role::Role;
 use super::seating::Seating;
 use super::switchboard::{Hookup, Line, Switchboard};
-use super::warm::{warm, warm_players};
+use super::warm::{warm, warm_ahead};
 use super::watch::{Scribe, Watch};
 use super::wheel::{Slot, Wheel};
 use super::{Clock, Performance};
@@ -58,6 +58,9 @@ pub struct Troupe<'a> {
     runs: Vec<Run>,
     /// The packets of a slot that go onto a socket, by their place in it.
     outgoing: Vec<(ConnectionId, usize)>,
+    /// The rest, after how many turns their player's comes.
+    incoming: Vec<(u32, u32)>,
+    turns: Vec<Turn>,
     board: Switchboard<'a>,
     backstage: Backstage<'a>,
 }
@@ -90,6 +93,8 @@ impl<'a> Troupe<'a> {
             next_turn: (0, 0),
             runs: Vec::new(),
             outgoing: Vec::new(),
+            incoming: Vec::new(),
+            turns: Vec::new(),
             board: Switchboard::new(performance)?,
             backstage,
         })
@@ -127,11 +132,12 @@ impl<'a> Troupe<'a> {
                     .players()
                     .for_each(|(index, on)| tell(&mut players[index as usize], now, on, backstage));
             };
+            let arrived = clock.at(arrived);
             find_runs(now, line, packet, &backstage.watch, runs);
-            let hearers = runs.iter().map(|&(index, ..)| &players[index as usize]);
-            warm_players(hearers, Player::warm_ears, Player::warm_for_traffic);
-            for (index, hookup, bytes) in runs.drain(..) {
-                players[index as usize].overhear((now, clock.at(arrived)), hookup, &packet[bytes], backstage);
+            for (nth, (index, hookup, bytes)) in runs.iter().cloned().enumerate() {
+                let hearer = |nth: usize| Some(&players[runs.get(nth)?.0 as usize]);
+                warm_ahead::<2>(nth, hearer, Player::warm_ears, Player::warm_for_traffic);
+                players[index as usize].overhear((now, arrived), hookup, &packet[bytes], backstage);
             }
         })
     }
@@ -145,24 +151,37 @@ impl<'a> Troupe<'a> {
         while let Some(millisecond) = self.backstage.wheel.take(present, slot) {
             slot.warm();
             self.send(slot);
-            let turns = self.turns_through(millisecond.min(last));
-            warm_players(turns.clone().map(|(_, index)| &self.players[index]), warm, Player::warm_for_tick);
-            let now = self.clock.now();
-            let times = (now, now.min(Time(millisecond * 1000 + 500)));
-            for ((index, due), bytes) in slot.iter().filter(|((_, due), _)| !matches!(due, Due::Up(_))) {
-                self.players[index as usize].handle(times, due, bytes, &mut self.board, &mut self.backstage);
-            }
-            self.play(turns)?;
+            self.take_turns_through(millisecond.min(last));
+            self.play(slot, Time(millisecond * 1000 + 500))?;
         }
         Ok(present <= last)
     }
 
-    /// A millisecond's turns take a tenth of one, so the clock is read once.
-    fn play(&mut self, turns: impl Iterator<Item = Turn>) -> io::Result<()> {
-        let now = self.clock.now();
-        for (tick, index) in turns {
-            let player = &mut self.players[index];
-            player.tick(now, player.moment(tick), &mut self.board, &mut self.backstage)?;
+    /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.
+    fn play(&mut self, slot: &Slot<(u32, Due)>, due_at: Time) -> io::Result<()> {
+        let Troupe { clock, players, board, backstage, turns, incoming, .. } = self;
+        let (first, all) = (turns.first().map_or(0, |&(_, index)| index), players.len());
+        let place_in_line = |index: usize| if index < first { index + all - first } else { index - first };
+        incoming.clear();
+        let heard = slot.iter().enumerate().filter(|(_, ((_, due), _))| !matches!(due, Due::Up(_)));
+        incoming
+            .extend(heard.map(|(nth, ((index, _), _))| (place_in_line(index as usize) as u32, nth as u32)));
+        incoming.sort_unstable();
+
+        // A millisecond's work takes a fraction of one, so the clock is read once.
+        let now = clock.now();
+        let mut incoming =
+            incoming.iter().map(|&(place, nth)| (place as usize, slot.get(nth as usize))).peekable();
+        for (nth, &(tick, index)) in turns.iter().enumerate() {
+            warm_ahead::<2>(nth, |nth| Some(&players[turns.get(nth)?.1]), warm, Player::warm_for_tick);
+            let player = &mut players[index];
+            while let Some((_, ((_, due), bytes))) = incoming.next_if(|&(place, _)| place == nth) {
+                player.handle((now, now.min(due_at)), due, bytes, board, backstage);
+            }
+            player.tick(now, player.moment(tick), board, backstage)?;
+        }
+        for (_, ((index, due), bytes)) in incoming {
+            players[index as usize].handle((now, now.min(due_at)), due, bytes, board, backstage);
         }
         Ok(())
     }
@@ -171,35 +190,35 @@ impl<'a> Troupe<'a> {
     fn send(&mut self, slot: &Slot<(u32, Due)>) {
         let Troupe { clock, players, board, backstage, outgoing, .. } = self;
         outgoing.clear();
-        for (nth, ((index, due), _)) in slot.iter().enumerate() {
+        for (nth, ((_, due), _)) in slot.iter().enumerate() {
             if let Due::Up(hookup) = due {
-                players[index as usize].warm_mouth();
                 outgoing.push((hookup.connection, nth));
             }
         }
         outgoing.sort_unstable();
-        outgoing.iter().for_each(|&(_, nth)| players[slot.get(nth).0.0 as usize].warm_for_sending());
+        let mut sent = 0;
         for packet in outgoing.chunk_by(|a, b| a.0 == b.0) {
             let now = clock.now();
             for ((index, due), bytes) in packet.iter().map(|&(_, nth)| slot.get(nth)) {
+                // Each of these is quickly done, so it takes several to cover the wait for memory.
+                let sender = |nth: usize| Some(&players[slot.get(outgoing.get(nth)?.1).0.0 as usize]);
+                warm_ahead::<6>(sent, sender, Player::warm_mouth, Player::warm_for_sending);
                 players[index as usize].handle((now, now), due, bytes, board, backstage);
+                sent += 1;
             }
             board.flush_line(packet[0].0);
         }
     }
 
     /// Takes the turns that are due by the end of this millisecond.
-    fn turns_through(&mut self, millisecond: u64) -> impl Iterator<Item = Turn> + Clone + use<> {
-        let players = self.players.len();
-        let next = move |&(tick, index): &Turn| {
-            Some(if index + 1 < players { (tick, index + 1) } else { (tick + 1, 0) })
-        };
-        let coming = std::iter::successors(Some(self.next_turn), next);
-        let is_due = |(tick, index): Turn| moment(self.first_moments[index], tick).0 / 1000 <= millisecond;
-        let (count, after) =
-            coming.clone().enumerate().find(|&(_, turn)| !is_due(turn)).expect("turns have no end");
-        self.next_turn = after;
-        coming.take(count)
+    fn take_turns_through(&mut self, millisecond: u64) {
+        self.turns.clear();
+        while let (tick, index) = self.next_turn
+            && moment(self.first_moments[index], tick).0 / 1000 <= millisecond
+        {
+            self.turns.push((tick, index));
+            self.next_turn = if index + 1 < self.players.len() { (tick, index + 1) } else { (tick + 1, 0) };
+        }
     }
 }
 
@@ -211,6 +230,7 @@ type Turn = (u64, usize);
 type Run = (u32, Hookup, Range<usize>);
 
 fn find_runs(now: Time, line: &Line, packet: &[u8], watch: &Watch, runs: &mut Vec<Run>) {
+    runs.clear();
     let mut end = 0;
     for envelope in envelopes(packet) {
         let envelope = match envelope {

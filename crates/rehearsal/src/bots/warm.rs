@@ -1,8 +1,8 @@
 //! Asking memory for many things at once.
 //!
 //! A thread's players do not fit its cache, and on a shared computer a miss takes 300 ns or more. One player
-//! after another, the misses were most of what the bots cost. So whatever is done for a batch of players is
-//! preceded by two quick passes that only ask: one for the players, and one for what they point to.
+//! after another, the misses were most of what the bots cost. So players are dealt with in batches, and while
+//! one is worked on, memory is asked for those who come next, and then for what they point to.
 
 use std::ptr;
 
@@ -22,11 +22,16 @@ pub fn warm_line<T>(value: &T) {
     branches::prefetch_read_data::<T, 0>(value);
 }
 
-pub fn warm_players<'a>(
-    players: impl Iterator<Item = &'a Player> + Clone,
+/// Call it before the work on the `nth` of a batch, which `player` finds. `first` asks for a player who is
+/// some way ahead, and `deeper` for what a nearer one points to. Memory takes `AHEAD` players' work to answer.
+#[inline]
+pub fn warm_ahead<'a, const AHEAD: usize>(
+    nth: usize,
+    player: impl Fn(usize) -> Option<&'a Player>,
     first: impl Fn(&Player),
     deeper: impl Fn(&Player),
 ) {
-    players.clone().for_each(first);
-    players.for_each(deeper);
+    let from = |ahead| if nth == 0 { 0 } else { nth + ahead };
+    (from(2 * AHEAD)..nth + 2 * AHEAD + 1).filter_map(&player).for_each(first);
+    (from(AHEAD)..nth + AHEAD + 1).filter_map(&player).for_each(deeper);
 }

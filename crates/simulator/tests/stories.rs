@@ -152,6 +152,16 @@ fn a_replica_that_is_slow_but_alive_costs_no_late_tick_and_one_election_at_most(
 }
 
 #[test]
+fn a_stall_of_every_replica_at_once_moves_no_lead() {
+    let stall = Fault { lasts: Duration::from_millis(55), ..strike(Harm::Pause, Victim::AllReplicas) };
+    for ((seed, show), (_, calm)) in
+        shows(Weather::Squalls, &[stall]).iter().zip(shows(Weather::Squalls, &[]))
+    {
+        assert_eq!((show.elections, show.late_ticks), (calm.elections, 0), "seed {seed}");
+    }
+}
+
+#[test]
 fn when_every_replica_is_slow_the_lead_does_not_go_round() {
     let calm = shows(Weather::Storm, &[]);
     for harm in [Harm::Stutter { ms: 35 }, Harm::Congest { ms: 40 }, Harm::Swamp] {

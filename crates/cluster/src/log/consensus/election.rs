@@ -67,6 +67,8 @@ pub struct Election {
     pub may_seal: Tick,
     /// Since when it has led while a follower had much later news of them.
     pub out_of_touch_since: Option<Time>,
+    /// Since when it has led while a follower was far quicker.
+    pub outpaced_since: Option<Time>,
     beats: u64,
     leaderless_beats: u64,
     /// When every election so far will have been forgotten.
@@ -91,6 +93,7 @@ impl Election {
             favourite_ailed: Time::default(),
             may_seal: Tick::OPENING,
             out_of_touch_since: None,
+            outpaced_since: None,
             beats: 0,
             leaderless_beats: 0,
             unsettled_until: Time::default(),
@@ -161,7 +164,7 @@ impl Consensus {
         }
         if self.term_led().is_none() {
             self.election.favourite_ailed = now;
-            self.election.out_of_touch_since = None;
+            (self.election.out_of_touch_since, self.election.outpaced_since) = (None, None);
             self.callers.judge(now, false);
         }
         let since = self.election.quiet_since.get_or_insert(now);

@@ -23,6 +23,8 @@ const BASE_PATIENCE: Duration = Duration::from_millis(500);
 const NEWS_APART: u64 = 6;
 /// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
 const NEWS_PATIENCE: Duration = Duration::from_millis(300);
+/// A stall may have struck the followers too, and they say so only in their next standings.
+const PACE_PATIENCE: Duration = Duration::from_millis(120);
 /// A follower that has callers names them twice in this time.
 const CALLERS_HOLD: Duration = Duration::from_millis(110);
 
@@ -45,6 +47,8 @@ impl Consensus {
         let out_of_touch = self.others().any(|other| self.hears_more(now, other));
         self.election.out_of_touch_since =
             self.election.out_of_touch_since.or(Some(now)).filter(|_| out_of_touch);
+        let outpaced = self.others().any(|other| self.is_far_slower_than(other));
+        self.election.outpaced_since = self.election.outpaced_since.or(Some(now)).filter(|_| outpaced);
         let misses = self.others().any(|other| self.has_other_callers(now, other));
         let is_cut_off = self.callers.judge(now, misses);
         let since_handover = now.since(self.election.handover_began);
@@ -99,6 +103,7 @@ impl Consensus {
         let is_outdone = self.is_far_slower_than(best)
             && !self.hears_less(best)
             && !self.missed_callers(best)
+            && self.election.outpaced_since.is_some_and(|since| now.since(since) > PACE_PATIENCE)
             && self.election.is_settled(now);
         if self.offered_lag(now).is_none() || is_outdone {
             return Some(best);

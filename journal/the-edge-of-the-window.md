@@ -44,7 +44,8 @@ connections. Later, full houses reached 302 and 328, and `chaos` 422. The gate c
 3. **Two gates serve one player**: see [changing-gate.md](changing-gate.md).
 
 With 500 players at a median of 267 kbit, and the bots stopped eight times for 250 to 400 ms, the most in a second was 300.7 before and 291.1 after; one run each.
-Stopping the gate instead gave 294.3 before, so we have not seen the second way pass the limit. What TCP holds back in the kernel, and what a network bunches, a gate still cannot see.
+Stopping the gate instead gave 294.3 before, so we have not seen the second way pass the limit. A standby's replies come on top of the gate's own, and `far-side` reached 300.7 with them, so the ceiling is now 298.4 with 150 bytes kept free.
+At 296 the same test as before caught players with the widest records losing 1.5% of their far crowd. What TCP holds back in the kernel, and what a network bunches, a gate still cannot see.
 
 ## After a lag
 

@@ -80,7 +80,7 @@ impl Route {
 /// What happened on a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
-    /// Comes before any message.
+    /// What is sent now leaves at once. It comes before any message, and may come to the dialler first.
     Opened,
     /// With when it reached this computer, or a little after: never before.
     Message(&'a [u8], Instant),

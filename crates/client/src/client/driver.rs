@@ -114,9 +114,13 @@ impl Driver {
         let Some(role) = self.dialler.role_of(id) else { return };
         match heard {
             Heard::Opened => match (self.dialler.on_opened(role, id), role) {
-                (true, Role::Present) => shared.session.connected(now),
                 (_, Role::Standby) => shared.session.standby_opened(now),
-                _ => {}
+                (is_fallback, _) => {
+                    if is_fallback {
+                        shared.session.connected(now);
+                    }
+                    shared.session.opened();
+                }
             },
             Heard::Closed(reason) => match (self.dialler.on_closed(role, id, reason), role) {
                 (true, Role::Present) => shared.session.disconnected(),

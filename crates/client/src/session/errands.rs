@@ -43,7 +43,10 @@ impl Session {
         let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
         let errand = if errand == Errand::Switch && is_overdue { Errand::Dial } else { errand };
         match errand {
-            Errand::Dial => self.connected(now),
+            Errand::Dial => {
+                self.connected(now);
+                self.standby.give_head_start(now);
+            }
             Errand::DialStandby => self.standby.dial(now),
             Errand::DropStandby => self.standby_disconnected(),
             Errand::Switch | Errand::Move => {
@@ -52,6 +55,9 @@ impl Session {
                 }
                 let call = self.standby.take(now).expect("there is a standby to change to");
                 self.greet(now, call.word_due(now, round_trip));
+                if call.is_open {
+                    self.opened();
+                }
             }
         }
         Some(errand)
@@ -62,6 +68,13 @@ impl Session {
         self.line = Line::Unused;
         if !matches!(self.wish, Wish::StayOut) {
             self.greet(now, now + 2 * self.round_trip() + WORD_WITHIN);
+        }
+    }
+
+    /// The present connection's handshake is over. An owner that says so of a standby must say so of this too.
+    pub fn opened(&mut self) {
+        if let Line::Greeting { is_open, .. } = &mut self.line {
+            *is_open = true;
         }
     }
 
@@ -131,11 +144,11 @@ impl Session {
             (Line::Seated, ready) if self.asked_to_move.is_some_and(|asked| ready > Some(asked)) => {
                 (Duration::ZERO, Errand::Move)
             }
-            (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
-            // Any gate that is there is better than one that has not said a word.
-            (Line::Greeting { .. }, None) if call.is_open && self.watch.heard().is_none() => {
-                (doubt, Errand::Switch)
+            // Of two that race, the first to open wins.
+            (Line::Greeting { is_open, .. }, _) if call.is_open && self.watch.heard().is_none() => {
+                (if *is_open { doubt } else { Duration::ZERO }, Errand::Switch)
             }
+            (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
             _ => (give_up, Errand::Switch),
         };
         [(drop, Errand::DropStandby), change].into_iter()

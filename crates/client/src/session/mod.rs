@@ -81,6 +81,8 @@ enum Line {
     /// There is a connection, and the player wants nothing of it.
     Unused,
     Greeting {
+        /// Whether the handshake is known to be over.
+        is_open: bool,
         hello_due: Duration,
         welcome: Option<Box<Welcome>>,
     },
@@ -237,7 +239,7 @@ impl Session {
 
     fn greet(&mut self, now: Duration, word_due: Duration) {
         self.attempt += 1;
-        self.line = Line::Greeting { hello_due: now, welcome: None };
+        self.line = Line::Greeting { is_open: false, hello_due: now, welcome: None };
         (self.ping_due, self.asked_to_move) = (now, None);
         self.watch.on_new_gate(word_due);
     }

@@ -18,6 +18,8 @@ const FIRST_READY_WITHIN: Duration = Duration::from_millis(2_500);
 const READY_WITHIN: Duration = Duration::from_millis(800);
 /// One that was dialled in doubt is kept until the gate has served for this long.
 const KEPT_FOR: Duration = Duration::from_secs(3);
+/// A far player who has no connection left dials two. When a crowd does, every first one is served first.
+const HEAD_START: Duration = Duration::from_millis(150);
 const REST: Duration = Duration::from_millis(100);
 const MOST_DOUBLINGS: u32 = 7;
 
@@ -61,6 +63,10 @@ impl Standby {
     /// `needed` is from when the present gate gives cause.
     pub fn dial_due(&self, needed: Duration) -> Duration {
         needed.min(self.far_from.unwrap_or(NEVER)).max(self.rests_until)
+    }
+
+    pub fn give_head_start(&mut self, now: Duration) {
+        self.rests_until = self.rests_until.max(now + HEAD_START);
     }
 
     pub fn dial(&mut self, now: Duration) {

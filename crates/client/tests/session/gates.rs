@@ -59,6 +59,17 @@ fn so_is_one_whose_first_choice_is_dead_too() {
 }
 
 #[test]
+fn and_a_far_one_whose_own_line_dropped_and_who_dials_a_dead_gate() {
+    for seed in 0..20 {
+        let mut stage = playing(seed, 300, 1);
+        stage.drop_line();
+        stage.dead_ahead = 1;
+        stage.play(ms(1_500), 30);
+        assert!(stage.session.is_seated() && stage.dead_ahead == 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_player_whose_handshake_is_queued_keeps_their_place() {
     for queue_ms in (300..=1_500).step_by(100) {
         let mut stage = playing(queue_ms, 30, 1);

@@ -168,6 +168,12 @@ impl Stage {
         self.calls[self.roles[0].unwrap()].ailment = Some(ailment);
     }
 
+    pub fn drop_line(&mut self) {
+        self.roles = [None; 3];
+        self.session.disconnected();
+        self.session.standby_disconnected();
+    }
+
     pub fn dials(&self) -> usize {
         self.calls.len()
     }
@@ -196,9 +202,12 @@ impl Stage {
     }
 
     fn drive_session(&mut self) {
-        if self.roles[1]
-            .is_some_and(|call| self.calls[call].opens == self.now && self.ailment(call).is_none())
-        {
+        let opens = |call: usize| self.calls[call].opens == self.now && self.ailment(call).is_none();
+        let [present_opens, standby_opens, _] = self.roles.map(|call| call.is_some_and(opens));
+        if present_opens {
+            self.session.opened();
+        }
+        if standby_opens {
             self.session.standby_opened(self.now);
         }
         if self.now < self.session.next_wake() {

@@ -6,10 +6,12 @@ use quayside_wire::Time;
 
 use super::allowance::Allowance;
 
-/// 300 kbit.
-const CEILING: usize = 37_500;
+/// 300 kbit, less a little for what the player's standby is told.
+const CEILING: usize = 37_300;
+/// What a gate that the player is moving from may still send: a long round trip's answers.
+const FROM_THE_OLD_GATE: usize = 1_000;
 /// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
-const KEPT_FREE: usize = 300;
+const KEPT_FREE: usize = 150;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -29,7 +31,9 @@ impl Traffic {
     pub fn new(now: Time) -> Traffic {
         let mut pace = Allowance::default();
         pace.spend(now, pace.left(now));
-        Traffic { pace, slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 }
+        let mut traffic = Traffic { pace, slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 };
+        traffic.count(now, FROM_THE_OLD_GATE);
+        traffic
     }
 
     /// How many bytes may be spent on what the player can do without.

@@ -213,7 +213,9 @@ impl Connection {
 
     fn report(&mut self, now: Instant, arrived: Instant, mut tell: impl FnMut(Event<'_>)) {
         let outcome = self.follow_events();
-        if self.http3.is_open() && matches!(self.phase, Phase::Opening) {
+        // A player need not wait for the reply to their request: what they send follows that in.
+        let has_asked = self.quic.side().is_client() && self.http3.has_asked();
+        if (has_asked || self.http3.is_open()) && matches!(self.phase, Phase::Opening) {
             self.phase = Phase::Open;
             tell(Event::Opened);
         }

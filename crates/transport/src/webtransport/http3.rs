@@ -38,6 +38,10 @@ impl Http3 {
         self.open
     }
 
+    pub fn has_asked(&self) -> bool {
+        self.request.is_none()
+    }
+
     /// Sends our settings. A player asks at once, a round trip before a browser would: it knows that
     /// a gate speaks WebTransport.
     pub fn on_connected(&mut self, quic: &mut Connection) -> Result<(), Ending> {

@@ -74,7 +74,7 @@ impl Pair {
     pub fn connect(&mut self, transport: Transport) -> (ConnectionId, ConnectionId) {
         let before = self.gate.opened.len();
         let near = self.players.hub.dial(&self.address.into(), transport).unwrap();
-        self.run_until(|pair| pair.players.opened.contains(&near));
+        self.run_until(|pair| pair.players.opened.contains(&near) && pair.gate.opened.len() > before);
         (near, self.gate.opened[before])
     }
 

@@ -39,7 +39,7 @@ export type Errand = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
 
 type Line =
   | { is: "none"; until: number }
-  | { is: "greeting"; ticket: string; helloDue: number; welcome?: Welcome }
+  | { is: "greeting"; ticket: string; helloDue: number; isOpen?: boolean; welcome?: Welcome }
   | { is: "seated" };
 
 /**
@@ -81,11 +81,13 @@ export class Session {
   errand(now: number, ticket: string): Errand | undefined {
     const [errand, { standby, roundTrip }] = [this.#dueErrand(now), this];
     if (errand === "dial") this.#greet(now, ticket, now + (HANDSHAKE_TRIPS + 1) * roundTrip + WORD_WITHIN_MS);
+    if (errand === "dial") standby.giveHeadStart(now);
     if (errand === "dialStandby") standby.dial(now);
     if (errand === "dropStandby") standby.drop();
     if (errand === "move") this.#oldSeat = { attempt: this.#attempt, hushDue: now };
     if (errand === "switch" || errand === "move") {
       this.#greet(now, ticket, standby.wordDue(now, roundTrip));
+      if (standby.isOpen) this.connected(now);
       standby.take(now);
     }
     return errand;
@@ -93,7 +95,7 @@ export class Session {
 
   connected(now: number): void {
     this.#pingDue = now;
-    if (this.#line.is === "greeting") this.#line.helloDue = now;
+    if (this.#line.is === "greeting") [this.#line.helloDue, this.#line.isOpen] = [now, true];
   }
 
   /** One that ends before its welcome is left to its deadline, so that tries do not come in a rush. */
@@ -198,9 +200,12 @@ export class Session {
     if (now >= standby.dropDue(roundTrip, isServed ? this.watch.heard : undefined)) return "dropStandby";
     // A gate that is leaving still serves, so there is time to hear that the other is sound.
     if (line.is === "seated" && (standby.ready ?? 0) > (asked ?? Infinity)) return "move";
-    // Any gate that is there is better than one that has not said a word.
-    const isBetter = standby.ready !== undefined || (standby.isOpen && this.watch.heard === undefined);
-    if (line.is === "greeting" && isBetter && now >= doubt) return "switch";
+    if (line.is === "greeting") {
+      // Of two that race, the first to open wins.
+      const isAhead = standby.isOpen && this.watch.heard === undefined;
+      if (isAhead && !line.isOpen) return "switch";
+      if ((isAhead || standby.ready !== undefined) && now >= doubt) return "switch";
+    }
     // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
     if (now >= giveUp) return now < standby.wordDue(now, roundTrip) ? "switch" : "dial";
   }

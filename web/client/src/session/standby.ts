@@ -12,6 +12,8 @@ const FIRST_READY_WITHIN_MS = 2500;
 const READY_WITHIN_MS = 800;
 /** One that was dialled in doubt is kept until the gate has served for this long. */
 const KEPT_FOR_MS = 3000;
+/** A far player who has no connection left dials two. When a crowd does, every first one is served first. */
+const HEAD_START_MS = 150;
 const REST_MS = 100;
 const MOST_DOUBLINGS = 7;
 
@@ -45,6 +47,10 @@ export class Standby {
   /** `needed` is from when the present gate gives cause. */
   dialDue(needed: number): number {
     return Math.max(Math.min(needed, this.#farFrom), this.#restsUntil);
+  }
+
+  giveHeadStart(now: number): void {
+    this.#restsUntil = Math.max(this.#restsUntil, now + HEAD_START_MS);
   }
 
   dial(now: number): void {

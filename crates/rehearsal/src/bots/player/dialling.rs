@@ -171,6 +171,8 @@ impl Player {
         calls.filter(|call| call.hookup == hookup).for_each(|call| call.is_open = true);
         if is_on(self.standby, hookup) {
             self.session.standby_opened(uptime(now));
+        } else if is_on(self.call, hookup) {
+            self.session.opened();
         }
     }
 

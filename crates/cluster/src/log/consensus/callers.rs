@@ -12,16 +12,12 @@ use crate::Address;
 const CALLING_FOR: Duration = Duration::from_millis(250);
 /// A leader that has not heard a caller for this long does not hear what its followers do.
 const UNHEARD_AFTER: Duration = Duration::from_millis(350);
-/// Well beyond `CALLING_FOR`, so that one lost call is not taken for a cut.
-const PATIENCE: Duration = Duration::from_millis(400);
 /// Nobody calls a follower, so it cannot learn that its links are back. It only stops assuming that they are not.
 const DOUBTED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct Callers {
     heard: BTreeMap<Address, Time>,
-    /// Since when this replica has led while a follower had callers that it had not.
-    missed_since: Option<Time>,
     doubted_until: Time,
 }
 
@@ -42,14 +38,8 @@ impl Callers {
         theirs.iter().any(|caller| !self.heard.contains_key(caller))
     }
 
-    /// In each beat. Returns whether callers have been missed for so long that their links must be down.
-    pub fn judge(&mut self, now: Time, misses: bool) -> bool {
-        self.missed_since = self.missed_since.or(Some(now)).filter(|_| misses);
-        let is_cut_off = self.missed_since.is_some_and(|since| now.since(since) > PATIENCE);
-        if is_cut_off {
-            self.doubted_until = now + DOUBTED_FOR;
-        }
-        is_cut_off
+    pub fn doubt(&mut self, now: Time) {
+        self.doubted_until = now + DOUBTED_FOR;
     }
 
     /// Whether it was lately found to be cut off. If each replica misses somebody, this stops the lead going round.

@@ -8,6 +8,7 @@ use quayside_world::Tick;
 use raft::StateRole;
 
 use super::Consensus;
+use super::handover::Tenure;
 use super::pulse::BEAT;
 use crate::address::ReplicaId;
 use crate::log::Job;
@@ -59,16 +60,8 @@ pub struct Election {
     pub peers: Vec<Peer>,
     pub draining: bool,
     pub handover_began: Time,
-    /// When this replica last proposed a seal that a tick was waiting for, and whether that was since the last beat.
-    pub sealed_at: Time,
-    pub just_sealed: bool,
-    pub favourite_ailed: Time,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
-    /// Since when it has led while a follower had much later news of them.
-    pub out_of_touch_since: Option<Time>,
-    /// Since when it has led while a follower was far quicker.
-    pub outpaced_since: Option<Time>,
     beats: u64,
     leaderless_beats: u64,
     /// When every election so far will have been forgotten.
@@ -88,12 +81,7 @@ impl Election {
             peers: vec![Peer::default(); replicas.into()],
             draining: false,
             handover_began: Time::default(),
-            sealed_at: Time::default(),
-            just_sealed: false,
-            favourite_ailed: Time::default(),
             may_seal: Tick::OPENING,
-            out_of_touch_since: None,
-            outpaced_since: None,
             beats: 0,
             leaderless_beats: 0,
             unsettled_until: Time::default(),
@@ -163,9 +151,7 @@ impl Consensus {
             self.election.quiet_since = Some(now);
         }
         if self.term_led().is_none() {
-            self.election.favourite_ailed = now;
-            (self.election.out_of_touch_since, self.election.outpaced_since) = (None, None);
-            self.callers.judge(now, false);
+            self.tenure = Tenure::default();
         }
         let since = self.election.quiet_since.get_or_insert(now);
         *since = now.min(*since);

@@ -4,6 +4,7 @@ mod callers;
 mod convert;
 mod echo;
 mod election;
+mod handover;
 mod hearing;
 mod leading;
 mod pulse;
@@ -26,6 +27,7 @@ use crate::{Address, Event, Layout, Outbox};
 use callers::Callers;
 use echo::Echoes;
 use election::Election;
+use handover::Tenure;
 use pulse::Pulse;
 use scribe::Scribe;
 pub use store::Store;
@@ -53,6 +55,7 @@ pub struct Consensus {
     scribe: Scribe,
     trust: Trust,
     election: Election,
+    tenure: Tenure,
     pulse: Pulse,
     echoes: Echoes,
     truce: Truce,
@@ -86,6 +89,7 @@ impl Consensus {
             scribe: Scribe::default(),
             trust: Trust::new(me, layout.replicas, nonce),
             election: Election::new(settings.favourite, layout.replicas),
+            tenure: Tenure::default(),
             pulse: Pulse::default(),
             echoes: Echoes::new(layout.replicas),
             truce: Truce::default(),

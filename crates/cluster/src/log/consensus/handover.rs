@@ -1,0 +1,147 @@
+//! When a leader gives way of its own accord, and to whom.
+
+use std::time::Duration;
+
+use quayside_wire::{TICK, Time};
+use quayside_world::Tick;
+
+use super::Consensus;
+use super::convert::raft_id;
+use super::election::{LEASE, SLOW};
+use super::leading::QUORUM_PATIENCE;
+use crate::address::ReplicaId;
+
+/// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
+const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
+/// Two replicas' news of another group can be this many ticks apart with no link down.
+const NEWS_APART: u64 = 6;
+/// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
+const NEWS_PATIENCE: Duration = Duration::from_millis(300);
+/// A stall may have struck the followers too, and they say so only in their next standings.
+const PACE_PATIENCE: Duration = Duration::from_millis(120);
+/// A follower that has callers names them twice in this time.
+const CALLERS_HOLD: Duration = Duration::from_millis(110);
+/// Well beyond the time for which a caller is named, so that one lost call is not taken for a cut.
+const CALLERS_PATIENCE: Duration = Duration::from_millis(400);
+
+/// Since when something has held in every beat.
+#[derive(Debug, Default)]
+struct Streak(Option<Time>);
+
+impl Streak {
+    /// Returns for how long.
+    fn extend(&mut self, now: Time, holds: bool) -> Duration {
+        self.0 = self.0.or(Some(now)).filter(|_| holds);
+        self.0.map_or(Duration::ZERO, |since| now.since(since))
+    }
+}
+
+/// What a leader has noticed in one term of office.
+#[derive(Debug, Default)]
+pub struct Tenure {
+    out_of_touch: Streak,
+    missing_callers: Streak,
+    outpaced: Streak,
+    favourite_well: Streak,
+    /// When it last proposed a seal that a tick was waiting for, and whether that was since the last beat.
+    sealed_at: Time,
+    just_sealed: bool,
+}
+
+impl Tenure {
+    /// So that a handover to the favourite that fails is not tried again at once.
+    pub fn begin_handover(&mut self) {
+        self.favourite_well = Streak::default();
+    }
+}
+
+impl Consensus {
+    /// This replica is proposing a seal that a tick is waiting for.
+    pub fn seals(&mut self, now: Time) {
+        (self.tenure.sealed_at, self.tenure.just_sealed) = (now, true);
+    }
+
+    /// The other groups let this one seal up to `tick`, as far as this replica has heard.
+    pub fn may_seal(&mut self, tick: Tick) {
+        self.election.may_seal = tick;
+    }
+
+    /// The follower that should lead instead of this replica, if one should. Asked in every beat.
+    pub(super) fn heir(&mut self, now: Time) -> Option<ReplicaId> {
+        let soundest = self.soundest(now, |_| true);
+        let needed = [
+            self.better_informed(now),
+            self.better_called(now),
+            soundest.filter(|_| self.scribe.is_failing()),
+        ];
+        let relief = soundest.filter(|_| self.offered_lag(now).is_none());
+        let wanted = [relief, self.far_quicker(now), self.proven_favourite(now)];
+        // Just after a seal the heir has most of a tick to take office, and gates to send again what was dropped.
+        let has_time =
+            std::mem::take(&mut self.tenure.just_sealed) || now.since(self.tenure.sealed_at) > TICK * 2;
+        needed.into_iter().chain(wanted.into_iter().filter(|_| has_time)).flatten().next()
+    }
+
+    /// A leader that is cut off from another group cannot seal. Silence alone does not show that, as the other
+    /// group may be down, and then a new leader is no cure. A follower with later news does.
+    fn better_informed(&mut self, now: Time) -> Option<ReplicaId> {
+        let heir = self.soundest(now, |other| {
+            self.trust.standing(other).is_some_and(|it| it.may_seal > self.election.may_seal + NEWS_APART)
+        });
+        let is_sure = self.tenure.out_of_touch.extend(now, heir.is_some()) > NEWS_PATIENCE;
+        heir.filter(|_| is_sure)
+    }
+
+    /// A follower that is being called by a gate or a director whom this replica does not hear.
+    fn better_called(&mut self, now: Time) -> Option<ReplicaId> {
+        let heir = self.soundest(now, |other| {
+            let (told, callers) = &self.election.peers[other.index()].callers;
+            now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers) && self.hears_all(other)
+        });
+        if self.tenure.missing_callers.extend(now, heir.is_some()) <= CALLERS_PATIENCE {
+            return None;
+        }
+        self.callers.doubt(now);
+        heir
+    }
+
+    /// If leading is itself what slows a replica, the lead would go round for ever. So it goes slowly.
+    fn far_quicker(&mut self, now: Time) -> Option<ReplicaId> {
+        let is_outpaced = self.others().any(|other| self.is_far_slower_than(other));
+        let is_sure = self.tenure.outpaced.extend(now, is_outpaced) > PACE_PATIENCE;
+        let heir = self.soundest(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
+        heir.filter(|_| is_sure && self.election.is_settled(now))
+    }
+
+    fn proven_favourite(&mut self, now: Time) -> Option<ReplicaId> {
+        let favourite = self.election.favourite;
+        let keeps_up =
+            self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(self.pulse.lag_at_worst() * 2));
+        let is_well =
+            keeps_up && self.hears_all(favourite) && self.has_followed(now, favourite, QUORUM_PATIENCE);
+        let is_proven = self.tenure.favourite_well.extend(now, is_well) > FAVOURITE_PROVES_ITSELF;
+        self.soundest(now, |other| is_proven && other == favourite)
+    }
+
+    /// Of the followers that could take over at once, and are `fit`.
+    fn soundest(&self, now: Time, fit: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
+        let heirs = self.others().filter(|&other| self.could_take_over(now, other) && fit(other));
+        heirs.min_by_key(|&other| (!self.hears_all(other), self.lag_of(other)))
+    }
+
+    /// As far as is known, it has its links to the other groups, to the gates and to the directors.
+    fn hears_all(&self, other: ReplicaId) -> bool {
+        self.trust.standing(other).is_some_and(|standing| {
+            standing.may_seal + NEWS_APART >= self.election.may_seal && !standing.missed_callers
+        })
+    }
+
+    fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
+        /// Entries that may simply be on their way.
+        const IN_FLIGHT: u64 = 8;
+        let raft = &self.node.raft;
+        let matched = raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched);
+        let level = matched + IN_FLIGHT >= raft.raft_log.committed;
+        level && self.lag_of(other).is_some() && self.has_followed(now, other, LEASE)
+    }
+}

@@ -59,7 +59,7 @@ def describe(report, manifest):
     p99 = " / ".join(f"{report[key]['p99']:.0f}" for key in ["ack_extra_ms", "provisional_age_ms", "final_age_ms"])
     stages = report["stages_ms"]
     return (
-        f"{report['verdict']}, {len(report['reasons'])} misses, overloaded for {overloaded:.1f} s; "
+        f"{'; '.join([report['verdict'], *report['reasons'][:3]])}\noverloaded for {overloaded:.1f} s; "
         f"answer / provisional / final at p99 {p99} ms; "
         f"worst tick announced at {stages['announced']['max']:.0f} and heard at {stages['heard']['max']:.0f} ms; "
         f"bots {manifest['bot_cores']:.2f} cores\n"

@@ -4,8 +4,7 @@
   tools/gate_cost.py target/release/quayside --players 8000 --gates 8
   tools/gate_cost.py target/release/quayside --players 20000 --gates 6 --players-per-connection 200
 
-Everyone sends 30 inputs a second while it is measured. A figure from a run that was overloaded is too good,
-as such a gate sends half of its frames.
+A figure from a run that was overloaded is too good, as such a gate sends half of its frames.
 """
 
 import argparse
@@ -18,7 +17,7 @@ from pathlib import Path
 LINK = "{ delay_ms = [15, 300], median_ms = 60, jitter_ms = 15, loss = 0.005, duplicate = 0.001 }"
 
 
-def scenario(players, seconds):
+def scenario(players, seconds, rate):
     side = 60 * math.sqrt(players / 40_000)
     crowd = f"count = {players // 2}\njoin_s = [0, 7]\ninputs_per_s = 10\ninput_skew = 0.3\nlink = {LINK}"
     return f"""
@@ -35,7 +34,7 @@ cues = [
   {{ at_s = 8, do = "press", to = [100, 10] }},
   {{ at_s = 9, do = "jump", bpm = 128, share = 0.7 }},
   {{ at_s = 9, do = "shove", per_s = 0.5, share = 0.1 }},
-  {{ at_s = 9, do = "rate", inputs_per_s = 30 }},
+  {{ at_s = 9, do = "rate", inputs_per_s = {rate} }},
 ]
 
 [[crowd]]
@@ -46,7 +45,7 @@ cues = [
   {{ at_s = 7, do = "wander", area = "plaza" }},
   {{ at_s = 8, do = "huddle", size = 6, period_s = 12, share = 0.4 }},
   {{ at_s = 9, do = "jump", bpm = 128, share = 0.5 }},
-  {{ at_s = 9, do = "rate", inputs_per_s = 30 }},
+  {{ at_s = 9, do = "rate", inputs_per_s = {rate} }},
 ]
 """
 
@@ -76,10 +75,11 @@ def main():
     parser.add_argument("--nodes", default="16")
     parser.add_argument("--players-per-connection", default="1")
     parser.add_argument("--seconds", type=int, default=10, help="that are measured")
+    parser.add_argument("--inputs-per-s", type=int, default=30)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         script, out = Path(folder, "scenario.toml"), Path(folder, "run")
-        script.write_text(scenario(options.players, options.seconds))
+        script.write_text(scenario(options.players, options.seconds, options.inputs_per_s))
         words = [options.program, "rehearse", script, "--out", out, "--nodes", options.nodes]
         words += ["--gates", options.gates, "--players-per-connection", options.players_per_connection]
         run = subprocess.run(words, capture_output=True, text=True)

@@ -10,7 +10,7 @@ use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, 
 
 use super::http3::{self, DATAGRAM_PREFIX, Http3};
 use super::tuning::{self, HOLD_ACKS, PACKET_BYTES};
-use super::warmth::{KeySpots, Spot};
+use super::warmth::{KeySpots, Spot, Way};
 use crate::allowance::Allowance;
 use crate::{Ending, Event};
 
@@ -72,8 +72,8 @@ impl Connection {
     }
 
     /// Starts to bring into the cache what every packet needs and quinn keeps in allocations of its own.
-    pub fn warm_belongings(&self) {
-        self.keys.warm();
+    pub fn warm_belongings(&self, way: Way) {
+        self.keys.warm(way);
         Spot::of(self.quic.congestion_state()).warm();
         Spot::of(&*self.width).warm();
     }

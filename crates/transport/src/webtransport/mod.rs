@@ -28,8 +28,8 @@ use self::http3::Http3;
 use self::lobby::Lobby;
 use self::outbox::Outbox;
 use self::udp::{Packet, Udp};
-use self::warmth::Spot;
 pub use self::warmth::with_noted_keys;
+use self::warmth::{Spot, Way};
 use crate::allowance::{Strangers, Turn};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
@@ -125,6 +125,7 @@ impl WebTransports {
         // Once it is closed, QUIC sends nothing else.
         self.empty_the_outbox(Instant::now());
         self.transmit(Instant::now(), key);
+        self.flush_sockets();
         if let Some(connection) = self.touch(key) {
             connection.close(Instant::now(), ending.clone());
         }
@@ -160,7 +161,7 @@ impl WebTransports {
             packets.drain(..).for_each(|packet| self.route(now, packet));
             let mut routed = mem::take(&mut self.routed);
             while let Some(packet) = routed.pop_front() {
-                self.warm(routed.iter().map(|later| later.key));
+                self.look_ahead(routed.iter().map(|later| later.key), Way::In).warm();
                 self.on_packet(now, packet, listener);
             }
             self.routed = routed;
@@ -169,6 +170,7 @@ impl WebTransports {
         if self.waiting.count() > 0 {
             self.shake_hands(turn);
         }
+        self.flush_sockets();
     }
 
     pub fn sweep(&mut self, now: Instant, listener: Listener<'_>) {
@@ -186,13 +188,16 @@ impl WebTransports {
     fn empty_the_outbox(&mut self, now: Instant) {
         let mut outbox = mem::take(&mut self.outbox);
         while let Some((key, datagram)) = outbox.pop() {
-            self.warm(outbox.keys());
+            // In two halves with work between them, as a processor that asks for too much at once has to wait.
+            let [some, rest] = self.look_ahead(outbox.keys(), Way::Out).halves();
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.send(datagram);
+            some.warm();
             // Small messages that follow each other share a packet.
             if outbox.keys().next() != Some(key) {
                 self.serve(now, key);
             }
+            rest.warm();
         }
         self.outbox = outbox;
     }
@@ -208,14 +213,19 @@ impl WebTransports {
             self.serve(now, key);
         }
         self.to_flush = keys;
+        self.flush_sockets();
     }
 
-    /// Called before each connection is served, with those that come after it. A connection is asked of memory
-    /// two places ahead, and what it points to one place ahead.
-    fn warm(&self, later: impl Iterator<Item = DefaultKey>) {
+    /// Called before each connection is served, with those that come after it. What the next one points to is
+    /// asked of memory now, and the caller asks for the one after that, which is returned.
+    fn look_ahead(&self, later: impl Iterator<Item = DefaultKey>, way: Way) -> Spot {
         let mut later = later.map(|key| self.connections.get(key));
-        later.next().flatten().inspect(|next| next.warm_belongings());
-        later.next().flatten().inspect(|after| Spot::of::<Connection>(after).warm());
+        later.next().flatten().inspect(|next| next.warm_belongings(way));
+        later.next().flatten().map(|after| Spot::of::<Connection>(after)).unwrap_or_default()
+    }
+
+    fn flush_sockets(&mut self) {
+        self.sockets.iter_mut().flatten().for_each(Udp::flush);
     }
 
     /// Sends all that a connection can, and notes when it must next be looked at.
@@ -238,7 +248,7 @@ impl WebTransports {
         self.buffer.clear();
         while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
             self.left_late.extend(connection.was_jammed.then_some((key, transmit.size + IP_AND_UDP_BYTES)));
-            send(&self.sockets, &transmit, &mut self.buffer);
+            send(&mut self.sockets, &transmit, &mut self.buffer);
         }
         connection.note_jam();
         // Sending can end a connection too, and the endpoint must not route to one that is removed.
@@ -266,7 +276,7 @@ impl WebTransports {
                 self.routed.push_back(Routed { key: self.by_handle[handle.0], event, bytes, arrived });
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.on_knock(now, incoming),
-            Some(DatagramEvent::Response(transmit)) => send(&self.sockets, &transmit, &mut self.buffer),
+            Some(DatagramEvent::Response(transmit)) => send(&mut self.sockets, &transmit, &mut self.buffer),
             None => {}
         }
     }
@@ -275,7 +285,7 @@ impl WebTransports {
         let crowded = self.strangers.count() + self.waiting.count() > ASK_PROOF_ABOVE;
         if crowded && !incoming.remote_address_validated() {
             let transmit = self.endpoint.retry(incoming, &mut self.buffer).expect("it has not been retried");
-            send(&self.sockets, &transmit, &mut self.buffer);
+            send(&mut self.sockets, &transmit, &mut self.buffer);
         } else {
             self.waiting.enter(now, incoming);
         }
@@ -295,7 +305,7 @@ impl WebTransports {
                     self.transmit(now, key);
                 }
                 Err(refusal) => {
-                    refusal.response.inspect(|transmit| send(&self.sockets, transmit, &mut self.buffer));
+                    refusal.response.inspect(|transmit| send(&mut self.sockets, transmit, &mut self.buffer));
                 }
             }
         }
@@ -324,8 +334,8 @@ fn family(address: SocketAddr) -> usize {
     usize::from(address.is_ipv6())
 }
 
-fn send(sockets: &[Option<Udp>; 2], transmit: &Transmit, buffer: &mut Vec<u8>) {
-    if let Some(socket) = &sockets[family(transmit.destination)] {
+fn send(sockets: &mut [Option<Udp>; 2], transmit: &Transmit, buffer: &mut Vec<u8>) {
+    if let Some(socket) = &mut sockets[family(transmit.destination)] {
         socket.send(transmit, buffer);
     }
     buffer.clear();

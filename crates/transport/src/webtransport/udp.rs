@@ -16,6 +16,8 @@ use crate::hub::UDP;
 const READ_BYTES: usize = 64 << 10;
 /// Asked of the kernel, which may give less: room for everyone's packets while the loop is elsewhere.
 const KERNEL_BUFFER_BYTES: usize = 16 << 20;
+/// Packets are written in runs and sent in runs, so that QUIC's code and the kernel's each stay in the cache.
+const SENT_TOGETHER: usize = 16;
 
 pub struct Packet {
     pub from: SocketAddr,
@@ -28,6 +30,9 @@ pub struct Udp {
     socket: mio::net::UdpSocket,
     state: UdpSocketState,
     buffers: Vec<u8>,
+    /// To where, from which of our addresses, and how long.
+    unsent: Vec<(SocketAddr, Option<IpAddr>, usize)>,
+    unsent_bytes: Vec<u8>,
     pub readable: bool,
 }
 
@@ -39,7 +44,14 @@ impl Udp {
         let _ = state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
         let mut socket = mio::net::UdpSocket::from_std(socket);
         registry.register(&mut socket, UDP, Interest::READABLE)?;
-        Ok(Udp { socket, state, buffers: vec![0; BATCH_SIZE * READ_BYTES], readable: true })
+        Ok(Udp {
+            socket,
+            state,
+            buffers: vec![0; BATCH_SIZE * READ_BYTES],
+            unsent: Vec::new(),
+            unsent_bytes: Vec::new(),
+            readable: true,
+        })
     }
 
     /// Takes as many packets as one system call gives.
@@ -67,15 +79,24 @@ impl Udp {
         }
     }
 
+    /// It leaves with the next [`Udp::flush`], or before.
+    pub fn send(&mut self, transmit: &Transmit, buffer: &[u8]) {
+        self.unsent.push((transmit.destination, transmit.src_ip, transmit.size));
+        self.unsent_bytes.extend_from_slice(&buffer[..transmit.size]);
+        if self.unsent.len() == SENT_TOGETHER {
+            self.flush();
+        }
+    }
+
     /// A packet that the kernel will not take is lost, as it might have been further on.
-    pub fn send(&self, transmit: &Transmit, buffer: &[u8]) {
-        let transmit = quinn_udp::Transmit {
-            destination: transmit.destination,
-            ecn: None,
-            contents: &buffer[..transmit.size],
-            segment_size: None,
-            src_ip: transmit.src_ip,
-        };
-        let _ = self.state.try_send((&self.socket).into(), &transmit);
+    pub fn flush(&mut self) {
+        let mut bytes = &self.unsent_bytes[..];
+        for (destination, src_ip, length) in self.unsent.drain(..) {
+            let contents = bytes.split_off(..length).expect("each packet's bytes were kept");
+            let transmit =
+                quinn_udp::Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
+            let _ = self.state.try_send((&self.socket).into(), &transmit);
+        }
+        self.unsent_bytes.clear();
     }
 }

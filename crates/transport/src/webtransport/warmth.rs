@@ -31,6 +31,11 @@ impl Spot {
         Spot { address: ptr::from_ref(value).addr(), bytes: size_of_val(value) }
     }
 
+    pub fn halves(self) -> [Spot; 2] {
+        let bytes = self.bytes / 2;
+        [Spot { bytes, ..self }, Spot { address: self.address + bytes, bytes: self.bytes - bytes }]
+    }
+
     /// Starts to bring it into the cache, and does not wait.
     #[inline]
     pub fn warm(self) {
@@ -40,8 +45,15 @@ impl Spot {
     }
 }
 
-/// A key for each direction: rustls's two boxes, and then quinn's.
-type PairSpots = [Spot; 4];
+/// In the order in which rustls makes their keys.
+#[derive(Clone, Copy, Debug)]
+pub enum Way {
+    Out,
+    In,
+}
+
+/// For each [`Way`], rustls's box and quinn's.
+type PairSpots = [[Spot; 2]; 2];
 
 /// Of the keys that a connection now uses.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,13 +78,13 @@ impl KeySpots {
     }
 
     #[inline]
-    pub fn warm(&self) {
-        self.headers.iter().chain(&self.packets).for_each(|spot| spot.warm());
+    pub fn warm(&self, way: Way) {
+        self.headers[way as usize].iter().chain(&self.packets[way as usize]).for_each(|spot| spot.warm());
     }
 }
 
 fn pair_spots<Key: ?Sized>([first, second]: [Spot; 2], pair: &KeyPair<Box<Key>>) -> PairSpots {
-    [first, second, Spot::of(&*pair.local), Spot::of(&*pair.remote)]
+    [[first, Spot::of(&*pair.local)], [second, Spot::of(&*pair.remote)]]
 }
 
 /// The same suite, but it notes where its QUIC keys are. It is never freed.

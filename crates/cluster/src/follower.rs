@@ -16,6 +16,8 @@ use crate::{Address, Layout, Outbox};
 const ORDERS_PATIENCE: Duration = Duration::from_millis(60);
 /// Notices are rare, so silence means little. This bounds how stale a dead replica can leave us.
 const NOTICE_PATIENCE: Duration = Duration::from_millis(150);
+/// For one whom nobody is waiting for. There is a notice each second, and a replica keeps a pull as long.
+const DOZING_PATIENCE: Duration = Duration::from_millis(1000);
 
 /// Follows the notice, and on request a run of consecutive orders.
 #[derive(Debug)]
@@ -29,6 +31,7 @@ pub struct Follower {
     orders: VecDeque<Arc<Orders>>,
     /// When the pull that is out will be given up, if one is.
     overdue: Option<Time>,
+    notice_patience: Duration,
 }
 
 impl Follower {
@@ -36,7 +39,16 @@ impl Follower {
     pub fn new(layout: Layout, spread: usize) -> Follower {
         let replica = ReplicaId((spread % usize::from(layout.replicas)) as u8);
         let orders = VecDeque::new();
-        Follower { layout, replica, leader: replica, notice: None, first: None, orders, overdue: None }
+        Follower {
+            layout,
+            replica,
+            leader: replica,
+            notice: None,
+            first: None,
+            orders,
+            overdue: None,
+            notice_patience: NOTICE_PATIENCE,
+        }
     }
 
     pub fn notice(&self) -> Option<&Arc<Notice>> {
@@ -68,6 +80,11 @@ impl Follower {
         if self.awaited() != awaited {
             self.overdue = None;
         }
+    }
+
+    /// One who dozes hears news as soon as ever, but is slow to pass over a replica that has died.
+    pub fn doze(&mut self, dozes: bool) {
+        self.notice_patience = if dozes { DOZING_PATIENCE } else { NOTICE_PATIENCE };
     }
 
     pub fn hear(&mut self, bulletin: Bulletin) {
@@ -108,7 +125,7 @@ impl Follower {
             None => {}
         }
         let pull = PullOrders { notice: self.version(), from: self.awaited() };
-        self.overdue = Some(now + if pull.from.is_some() { ORDERS_PATIENCE } else { NOTICE_PATIENCE });
+        self.overdue = Some(now + if pull.from.is_some() { ORDERS_PATIENCE } else { self.notice_patience });
         out.send(Address::Log(Group::Control, self.replica), pull);
     }
 

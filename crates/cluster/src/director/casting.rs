@@ -16,6 +16,8 @@ pub struct Candidate<'a> {
     pub machine: MachineId,
     /// Neither benched nor leaving.
     pub fit: bool,
+    /// It is heard from so seldom that it may have been dead for a second.
+    pub dozes: bool,
     /// The lots for which it has a lane that has caught up.
     pub ready: &'a BTreeSet<LotId>,
 }
@@ -103,7 +105,7 @@ impl Desk<'_> {
 
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
-        nodes.min_by_key(|&node| (self.load(node), machine_load(node)))
+        nodes.min_by_key(|&node| (self.load(node), self.nodes[&node].dozes, machine_load(node)))
     }
 
     /// Lower is better. A slow lane that has caught up is of more use than a quick one that has not.
@@ -151,6 +153,8 @@ impl Desk<'_> {
 mod tests {
     use super::*;
 
+    const DOZING_FROM: u16 = 120;
+
     /// Two nodes to a machine. A lane catches up in the round after it is cast.
     struct Company {
         cast: Cast,
@@ -175,7 +179,10 @@ mod tests {
                     self.alive.iter().map(|&node| lots_of(node).map(|(lot, _)| lot).collect()).collect();
                 let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
                     let fit = !self.unfit.contains(&node);
-                    (NodeId(node), Candidate { machine: MachineId(node / 2), fit, ready })
+                    (
+                        NodeId(node),
+                        Candidate { machine: MachineId(node / 2), fit, dozes: node >= DOZING_FROM, ready },
+                    )
                 });
                 let Some(cast) = recast(&self.cast, self.lots, &nodes.collect()) else { return };
                 for (old, new) in self.cast.roles.iter().zip(&cast.roles) {
@@ -202,6 +209,19 @@ mod tests {
             let fair = self.lots.div_ceil(self.alive.difference(&self.unfit).count());
             assert!(self.alive.iter().all(|&node| self.owned(node) <= fair), "{:?}", self.cast);
         }
+    }
+
+    #[test]
+    fn a_spare_that_dozes_is_cast_only_when_no_other_is_idle() {
+        let mut company = Company::of(400, 48);
+        let dozing = |company: &Company| {
+            company.cast.roles.iter().flat_map(Role::nodes).filter(|node| node.0 >= DOZING_FROM).count()
+        };
+        assert_eq!(dozing(&company), 0);
+        company.alive.retain(|&node| node >= 30);
+        company.settle();
+        company.assert_sound();
+        assert_eq!(dozing(&company), 6);
     }
 
     #[test]

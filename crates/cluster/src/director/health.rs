@@ -11,7 +11,7 @@ use super::casting::Candidate;
 use crate::address::{MachineId, NodeId};
 use crate::control::{Cast, LotId};
 use crate::message::Pulse;
-use crate::sim::{PULSE_EVERY, SPARE_PULSE_EVERY};
+use crate::sim::{DOZING_PULSE_EVERY, PULSE_EVERY, SPARE_PULSE_EVERY};
 use crate::stall::Trouble;
 
 /// Pulses that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
@@ -43,6 +43,7 @@ struct Node {
     heard: Time,
     /// It had no lanes at its last pulse, so the next is not due for a while.
     spare: bool,
+    dozes: bool,
     draining: bool,
     trouble: Trouble,
     last_ill: Time,
@@ -67,7 +68,7 @@ impl Health {
     ) {
         let node = self.nodes.entry(id).or_default();
         (node.machine, node.heard, node.draining) = (pulse.machine, now, pulse.draining);
-        node.spare = pulse.orders.is_none();
+        (node.spare, node.dozes) = (pulse.orders.is_none(), pulse.dozes);
 
         let lots = cast.lots().filter(|(_, role)| role.has(id)).map(|(lot, _)| lot);
         node.cast_since = lots.map(|lot| (lot, node.cast_since.get(&lot).copied().unwrap_or(now))).collect();
@@ -102,7 +103,17 @@ impl Health {
         let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
         let fit = |node: &Node| !node.draining && now >= node.benched_until;
         alive
-            .map(|(&id, node)| (id, Candidate { machine: node.machine, fit: fit(node), ready: &node.ready }))
+            .map(|(&id, node)| {
+                (
+                    id,
+                    Candidate {
+                        machine: node.machine,
+                        fit: fit(node),
+                        dozes: node.dozes,
+                        ready: &node.ready,
+                    },
+                )
+            })
             .collect()
     }
 
@@ -116,7 +127,8 @@ impl Health {
 
 impl Node {
     fn patience(&self) -> Duration {
-        PULSE_EVERY * MISSED_PULSES + if self.spare { SPARE_PULSE_EVERY } else { Duration::ZERO }
+        let spare_every = if self.dozes { DOZING_PULSE_EVERY } else { SPARE_PULSE_EVERY };
+        PULSE_EVERY * MISSED_PULSES + if self.spare { spare_every } else { Duration::ZERO }
     }
 
     fn bench(&mut self, now: Time) {

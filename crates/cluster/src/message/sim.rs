@@ -59,6 +59,8 @@ pub struct Recap {
 pub struct Pulse {
     pub machine: MachineId,
     pub draining: bool,
+    /// It is a spare that will not be needed soon, and pulses seldom.
+    pub dozes: bool,
     /// How long it was kept from running when it had work to do. Lateness spreads from node to node
     /// through halos, but this does not, so it names the culprit.
     pub stalled: Duration,

@@ -34,6 +34,10 @@ use crate::{Address, Layout, Message, Outbox, Part};
 pub const PULSE_EVERY: Duration = Duration::from_millis(50);
 /// The same for a spare, of which there may be hundreds.
 pub const SPARE_PULSE_EVERY: Duration = Duration::from_millis(200);
+/// And for one that dozes: a wake costs a tenth of a millisecond, and 350 spares took a core between them.
+pub const DOZING_PULSE_EVERY: Duration = Duration::from_secs(1);
+/// Spares stay awake to replace every node that is cast, and this many more.
+const MORE_AWAKE: usize = 16;
 /// A lane that is catching up lets messages in and out after this many ticks.
 const TICKS_A_TURN: usize = 2;
 /// One gap between passes counts as no more missed frames than this.
@@ -146,6 +150,13 @@ impl Sim {
         self.retired.retain(|(_, history)| history.from(kept - KEPT_TICKS).next().is_some());
         self.charts.start_at(&notice.kept);
         self.control.keep_from(self.is_cast().then_some(kept.next()));
+
+        let roles = notice.cast.lots().flat_map(|(_, role)| role.nodes()).count();
+        let dozes = !self.is_cast() && self.me.index() >= 2 * roles + MORE_AWAKE;
+        self.control.doze(dozes);
+        if std::mem::replace(&mut self.pulse.dozes, dozes) && !dozes {
+            self.next_pulse = Time::default();
+        }
     }
 
     /// A lot's bodies in a final tick, if any lane here has stepped it, now or before.
@@ -180,7 +191,7 @@ impl Sim {
 
     fn send_pulse(&mut self, now: Time, out: &mut Outbox<Pass>) {
         let running = self.lanes.values().filter(|lane| lane.is_running());
-        let fresh = Pulse { draining: self.pulse.draining, ..Pulse::default() };
+        let fresh = Pulse { draining: self.pulse.draining, dozes: self.pulse.dozes, ..Pulse::default() };
         let pulse = Pulse {
             machine: self.machine,
             lanes: running.map(|lane| (lane.lot, lane.done)).collect(),
@@ -188,7 +199,8 @@ impl Sim {
             ..std::mem::replace(&mut self.pulse, fresh)
         };
         self.layout.directors().for_each(|director| out.send(director, pulse.clone()));
-        self.next_pulse = now + if self.lanes.is_empty() { SPARE_PULSE_EVERY } else { PULSE_EVERY };
+        let spare_every = if pulse.dozes { DOZING_PULSE_EVERY } else { SPARE_PULSE_EVERY };
+        self.next_pulse = now + if self.lanes.is_empty() { spare_every } else { PULSE_EVERY };
     }
 
     fn timers(&self, now: Time) -> Time {

@@ -61,6 +61,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        quayside_server::process::start_again_with_huge_pages();
         let performance = self.performance()?;
         Precedence::Players.assume();
         let cannot_write =

@@ -12,8 +12,9 @@ const ROOM_FOR_FILES: u64 = 1 << 14;
 
 const TUNABLES: &str = "GLIBC_TUNABLES";
 /// Huge pages for the heap, and a heap that holds the large buffers too and does not give them back at once.
-const HUGE_HEAP: &str =
-    "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=16777216:glibc.malloc.trim_threshold=16777216";
+/// Only a heap that starts at its full size gets them in any thread but the first.
+const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=16777216:\
+                         glibc.malloc.trim_threshold=16777216:glibc.malloc.top_pad=67108864";
 
 /// Who goes first when cores are short, as steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +57,7 @@ pub fn die_with_parent() {
     }
 }
 
-/// Gates and shards read a few pages of each player's for each packet, and the processor remembers where
+/// Gates, shards and bots read a few pages of each player's for each packet, and the processor remembers where
 /// only about 2,000 pages are. The C library can ask for huge ones, but has to be told before the program starts. So this
 /// starts the program again, in the same process, unless whoever started it has tuned the library already.
 pub fn start_again_with_huge_pages() {

@@ -96,8 +96,13 @@ impl<'a> Switchboard<'a> {
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
         let connection = self.hub.dial(&self.performance.gates[gate], self.performance.transport)?;
         let (players, turn_ms) = (self.performance.players_per_connection.get(), self.performance.turn_ms());
-        let timetable =
-            if shared { Timetable::shared(players, self.shared.len(), turn_ms) } else { Timetable::NONE };
+        let jitters = self.performance.scenario.crowds.iter().map(|crowd| crowd.link.jitter);
+        let jitter = jitters.min().unwrap_or_default();
+        let timetable = if shared {
+            Timetable::shared(players, jitter, self.shared.len(), turn_ms)
+        } else {
+            Timetable::NONE
+        };
         let line = Line {
             connection,
             gate,

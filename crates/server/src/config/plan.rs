@@ -33,10 +33,12 @@ impl Size {
     }
 
     /// On one computer a machine is only a label, and more gates than its cores can serve would not help.
+    /// Nor would many shards: they share one disk, and each has every lane and every gate to talk to.
     pub fn for_this_computer(nodes: u16, players: u32) -> Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
-        Size { machines, ..Size::for_machines(cores * 3 / 8, nodes, players) }
+        let size = Size::for_machines(cores * 3 / 8, nodes, players);
+        Size { machines, shards: size.shards.min((cores / 16).clamp(2, 64) as u8), ..size }
     }
 
     pub fn layout(self) -> Layout {

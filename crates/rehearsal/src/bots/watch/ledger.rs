@@ -13,6 +13,8 @@ use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
 
 /// An answered input is kept, to compare later answers with, until the player is this many past resending it.
 const KEPT_BEHIND: u32 = 32;
+/// Enough for 30 inputs a second. If ledgers grew, a whole crowd's would do so in the second that it gets busy.
+const USUALLY_KEPT: usize = 128;
 /// Beyond this many, the oldest goes whether or not it has its answer. Only a flood gets there.
 const MOST_KEPT: usize = 8192;
 /// For how long a resend must get the original answer (P2).
@@ -100,7 +102,7 @@ impl Ledger {
             body,
             honest,
             first: last_input.0 + 1,
-            entries: VecDeque::new(),
+            entries: VecDeque::with_capacity(USUALLY_KEPT),
             arrived: last_input.0,
             shown: last_input.0,
             lowest_sent: [None; 2],

@@ -31,7 +31,8 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 
 - [The log as its own snapshot](the-log-as-its-own-snapshot.md): repeating any answer for a minute.
 - [Electing the log's leaders](electing-log-leaders.md): quick elections without random time-outs.
-- [A leader out of touch](a-leader-out-of-touch.md): one that reaches its own group, and not the others.
+- [A leader that is slow but alive](a-leader-that-is-slow-but-alive.md): late words count as silence, and lanes spare the leader.
+- [A leader out of touch](a-leader-out-of-touch.md): one that reaches its own group, and not the others, or not the gates.
 - [Old disks](old-disks.md): a replica that may have forgotten its promises.
 - [A disk that rots](a-disk-that-rots.md): the bytes that no checksum covers.
 - [Archiving history](archiving-history.md): the layout of a segment, and carrying inputs out of the log.

@@ -37,3 +37,11 @@ We chose the second. There is no code for "restart the world": it falls out.
 Answers to pulls were first to be matched by a counter. After a restart the counter starts again, and an answer
 from the process's previous life, still on its way, would pass for the answer to a different question: a lane
 would step a tick with some inputs missing. The tag is a hash of the question instead.
+
+## When no checkpoint can be kept
+
+Starting from the kept checkpoint means holding every order and chart since, and with a majority of the archives away that had no end.
+Sim nodes and directors could forget them, and pull or work them out again. But orders would then come in a window, a node's running lanes would share that
+window with one that is replaying, and the director takes a node with old orders for deaf. Long replays are where the simulator last found faults,
+so we did not build it. **The venue waits instead**, after 20 minutes, as it does for any other lost majority, and goes on by itself. The
+price is a show that stops where it would have gone on, with a recovery that was by then minutes long.

@@ -1,5 +1,6 @@
 //! A replica's real file, damaged anywhere. It may be refused or lose its end, but what it gives back is
-//! what was written. Each input opens files and starts threads, so put TMPDIR in memory.
+//! what was written. Each input opens files and starts threads, so put TMPDIR in memory, and hold the
+//! process to one core.
 
 #![no_main]
 

@@ -9,6 +9,7 @@ Options that it does not know go to `quayside rehearse`.
 import argparse
 import collections
 import json
+import os
 import re
 import resource
 import subprocess
@@ -26,6 +27,7 @@ def options():
     parser.add_argument("program")
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the size of every crowd")
+    parser.add_argument("--server-cores", type=int, help="confines the cluster to so many, and the bots to the rest")
     parser.add_argument("--profile", nargs="+", default=[], metavar="PART", help="such as bots or sim; needs perf")
     parser.add_argument("--functions", type=int, default=12, help="how many of each profile to print")
     return parser.parse_known_args()
@@ -39,14 +41,26 @@ def kind_of(name):
     return re.match("[a-z]+", name)[0]
 
 
-def profile(rehearsal, folder):
-    """Samples every core for four seconds, and counts each kind of part's functions."""
-    data = str(folder / "perf.data")
-    subprocess.run(["perf", "record", "-q", "-a", "-F", "499", "-o", data, "sleep", "4"], check=True)
+def kinds_by_process(rehearsal):
     kinds = {}
     for child in Path(f"/proc/{rehearsal.pid}/task/{rehearsal.pid}/children").read_text().split():
         words = Path(f"/proc/{child}/cmdline").read_text().split("\0")
         kinds[child] = kind_of(words[2] if words[1] == "run" else words[1])
+    return kinds
+
+
+def confine(rehearsal, server_cores):
+    cores = sorted(os.sched_getaffinity(0))
+    for process, kind in kinds_by_process(rehearsal).items():
+        for thread in os.listdir(f"/proc/{process}/task"):
+            os.sched_setaffinity(int(thread), cores[server_cores:] if kind == "bots" else cores[:server_cores])
+
+
+def profile(rehearsal, folder):
+    """Samples every core for four seconds, and counts each kind of part's functions."""
+    data = str(folder / "perf.data")
+    subprocess.run(["perf", "record", "-q", "-a", "-F", "499", "-o", data, "sleep", "4"], check=True)
+    kinds = kinds_by_process(rehearsal)
     rehearsal.wait()
     counts = collections.defaultdict(collections.Counter)
     for line in subprocess.check_output(["perf", "script", "-i", data, "-F", "pid,ip,sym"], text=True).splitlines():
@@ -70,7 +84,8 @@ def print_costs(manifest):
 
 def print_outcome(report, log):
     print(report["verdict"], f"joined {report['players']['joined']}, late {report['ticks']['late']};", end=" ")
-    print("; ".join(f"{name[:-3]} {report[name]['p99']:.0f}/{report[name]['max']:.0f}" for name in SPREADS))
+    print("; ".join(f"{name[:-3]} {report[name]['p99']:.0f}/{report[name]['max']:.0f}" for name in SPREADS), end="; ")
+    print(f"kbit {report['kbit_per_player']['p99']:.0f}/{report['kbit_per_player']['max']:.1f}")
     complaints = re.findall(r"(?:overload |guard missed: |bots fell |^  P[0-9]+ )(.*)", log, re.MULTILINE)
     print("; ".join(re.sub(r" \(at .*", "", it) for it in complaints)[:420])
 
@@ -93,7 +108,10 @@ def main():
 
         # The script starts up to three seconds after the bots do.
         started = time.monotonic()
-        time.sleep(warm_s + 3)
+        time.sleep(2)
+        if given.server_cores:
+            confine(rehearsal, given.server_cores)
+        time.sleep(warm_s + 1)
         before = ticks_by_state()
         time.sleep(max(end_s - warm_s - (8 if given.profile else 3), 1))
         spent = [after - before for before, after in zip(before, ticks_by_state())]

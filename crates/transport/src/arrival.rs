@@ -5,6 +5,8 @@ use std::io;
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::net::TcpStream;
+#[cfg(target_os = "linux")]
+use nix::sys::socket::MsgFlags;
 
 /// Stamps are on the wall clock, which may be set forward while bytes wait.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -40,16 +42,27 @@ pub fn ask_for_stamps(socket: &TcpStream) {
 /// How many bytes were read, and when the last of them arrived.
 #[cfg(target_os = "linux")]
 pub fn read(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    receive(socket, buffer, MsgFlags::empty())
+}
+
+/// The same, but they are left to be read.
+#[cfg(target_os = "linux")]
+pub fn peek(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    receive(socket, buffer, MsgFlags::MSG_PEEK)
+}
+
+#[cfg(target_os = "linux")]
+fn receive(socket: &TcpStream, buffer: &mut [u8], flags: MsgFlags) -> io::Result<(usize, Instant)> {
     use std::io::IoSliceMut;
     use std::os::fd::AsRawFd;
 
-    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
+    use nix::sys::socket::{ControlMessageOwned, recvmsg};
 
     #[repr(align(8))]
     struct Control([u8; 64]);
 
     let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], Control([0; 64]));
-    let read = recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control.0), MsgFlags::empty())?;
+    let read = recvmsg::<()>(socket.as_raw_fd(), &mut buffers, Some(&mut control.0), flags)?;
     let stamp = read.cmsgs().into_iter().flatten().find_map(|message| match message {
         ControlMessageOwned::ScmTimestampns(stamp) => Some(stamp.into()),
         _ => None,
@@ -63,4 +76,9 @@ pub fn ask_for_stamps(_: &TcpStream) {}
 #[cfg(not(target_os = "linux"))]
 pub fn read(mut socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
     Ok((io::Read::read(&mut socket, buffer)?, Instant::now()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn peek(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    Ok((socket.peek(buffer)?, Instant::now()))
 }

@@ -61,7 +61,7 @@ impl Player {
             shares: false,
             hushed: false,
             silent: 0,
-            traffic: Traffic::new(now),
+            traffic: Traffic::new(now, outlet.carrier),
             messages: Allowance::default(),
             new_inputs: Allowance::default(),
             queries: Allowance::default(),

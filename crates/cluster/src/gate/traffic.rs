@@ -5,13 +5,16 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use super::allowance::Allowance;
+use super::line::Carrier;
 
 /// 300 kbit, less a little for what the player's standby is told.
 const CEILING: usize = 37_300;
 /// What a gate that the player is moving from may still send: a long round trip's answers.
 const FROM_THE_OLD_GATE: usize = 1_000;
 /// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
-const KEPT_FREE: usize = 150;
+const KEPT_FREE: u16 = 150;
+/// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
+const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -24,14 +27,16 @@ pub struct Traffic {
     latest_slot: u64,
     /// Of all the slots.
     sum: usize,
+    kept_free: u16,
 }
 
 impl Traffic {
     /// It starts with no burst in hand, as the player's last gate may just have spent one.
-    pub fn new(now: Time) -> Traffic {
+    pub fn new(now: Time, carrier: Carrier) -> Traffic {
         let mut pace = Allowance::default();
         pace.spend(now, pace.left(now));
-        let mut traffic = Traffic { pace, slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 };
+        let kept_free = if carrier == Carrier::Stream { KEPT_FREE_ON_A_STREAM } else { KEPT_FREE };
+        let mut traffic = Traffic { pace, kept_free, slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 };
         traffic.count(now, FROM_THE_OLD_GATE);
         traffic
     }
@@ -43,7 +48,7 @@ impl Traffic {
 
     /// How many bytes may be spent on what is urgent, whatever the pace.
     pub fn headroom(&mut self, now: Time) -> usize {
-        self.room(now).saturating_sub(KEPT_FREE)
+        self.room(now).saturating_sub(self.kept_free.into())
     }
 
     /// How many bytes may be sent at all.
@@ -89,7 +94,7 @@ mod tests {
 
     #[test]
     fn whoever_keeps_within_the_room_never_sends_more_than_the_ceiling_in_any_second() {
-        let (mut traffic, mut sent) = (Traffic::new(Time(0)), Vec::new());
+        let (mut traffic, mut sent) = (Traffic::new(Time(0), Carrier::Datagrams), Vec::new());
         for step in (0..3_000u64).filter(|step| step % 700 < 450) {
             let now = Time(step * 7_001);
             let bytes = traffic.room(now).min((step * 7_919 % 1_500) as usize);

@@ -28,6 +28,8 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const TLS_DATA: u8 = 0x17;
 const TLS_HEADER_BYTES: usize = 5;
 const PEEK_BYTES: usize = 4 << 10;
+/// So much later than its bytes arrived may a client believe that they did.
+const READ_LATE_AFTER: Duration = Duration::from_millis(5);
 
 /// What a gate answers with.
 pub struct Host {
@@ -147,7 +149,7 @@ impl Connection {
         scratch: &mut [u8],
         mut tell: impl FnMut(Event<'_>),
     ) -> Result<bool, Ending> {
-        let record = self.next_record(scratch);
+        let record = self.next_record(now, scratch);
         let most = record.map_or(scratch.len(), |(bytes, _)| bytes.min(scratch.len()));
         let scratch = &mut scratch[..most];
         let (count, arrived) = match arrival::read(&self.pipe.socket, scratch) {
@@ -165,18 +167,24 @@ impl Connection {
     }
 
     /// A read is stamped with the arrival of its last byte. Records follow each other closely on a shared
-    /// connection, so a gate takes them one at a time there. A wrong guess only splits a read.
+    /// connection, so a gate takes them one at a time there, and so does a client that is late in reading.
+    /// A wrong guess only splits a read.
     ///
     /// Returns the record's length, and whether anything may follow it. Mostly nothing does, and to have seen
     /// that saves two more system calls.
-    fn next_record(&self, scratch: &mut [u8]) -> Option<(usize, bool)> {
-        if self.role != Role::Server || self.allowance.players() <= 1 {
+    fn next_record(&self, now: Instant, scratch: &mut [u8]) -> Option<(usize, bool)> {
+        if self.allowance.players() <= 1 {
             return None;
         }
-        let count = self.pipe.socket.peek(&mut scratch[..PEEK_BYTES]).ok()?;
+        let (count, most) = if self.role == Role::Server {
+            (self.pipe.socket.peek(&mut scratch[..PEEK_BYTES]).ok()?, PEEK_BYTES)
+        } else {
+            let (count, arrived) = arrival::peek(&self.pipe.socket, &mut scratch[..TLS_HEADER_BYTES]).ok()?;
+            (now > arrived + READ_LATE_AFTER).then_some((count, TLS_HEADER_BYTES))?
+        };
         let [TLS_DATA, 3, 3, high, low, ..] = scratch[..count] else { return None };
         let bytes = TLS_HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
-        Some((bytes, count > bytes || count == PEEK_BYTES))
+        Some((bytes, count > bytes || count == most))
     }
 
     fn charge(&mut self, now: Instant, bytes: usize) -> Result<(), Ending> {

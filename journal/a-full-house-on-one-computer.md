@@ -83,4 +83,4 @@ The first 13 s of peak.toml with 20,000 players joining, 400 nodes and K = 200, 
 | After (c9f3354) | 325, 324, 320 | pass, pass, pass |
 
 One failure was acceptance at a delay of 250 to 300 ms, 99.878%. The other counted two rollback passes in one frame, which we have not
-reproduced. The code allowed it: a node that lost a lot and got it back forgot its last frame. It no longer does. The earlier tables were all measured before this change.
+reproduced. 500 simulated shows did not do it either. But the code allowed it: a lane that was started afresh, or lost its lot and got it back, forgot its last frame. It no longer does. The earlier tables were all measured before this change.

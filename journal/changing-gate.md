@@ -20,7 +20,7 @@ tickets were checked in a turn, however long the turn.
 
 ## What we do
 
-- **A gate** gives handshakes as long as the rest of its turn, and checks tickets by the clock. Callers who have waited over a second come last.
+- **A gate** gives handshakes as long as the rest of its turn, and checks tickets by the clock. Callers who have waited for as long as a client does come last.
 - **A client never leaves a queue to join another.** It dials a second gate and keeps the first, and takes whichever speaks. Since a dead gate is thus raced
   early, it can be given up late. That made the transport's "has anything come back" needless, and it is gone.
 - **At the first doubt**, after 300 ms of silence, it dials a *standby*. If the gate is still silent at 600 ms, the handshake is over or under way.
@@ -51,12 +51,17 @@ On real processes, the players of a killed gate. One run each, on a computer tha
 |---|---|---|---|
 | Before | 3, on 8 cores | 4,269 | 5,639 |
 | The gate's changes alone (void: the bots fell behind) | 3, on 8 cores | 1,742 | 3,918 |
-| All, with handshakes paid for (`chaos`, seed 401) | 5, on 18 cores | 1,017 | 1,571 |
+| All, with handshakes paid for (void too) | 3, on 8 cores | 1,663 | 3,784 |
+| All (`chaos`, seeds 401 and 411) | 5, on 18 cores | 1,017; 1,080 | 1,571; 1,615 |
+
+So the old guess was right too. Two gates that are overloaded by 1,500 players each, on cores that they share with the bots, still miss the 2 s.
 
 ## What is left
 
 A far player whose gate and standby fail together needs three round trips after the second is doubted, and misses the 2 s. So does one who
 reconnects by themselves from 300 ms away in a browser, as both connections have gone with their line. Nothing in a client can shorten those.
+`far-side`, where everyone is 300 ms away, loses 3% of packets and reconnects on cue, now misses the guard: 2.5 s at p99, where bots that paid for no handshake had 1.9.
+The players of its dead gate take 1.9 s. At first a far player with no connection left dialled two at once and waited for the first to be overdue, which gave 3.5 s.
 
 ## Two gates' frames
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// No client of ours gives a handshake up sooner than this.
-const SURELY_WANTED_FOR: Duration = Duration::from_secs(1);
+const SURELY_WANTED_FOR: Duration = Duration::from_millis(1_700);
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
 /// First come, first served, until the wait is so long that callers may have gone. Those then come last.
@@ -46,10 +46,10 @@ mod tests {
 
     #[test]
     fn a_crowd_that_gives_up_and_calls_again_is_let_in_at_the_gates_full_rate() {
-        const PATIENCE_MS: u64 = 1_100;
-        let (start, mut lobby, mut outside) = (Instant::now(), Lobby::new(), vec![true; 1_000]);
+        const PATIENCE_MS: u64 = 1_800;
+        let (start, mut lobby, mut outside) = (Instant::now(), Lobby::new(), vec![true; 1_500]);
         // A handshake every 4 ms. Each caller calls again whenever its patience is over.
-        for ms in 0..4_400 {
+        for ms in 0..6_600 {
             let now = start + Duration::from_millis(ms);
             let calling = (0..outside.len()).filter(|&nth| outside[nth] && nth as u64 == ms % PATIENCE_MS);
             calling.for_each(|nth| lobby.enter(now, (nth, ms)));

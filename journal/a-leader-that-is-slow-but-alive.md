@@ -46,6 +46,16 @@ With the same fault on every replica there were no elections, but for one with s
 
 On real processes, with 2,000 players, both leaders were put on a tenth of a core four times, and no tick was late. **None of this has yet met a real queue.**
 
+Is it more nervous when everyone is short of time? `log_load`, 8 s a run, before and after in turn, on a computer that others were loading too. Its
+stand-ins for lanes still pull from every replica.
+
+| | Elections, before | After | Accepted, before | After |
+|---|---|---|---|---|
+| Three shards and 300,000 inputs a second on two cores | 22, 21, 19 | 22, 20, 15 | 91, 81, 88% | 87, 95, 81% |
+| Four shards and 1.2 million on 18 cores | 26, 26 | 6, 23 | 93, 95% | 100, 98.5% |
+
+No worse, and too few runs to say more. In only one of the ten, that with 6 elections, did every tick reach its lanes in time.
+
 ## What failed
 
 - **Split votes, in groups of five.** One show in about twenty had a tick of up to 460 ms. Two followers with longer logs than the first candidate's stood

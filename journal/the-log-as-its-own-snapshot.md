@@ -31,7 +31,8 @@ matters, the cure is a local copy of the ledgers that only speeds up a start, an
 
 Most of a replay is in writing each answer to its page. We guessed at misses in the address cache, and kept each body's
 newest page inside its account (e07e9ed). Replaying about 7 million inputs took 1.1 to 1.6 s against 1.2 to 1.7 s, alternated, on
-a busy computer. That is no gain that we can show, so it went again.
+a busy computer. That is no gain that we can show, so it went again. A later profile of one replica, which took 2.7 s over 20 million
+inputs, had about 40% of its time in the prefetches of accounts and pages. So it waits for memory, and only that local copy would help much.
 
 In the same run of 95 s a shard's replica held 163 to 189 MB of memory at most.
 

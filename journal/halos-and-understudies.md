@@ -39,6 +39,7 @@ more than the lags.
 - **Small lots lose on every count.** We had thought of 400 nodes as 400 lots of 100. Each lane pulls every shard and reports to every director in
   every tick, so the log pays for lots, and the worst ticks waited for a seal.
 - **Large lots are cheaper still,** at no cost in lag that one run can show, but a node then takes 92 MB of its 100, and one core's stall hides more of
-  the crowd. 850 stays for now; something near 1,500 is the next thing to try.
+  the crowd. We took **1,500**, the largest at which the budget for whole islands stays what it was. A full house has 27 lots, and a node takes 49 to 53 MB.
+  With 14,000 players on one computer, sim nodes took 2.9 cores against 3.6 (one run each, on a busy computer, and the allocator differed too).
 - **Gates by place** need a third of the traffic of gates dealt in turn, and were not overloaded for the whole run, as those were. Only the bots
   choose gates by place so far: a real login service would have to do the same.

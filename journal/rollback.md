@@ -39,9 +39,10 @@ outer edge is wrong. Correction in cm (p99 / p99.9) and sim cores, the same runs
 | Rim | `churn.toml` | | `stampede.toml` | |
 |---|---|---|---|---|
 | None | 2.4 / 9.5, 2.4 / 9.0 | 0.34, 0.32 | 10.2 / 18.3, 10.2 / 17.6 | 0.44, 0.44 |
-| 0.75 m | 1.8 / 5.6, 2.3 / 6.2 | 0.32, 0.32 | 2.5 / 4.8, 2.5 / 4.8 | 0.47, 0.45 |
-| **1.5 m** | 1.8 / 5.5, 2.3 / 5.7 | 0.42, 0.43 | 1.2 / 2.9, 1.2 / 2.9 | 0.52, 0.50 |
+| **0.75 m** | 1.8 / 5.6, 2.3 / 6.2 | 0.32, 0.32 | 2.5 / 4.8, 2.5 / 4.8 | 0.47, 0.45 |
+| 1.5 m | 1.8 / 5.5, 2.3 / 5.7 | 0.42, 0.43 | 1.2 / 2.9, 1.2 / 2.9 | 0.52, 0.50 |
 | 2.5 m | 1.8 / 5.6, 2.3 / 5.7 | 0.49, 0.47 | 1.2 / 2.9, 1.2 / 2.9 | 0.60, 0.60 |
 
 Even no rim would keep the guard's 30 cm at p99, but its worst corrections were 67 to 126 cm.
-From 1.5 m on nothing more is gained.
+From 1.5 m on nothing more is gained. We began there, and went to **0.75 m** when a full house had to fit one computer: in the pit, 1.5 m adds
+about 45% to the bodies of a pass and 0.75 m about 21% (by arithmetic), and either is far inside the guard.

@@ -34,3 +34,39 @@ its peak, which misses the aim. Neither has been measured on a quiet computer. W
 In the first large run a thread fell 600 ms behind. Its players then took their gates for dead and dialled others, which put it 4 s
 behind, with 9,592 lost connections that the venue had nothing to do with. Now a thread that is more than 10 ms behind dials nobody.
 In the next run it fell 700 ms behind, lost no connection, and caught up.
+
+## Making room for a full house
+
+On a quiet computer the figure above turned out to be about 12 µs, or 14 cores for a full house. The profile was flat: nothing
+was over 8%, so there was no one thing to mend. We first tried the settings, with 14,000 players on 18 cores of a busy computer, one run each, all with another allocator (mimalloc):
+
+| A thread wakes every | Players a thread | Huge pages | Bots' cores | Gates' cores |
+|---|---|---|---|---|
+| 1 ms | 1,000 | no | 5.99 | 4.16 |
+| 1 ms | 1,000 | yes | 5.55 | 4.04 |
+| 4 ms | 1,000 | yes | 4.95 | 4.15 |
+| 2 ms | 2,000 | yes | 3.75 | 3.56 |
+
+The last row flatters: the gates, which had not changed, show that the computer was a tenth quicker then. It was taken, and these
+went in with it or soon after. They were not measured one by one.
+
+- **A timetable.** A shared connection used to be written to in every millisecond: with 50 players to each, up to 800,000 writes a second.
+  Now it leaves every 14 ms (6 with 300 players or more, or with less jitter), and a packet takes the departure nearest to the delay that it drew,
+  *within its link's own range*. So the range and the mean of each delay are the scenario's. What is lost is that players on one connection arrive together.
+  The first periods were 8 and 4 ms. They divide the time between pings, so every ping of a player's waited equally long, and its path seemed up to 4 ms longer.
+  Three runs of six then had near players stamping ahead (6, 29 and 85 inputs), and none of the next six.
+- **Fewer repeats.** The client put each unanswered input in every packet, about six times at 30 a second, and each copy got an answer. It now repeats
+  one whenever its age has doubled, three or four times. This is the client library's doing, so gates are spared them too.
+- **Final views** are compared in a table indexed by body, and merged once by the last thread. Every view of every player is still compared.
+  Our first version had no branch and two stores for each view, and was 8% of the profile; a single load with a branch is 7 to 10%. We had expected 2%, and do not know why it is not.
+- **The wheel** that holds packets kept a buffer for each of its 1,024 slots, and so walked through ten times the memory that was in use.
+- **Asking memory ahead** is now done a few players in front, and not for a whole batch first, and only for the fields that will be read.
+- **Huge pages.** The row above that found no gain from them measured nothing: glibc gives them only to the first thread, unless `top_pad` makes each
+  heap start at its full size. A test program's second thread had 0 of 100 MB in huge pages without it, and 98 with it.
+
+At the peak of a full house on the quiet computer the bots now take 6.2 to 6.5 cores with 200 players to a connection, which is **5.3 µs** a player-tick, and 7.7 with 50.
+A sixth of that is the kernel.
+
+Under 15% of stolen time they first collapsed again, to 20 and 31 s behind and 10 and 15 GB, in two ways. A thread that was behind had its connections at
+different ticks, and kept only four open, so 22% of its time went on closing and reopening them. And answers waited in the wheel with the script, so players repeated all their inputs.
+Ticks now stay open while they are in use, and links keep real time even when the script cannot.

@@ -21,3 +21,7 @@ Finality at p99, in ms:
 All that this noise supports is that 7 is too much for a gate. Gates and bots are now at 3, and what can be put off is at 8.
 That is a judgement, not a result: at full house gates and bots are most of the load, and the log should get in ahead of
 them. It wants measuring again on a quiet computer at full house, against gates at 0. The steps are in `Precedence`.
+
+Provisional lanes have since joined the gates at 3. On a quiet computer with 15% of its time stolen, a full house was declared overloaded after
+9 and 10 s, while players were still joining and a fifth of the cores were idle. A frame waits for the pass, then the gate, then the bots, so there is no
+sense in the first of them giving way to the other two. That is again a judgement: it went in with other changes, and was not measured alone.

@@ -26,6 +26,9 @@ const OVERTAKES_BY: Duration = Duration::from_millis(150);
 /// many ticks: its taker may not have it yet. The gate prefers whichever copy is newer.
 const LINGER_TICKS: u64 = 10;
 const CENSUS_EVERY_TICKS: u64 = 15;
+/// Most lots have nobody that a gate wants. Their provisional lanes say so this often, in case a message is
+/// lost, and then fall silent.
+const EMPTY_SCENES: u8 = 4;
 
 /// What the cluster keeps in the bytes of a [`Record`] that are never sent to a player.
 pub trait Notes {
@@ -66,6 +69,8 @@ pub struct Audience {
     gates: BTreeMap<GateId, (Time, Interest)>,
     /// Each lot's last provisional scene, whole and by id.
     last_shown: BTreeMap<LotId, (Tick, Packed<Record>)>,
+    /// How many provisional scenes in a row have been empty, of the lots that are being shown.
+    empty_scenes: BTreeMap<(LotId, GateId), u8>,
 }
 
 impl Audience {
@@ -104,6 +109,13 @@ impl Audience {
             let wanted = if lane == Lane::Final { &interest.finals } else { &interest.provisional };
             let cells = cells.get(wanted.tiling, |tiling| cells_of(&records, tiling));
             let records = select(&records, cells, wanted, &interest.seeking);
+            if lane == Lane::Provisional {
+                let empty = self.empty_scenes.entry((lot, gate)).or_default();
+                *empty = if records.is_empty() { empty.saturating_add(1) } else { 0 };
+                if *empty > EMPTY_SCENES {
+                    continue;
+                }
+            }
             out.send(Address::Gate(gate), Scene { lot, cast, tick, lane, records });
         }
         if lane == Lane::Final && (tick + u64::from(lot.0)).0.is_multiple_of(CENSUS_EVERY_TICKS) {
@@ -153,6 +165,8 @@ impl Audience {
 
     fn with_lingerers(&mut self, lot: LotId, tick: Tick, bodies: &[Body]) -> Packed<Record> {
         self.last_shown.retain(|_, (shown, _)| tick.since(*shown) <= LINGER_TICKS);
+        self.empty_scenes
+            .retain(|(lot, gate), _| self.last_shown.contains_key(lot) && self.gates.contains_key(gate));
         let (shown, before) = self.last_shown.remove(&lot).unwrap_or_default();
         let before = before.iter().map(|record| record.aged(tick.since(shown)));
         let mut before = before.filter(|record| u64::from(record.age()) <= LINGER_TICKS).peekable();
@@ -230,4 +244,36 @@ fn tally(tiling: Tiling, bodies: &[Body]) -> Packed<Tally> {
         tally.flow = [tally.flow[0] + east, tally.flow[1] + north];
     }
     tallies.into_iter().filter(|tally| tally.bodies > 0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_world::{Place, units};
+
+    use super::*;
+
+    #[test]
+    fn a_lot_with_nobody_for_a_gate_says_so_and_falls_silent_until_it_has() {
+        let at = |metres| Place { x: units(metres), y: units(metres) };
+        let tiling = Tiling::of(at(100.0), 1000);
+        let cells = Cells::covering(tiling, [(View::steps(at(10.0)), 100)].into_iter());
+        let (made, seeking) = Default::default();
+        let mut audience = Audience::default();
+        let interest = Interest { made, provisional: cells.clone(), finals: cells, seeking, coarse: tiling };
+        audience.hear(made, GateId(0), interest);
+
+        let mut scenes_in = |ticks: std::ops::Range<u64>, lane, metres| {
+            let (bodies, mut out) = ([Body::arrive(BodyId(1), at(metres))], Outbox::<()>::default());
+            ticks.for_each(|tick| {
+                audience.show(made, LotId(0), CastId(1), Tick(tick), lane, &bodies, &mut out)
+            });
+            out.messages.iter().filter(|(_, message)| matches!(message, crate::Message::Scene(_))).count()
+        };
+        assert_eq!(scenes_in(0..10, Lane::Provisional, 90.0), usize::from(EMPTY_SCENES));
+        assert_eq!(scenes_in(0..10, Lane::Final, 90.0), 10);
+        assert_eq!(scenes_in(10..20, Lane::Provisional, 10.0), 10);
+        assert_eq!(scenes_in(20..30, Lane::Provisional, 90.0), usize::from(EMPTY_SCENES));
+        // It has not been the owner for a while, and the gate may hold another's scene.
+        assert_eq!(scenes_in(60..70, Lane::Provisional, 90.0), usize::from(EMPTY_SCENES));
+    }
 }

@@ -71,9 +71,12 @@ impl Provisional {
         }
     }
 
-    /// Whether every lot that is keeping up has shown `tick`.
+    /// Whether every lot that is keeping up, and has anyone for this gate, has shown `tick`.
     pub fn has_reached(&self, now: Time, tick: Tick) -> bool {
-        let awaited = self.lots.values().filter(|held| now < held.heard + AWAITED_FOR);
+        let awaited = self
+            .lots
+            .values()
+            .filter(|held| now < held.heard + AWAITED_FOR && !held.scene.records.is_empty());
         awaited.map(|held| held.scene.tick).min().is_some_and(|slowest| slowest >= tick)
     }
 

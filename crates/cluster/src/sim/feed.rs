@@ -146,7 +146,7 @@ impl Feed {
 /// Adds batches to a sorted run of inputs, each input once.
 pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) {
     batches.iter().for_each(|batch| inputs.extend_from_slice(batch));
-    inputs.sort_by_key(|input| (input.body, input.number));
+    inputs.sort_by_key(|input| u64::from(input.body.0) << 32 | u64::from(input.number.0));
     inputs.dedup();
 }
 

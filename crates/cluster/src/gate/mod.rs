@@ -2,7 +2,7 @@
 //!
 //! Inwards: `seats` reads each message, `door` lets players in, `inputs` and `relay` take their inputs to
 //! the log. Outwards: `lookout` asks sim nodes for scenes, `provisional` and `finals` draw them into
-//! a `tableau` each, and `rounds` sends each player the frame that `sight` chooses and `draft` packs.
+//! a `tableau` each, and `rounds` sends each of `players` the frame that `sight` chooses and `draft` packs.
 
 mod allowance;
 mod answers;

@@ -6,7 +6,7 @@ Gates were 70% of the server's cores. At the peak, with 30 inputs a second from 
 connection, where the benchmark of the logic said 2.6, and about 30 µs with a WebTransport connection of their own. We wanted half
 of the first, and 2,000 players for a core (16.7 µs) of the second.
 
-**The first aim is met. The second is not, at the peak.**
+**The first aim is met. The second is met at ten inputs a second, in two runs of three, and missed at the peak.**
 
 ## The result
 
@@ -14,14 +14,24 @@ of the first, and 2,000 players for a core (16.7 µs) of the second.
 also carries the cluster and the bots, alternately with the baseline, in the order in which they ran. An *o* marks a run in which a gate was overloaded. Its
 figure is too good, as such a gate sends half of its frames.
 
-| µs a player-tick | Baseline (d88012f) | 3a228b6 |
+| µs a player-tick | Baseline (d88012f) | Now (509867d) | Players for a gate core, medians |
+|---|---|---|---|
+| 16,000 players, 200 to a WebSocket, 5 gates | 9.69, 9.28, 9.33 *o* | 4.51, 4.67, 4.52 | 3,571 to 7,378 |
+| 8,000 players, a connection each, 8 gates | 30.7 *o*, 31.6 *o*, 29.5 *o* | 21.9, 22.7, 21.9 | 1,086 to 1,522 |
+| The same at 10 inputs a second, a show's mean | 23.3, 24.2, 22.8 | 16.5, 17.5, 16.4 | 1,430 to 2,025 |
+
+An earlier series, before packets were sent in runs, on a host that kept the machine waiting more:
+
+| | Baseline | 3a228b6 |
 |---|---|---|
-| 16,000 players, 200 to a WebSocket, 5 gates | 9.39, 9.52 *o*, 9.15 *o* | 4.09, 4.83, 4.30 |
-| 8,000 players, a connection each, 8 gates | 29.3 *o*, 31.8 *o*, 31.1 *o* | 24.0, 22.9, 27.7 *o* |
+| Shared | 9.39, 9.52 *o*, 9.15 *o* | 4.09, 4.83, 4.30 |
+| A connection each | 29.3 *o*, 31.8 *o*, 31.1 *o* | 24.0, 22.9, 27.7 *o* |
 
-RESULT2
+The newer commits hold others' changes too, to the bots above all. Not every run passed. In the first table two of the baseline's nine failed, and one of ours: on shared
+connections one player got 300.7 kbit in a second. In the second, three of the baseline's six failed, and four of ours. Three of those were on shared connections and missed one guard each. We did not keep
+which, and take it for the same. A gate now keeps more room under the ceiling on a stream (96a8f39).
 
-A gate's whole memory, divided by its 1,000 connections, is 47 to 50 KB. It was 40 before it took huge pages.
+A gate's whole memory, divided by its 1,000 connections, is 54 KB. It was 39, without huge pages.
 
 ## What the profile said
 

@@ -21,3 +21,8 @@ slept of its own will. Sleeping longer than it asked for counts as work: that is
 
 **What we got wrong.** The old gate served a player until the new one had welcomed it, so for a round trip both sent frames, and the ceiling on traffic broke. Draining had the same flaw,
 unseen, as no scenario of ours drained a busy gate for long. A client now hushes the old gate as it says hello to the new one.
+
+**And gates did trade players.** On a computer that was short of cores, one `chaos` run asked 3,000 players to move 14,257 times, and its gates cost 59% more than in a calmer run, against 22% for
+the sim nodes. An overloaded gate called itself fully busy for at least 2 s, shed half of its players, and then had room for those of the gate that their handshakes had overloaded. Now it gives twice
+what it measures, and a gate that was pressed is sent nobody for a while. With 10 s for that, one run each on that busy computer: `gatecrash` 3,239 requests in place of 4,531, and `weary-gate` 677 in place of 1,639,
+but with 110,000 inputs refused in place of 87,000. We took 5 s, and have not measured it.

@@ -14,6 +14,8 @@ const PRESSED_FROM: u8 = 85;
 const ROOM_UP_TO: u8 = 60;
 /// A stall or a rush of joins is over sooner than this.
 const PRESSED_FOR: Duration = Duration::from_secs(1);
+/// A gate that has room only because it has just been relieved must not be given the next one's players.
+const SPARED_FOR: Duration = Duration::from_secs(5);
 /// A gate that has missed two reports is sent nobody.
 const FRESH_FOR: Duration = Duration::from_millis(500);
 /// About what the players of one referral will add, and how much of that each later report already shows.
@@ -27,6 +29,7 @@ struct Known {
     load: Load,
     heard: Time,
     pressed_since: Option<Time>,
+    spared_until: Time,
     /// Added to its load, for players who are on their way to it.
     expected: u8,
 }
@@ -47,7 +50,10 @@ impl Gates {
         let since = before.and_then(|known| known.pressed_since).unwrap_or(now);
         let pressed_since = (load.busy_percent >= PRESSED_FROM).then_some(since);
         let expected = before.map_or(0, |known| known.expected.saturating_sub(SHOWN_BY_A_REPORT));
-        self.0.insert(gate, Known { load, heard: now, pressed_since, expected });
+        let needs_relief = pressed_since.is_some_and(|since| now.since(since) >= PRESSED_FOR);
+        let spared_until = before.map(|known| known.spared_until).unwrap_or_default();
+        let spared_until = if needs_relief { now + SPARED_FOR } else { spared_until };
+        self.0.insert(gate, Known { load, heard: now, pressed_since, spared_until, expected });
     }
 
     pub fn forget_unheard_since(&mut self, then: Time) {
@@ -57,7 +63,7 @@ impl Gates {
     /// Where `gate` should send some of its players, if it should.
     pub fn relieve(&mut self, now: Time, gate: GateId) -> Option<Relief> {
         self.0.get(&gate)?.pressed_since.filter(|&since| now.since(since) >= PRESSED_FOR)?;
-        let open = |known: &&mut Known| known.load.address.is_some() && now.since(known.heard) < FRESH_FOR;
+        let open = |known: &&mut Known| known.load.address.is_some() && now.since(known.heard) < FRESH_FOR && now >= known.spared_until;
         let roomiest = self.0.values_mut().filter(open).min_by_key(|known| known.prospect());
         let taker = roomiest.filter(|known| known.prospect() <= ROOM_UP_TO)?;
         taker.expected += REFERRAL;
@@ -92,6 +98,12 @@ mod tests {
     fn nobody_is_moved_for_a_hiccup_or_when_every_gate_is_busy() {
         assert!(referrals(50, |nth| vec![(if nth % 5 == 0 { 50 } else { 100 }, true), (0, true)]).is_empty());
         assert!(referrals(50, |_| vec![(100, true), (65, true)]).is_empty());
+    }
+
+    #[test]
+    fn two_gates_do_not_trade_players() {
+        let loads = |nth| if nth <= 10 { vec![(30, true), (100, true)] } else { vec![(100, true), (30, true)] };
+        assert!(referrals(34, loads).is_empty() && !referrals(35, loads).is_empty());
     }
 
     #[test]

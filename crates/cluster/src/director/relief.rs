@@ -63,7 +63,9 @@ impl Gates {
     /// Where `gate` should send some of its players, if it should.
     pub fn relieve(&mut self, now: Time, gate: GateId) -> Option<Relief> {
         self.0.get(&gate)?.pressed_since.filter(|&since| now.since(since) >= PRESSED_FOR)?;
-        let open = |known: &&mut Known| known.load.address.is_some() && now.since(known.heard) < FRESH_FOR && now >= known.spared_until;
+        let open = |known: &&mut Known| {
+            known.load.address.is_some() && now.since(known.heard) < FRESH_FOR && now >= known.spared_until
+        };
         let roomiest = self.0.values_mut().filter(open).min_by_key(|known| known.prospect());
         let taker = roomiest.filter(|known| known.prospect() <= ROOM_UP_TO)?;
         taker.expected += REFERRAL;
@@ -102,7 +104,8 @@ mod tests {
 
     #[test]
     fn two_gates_do_not_trade_players() {
-        let loads = |nth| if nth <= 10 { vec![(30, true), (100, true)] } else { vec![(100, true), (30, true)] };
+        let loads =
+            |nth| if nth <= 10 { vec![(30, true), (100, true)] } else { vec![(100, true), (30, true)] };
         assert!(referrals(34, loads).is_empty() && !referrals(35, loads).is_empty());
     }
 

@@ -34,7 +34,8 @@ impl Gate {
     pub(super) fn load(&self) -> Load {
         // An overloaded gate sends half of its frames. If it would have time for all, what overloaded
         // it is over, and it will be itself again sooner than its players could move.
-        let busy_percent = self.burden.busy_percent.saturating_mul(1 + u8::from(self.is_overloaded())).min(100);
+        let busy_percent =
+            self.burden.busy_percent.saturating_mul(1 + u8::from(self.is_overloaded())).min(100);
         Load { busy_percent, address: self.burden.address.clone().filter(|_| self.drain.is_none()) }
     }
 

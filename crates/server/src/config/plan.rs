@@ -38,7 +38,7 @@ impl Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
         let size = Size::for_machines(cores * 3 / 8, nodes, players);
-        Size { machines, shards: size.shards.min((cores / 16).clamp(2, 64) as u8), ..size }
+        Size { machines, shards: size.shards.min((cores / 8).clamp(2, 64) as u8), ..size }
     }
 
     pub fn layout(self) -> Layout {

@@ -45,6 +45,7 @@ messages! {
     Proposal,
     PullInputs,
     Inputs,
+    Preview,
     PullOrders,
     Bulletin,
 

@@ -43,8 +43,7 @@ impl Peer {
 
 fn letter(tag: u64, bytes: u32) -> Message {
     let only = Some((0..bytes / 4).map(BodyId).collect());
-    PullInputs { tag, from: Tick(0), bodies: Whose::Sealed { through: Tick(0), only }, preview_at: None }
-        .into()
+    PullInputs { tag, from: Tick(0), bodies: Whose::Sealed { through: Tick(0), only } }.into()
 }
 
 /// Each trip that is timed sets out right behind a large message.

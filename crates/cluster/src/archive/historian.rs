@@ -216,7 +216,7 @@ impl Gathering {
                 let replica = sources[shard.index()].replica(pull.tries);
                 let through = schedule.tick_at(now - behind).clamp(least, last);
                 let bodies = Whose::Sealed { through, only: None };
-                let request = PullInputs { tag: pull.from.0, from: pull.from, bodies, preview_at: None };
+                let request = PullInputs { tag: pull.from.0, from: pull.from, bodies };
                 out.send(Address::Log(Group::Shard(shard), replica), request);
                 due = now + PULL_PATIENCE;
                 pull.overdue = Some(due);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Answer, Area, PlayerId, Refusal, Time, Turnaway};
+use quayside_wire::{Answer, Area, PlayerId, Refusal, Turnaway};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -82,8 +82,6 @@ pub struct PullInputs {
     pub tag: u64,
     pub from: Tick,
     pub bodies: Whose,
-    /// If `from` is not sealed by then, a [`Preview`] is sent meanwhile.
-    pub preview_at: Option<Time>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,14 +110,6 @@ pub struct Inputs {
     pub inputs: Vec<(Tick, Packed<Input>)>,
     /// Who this replica believes leads, so that the asker can spare it.
     pub leader: Option<ReplicaId>,
-}
-
-/// What the answer to a pull would hold so far, for a provisional pass that does not wait for the seal. These
-/// inputs are committed like any others, and the answer will bring them again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Preview {
-    pub tag: u64,
-    pub inputs: Vec<(Tick, Packed<Input>)>,
 }
 
 /// Anyone to any control replica. It is answered once there is a newer notice or `from` is sealed, or

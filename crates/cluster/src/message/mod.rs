@@ -45,7 +45,6 @@ messages! {
     Proposal,
     PullInputs,
     Inputs,
-    Preview,
     PullOrders,
     Bulletin,
 

@@ -1,5 +1,5 @@
 //! One lane's inputs. It pulls each shard once a tick; the answer is the seal that the final lane waits
-//! for. An owner also asks for a preview of it, which comes just before the provisional lane's pass.
+//! for, and brings all that the provisional lane has not seen.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,15 +10,13 @@ use quayside_world::{BodyId, Digest, Input, Roster, StateSum, Tick};
 use super::Stage;
 use crate::address::{Group, ReplicaId, ShardId};
 use crate::control::LotId;
-use crate::message::{Inputs, LogIndex, Preview, PullInputs, Whose};
+use crate::message::{Inputs, LogIndex, PullInputs, Whose};
 use crate::packed::Packed;
 use crate::source::Source;
 use crate::{Address, Layout};
 
 /// A seal normally arrives well within this of its window's end.
 const SEAL_PATIENCE: Duration = Duration::from_millis(28);
-/// A window closes as a frame starts, and a preview leaves this long before that.
-const PREVIEW_AHEAD: Duration = Duration::from_millis(4);
 /// How long each further replica gets. It grows with every try, since by then the log is probably waiting.
 const ASK_ANOTHER: Duration = Duration::from_millis(10);
 const SLOWEST_ASKING: Duration = Duration::from_millis(100);
@@ -37,7 +35,6 @@ pub struct Feed {
     taps: Vec<Tap>,
     /// The tick that the final lane needs next.
     aim: Option<Tick>,
-    is_owner: bool,
     batches: Batches,
 }
 
@@ -63,17 +60,16 @@ struct Pull {
 impl Feed {
     pub fn new(lot: LotId, layout: Layout) -> Feed {
         let taps = layout.shards().map(|_| Tap::new(Source::new(layout, lot.index()))).collect();
-        Feed { lot, taps, aim: None, is_owner: false, batches: Batches::new() }
+        Feed { lot, taps, aim: None, batches: Batches::new() }
     }
 
     /// `rank` is this lane's place in its lot's role, so that no two of its lanes wait on the same replica.
     pub fn set_rank(&mut self, rank: usize) {
-        self.is_owner = rank == 0;
         self.taps.iter_mut().for_each(|tap| tap.source.spread(self.lot.index() + rank));
     }
 
-    pub fn lot_of(tag: u64) -> LotId {
-        LotId((tag >> LOT_SHIFT) as u16)
+    pub fn lot_of(inputs: &Inputs) -> LotId {
+        LotId((inputs.tag >> LOT_SHIFT) as u16)
     }
 
     pub fn is_aimed_at(&self, tick: Tick) -> bool {
@@ -104,12 +100,9 @@ impl Feed {
         for (shard, tap) in stage.layout.shards().zip(&mut self.taps) {
             let Some(pull) = tap.pull.as_mut().filter(|pull| stage.now >= pull.again) else { continue };
             let replica = tap.source.replica(pull.tries);
-            let closes = stage.notice.schedule.window_closes(pull.message.from);
-            let preview_at = (self.is_owner && pull.tries == 0).then_some(closes - PREVIEW_AHEAD);
-            let message = PullInputs { preview_at, ..pull.message.clone() };
-            stage.out.send(Address::Log(Group::Shard(shard), replica), message);
+            stage.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
             pull.tries += 1;
-            let expected = closes + SEAL_PATIENCE;
+            let expected = stage.notice.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
             // A portion may be read from disk, and asking the others too would keep all their disks busy.
             let patience = match pull.message.bodies {
                 Whose::Sealed { .. } => SLOWEST_ASKING,
@@ -128,19 +121,7 @@ impl Feed {
         tap.source.answered(now, replica, answer.leader);
         (tap.covered, tap.sealed) = (pull.covers, answer.sealed);
         tap.index = whole.then_some(answer.index);
-        self.keep(answer.inputs);
-    }
-
-    /// One that comes after its answer is dropped: its ticks may have been forgotten.
-    pub fn hear_preview(&mut self, shard: ShardId, preview: Preview) {
-        let pull = self.taps.get(shard.index()).and_then(|tap| tap.pull.as_ref());
-        if pull.is_some_and(|pull| pull.message.tag == preview.tag) {
-            self.keep(preview.inputs);
-        }
-    }
-
-    fn keep(&mut self, inputs: Vec<(Tick, Packed<Input>)>) {
-        for (tick, inputs) in inputs {
+        for (tick, inputs) in answer.inputs {
             self.batches.entry(tick).or_default().push(inputs);
         }
     }
@@ -192,11 +173,6 @@ impl Tap {
         } else {
             Whose::These { known: known.into(), since, fresh: fresh.into() }
         };
-        Pull {
-            message: PullInputs { tag, from, bodies, preview_at: None },
-            covers,
-            again: Time::default(),
-            tries: 0,
-        }
+        Pull { message: PullInputs { tag, from, bodies }, covers, again: Time::default(), tries: 0 }
     }
 }

@@ -227,13 +227,8 @@ impl Part for Sim {
         match (from, message) {
             (Address::Log(Group::Control, _), Message::Bulletin(bulletin)) => self.control.hear(bulletin),
             (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) => {
-                if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(inputs.tag)) {
+                if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(&inputs)) {
                     lane.feed.hear(now, shard, replica, inputs);
-                }
-            }
-            (Address::Log(Group::Shard(shard), _), Message::Preview(preview)) => {
-                if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(preview.tag)) {
-                    lane.feed.hear_preview(shard, preview);
                 }
             }
             (Address::Sim(_), Message::Halo(halo)) => {

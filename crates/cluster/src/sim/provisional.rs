@@ -1,6 +1,7 @@
 //! Decides when an owner's provisional lane runs, and from what. The pass itself is [`super::Rollback`]'s.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quayside_wire::{INPUT_WINDOW, Schedule, TICK, Time};
 use quayside_world::{BodyId, Ground, Tick, units};
@@ -16,6 +17,8 @@ use crate::control::LotId;
 const RIM: i32 = units(0.75);
 /// When the window of one tick closes, this many later ones have started.
 const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
+/// A frame waits this long into its tick for a fresh final state, and the inputs that come with it.
+const WAIT_FOR_SEAL: Duration = Duration::from_millis(30);
 /// While finality is held up, prediction goes on this far past the last final tick, and then stands still.
 const DEEPEST: u64 = 2 * WINDOW_TICKS;
 /// An empty lot has passes for this many frames more, so that gates see it empty. After that they would only
@@ -53,13 +56,16 @@ impl Provisional {
         self.basis.iter().flat_map(|basis| basis.crowd.others()).map(|body| body.id)
     }
 
-    /// When the next pass should start, if nothing new comes first. It does not wait for the seal that is
-    /// about to come, and so is over before the final lane needs the machine and its network.
+    /// When the next pass should start, if nothing new comes first.
     pub fn due(&self, now: Time, schedule: Schedule) -> Time {
         let Some(basis) = &self.basis else { return Time::NEVER };
         let frame =
             schedule.tick_at(now).max(self.frame.map_or(basis.tick, |frame| frame.max(basis.tick)).next());
-        if frame.since(basis.tick) <= DEEPEST { schedule.start_of(frame) } else { Time::NEVER }
+        match frame.since(basis.tick) {
+            0..=WINDOW_TICKS => schedule.start_of(frame),
+            depth if depth <= DEEPEST => schedule.start_of(frame) + WAIT_FOR_SEAL,
+            _ => Time::NEVER,
+        }
     }
 
     /// The one pass of this frame, if it is due, and how many frames have gone by without one.

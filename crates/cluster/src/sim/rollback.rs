@@ -103,15 +103,17 @@ impl Memory {
         let mut late = vec![0; pass.frame.since(first) as usize + 2];
         for (&tick, batches) in pass.inputs.range(pass.basis.tick..) {
             let (inputs, taken) = self.inputs.entry(tick).or_default();
-            let mut new = Vec::new();
-            absorb(&mut new, &batches[std::mem::replace(taken, batches.len())..]);
-            new.retain(|input| inputs.binary_search(input).is_err());
+            let new = &batches[*taken..];
             if new.is_empty() {
                 continue;
             }
+            let is_news = |input: &&Input| {
+                own.binary_search(&input.body).is_ok() && inputs.binary_search(input).is_err()
+            };
             late[pass.frame.since(tick) as usize] +=
-                new.iter().filter(|input| own.binary_search(&input.body).is_ok()).count() as u32;
-            absorb(inputs, &[new.into()]);
+                new.iter().flat_map(|new| new.iter()).filter(is_news).count() as u32;
+            absorb(inputs, new);
+            *taken = batches.len();
         }
         late
     }

@@ -186,7 +186,7 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
                 };
                 out.send(
                     Address::Log(Group::Shard(shard), tap.replica),
-                    PullInputs { tag: tap.from.0, from: tap.from, bodies, preview_at: None },
+                    PullInputs { tag: tap.from.0, from: tap.from, bodies },
                 );
             }
             next = next.min(tap.overdue.unwrap_or(due));

@@ -29,8 +29,7 @@ fn cluster() -> (TempDir, Config) {
 
 fn letter(tag: u64, bytes: usize) -> Message {
     let only = Some((0..bytes as u32 / 4).map(BodyId).collect());
-    PullInputs { tag, from: Tick(0), bodies: Whose::Sealed { through: Tick(0), only }, preview_at: None }
-        .into()
+    PullInputs { tag, from: Tick(0), bodies: Whose::Sealed { through: Tick(0), only } }.into()
 }
 
 struct Peer {

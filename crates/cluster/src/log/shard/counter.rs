@@ -9,7 +9,7 @@ use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::log::disk::Recall;
 use crate::log::waiting::Waiting;
-use crate::message::{Inputs, Preview, PullInputs, Whose};
+use crate::message::{Inputs, PullInputs, Whose};
 use crate::{Address, Outbox};
 
 /// Nothing that a wake says leaves until it ends. So a wake answers with about this many inputs at most,
@@ -24,9 +24,6 @@ pub struct Counter {
     prompt: Waiting<PullInputs>,
     /// For archives, and lanes that are catching up.
     bulk: Waiting<PullInputs>,
-    /// Those of the prompt ones that want a preview, and when the first of them does.
-    previews: Waiting<PullInputs>,
-    next_preview: Option<Time>,
     /// Some pull may have become answerable since they were last looked at.
     stirred: bool,
 }
@@ -34,10 +31,6 @@ pub struct Counter {
 impl Counter {
     pub fn take(&mut self, now: Time, asker: Address, pull: PullInputs, state: &State) {
         let is_prompt = matches!(pull.bodies, Whose::These { .. }) && pull.from + 3 > state.sealed;
-        if let Some(at) = pull.preview_at.filter(|_| is_prompt) {
-            self.next_preview = Some(self.next_preview.map_or(at, |next| next.min(at)));
-            self.previews.add(now, asker, pull.clone(), |pull, earlier| pull == earlier);
-        }
         let queue = if is_prompt { &mut self.prompt } else { &mut self.bulk };
 
         self.stirred |= pull.from <= state.sealed;
@@ -50,26 +43,6 @@ impl Counter {
 
     /// Returns when it should be called again, if nothing happens meanwhile.
     pub fn serve(&mut self, now: Time, state: &State, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
-        self.answer(now, state, log, out).min(self.preview(now, state, out))
-    }
-
-    fn preview(&mut self, now: Time, state: &State, out: &mut Outbox<Job>) -> Time {
-        if self.next_preview.take_if(|at| now >= *at).is_some() {
-            self.previews.serve(now, |asker, pull| {
-                if let Some(at) = pull.preview_at.filter(|&at| now < at) {
-                    self.next_preview = Some(self.next_preview.map_or(at, |next| next.min(at)));
-                    return false;
-                }
-                if pull.from > state.sealed && state.has_in_memory(pull.from) {
-                    out.send(asker, Preview { tag: pull.tag, inputs: state.answer(pull).inputs });
-                }
-                true
-            });
-        }
-        self.next_preview.unwrap_or(Time::NEVER)
-    }
-
-    fn answer(&mut self, now: Time, state: &State, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
         if !std::mem::take(&mut self.stirred) {
             return Time::NEVER;
         }

@@ -188,7 +188,7 @@ impl State {
         tick >= self.in_memory_from
     }
 
-    /// The pull's first tick must be in memory, and sealed unless this is for a preview.
+    /// The pull's first tick must be sealed, and in memory.
     pub fn answer(&self, pull: &PullInputs) -> Inputs {
         match &pull.bodies {
             Whose::These { known, since, fresh } => {

@@ -40,7 +40,6 @@ impl Lane {
         let known = asked.intersection(&self.known).copied().collect();
         let fresh = asked.difference(&self.known).copied().collect();
         PullInputs {
-            preview_at: None,
             tag: self.tag(),
             from: self.sealed().next(),
             bodies: Whose::These { known, since: self.since, fresh },

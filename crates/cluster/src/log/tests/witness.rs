@@ -198,7 +198,7 @@ impl Witness {
             let bodies = Whose::Sealed { through: from + self.rng.u64(..40), only: None };
             self.tell_any(
                 Group::Shard(shard),
-                PullInputs { tag: from.0 << 8 | u64::from(shard.0), from, bodies, preview_at: None }.into(),
+                PullInputs { tag: from.0 << 8 | u64::from(shard.0), from, bodies }.into(),
             );
             let pull = self.lanes[shard.index()].pull(&self.history, self.layout, &mut self.rng);
             self.tell_any(Group::Shard(shard), pull.into());

@@ -16,6 +16,8 @@ pub struct Candidate<'a> {
     pub machine: MachineId,
     /// Neither benched nor leaving.
     pub fit: bool,
+    /// Some node of its machine has lately been ill.
+    pub shunned: bool,
     /// It is heard from so seldom that it may have been dead for a second.
     pub dozes: bool,
     /// The lots for which it has a lane that has caught up.
@@ -105,7 +107,8 @@ impl Desk<'_> {
 
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
-        nodes.min_by_key(|&node| (self.load(node), self.nodes[&node].dozes, machine_load(node)))
+        let doubts = |node| (self.nodes[&node].dozes, self.nodes[&node].shunned);
+        nodes.min_by_key(|&node| (self.load(node), doubts(node), machine_load(node)))
     }
 
     /// Lower is better. A slow lane that has caught up is of more use than a quick one that has not.
@@ -179,10 +182,8 @@ mod tests {
                     self.alive.iter().map(|&node| lots_of(node).map(|(lot, _)| lot).collect()).collect();
                 let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
                     let fit = !self.unfit.contains(&node);
-                    (
-                        NodeId(node),
-                        Candidate { machine: MachineId(node / 2), fit, dozes: node >= DOZING_FROM, ready },
-                    )
+                    let (machine, shunned) = (MachineId(node / 2), !fit || self.unfit.contains(&(node ^ 1)));
+                    (NodeId(node), Candidate { machine, fit, shunned, dozes: node >= DOZING_FROM, ready })
                 });
                 let Some(cast) = recast(&self.cast, self.lots, &nodes.collect()) else { return };
                 for (old, new) in self.cast.roles.iter().zip(&cast.roles) {
@@ -241,6 +242,15 @@ mod tests {
                 company.assert_sound();
             }
         }
+    }
+
+    #[test]
+    fn an_ill_node_is_not_replaced_by_an_idle_one_on_the_same_machine() {
+        let mut company = Company::of(16, 4);
+        let ill = company.cast.roles[0].owner.0;
+        company.unfit.insert(ill);
+        company.settle();
+        assert!(company.cast.roles.iter().flat_map(Role::nodes).all(|node| node.0 / 2 != ill / 2));
     }
 
     #[test]

@@ -29,12 +29,16 @@ const TO_CATCH_UP: Duration = Duration::from_millis(1500);
 /// A node that falls ill again soon is benched for twice as long as last time.
 const FIRST_BENCH: Duration = Duration::from_secs(2);
 const LONGEST_BENCH: Duration = Duration::from_secs(60);
+/// A machine on which a node has been ill is given no new lanes for this long, if others have room. Its idle
+/// nodes seem well only because they do nothing.
+const SHUNNED_FOR: Duration = Duration::from_secs(120);
 /// A node that is away for less than this still counts when deciding how many lots to have.
 const REMEMBERED: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
+    shunned_until: BTreeMap<MachineId, Time>,
 }
 
 #[derive(Default)]
@@ -88,6 +92,7 @@ impl Health {
         node.trouble.add(now, pulse.stalled.max(if lags { PULSE_EVERY } else { Duration::ZERO }));
         if node.trouble.is_grave(now) {
             node.bench(now);
+            self.shunned_until.insert(node.machine, now + SHUNNED_FOR);
         }
     }
 
@@ -102,17 +107,11 @@ impl Health {
     pub fn candidates(&self, now: Time) -> BTreeMap<NodeId, Candidate<'_>> {
         let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
         let fit = |node: &Node| !node.draining && now >= node.benched_until;
+        let shunned = |machine| self.shunned_until.get(&machine).is_some_and(|&until| now < until);
         alive
             .map(|(&id, node)| {
-                (
-                    id,
-                    Candidate {
-                        machine: node.machine,
-                        fit: fit(node),
-                        dozes: node.dozes,
-                        ready: &node.ready,
-                    },
-                )
+                let Node { machine, dozes, ref ready, .. } = *node;
+                (id, Candidate { machine, fit: fit(node), shunned: shunned(machine), dozes, ready })
             })
             .collect()
     }
@@ -152,7 +151,7 @@ mod tests {
             now = now + node.bench;
             node.bench(now);
         }
-        let mut health = Health { nodes: [(NodeId(0), node)].into() };
+        let mut health = Health { nodes: [(NodeId(0), node)].into(), ..Health::default() };
         let is_fit = |health: &mut Health, at: Time| {
             health.nodes.values_mut().for_each(|node| node.heard = at);
             health.candidates(at)[&NodeId(0)].fit

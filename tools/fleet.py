@@ -112,6 +112,9 @@ def play(args):
         return subprocess.Popen(command, stdout=log, stderr=log)
 
     mine = [name for name, post in parts.items() if post["machine"] == args.machine]
+    if not mine:
+        # Nobody would fetch its record, and it would still be on offer to the next show.
+        return print(f"machine {args.machine} has no part in this show")
 
     def launch_parts():
         return {name: launch(name, "run", name, "--data", args.data, "--record", args.out / "events") for name in mine}

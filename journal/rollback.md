@@ -12,6 +12,22 @@ input, and the pass for T+9 starts from the state of T, a few milliseconds old. 
 the seal has not come 30 ms into the tick, the pass runs from the older state. It has a thread of its own, of lower priority,
 and no queue: a node that is short of time misses frames, which is the slowing down that P9 asks for.
 
+**Built the other way too** (42b2b7c, removed in f3be109). On 100 machines the seal, the halos and the pass leave a scene only a few milliseconds before the gates stop
+waiting for it, and players of a late lot skip a frame. So we ran the pass at the start of the tick, from the state before, with a *preview* of the inputs that the shards sent 4 ms ahead.
+`peak.toml`, in the order in which they ran, on a set of machines of which several were badly robbed of time; and 8,000 players on one machine of 8 cores:
+
+| | Provisional age p50, p99 | An input shows, p99 (limit 100) | Own body in provisional frames (limit 99%) | Final age p50 | Sim cores |
+|---|---|---|---|---|---|
+| 100 machines, early | 28, 65 | 133 | 99.3 | 363 | 8.4 |
+| after the seal | 48, 82 | 121 | 98.2 | 352 | 8.0 |
+| early | 23, 58 | 111 | 99.6 | 357 | 8.2 |
+| One machine, after the seal | 25, 34 | 58 | 99.97 | 325 | 0.9 |
+| early | 13, 22 | 64 | 100 | 347 | 1.1 |
+
+Frames are 20 ms younger and fewer are skipped, but they know less: an input shows no sooner, as what counts is the time from the last input that a pass sees to its frame.
+We had expected 12 ms there, having left out of our sum the batch and the commit that an input must pass before any preview has it. That guard was the nearer to its limit, and cores
+are what one computer lacks, so the pass stays after the seal. It was close, and a venue that minds skipped frames most should choose the other way.
+
 ## Skipping
 
 The obvious way is to mark bodies dirty when an input arrives and spread the marks along contacts. On paper that loses

@@ -56,5 +56,6 @@ We first took the last for the one before it, and it did pass with that fix, but
 passes by lot showed the real cause.
 
 After the log learnt to replace slow leaders, 49,500 seeds were played again (893a1ac), and one failed. In 54727 the directors were out for about a minute while the log
-went on sealing. Catching up took 19 s after the healing, the doors stayed shut for it, and one player was not back in within the 20 s. No answer was wrong. The seed passes on later
-commits, but we did not show that the cause is gone: the log may still run far ahead of finality, and a venue catches up at only about three times real time in the simulator.
+went on sealing. Catching up took 19 s after the healing, the doors stayed shut for it, and one player was not back in within the 20 s. No answer was wrong. Lanes were
+waiting on a disk for each portion of 30 ticks, and made 140 ticks a second. With portions of 60 the same seed on the same commit made 150 to 330, and passed, though by another course. That is a quicker
+recovery, not a bounded one: while no director runs the log goes on sealing, and all of it must be stepped afterwards.

@@ -22,8 +22,8 @@ const ASK_ANOTHER: Duration = Duration::from_millis(10);
 const SLOWEST_ASKING: Duration = Duration::from_millis(100);
 /// A lane further behind than this takes its inputs in portions.
 const PORTION_TICKS: u64 = 90;
-/// How many ticks follow the first in one portion.
-pub const PORTION: u64 = PORTION_TICKS / 3;
+/// How many ticks follow the first in one portion. Each costs a trip to a replica's disk, which sets the pace.
+pub const PORTION: u64 = PORTION_TICKS * 2 / 3;
 const LOT_SHIFT: u32 = 48;
 
 /// Inputs by tick, in batches as they came. An input may be in several.

@@ -132,7 +132,7 @@ impl Lane {
             let mut rim: Vec<BodyId> =
                 self.duties.iter().flat_map(|duties| duties.provisional.rim()).collect();
             // A lane that is replaying knows who will come, and need not ask the log again for each of them.
-            if stage.control.orders(orders.tick + PORTION).is_some() {
+            if stage.control.orders(orders.tick + PORTION / 2).is_some() {
                 let later =
                     orders.tick.through(orders.tick + PORTION).filter_map(|tick| stage.control.orders(tick));
                 rim.extend(later.flat_map(|later| crowd::arrivals(self.lot, later)));

@@ -37,6 +37,7 @@ def parse():
         parser.error(f"{options.out} is not empty")
     options.program = options.program.resolve()
     options.players = options.players or (20 if options.safety else 240)
+    options.switchers = 6 if options.safety else 16
     options.bots = (0 if options.safety else 1000) if options.bots is None else options.bots
     return options
 

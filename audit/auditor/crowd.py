@@ -7,6 +7,7 @@ import struct
 
 from .links import WebSocket, WebTransport
 from .player import Phase, Player, Standing
+from .switcher import Switcher
 from .wire import now
 
 PLAYERS_A_PROCESS = 20
@@ -31,17 +32,20 @@ def read_tape(path):
 
 
 class Crowd:
-    def __init__(self, venue, folder, players, latecomers, area, seed, first):
+    def __init__(self, venue, folder, players, latecomers, switchers, area, seed, first):
         self.venue, self.players, self.area, self.seed = venue, players, area, seed
         self.first = first
-        everyone = players + latecomers
+        everyone = self.first_switcher = players + latecomers
         self.phase = multiprocessing.RawValue("i", Phase.ARRIVE)
-        self.standings, self.waiting, self.bodies = (multiprocessing.RawArray("q", everyone) for _ in range(3))
+        self.standings, self.waiting, self.bodies = (multiprocessing.RawArray("q", everyone + switchers) for _ in range(3))
+        self.sitters = multiprocessing.RawArray("q", len(venue.gates))
         count = -(-players // PLAYERS_A_PROCESS)
         self.processes = [
             multiprocessing.Process(target=self.work, args=(folder / f"{n}.tape", range(n, everyone, count)), daemon=True)
             for n in range(count)
         ]
+        last = folder / "switchers.tape", range(everyone, everyone + switchers)
+        self.processes.append(multiprocessing.Process(target=self.work, args=last, daemon=True))
         for process in self.processes:
             process.start()
 
@@ -58,17 +62,24 @@ class Crowd:
             transport = WebTransport if n == 0 else WebSocket
             latecomer = index >= self.players
             leaves = n % 7 == 3 and not latecomer
-            players[index] = Player(self.first + index, self.venue, self.area, transport, tape, self.seed, leaves, latecomer)
+            common = self.first + index, self.venue, self.area, transport, tape, self.seed
+            if index < self.first_switcher:
+                players[index] = Player(*common, leaves, latecomer)
+            else:
+                players[index] = Switcher(*common, home=n // 2 % len(self.venue.gates) if n % 2 else None)
         playing = asyncio.gather(*(player.play(lambda: self.phase.value) for player in players.values()))
         while not playing.done():
             for index, player in players.items():
                 self.standings[index], self.waiting[index] = player.standing(), len(player.unanswered)
                 self.bodies[index] = player.body or 0
+            if indices[0] == self.first_switcher:
+                homes = [player.home for player in players.values() if player.at_home()]
+                self.sitters[:] = [homes.count(gate) for gate in range(len(self.sitters))]
             await asyncio.sleep(0.1)
         await playing
 
     def decided(self, count=None):
-        return set(self.standings[:count]) == {Standing.DECIDED}
+        return set(self.standings[:count] + self.standings[self.first_switcher :]) == {Standing.DECIDED}
 
     def nobody_leaving(self):
         return Standing.LEAVING not in self.standings

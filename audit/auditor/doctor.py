@@ -1,6 +1,6 @@
 """Ways to doctor a record, each named for what it makes up, with the check that must then find more breaches."""
 
-from . import deadlines, safety, strength, wire
+from . import changing, deadlines, safety, strength, wire
 from .record import VIEW, Fault
 from .wire import MS, SECOND
 
@@ -166,6 +166,46 @@ def a_process_that_died(record):
 @caught_by(safety.nobody_intrudes)
 def an_intruder_let_in(record):
     record.intrusions.append(("doctoring", False, True))
+
+
+@caught_by(changing.a_standby_gets_nothing)
+def a_forged_standby_told_ready(record):
+    next(kinds for _, good, kinds in record.standbys if not good).append(wire.READY)
+
+
+@caught_by(changing.a_standby_gets_nothing)
+def a_standby_that_acts(record):
+    next(kinds for _, good, kinds in record.standbys if good).append(wire.ANSWERS)
+
+
+@caught_by(changing.hush_silences_only_its_own_seat)
+def another_player_silenced(record):
+    next(attempt for attempt in record.silencings if not attempt[1])[2] = 0
+
+
+@caught_by(changing.hush_silences_only_its_own_seat)
+def a_hush_that_does_nothing(record):
+    next(attempt for attempt in record.silencings if attempt[1])[2] += 1
+
+
+@caught_by(changing.a_move_names_another_gate)
+def a_move_to_the_same_gate(record):
+    record.moves.append((record.ended, 7, 0, record.publics[0]))
+
+
+@caught_by(safety.answers_are_stable)
+def another_answer_from_the_new_gate(record):
+    answers = middle(changing.across_a_change(record))[1].answers
+    answers.append(answers[-1]._replace(answer=wire.NO_BODY if answers[0].answer == wire.LATE else wire.LATE, tick=None))
+
+
+@caught_by(safety.final_views_show_just_the_accepted_inputs)
+def an_input_applied_again_by_the_new_gate(record):
+    """Its facing comes back in a later tick, in which another input holds."""
+    (body, _), entry = middle(pair for pair in changing.across_a_change(record) if safety.accepted(pair[1]))
+    later = ((tick, view) for tick in range(entry.tick + 1, max(record.views)) for view in record.final_views(tick))
+    tick, view = next((tick, view) for tick, view in later if view.body == body and view.facing != entry.intent[1])
+    record.views[tick] = record.views[tick].replace(VIEW.pack(*view), VIEW.pack(*view._replace(facing=entry.intent[1])))
 
 
 @caught_by(deadlines.ticks_are_final_in_time)

@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from .watch import wait_for
 from .wire import now
@@ -49,6 +49,32 @@ class Saboteur:
     def wipe(self, parts):
         self.kill(parts, "wipe", lambda: [shutil.rmtree(self.cluster.disk(name)) for name in parts])
 
+    def drain(self, gate):
+        """A gate that is asked to leave sends its players `Move`."""
+
+        def begin():
+            self.cluster.signal([gate], SIGTERM)
+            if not wait_for(lambda: self.cluster.processes[gate].poll() is not None, STUCK_S):
+                raise TimeoutError(f"{gate} did not end when it was asked to")
+
+        self.strike("drain", [gate], begin, lambda: self.cluster.start([gate]), seconds=0.5)
+
+    def slow(self, gate):
+        """A gate that runs for a tenth of the time has no rest, and sends its players to a named one. If it copes, it gets less."""
+        before = self.watch.metric(gate, "quayside_sent_on_total")
+
+        def begin():
+            for runs in (0.005, 0.003, 0.002):
+                for _ in range(100):
+                    self.cluster.signal([gate], SIGSTOP)
+                    time.sleep(0.05 - runs)
+                    self.cluster.signal([gate], SIGCONT)
+                    time.sleep(runs)
+                if self.watch.metric(gate, "quayside_sent_on_total") > before:
+                    return
+
+        self.strike("slow", [gate], begin, lambda: None, seconds=0)
+
     def old_disk(self, name):
         """Copies a part's folder while it is paused. Returns what puts the copy back."""
         disk, copy = self.cluster.disk(name), self.cluster.disk(f"{name}.old")
@@ -71,7 +97,14 @@ class Saboteur:
     def machine_of(self, name):
         return self.cluster.venue.parts[name]["machine"]
 
-    def run(self, thorough):
+    def run(self, crowd, thorough):
+        self.break_things(thorough)
+        wait_for(lambda: crowd.sitters[1], STUCK_S)
+        self.drain(self.cluster.venue.gates[1])
+        if thorough:
+            self.slow(self.cluster.venue.gates[2])
+
+    def break_things(self, thorough):
         """No group has two old disks at once: only one replica of each ever gets one."""
         venue, owner = self.cluster.venue, lambda: self.watch.most("sim", "bodies")
         control, shard = self.leader("control"), self.leader("shard1" if thorough else "shard0")

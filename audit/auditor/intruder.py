@@ -104,6 +104,13 @@ async def come_in(venue, player):
     await with_a_ticket(venue, player, lambda body, tick: wire.inputs(body, [(1, tick, bytes(4))]))
 
 
+async def go_out(venue, player):
+    for _ in range(10):
+        if (await with_a_ticket(venue, player, lambda body, _: wire.leave(body)))[1]:
+            return True
+    return False
+
+
 async def as_a_player(venue, player, victim_player, victim):
     attempts = {name: wire.hello(1, ticket) for name, ticket in bad_tickets(venue, victim_player).items()}
     attempts["acting and asking with no ticket"] = b"".join(meddling(victim, 1)) + wire.ask_exact(1, victim)
@@ -119,10 +126,7 @@ async def as_a_player(venue, player, victim_player, victim):
         results += [("a good ticket", True, came_in), (name, False, victim in bodies)]
     for kind in range(10):
         await with_a_ticket(venue, player, lambda *_: wire.message(kind, os.urandom(12)) + os.urandom(kind * 7_500))
-    for _ in range(10):
-        if left := (await with_a_ticket(venue, player, lambda body, _: wire.leave(body)))[1]:
-            break
-    return [*results, ("making one's own body leave", True, bool(left))]
+    return [*results, ("making one's own body leave", True, await go_out(venue, player))]
 
 
 def as_an_operator(venue):

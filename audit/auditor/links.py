@@ -8,6 +8,7 @@ import ssl
 from aioquic.asyncio import QuicConnectionProtocol
 from aioquic.h3.connection import H3Connection
 from aioquic.h3.events import DatagramReceived, HeadersReceived
+from aioquic.h3.exceptions import InvalidConnectionStateError
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
 from aioquic.quic.events import ConnectionTerminated
@@ -81,7 +82,11 @@ class WebTransport(QuicConnectionProtocol):
                 self.receive(happening.data)
 
     async def send(self, packet):
-        self.http.send_datagram(self.session, packet)
+        try:
+            self.http.send_datagram(self.session, packet)
+        except InvalidConnectionStateError:
+            # The gate has closed it, and the event that says so comes only after the draining period.
+            self.closed = True
         self.transmit()
 
     def abort(self):

@@ -32,7 +32,7 @@ def numbers():
 
 
 class Record:
-    LISTS = "welcomes turned_away closes pongs exacts bad_scenes strays".split()
+    LISTS = "welcomes turned_away closes pongs exacts bad_scenes strays hushes moves".split()
     BY_PLAYER = "inputs leaves lefts finals provisionals traffic".split()
 
     def __init__(self):
@@ -64,7 +64,7 @@ class TapeReader:
         self.record.finals, self.record.provisionals = defaultdict(numbers), defaultdict(numbers)
         self.record.traffic = Counter()
 
-    def sent(self, time, player, kind, contents):
+    def sent(self, time, player, gate, kind, contents):
         record, body = self.record, int.from_bytes(contents[:4], "little")
         if kind == wire.INPUTS:
             for number, tick, intent in wire.INPUT.iter_unpack(contents[4:]):
@@ -73,6 +73,8 @@ class TapeReader:
                     record.inputs[body, number] = first._replace(resent=time)
         elif kind == wire.LEAVE:
             record.leaves.setdefault(body, time)
+        elif kind == wire.HUSH:
+            record.hushes.append((time, player, gate))
         elif kind == wire.ASK_EXACT:
             self.asked.setdefault((player, *struct.unpack("<QI", contents)), time)
 
@@ -101,6 +103,8 @@ class TapeReader:
             record.welcomes.append((time, player, welcome))
             record.terms.add(welcome.terms)
             self.bodies.setdefault(player, set()).add(welcome.body)
+        elif kind == wire.MOVE:
+            record.moves.append((time, player, gate, contents.decode()))
         elif kind == wire.LEFT:
             record.lefts.setdefault(int.from_bytes(contents, "little"), time)
         elif kind in (wire.TURNED_AWAY, wire.CLOSE):
@@ -128,7 +132,7 @@ class TapeReader:
                 self.record.traffic[player, time // SECOND] += len(packet)
             for kind, contents in wire.split(packet):
                 if sent:
-                    self.sent(time, player, kind, contents)
+                    self.sent(time, player, gate, kind, contents)
                 else:
                     self.heard(time, player, gate, kind, contents)
         for (tick, *anchor), views in self.seen.items():

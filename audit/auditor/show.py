@@ -8,6 +8,7 @@ from .cluster import Cluster
 from .crowd import Crowd
 from .faults import STUCK_S, Saboteur
 from .intruder import come_in, intrude
+from .lurker import lurk
 from .player import Phase
 from .venue import Venue
 from .watch import Watch, wait_for
@@ -23,24 +24,28 @@ def must(condition, what, seconds=STUCK_S):
 
 def play(venue, watch, options, others, trouble):
     """Returns the notes of a show in which `trouble` is called once everyone is in."""
-    room = (venue.capacity or 0) - others - options.players
+    room = (venue.capacity or 0) - others - options.players - options.switchers
     latecomers = room + TOO_MANY if 0 <= room <= 100 and not options.others_vary else 0
-    notes = {"gates": venue.gates, "players": options.players, "timed": not options.safety, "stuck": [], "intrusions": []}
+    notes = {"gates": venue.gates, "players": options.players + options.switchers, "timed": not options.safety, "stuck": [], "intrusions": []}
     notes |= {"others": None if options.others_vary else others, "capacity": venue.capacity if latecomers else None}
     notes |= {"machines": {name: part["machine"] for name, part in venue.parts.items()}, "began": now()}
+    notes |= {"switchers": options.switchers, "publics": venue.publics(), "standbys": [], "silencings": []}
     # Far from the bots' numbers, and from those of an earlier audit of the same world.
     intruder = 2**62 + now()
-    crowd = Crowd(venue, options.out, options.players, latecomers, options.area, options.seed, intruder + 1)
+    accomplice = intruder - 1
+    crowd = Crowd(venue, options.out, options.players, latecomers, options.switchers, options.area, options.seed, intruder + 1)
     try:
         # The intruder takes its body early, as a busy venue may rightly refuse newcomers, and for a long time.
         asyncio.run(come_in(venue, intruder))
+        asyncio.run(come_in(venue, accomplice))
         must(lambda: crowd.decided(options.players), "the players to be let in", 4 * STUCK_S)
         crowd.phase.value = Phase.PLAY
         notes["began"] = now() + 2_000_000
+        notes |= asyncio.run(lurk(venue, intruder, accomplice, crowd.first, crowd.bodies[0]))
         notes["intrusions"] = asyncio.run(intrude(venue, intruder, crowd.first, crowd.bodies[0]))
-        print(f"{options.players} players are in, beside {others} others. Faults may begin.", flush=True)
+        print(f"{notes['players']} players are in, beside {others} others. Faults may begin.", flush=True)
         (options.out / "ready").touch()
-        trouble()
+        trouble(crowd)
         crowd.phase.value = Phase.STAY
         time.sleep(1)
         must(crowd.nobody_leaving, "the last leave")
@@ -64,7 +69,7 @@ def play(venue, watch, options, others, trouble):
 
 
 def local(options):
-    capacity = options.bots + options.players + SPARE_PLACES
+    capacity = options.bots + options.players + options.switchers + SPARE_PLACES
     cluster = Cluster(options.program, options.out / "cluster", capacity, small=options.safety)
     try:
         cluster.open()
@@ -74,7 +79,7 @@ def local(options):
             cluster.start_bots(options.bots, options.area)
             must(lambda: watch.bodies() >= options.bots, "the bots to be let in")
         saboteur = Saboteur(cluster, watch, rest_ticks=45 if options.safety else 135)
-        notes = play(cluster.venue, watch, options, options.bots, lambda: saboteur.run(thorough=not options.safety))
+        notes = play(cluster.venue, watch, options, options.bots, lambda crowd: saboteur.run(crowd, thorough=not options.safety))
     finally:
         cluster.close()
     notes |= {"deaths": cluster.deaths, "faults": saboteur.faults}
@@ -85,5 +90,5 @@ def attached(options):
     venue = Venue(options.attach)
     watch = Watch(venue)
     must(lambda: watch.advances(30, 5), "every part to be ready")
-    notes = play(venue, watch, options, watch.bodies(), lambda: time.sleep(options.seconds))
+    notes = play(venue, watch, options, watch.bodies(), lambda _: time.sleep(options.seconds))
     (options.out / "notes.json").write_text(json.dumps(notes | {"deaths": [], "faults": []}))

@@ -1,6 +1,7 @@
 """Whether the run was hard enough to mean anything."""
 
 from . import wire
+from .changing import across_a_change
 from .safety import accepted, found
 from .wire import SECOND
 
@@ -17,12 +18,16 @@ def counts(record):
     verdicts = [entry.answers[0].answer for entry in entries if entry.answers]
     across = sum(any(e.answers[0].heard < f.struck and f.undone < e.resent for f in restarts) for e in again)
     return {
-        "players": (len(record.finals), 200 if record.timed else 20),
+        "players": (len(record.finals), (200 if record.timed else 20) + record.switchers),
         "accepted inputs": (sum(map(accepted, entries)), players * (5 * seconds if record.timed else 50)),
         "inputs refused as late": (verdicts.count(wire.LATE), players),
         "inputs refused as early": (verdicts.count(wire.EARLY), players // 4),
         "answers given again by another gate": (sum(len({a.gate for a in e.answers}) > 1 for e in again), players),
         "answers given again after a power cut": (across, players if restarts else 0),
+        "inputs answered by both gates of a change": (sum(1 for _ in across_a_change(record)), record.switchers),
+        "of those, after a `Move`": (sum(1 for _ in across_a_change(record, moved=True)), sum(f.do == "drain" for f in record.faults)),
+        "`Move`s to a named gate": (sum(bool(address) for *_, address in record.moves), 0),
+        "attempts by standby and by `Hush`": (len(record.standbys) + len(record.silencings), 27),
         "final ticks": (len(record.views), 20 * seconds if record.timed else 300),
         "final scenes": (sum(map(len, record.finals.values())) // 2, players * (15 * seconds if record.timed else 200)),
         "exact states": (sum(1 for _ in found(record)), players * 10),
@@ -45,7 +50,7 @@ def the_load_was_heavy_enough(record):
 
 
 def every_fault_struck(record):
-    """Its victims fell silent or were started again, or, if cut off, heard of no more ticks."""
+    """Its victims fell silent or were started again, or, if cut off, heard of no more ticks. A slow gate sent players on."""
     for fault in record.faults:
         silent, stalled = set(), False
         for name in fault.parts:
@@ -58,5 +63,8 @@ def every_fault_struck(record):
             stalled |= len(ticks) > 1 and ticks[0] is not None and ticks[0] == ticks[-1]
         if not record.began - 2 * SECOND < fault.struck < record.ended:
             yield f"{fault} was outside the show"
+        elif fault.do == "slow":
+            if not any(to and record.gates[gate] in fault.parts and fault.struck < at for at, _, gate, to in record.moves):
+                yield f"nobody was sent to a named gate after {fault}"
         elif not fault.parts or (silent != set(fault.parts) and not (fault.do == "cut" and stalled)):
             yield f"nothing shows that {fault} struck"

@@ -35,6 +35,9 @@ class Venue:
     def public(self, gate):
         return address(self.parts[self.gates[gate]]["public"])
 
+    def publics(self):
+        return [self.parts[name]["public"] for name in self.gates]
+
     def on_machine(self, machine):
         return [name for name, part in self.parts.items() if part["machine"] == machine]
 

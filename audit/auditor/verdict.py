@@ -3,7 +3,7 @@
 import json
 import multiprocessing
 
-from . import deadlines, safety, strength
+from . import changing, deadlines, safety, strength
 from .doctor import DOCTORS
 
 UNTIMED = {
@@ -20,6 +20,9 @@ UNTIMED = {
     safety.a_full_venue_refuses_only_newcomers: "P9",
     safety.the_venue_goes_on: "P10",
     safety.nobody_intrudes: "P11",
+    changing.a_standby_gets_nothing: "P11",
+    changing.hush_silences_only_its_own_seat: "P11",
+    changing.a_move_names_another_gate: "P9",
     strength.the_load_was_heavy_enough: "run",
     strength.every_fault_struck: "run",
 }

@@ -46,6 +46,11 @@ class Watch:
         except (OSError, ValueError, http.client.HTTPException):
             return None
 
+    def metric(self, name, metric):
+        credential = {"Authorization": f"Bearer {self.venue.operator_token}"}
+        lines = get(self.venue.parts[name]["monitor"], "/metrics", credential, 10)[1].decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+
     def poll(self, name):
         while not self.stopped.wait(0.3):
             self.polls[name].append((now(), self.ask(name)))

@@ -4,8 +4,8 @@ import struct
 import time
 from collections import namedtuple
 
-HELLO, PING, INPUTS, LEAVE, ASK_EXACT = 1, 2, 3, 4, 5
-CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE = range(128, 139)
+HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH = range(1, 10)
+CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE, READY = range(128, 140)
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
 OWN, OTHERS, FINAL, GRID = 1, 2, 3, 4
@@ -38,8 +38,16 @@ def message(kind, contents, seat=0):
     return struct.pack("<BHH", kind, seat, len(contents)) + contents
 
 
-def hello(attempt, ticket, version=1):
-    return message(HELLO, struct.pack("<HI", version, attempt) + ticket.encode())
+def hello(attempt, ticket, version=1, seat=0):
+    return message(HELLO, struct.pack("<HI", version, attempt) + ticket.encode(), seat)
+
+
+def stand_by(ticket):
+    return message(STAND_BY, ticket.encode())
+
+
+def hush(attempt, seat=0):
+    return message(HUSH, struct.pack("<I", attempt), seat)
 
 
 def ping(echo):

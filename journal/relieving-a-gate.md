@@ -26,3 +26,7 @@ unseen, as no scenario of ours drained a busy gate for long. A client now hushes
 the sim nodes. An overloaded gate called itself fully busy for at least 2 s, shed half of its players, and then had room for those of the gate that their handshakes had overloaded. Now it gives twice
 what it measures, and a gate that was pressed is sent nobody for a while. With 10 s for that, one run each on that busy computer: `gatecrash` 3,239 requests in place of 4,531, and `weary-gate` 677 in place of 1,639,
 but with 110,000 inputs refused in place of 87,000. We took 5 s, and have not measured it.
+
+**Relieving sooner did not help** (81c2d56, undone afterwards). With the threshold at 70%, a full house on a set of machines of which several were robbed of time asked 7,853 players to move, and still
+had gates overloaded and a tick heard late. Each gate that takes players also takes in the scenes of the ground that they stand on, and the traffic between machines was 1,065 MB/s, against 873 in an earlier run with a third as many moves.
+Our rig is unkind to relief: a moved player's bot stays on the slow machine, and its packets then cross the tunnels, where they bunch.

@@ -9,10 +9,8 @@ use quayside_wire::Time;
 use crate::address::GateId;
 use crate::message::{Load, Relief};
 
-/// Well short of trouble, so that a slow machine has shed players before the show's peak and not during it.
-const PRESSED_FROM: u8 = 70;
-/// A taker is this much less busy, which keeps players from being sent back and forth.
-const LESS_BUSY_BY: u8 = 30;
+/// The gap between the two keeps players from being sent back and forth.
+const PRESSED_FROM: u8 = 85;
 const ROOM_UP_TO: u8 = 60;
 /// A stall or a rush of joins is over sooner than this.
 const PRESSED_FOR: Duration = Duration::from_secs(1);
@@ -47,11 +45,8 @@ impl Gates {
         self.0.keys().copied()
     }
 
-    pub fn hear(&mut self, now: Time, gate: GateId, mut load: Load) {
+    pub fn hear(&mut self, now: Time, gate: GateId, load: Load) {
         let before = self.0.get(&gate);
-        // A machine that is robbed of its time is busy by fits.
-        load.busy_percent =
-            load.busy_percent.midpoint(before.map_or(&load, |known| &known.load).busy_percent);
         let since = before.and_then(|known| known.pressed_since).unwrap_or(now);
         let pressed_since = (load.busy_percent >= PRESSED_FROM).then_some(since);
         let expected = before.map_or(0, |known| known.expected.saturating_sub(SHOWN_BY_A_REPORT));
@@ -67,14 +62,12 @@ impl Gates {
 
     /// Where `gate` should send some of its players, if it should.
     pub fn relieve(&mut self, now: Time, gate: GateId) -> Option<Relief> {
-        let giver = self.0.get(&gate)?;
-        giver.pressed_since.filter(|&since| now.since(since) >= PRESSED_FOR)?;
-        let room = ROOM_UP_TO.min(giver.load.busy_percent - LESS_BUSY_BY);
+        self.0.get(&gate)?.pressed_since.filter(|&since| now.since(since) >= PRESSED_FOR)?;
         let open = |known: &&mut Known| {
             known.load.address.is_some() && now.since(known.heard) < FRESH_FOR && now >= known.spared_until
         };
         let roomiest = self.0.values_mut().filter(open).min_by_key(|known| known.prospect());
-        let taker = roomiest.filter(|known| known.prospect() <= room)?;
+        let taker = roomiest.filter(|known| known.prospect() <= ROOM_UP_TO)?;
         taker.expected += REFERRAL;
         taker.load.address.clone().map(|address| Relief { address })
     }
@@ -105,9 +98,8 @@ mod tests {
 
     #[test]
     fn nobody_is_moved_for_a_hiccup_or_when_every_gate_is_busy() {
-        assert!(referrals(50, |nth| vec![(if nth % 10 < 4 { 100 } else { 40 }, true), (0, true)]).is_empty());
+        assert!(referrals(50, |nth| vec![(if nth % 5 == 0 { 50 } else { 100 }, true), (0, true)]).is_empty());
         assert!(referrals(50, |_| vec![(100, true), (65, true)]).is_empty());
-        assert!(referrals(50, |_| vec![(75, true), (50, true)]).is_empty());
     }
 
     #[test]

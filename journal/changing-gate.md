@@ -20,7 +20,7 @@ tickets were checked in a turn, however long the turn.
 
 ## What we do
 
-- **A gate** gives handshakes as long as the rest of its turn, and checks tickets by the clock. Callers who have waited for as long as a client does come last.
+- **A gate** checks tickets by the clock. Callers who have waited for as long as a client does come last.
 - **A client never leaves a queue to join another.** It dials a second gate and keeps the first, and takes whichever speaks. Since a dead gate is thus raced
   early, it can be given up late. That made the transport's "has anything come back" needless, and it is gone.
 - **At the first doubt**, after 300 ms of silence, it dials a *standby*. If the gate is still silent at 600 ms, the handshake is over or under way.
@@ -55,6 +55,9 @@ On real processes, the players of a killed gate. One run each, on a computer tha
 | All (`chaos`, seeds 401 and 411) | 5, on 18 cores | 1,017; 1,080 | 1,571; 1,615 |
 
 So the old guess was right too. Two gates that are overloaded by 1,500 players each, on cores that they share with the bots, still miss the 2 s.
+
+All but the first of those runs gave handshakes twice their old share of a turn, and we took that back. `gatecrash` had begun to fail, with final state 600 ms old on gates that were half idle.
+A gate halved its slices of frames whenever a *turn* took over 8 ms, and reading and handshakes could fill that by themselves. Slices now go by their own time.
 
 ## What is left
 

@@ -101,7 +101,7 @@ very busy machine, they took 36.6 µs to 31.1, and about 40 to 29.6. A gate now 
 ## The longest turn
 
 A tick is final only when the last gate has heard of it, and one gate once took 82 ms to. A turn could hold 10 ms of reading and 5 of handshakes for each transport, and then a slice
-of frames, however slow the machine. Now each of those four gets 4 ms, the gate listens to the cluster again before it writes frames, and slices are halved while a turn takes over 8 ms. A test holds that
+of frames, however slow the machine. Now each of those four gets 4 ms, the gate listens to the cluster again before it writes frames, and slices are halved while a turn takes over 8 ms (since changed to the slice's own time: see [changing-gate.md](changing-gate.md)). A test holds that
 in simulated time. It was another test that asked for it: with slices of a fixed 128, a very slow gate's final state fell further behind than it may.
 
 One gate with 600 players, at which 4,000 more dial within half a second, both versions side by side on a machine with a load of up to 60, twice:

@@ -122,9 +122,8 @@ impl Turn {
     }
 
     /// A handshake costs as much as dozens of packets, and a crowd may want one each at the same moment.
-    /// They have 2 s to be playing again (P7), so they may have half of the loop.
     pub fn for_handshakes(self) -> Slice {
-        Slice::of(self.elsewhere, 1, 10)
+        Slice::of(self.elsewhere / 2, 1, 5)
     }
 }
 

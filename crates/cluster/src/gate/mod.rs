@@ -163,8 +163,10 @@ impl Gate {
     /// All that was polled has been handed to the transport. If that took long, as when the process was not
     /// run, it reaches players together with what follows, and counts against their traffic from now.
     pub fn transmitted(&mut self, now: Time) {
-        if now > self.now + traffic::MAY_BUNCH_BY {
-            self.players.iter_mut().for_each(|player| player.traffic.postpone(self.now, now));
+        self.rounds.fit_slices(now);
+        let left = now - traffic::MAY_BUNCH_BY;
+        if left > self.now {
+            self.players.iter_mut().for_each(|player| player.traffic.postpone(self.now, left));
         }
     }
 

@@ -17,8 +17,9 @@ use super::strain::Strain;
 const PATIENCE: Duration = Duration::from_millis(42);
 /// So many frames take a millisecond or two.
 const MOST_SLICE: usize = 128;
-/// On a machine so slow that the turn from one slice to the next takes longer than this, slices get smaller.
-const LONGEST_TURN: Duration = Duration::from_millis(8);
+/// On a machine so slow that writing and sending a slice takes longer than this, slices get smaller. The rest
+/// of the turn does not count: a rush of handshakes would then leave those who are in with hardly any frames.
+const LONGEST_SLICE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 16;
 /// A scene that comes late is drawn into the round that is under way, but not more often than this.
 const REDRAW_AFTER: Duration = Duration::from_millis(8);
@@ -53,12 +54,13 @@ struct Round {
 }
 
 impl Rounds {
-    fn fit_slices(&mut self, now: Time) {
+    /// The last slice has been sent.
+    pub fn fit_slices(&mut self, now: Time) {
         match self.under_way.map(|round| now.since(round.last_slice)) {
-            Some(turn) if turn > LONGEST_TURN && MOST_SLICE >> self.halvings > LEAST_SLICE => {
+            Some(took) if took > LONGEST_SLICE && MOST_SLICE >> self.halvings > LEAST_SLICE => {
                 self.halvings += 1
             }
-            Some(turn) if turn < LONGEST_TURN / 2 => self.halvings = self.halvings.saturating_sub(1),
+            Some(took) if took < LONGEST_SLICE / 2 => self.halvings = self.halvings.saturating_sub(1),
             _ => {}
         }
     }
@@ -74,7 +76,6 @@ impl Rounds {
 
 impl Gate {
     pub(super) fn wake_rounds(&mut self, now: Time, schedule: Schedule) {
-        self.rounds.fit_slices(now);
         if let Some(round) = self.rounds.under_way.filter(|round| round.next_slot == round.slots) {
             self.end_round(now, round);
         }

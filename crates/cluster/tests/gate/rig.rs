@@ -180,6 +180,7 @@ impl Rig {
                 Transmit::Close(connection, reason, _) => self.closes.push((connection, reason)),
             }
         }
+        self.gate.transmitted(self.now);
         self.spent[0] += started.elapsed();
         out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
     }

@@ -1,73 +1,105 @@
 # A full house on one computer
 
-**It does not pass.** With the bots on the same 32 cores, half a house passed once, 28,000 players kept the deadline and missed
-guards, and 40,000 were void in every run. full-house.toml itself was not run here, only its hardest minute.
+**It fits, barely, and full-house.toml has not passed.** Of three runs, the best had no late tick in five minutes (worst 347 ms) and missed one guard: the most that a player
+was sent in a second was 303.9 kbit against 300. It took 16.4 server cores, which is **2,440 players for each**, and 5.1 for the bots. The other two were overloaded.
+The peak alone has passed with 40,000 players, also with the cluster confined to 20 cores. The baseline was void in every run of that size.
 
-All runs are on a quiet 32-core machine (virtual, AMD EPYC), one run for each row. Its host has other tenants, so *stolen* is the share
-of CPU time that the host kept back during 4 to 10 s of the run. It decides more than most of our changes do. K is players to a
-connection. Cores are means after warm-up, and where the machine is full they say what a part got, not what it wanted.
+Runs are on a quiet virtual machine of 32 cores (AMD EPYC), one for each row, with `tools/cost.py`, which calls `quayside rehearse`. Its host has other tenants: *stolen* is the share of
+time that it kept back. K is players to a connection. Cores are means after warm-up; where the machine is full they say what a part got, not what it wanted. There are 400 nodes and 12 gates unless a row says otherwise.
 
-## 40,000 players
+## The whole show
 
-`quayside rehearse scenarios/peak.toml --nodes N --players-per-connection K`, which picks 12 gates and 5 shards.
+| Commit | K | Shards | Stolen | Verdict | Finality p99, max (ms) | Late | Shards, sim, gates | Server, bots | What went wrong |
+|---|---|---|---|---|---|---|---|---|---|
+| e695e6a | 100 | 2 | 0% | fail | 536, 695 | 196 | 1.9, 7.2, 6.4 | 16.5, 6.1 | Overloaded for all of the peak, and late at its start |
+| 21b0f66 | 200 | 4 | 5% | void | 465, 670 | 439 | 2.8, 7.9, 7.1 | 18.8, 6.1 | Overloaded for 249 s; bots up to 36 s behind |
+| 21b0f66 | 500 | 4 | 0% | fail | 331, 347 | 0 | 2.5, 7.2, 5.7 | 16.4, 5.1 | Traffic, 303.9 kbit. Nothing else |
 
-| Commit | N | K | Stolen | Finality p99, max (ms) | Late ticks | Cores: log shards, sim, gates | Server, bots | Bots behind, p99 |
-|---|---|---|---|---|---|---|---|---|
-| 69d2cc3 | 400 | 200 | 1% | 421, 601 | 57 | 2.9, 9.2, 6.1 | 19.4, 6.8 | 45 s |
-| 1269cd7 | 400 | 200 | 1% | 379, 411 | 4 | 2.7, 8.6, 6.4 | 18.9, 7.1 | 44 s |
-| 69d2cc3 | 400 | 50 | 0% | 386, 412 | 4 | 2.9, 7.5, 7.6 | 19.0, 8.2 | 40 s |
-| 1269cd7 | 400 | 50 | 1% | 366, 394 | 0 | 2.9, 7.0, 7.9 | 18.9, 8.2 | 43 s |
-| 69d2cc3 | 32 | 500 | 4% | 412, 447 | 31 | 3.3, 7.0, 7.1 | 18.1, 8.2 | 38 s |
-| 1269cd7 | 32 | 500 | 3% | 381, 407 | 2 | 3.2, 6.7, 7.5 | 18.1, 8.5 | 37 s |
+We went to four shards on a guess that the first row's two leaders were full. The last row changed K too, so it does not show that. The check takes about 70 s, and no process of the last run took over 1.2 GB.
 
-All six are void, and declared overload from between 8 and 21 s to the end. Finality looks nearly sound only because it goes first and
-the bots did not deliver the load: 7 to 11 million inputs had no answer. Between 39 and 80 threads were ready to run at the
-moment of sampling, and yet 12 to 15% of the time was idle. We take that for the work of a tick falling due all at once, but did not show it.
+## Against the baseline
 
-## Looking for a setting
+`short-peak.toml` at half size, which the baseline can carry: 20,000 players at 30 inputs a second, K = 200. Three runs each, alternately; medians and ranges.
 
-The *short peak* is peak.toml cut to 38 s, with 30 inputs a second from 24 s, judged from 26 s, and without its lag and leaving. These
-runs are at 92e2fe0, with 400 nodes and K = 500, and with trial patches for the bots' threads, the niceness, and a shorter wait at the end.
-*Huge* is `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, and *batch* is `chrt -b`. All are void.
+| | Baseline (d88012f) | 21b0f66 |
+|---|---|---|
+| Server cores | 16.6 (16.1 to 16.8) | 9.3 (9.1 to 9.6) |
+| · gates | 7.4 | 3.4 |
+| · sim nodes with lanes | 4.8 | 3.2 |
+| · spare sim nodes | 0.62 | 0.23 |
+| · shards | 2.8 | 1.8 |
+| Bots' cores | 7.8 (7.4 to 7.8) | 2.9 (2.8 to 3.1) |
+| Players for each server core | 1,200 | 2,140 |
+| Worst finality, ms | 333, 339, 341 | 320, 321, 321 |
+| Age of provisional state, p99, ms | 61, 67, 71 | 37, 36, 36 |
+| Most traffic in a second, kbit | 297.5, 299.1, 299.1 | **300.7, 303.9**, 297.5 |
+| Verdicts | pass, pass, pass | **fail, fail**, pass |
 
-| Players | Lot | Gates, shards | Bots a thread | Provisional niceness | Also | Stolen | Finality p99, max | Late | Server, bots | Bots behind, p99 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| 24,000 | 2,500 | 12, 2 | 2,000 | 8 | | 11% | 452, 470 | 83 | 16.0, 7.2 | 0.2 s |
-| 24,000 | 2,500 | 12, 2 | 2,000 | 8 | huge, batch | 21% | 558, 622 | 215 | 14.3, 7.0 | 1.5 s |
-| 40,000 | 2,500 | 12, 2 | 2,000 | 8 | huge, batch | 30% | 622, 653 | 423 | 12.7, 6.1 | 9.9 s |
-| 40,000 | 2,500 | 10, 2 | 4,000 | 3 | huge, batch | 15% | 346, 354 | 431 | 12.7, 6.1 | 0.5 s |
-| 40,000 | 4,000 | 8, 1 | 2,500 | 3 | huge | 4% | 786, 846 | 414 | 15.3, 10.7 | 0.2 s |
-| 40,000 | 2,500 | 10, 2 | 4,000 | 3 | huge | 4% | 423, 436 | 27 | 16.6, 9.5 | 6.2 s |
+With all 40,000, `peak.toml`, one run each:
 
-The fourth row is no success: it was overloaded until 24 s and had only 8 lots, so about half of the crowd cannot have been let in. With so
-much stolen, the rows cannot be ranked, and no default was changed. They do suggest that one shard and eight gates (the busiest at 0.93
-of a core) are too few.
+| | K | Verdict | Finality p99, max | Server, bots | |
+|---|---|---|---|---|---|
+| Baseline | 200 | void | 385, 424 | 19.4, 7.8 | 33,590 let in; bots up to 43 s behind |
+| 64267ae | 100 | fail | 334, 340 | 15.8, 6.4 | Only traffic, 307.1 kbit. Two shards |
+| 21b0f66 | 200 | fail | 332, 338 | 17.1, 6.1 | Only traffic, 300.7 kbit |
+| 21b0f66 | 50 | void | 348, 357 | 17.9, 7.5 | Bots 68 ms behind at p99; overloaded for 6 s |
 
-## Waiting for memory
+## The fewest cores
 
-In those runs' profiles, 13 to 17% of a gate was in taking a packet's inputs, and a third of a shard's leader in finding accounts and
-writing their ledgers. Both do little but look things up by body. So they now ask memory for a whole batch first (db2d8cb), as
-[the bots do](what-bots-cost.md). The short peak at K = 200, before (d88012f) and after, in the order in which they ran:
+`short-peak.toml`, K = 500, at 21b0f66. `--server-cores` confines the cluster, and gives the bots the rest. Each is judged over only 12 s.
 
-| Players, nodes | | Stolen | Verdict | Finality p99, max | Late | Shards, sim, gates | Server, bots | Missed |
-|---|---|---|---|---|---|---|---|---|
-| 20,000, 400 | before | 7% | fail | 356, 362 | 0 | 2.90, 5.8, 6.79 | 16.6, 7.4 | Four guards on provisional state; traffic, 302.3 kbit |
-| | after | 6% | fail | 346, 350 | 1 | 2.74, 5.6, 6.76 | 16.3, 7.7 | A tick in warm-up; two on provisional state |
-| the same, huge | before | 1% | fail | 333, 340 | 1 | 2.60, 5.3, 7.08 | 16.0, 7.5 | A tick in warm-up, 402 ms |
-| | after | 0% | **pass** | 330, 332 | 0 | 2.50, 5.3, 7.16 | 16.0, 7.9 | |
-| 28,000, 16, huge | before | 0% | fail | 343, 385 | 0 | 3.32, 4.4, 8.59 | 16.9, 9.9 | Two on provisional state |
-| | after | 2% | fail | 353, 381 | 0 | 3.14, 4.4, 8.28 | 16.5, 10.1 | Five on provisional state; acknowledgement, 50.5 ms; traffic, 300.7 kbit |
+| Cluster confined to | Verdict | Finality p99, max | Server cores used |
+|---|---|---|---|
+| 22 | pass | 331, 334 | 16.8 |
+| **20** | pass | 337, 351 | 16.4 |
+| 18, with two shards | fail, 328 late | 784, 817 | 17.1 |
+| Not confined, 32 nodes | pass | 335, 340 | 18.0; one node took 104 MB |
 
-Shards cost 4 to 6% less in each pair. For gates there is no gain that these runs can show, and we had hoped for a tenth. Huge pages
-saved no cores, and their better tails came with less stolen time, so they were not adopted.
+So the peak needs 20 cores, 2,000 players for each, and uses five sixths of them. 19, and 18 with four shards, were not tried.
 
-The one pass is 1,250 players for each server core, at 30 inputs a second from everyone, judged over 12 s. From 20,000 to 28,000 players
-the gates and bots grew by about 0.45 cores for each thousand, and the shards by 0.08. Carried on, a full house wants about 35 cores with 16
-nodes and more with 400, while provisional state already suffers at 27. No setting closes that gap: gates and bots must get cheaper.
+## What was changed
+
+The baseline wanted about 35 cores, and no setting of lots, gates, shards or priorities closed that gap (the tables are in this page as it was at adeba78). Gates are [another page](the-cost-of-a-gate.md), and so are [the bots](what-bots-cost.md).
+Most of these went in together, so only some have a figure of their own.
+
+| Change | Figure |
+|---|---|
+| [Lots of 1,500](halos-and-understudies.md), and [a rim of 0.75 m](rollback.md) | Most of the sim nodes' 4.8 to 3.2 above |
+| A spare that is not among the next to be needed *dozes*: it pulses once a second, and is cast last | 346 spares: 0.56 to 0.66 cores before, 0.26 to 0.29 after |
+| A shard's accounts are one cache line each, asked for a few inputs ahead, in huge pages; gates batch every 5 ms | 2.8 to 1.8 above |
+| A provisional lane with nobody for a gate falls silent | None that we could see: 6.6 cores before, 6.8 after on another machine |
+| [Provisional lanes rank with gates](who-goes-first.md) | Not measured alone |
+
+## What was tried and left
+
+| | Figure |
+|---|---|
+| mimalloc | 7% less at 24,000 players against plain glibc, with sim nodes at 94 MB. Once glibc had huge pages too, none: server and bots took 23.3 against 23.5 and 22.5, and at K = 50, 25.0 against 24.8. Sim nodes took 70 MB against 50 |
+| Fat LTO, one codegen unit and x86-64-v3 | 19.4 against 20.4 cores, but the slower run had 16% stolen. The build took 278 s against 111 |
+| Five, three and two shards | 3.4, 2.5 to 3.0 and 2.2 to 2.5 cores, with the busiest leader at 0.32, 0.45 and 0.55 |
+| Ten and sixteen gates | 5.8 and 6.8 cores, against 6.3 to 6.6 for twelve |
+
+Every other run of the short peak with 40,000 players, in order. *M* is a build with mimalloc.
+
+| Commit | Runs | Outcome |
+|---|---|---|
+| f4b448f | K = 200, twice (one M) | Both void, with 15 and 17% stolen, before gates were cheaper |
+| 6ccb98a | Six (five M), K from 50 to 500 | Three void, with bots 50 to 170 ms behind at p99. Three failed: on provisional state and traffic, on traffic, and on stamping ahead |
+| 64267ae | K = 200 three times, and 50 twice | The two M passed. The other three failed only on traffic: 302.3, 305.5 and 302.3 |
+| e695e6a | K = 50 | Failed on acknowledgement, provisional state and traffic (345.5) |
+
+## What is still wrong
+
+- **Traffic.** Its guard is on the worst second of any player. The 99th percentile is about 290 kbit, so one more frame in a second is enough to miss it. We blamed bots that read late, so they now take each record's
+  own stamp, and a gate keeps 1,200 bytes free on a stream. That did not cure it: two of three runs at half size missed it on a machine that was 60% idle, where the baseline did not. **We have not found the cause.**
+  At d19ac91, two more such runs passed (297.5 both), and so did two with a ceiling 1,050 bytes lower (297.5 and 295.9), which tells us nothing.
+- **There is no room for a noisy host.** With 25 cores busy, 5% stolen was enough, and once behind, that run stayed overloaded for four minutes.
+- **Small K costs about 2.5 cores more,** at 50 against 200, much of it in the kernel. Of six runs with 50, one passed.
+- Sim nodes are now the largest part. The solver and the bodies' acting are a third of them, and the kernel nearly a quarter.
 
 ## A stall at every power of two
 
-All four runs of 20,000 had their worst tick 9 to 10 s in, while players were joining, and waiting for a seal: 374, 400, 402 and 394 ms. Two
+This is from the baseline's time. All four of its runs of 20,000 had their worst tick 9 to 10 s in, while players were joining, and waiting for a seal: 374, 400, 402 and 394 ms. Two
 runs of 40,000 had one at 5 s, with as many players in. Runs with 16 nodes had none among their worst. So it went with the number of lots, and
 so with a replica's number of sockets.
 
@@ -83,4 +115,4 @@ The first 13 s of peak.toml with 20,000 players joining, 400 nodes and K = 200, 
 | After (c9f3354) | 325, 324, 320 | pass, pass, pass |
 
 One failure was acceptance at a delay of 250 to 300 ms, 99.878%. The other counted two rollback passes in one frame, which we have not
-reproduced. 500 simulated shows did not do it either. But the code allowed it: a lane that was started afresh, or lost its lot and got it back, forgot its last frame. It no longer does. The earlier tables were all measured before this change.
+reproduced. 500 simulated shows did not do it either. But the code allowed it: a lane that was started afresh, or lost its lot and got it back, forgot its last frame. It no longer does.

@@ -54,7 +54,7 @@ went in with it or soon after. They were not measured one by one.
   Now it leaves every 14 ms (6 with 300 players or more, or with less jitter), and a packet takes the departure nearest to the delay that it drew,
   *within its link's own range*. So the range and the mean of each delay are the scenario's. What is lost is that players on one connection arrive together.
   The first periods were 8 and 4 ms. They divide the time between pings, so every ping of a player's waited equally long, and its path seemed up to 4 ms longer.
-  Three runs of six then had near players stamping ahead (6, 29 and 85 inputs), and none of the next six.
+  Three runs of six then had near players stamping ahead (6, 29 and 85 inputs), and none of the next six. A later run with 50 players to a connection, whose bots fell behind, had 88.
 - **Fewer repeats.** The client put each unanswered input in every packet, about six times at 30 a second, and each copy got an answer. It now repeats
   one whenever its age has doubled, three or four times. This is the client library's doing, so gates are spared them too.
 - **Final views** are compared in a table indexed by body, and merged once by the last thread. Every view of every player is still compared.
@@ -69,4 +69,5 @@ A sixth of that is the kernel.
 
 Under 15% of stolen time they first collapsed again, to 20 and 31 s behind and 10 and 15 GB, in two ways. A thread that was behind had its connections at
 different ticks, and kept only four open, so 22% of its time went on closing and reopening them. And answers waited in the wheel with the script, so players repeated all their inputs.
-Ticks now stay open while they are in use, and links keep real time even when the script cannot.
+Ticks now stay open while they are in use, and links keep real time even when the script cannot. That is no cure for a computer that
+stays too slow: a later full house, with 5% stolen, still ended 36 s behind, though in 3.8 GB.

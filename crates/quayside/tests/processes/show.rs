@@ -7,7 +7,7 @@ use std::sync::{Arc, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use quayside_client::{Client, Update};
+use quayside_client::{Client, Error, Update};
 use quayside_cluster::Address;
 use quayside_rehearsal::replay;
 use quayside_server::archive::History;
@@ -15,7 +15,7 @@ use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::monitor::Status;
 use quayside_server::{Config, Operator, gate, keys};
-use quayside_wire::{Answer, Area, PlayerId, Ticket, Time};
+use quayside_wire::{Answer, Area, PlayerId, Ticket, Time, Turnaway};
 use quayside_world::{BodyId, Intent, Stance, Tick};
 use tempfile::TempDir;
 
@@ -154,7 +154,15 @@ async fn play(
     let ticket = Ticket { player, area: Area::Anywhere, expires: Time::NEVER };
     let ticket = keys::ticket_issuer(config).unwrap().issue(&ticket);
     let gates = Vec::from_iter(config.gates().map(|(_, address)| address));
-    let mut client = Client::join(&gates, &gate::trust(config).unwrap(), &ticket).await.unwrap();
+    let mut client = loop {
+        match Client::join(&gates, &gate::trust(config).unwrap(), &ticket).await {
+            // P9: a busy computer may shut the doors for a while. `play_on` fails if they stay so.
+            Err(Error::TurnedAway { reason: Turnaway::Overloaded, retry_after }) => {
+                tokio::time::sleep(retry_after).await;
+            }
+            joined => break joined.unwrap(),
+        }
+    };
     let body = loop {
         if let Update::Connected { body, .. } = client.next().await.unwrap() {
             break body;

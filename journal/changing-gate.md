@@ -61,6 +61,8 @@ A gate halved its slices of frames whenever a *turn* took over 8 ms, and reading
 
 ## What is left
 
+For the first 3 to 6 s after joining or changing gate a far player has no standby yet. By arithmetic, a browser whose gate dies just then misses the 2 s. The tests wait that time out, and so do not show it.
+
 A far player whose gate and standby fail together needs three round trips after the second is doubted, and misses the 2 s. So does one who
 reconnects by themselves from 300 ms away in a browser, as both connections have gone with their line. Nothing in a client can shorten those.
 `far-side`, where everyone is 300 ms away, loses 3% of packets and reconnects on cue, now misses the guard: 2.5 s at p99, where bots that paid for no handshake had 1.9.

@@ -167,7 +167,7 @@ def play(args):
         child.wait()
 
     summary = {"costs": costs, "sent_a_second": rates, "deaths": deaths, "mishaps": mishaps, "strikes": strikes}
-    offer(args, summary)
+    offer(args, summary | {"share": args.share})
 
 
 def offer(args, summary):
@@ -218,7 +218,7 @@ def gather(args):
     blows = sorted(blows + [blow for machine in machines for blow in machine["strikes"]], key=lambda it: it["struck"])
     manifest = {
         "seed": args.seed,
-        "players_per_connection": 1,
+        "players_per_connection": max(machine["share"] for machine in machines),
         "start": args.start,
         "end": args.start + int((scenario["duration_s"] + 1) * 1e6),
         "strikes": [as_strike(blow, args.start, config["parts"]) for blow in blows],

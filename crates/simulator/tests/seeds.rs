@@ -1,5 +1,6 @@
 //! Whole shows from seeds. `hunt <seed>` tells the story of any that fails.
 
+use quayside_cluster::log::MOST_UNKEPT_TICKS;
 use quayside_simulator::{Script, Summary, play};
 use rayon::prelude::*;
 
@@ -10,9 +11,9 @@ const ONCE_FAILED: &[u64] = &[
     1727, 2305, 17793, 20306, 31488, 46787, 48984, 49467, 54727, 57027, 79494, 84187, 92695, 97686,
 ];
 
-fn keep_their_promises(seeds: impl Iterator<Item = u64> + Send) -> Vec<Summary> {
-    let play = |seed| play(&Script::from_seed(seed)).map_err(|breach| format!("seed {seed}: {breach}"));
-    let outcomes: Vec<_> = seeds.par_bridge().map(play).collect();
+fn keep_their_promises(scripts: impl Iterator<Item = Script> + Send) -> Vec<Summary> {
+    let play = |script: Script| play(&script).map_err(|breach| format!("seed {}: {breach}", script.seed));
+    let outcomes: Vec<_> = scripts.par_bridge().map(play).collect();
     let breaches: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     assert!(breaches.is_empty(), "{breaches:#?}");
     outcomes.into_iter().flatten().collect()
@@ -20,7 +21,7 @@ fn keep_their_promises(seeds: impl Iterator<Item = u64> + Send) -> Vec<Summary> 
 
 #[test]
 fn a_thousand_shows_keep_every_promise() {
-    let shows = keep_their_promises(0..1000);
+    let shows = keep_their_promises((0..1000).map(Script::from_seed));
     let most =
         |arose: fn(&Summary) -> bool| shows.iter().filter(|show| arose(show)).count() > shows.len() / 2;
     assert!(most(|show| show.handoffs > 20 && show.most_lots > 1), "the crowds were not cut");
@@ -31,7 +32,9 @@ fn a_thousand_shows_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_failed_no_longer_do() {
-    keep_their_promises(ONCE_FAILED.iter().copied());
+    // Some failed in deep replays, which a short wait for a checkpoint would cut off.
+    let script = |&seed| Script { most_unkept_ticks: MOST_UNKEPT_TICKS, ..Script::from_seed(seed) };
+    keep_their_promises(ONCE_FAILED.iter().map(script));
 }
 
 #[test]

@@ -34,11 +34,13 @@ impl Size {
 
     /// On one computer a machine is only a label, and more gates than its cores can serve would not help.
     /// Nor would many shards: they share one disk, and each has every lane and every gate to talk to.
+    /// While there are cores, a gate gets half as many players, as it also pays for their side of loopback.
     pub fn for_this_computer(nodes: u16, players: u32) -> Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
-        let size = Size::for_machines(cores * 3 / 8, nodes, players);
-        Size { machines, shards: size.shards.min((cores / 8).clamp(2, 64) as u8), ..size }
+        let gates = Size::for_machines(cores * 3 / 8, nodes, players.saturating_mul(2)).gates;
+        let shards = Size::for_machines(machines, nodes, players).shards.min((cores / 8).clamp(2, 64) as u8);
+        Size { nodes, gates, shards, machines }
     }
 
     pub fn layout(self) -> Layout {

@@ -3,13 +3,13 @@
 ## How we got there
 
 Our fear was the slowest of 100 machines: a bare barrier over 400 processes had taken more than 70 ms in a quarter of all ticks. We tried
-to leave few machines in a tick's way. Only 48 of the 400 nodes own bodies, each with a twin; [nothing waits for a neighbour after the
+to leave few machines in a tick's way. Only a few dozen of the 400 nodes own bodies, each with a twin; [nothing waits for a neighbour after the
 seal](a-tick-in-two-halves.md); three directors announce on their own; and the log and the gates have machines to themselves.
 
 The steps were one computer, then 12 machines with 5,000 players (worst tick 328 ms), then 100. The first run on 100, of `peak.toml`, had no late tick and
 a worst of 346 ms. We had expected to spend most of our effort on the lanes. With understudies they have not been blamed for a late tick.
 
-## The five-minute runs
+## The first five-minute runs
 
 All are in [benchmarks/](../benchmarks/README.md). None passes. Stages are p50 in ms: sealed 313, stepped 317, announced 318, heard by the last gate 325.
 
@@ -29,13 +29,72 @@ run made 17,000 a second.
 machines, and only once the record showed that machine over 10 ms from the venue's clock: nothing kept these clocks in step, and the worst gained 3 ms a minute. Stepping the wall clocks
 during seed 102 changed nothing, since bots count on the monotonic one. With clocks slewed, as NTP does it, seeds 103 and 104 had none.
 
+## The second round
+
+Those runs left two enemies: gates that had no room on slow machines, and the seal. We made [gates cheaper](the-cost-of-a-gate.md), had directors [relieve them](relieving-a-gate.md),
+had followers [replace a slow leader](a-leader-that-is-slow-but-alive.md), made lots larger, and had gates batch every 5 ms in place of 2, since a leader hears from every gate. These went in together, and
+were not measured apart on 100 machines.
+
+**How many gates.** The machines that gates take are lost to the lanes. `peak.toml`, one run each, on one set of machines (893a1ac):
+
+| Gates; sim machines | Worst tick, ms | Gate cores | An input shows, p99 (100 ms) | Own body in provisional frames (99%) | |
+|---|---|---|---|---|---|
+| 40; 48 | 396 | 30.3 | 2,675 | 56.5 | Overloaded for all of the peak; 97.4% of inputs accepted |
+| **60; 28** | 359 | 33.4 | 99.5 | 99.2 | Passed, with 6 s of overload |
+| 72; 16 | 374 | 35.5 | 110 | 97.3 | |
+| 128, two to a machine; 24 | **402** | 41.4 | 122 | 92.6 | |
+
+We had thought that more gates could only help. But each owner writes a scene for every gate with a player near its lot, and in the plaza that is soon every gate. So more gates make
+the provisional lane late. [Running it earlier](rollback.md) cured only half of that.
+
+**Machines differ more than our changes do.** The next set had machines that the host robbed of half as much time as they used, or more: eight of the hundred. On it no run of 40,000 passed, and a full house (seed 61) had 8 late
+ticks. It also showed a flaw. A benched node's lot went to an idle node *on the same machine*, which looked healthy because it did nothing. A machine on which a node has been ill is now passed over for two minutes.
+That fix was in seed 61, and was not enough.
+
+**So for the last runs we picked the machines.** We added 14, dropped the 14 that had been most robbed or were slowest, and gave the log the fastest twelve. That is an operator's work, which the aim was to do without. The gates'
+machines also run the bots, so a robbed one slows our instrument too, and no relief can cure that; but we dropped sim machines as well.
+
+| Seed (d19ac91) | Worst tick, ms | Late | Guards | The late ticks |
+|---|---|---|---|---|
+| 201 | **418** | **3** | All held; 3 s of overload | One moment: a shard's leader had a 39 ms sync, 37 ms round trips and a 17 ms stall, and kept the lead |
+| 202 | 379 | 0 | All held; no overload | |
+| 203 | **411** | **1** | All held; no overload | Announced at 324 ms. One gate of 60 heard it 87 ms later |
+| 204, with faults | **405** | **2** | 10 inputs stamped ahead by near players | Both announced by 321 ms and heard late by one gate, at 25 and 284 s, far from any fault |
+
+In all four, about 14,000 inputs were stamped ahead just after the scenario's lag ended, before their players could know. [The check excuses those](../docs/checking.md).
+
+The faults of seed 204: two sim machines killed 15 and 18 ms after a plan for their lots was proposed; power lost on a shard leader's machine; the machine of the leading director and the control
+group's leader cut off; a gate's machine cut off. **None made a tick late,** and the 839 players of that gate were playing again in 1.7 s at most. We meant the last to fall in the peak, and it fell 0.6 s after it. That gate's 667 bots ran on
+another machine, 20 to a connection, so their handshakes cost the other gates less than real ones. The report says "1 to each", wrongly.
+
+`doors-open.toml` answered 4,159 joins in a second, with a worst tick of 357 ms; it failed because near players stamped 3 inputs ahead. In `half-the-house.toml` 20,000 players came back at once, in 1.9 s at p99 and 3.0 s at most.
+The worst tick was 350 ms, and gates were overloaded for 4 s.
+
 ## What is in the way now
 
-1. **Gates.** They are 70% of the server's cost (21 to 27 cores of 30 to 38). With 1,000 players a gate takes up to 0.8 of its one core on a slow machine, and a busy gate
-   hears of ticks late. Nothing yet moves players off a gate that is struggling, and a struggling gate refuses joins. More gates, or an ear of their own for announcements, come next.
-2. **The seal.** Each shard's leader is a single point in every tick, and one that is slow for 400 ms is not replaced in time. Its machine ran at nearly 80% at the peak, most of it, we think,
-   carrying packets for the 96 lanes that pull from it and its followers. Fewer, larger lots would [halve those](halos-and-understudies.md).
+1. **One stalled gate makes a tick late.** We time a tick to the *last* of 60 gates, and a virtual machine now and then stands still for 80 ms. Nothing in the cluster can hide that from the gate's own players;
+   only a second live connection for each would.
+2. **A leader that is slow for a fifth of a second** is not worth replacing, and still costs a tick or two.
+3. **Gates are 72% of the cores,** and nearly half of a gate is the kernel sending and receiving packets.
 
-## Not measured yet
+## How it grows
 
-Cost against players and against nodes; 4,000 joins a second (these runs had 2,000 to 3,300); half of the house reconnecting at once; a two-hour show.
+![Finality, cores and traffic, against players and against nodes](../benchmarks/scaling.png)
+
+`peak.toml` at each size, one run for each point, with a gate for 667 players and machines in proportion. All are on the robbed set at 509867d, but for the point at 32 nodes, which is on the picked set at d19ac91.
+
+- **Cores grow as players do:** 1.0 to 1.1 for each thousand, from 10,000 up.
+- **Nodes hardly matter** once there are 27, as the rest are idle. Eight keep the deadline, but show only 85% of provisional frames, and take 167 MB each.
+- **Traffic between machines grows faster than the crowd.** From 20,000 to 40,000 players messages grew 2.9 times and bytes 3.0 times: powers of 1.5 and 1.6. Three things grow as a product: gates × shards for inputs, lanes × shards for
+  pulls, and gates × lots for scenes, once players have wandered from where their gate's other players stand.
+
+**At 200,000 players,** by arithmetic from those figures, **the shards' leaders break first.** Each hears from every gate 200 times a second, so more shards do not lighten one. With 300 gates that is 60,000 batches a second, five times
+what already makes late ticks, and more than the 45,000 messages that [we measured](before-the-design.md) two such machines to carry. Shards would have to go by gate, or gates be gathered behind relays. Next come the scenes, near 10 GB/s unless players
+change gate as they walk. Then a director, at 0.2 of its one core now, and the replay, which at 3.2 times real time would fall behind the show.
+
+## Two hours
+
+![Memory and live log through two hours](../benchmarks/long-night.png)
+
+`long-night.toml`, 5,000 players at 10 to a connection, on one machine of 8 cores, at b5dfb76 (before the second round). Of 216,000 ticks none was late, and the worst took 369 ms. All 373 million inputs were answered, the replay matches, and an input took 1.36 bytes of archive.
+A shard's live log stayed between 42 and 105 MB. Memory is flat after the first peak, but for gates, which crept by about 1 MB an hour; we did not find out why. The verdict is *fail*: one input was stamped ahead, and an input took 100.3 ms to show. The venue called itself overloaded for a fifth of the time.

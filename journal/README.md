@@ -52,6 +52,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
+- [Spells of slowness](spells-of-slowness.md): a gate that runs three times slower for a second, unexplained.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
 - [Near and far players](near-and-far-players.md): when a client stamps ahead.
 

@@ -4,6 +4,14 @@
 was sent in a second was 303.9 kbit against 300. It took 16.4 server cores, which is **2,440 players for each**, and 5.1 for the bots. The other two were overloaded.
 The peak alone has passed with 40,000 players, also with the cluster confined to 20 cores. The baseline was void in every run of that size.
 
+**Three more runs, at ae7a669 with K = 500, were all on time and all failed guards.** Their reports were not kept, only these figures:
+
+| Seed | Worst tick, ms | Server cores | An input shows, p99 (100 ms) | Most traffic (300 kbit) | Near players' inputs stamped ahead | Also |
+|---|---|---|---|---|---|---|
+| 601 | 386 | 17.4 | 146 | 302.3 | 501 | Acknowledgement 55 ms; own body in 97.9% of provisional frames |
+| 602 | 393 | 17.0 | 110 | 300.7 | 13 | |
+| 603 | 388 | 17.0 | 114 | 300.7 | 88 | |
+
 Runs are on a quiet virtual machine of 32 cores (AMD EPYC), one for each row, with `tools/cost.py`, which calls `quayside rehearse`. Its host has other tenants: *stolen* is the share of
 time that it kept back. K is players to a connection. Cores are means after warm-up; where the machine is full they say what a part got, not what it wanted. There are 400 nodes and 12 gates unless a row says otherwise.
 

@@ -58,4 +58,4 @@ passes by lot showed the real cause.
 After the log learnt to replace slow leaders, 49,500 seeds were played again (893a1ac), and one failed. In 54727 the directors were out for about a minute while the log
 went on sealing. Catching up took 19 s after the healing, the doors stayed shut for it, and one player was not back in within the 20 s. No answer was wrong. Lanes were
 waiting on a disk for each portion of 30 ticks, and made 140 ticks a second. With portions of 60 the same seed on the same commit made 150 to 330, and passed, though by another course. That is a quicker
-recovery, not a bounded one: while no director runs the log goes on sealing, and all of it must be stepped afterwards.
+recovery, not a bounded one: while no director runs the log goes on sealing, and all of it must be stepped afterwards. With that change (5632b68), 91,840 fresh seeds all passed.

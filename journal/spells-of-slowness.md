@@ -14,4 +14,5 @@ What we know, from a virtual machine of 32 cores:
 So it looks like the memory under the virtual machine, and not like work of ours that grows. We did not prove that, and have no run on bare metal to compare. Huge pages stay.
 
 Whatever the cause, a gate that turns three times slower is a slow machine, and P7 covers those. It took 1.2 s to call itself overloaded, and relief comes a second after that. Both should be quicker.
-Meanwhile small shows on one computer get [twice as many gates](../crates/server/src/config/plan.rs), so that a gate has more to spare.
+Meanwhile small shows on one computer get [twice as many gates](../crates/server/src/config/plan.rs), so that a gate has more to spare. That has not been shown to help: `chaos` went from two passes in five to three, and `gatecrash` from
+three to one. Its bots stood still for 1 to 4 s in three runs, which they had not done before. We do not know whether that came of the gates, or of the computer, whose disk was also slow at the time.

@@ -12,6 +12,7 @@ who can reach the port, so use a private network.
 import argparse
 import concurrent.futures
 import functools
+import http.client
 import http.server
 import itertools
 import json
@@ -65,14 +66,34 @@ def sleep_until(seconds):
     time.sleep(max(0, seconds - time.time()))
 
 
-def usage(pid):
-    """CPU seconds so far and peak resident bytes, or None if the process has gone."""
-    try:
-        ticks = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
-        peak = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
-        return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), int(peak[1]) * 1024
-    except (OSError, TypeError):
-        return None
+class Process:
+    """A part or a troupe of bots, with what it has cost over all of its lives."""
+
+    def __init__(self, command, log):
+        self.command, self.log = command, log
+        self.past_cpu_s, self.peak_bytes = 0, 0
+        self.start()
+
+    def start(self):
+        with open(self.log, "a") as log:
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
+
+    def reap(self):
+        """Waits for a process that was killed, and keeps its CPU time."""
+        if self.child.returncode is None:
+            _, status, used = os.wait4(self.child.pid, 0)
+            self.child.returncode = os.waitstatus_to_exitcode(status)
+            self.past_cpu_s += used.ru_utime + used.ru_stime
+
+    def cpu_s(self):
+        """So far. It also brings `peak_bytes` up to date."""
+        if self.child.returncode is not None:
+            return self.past_cpu_s
+        # A child that has ended unasked still shows its times here, until it is waited for.
+        stat, status = (Path(f"/proc/{self.child.pid}/{name}").read_text() for name in ("stat", "status"))
+        if peak := re.search(r"VmHWM:\s+(\d+)", status):
+            self.peak_bytes = max(self.peak_bytes, int(peak[1]) * 1024)
+        return self.past_cpu_s + sum(map(int, stat.rsplit(")", 1)[1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
 def traffic():
@@ -81,23 +102,38 @@ def traffic():
     return max(((int(row[9]), int(row[10])) for row in rows if row[0] != "lo"), default=(0, 0))
 
 
-def counter(show, post, name):
-    """One of a part's metrics, or 0 if the part does not answer."""
-    token = (show / "keys" / "operator.token").read_text().strip()
-    request = urllib.request.Request(f"http://{post['monitor']}/metrics", headers={"Authorization": f"Bearer {token}"})
-    try:
-        with urllib.request.urlopen(request, timeout=1) as metrics:
-            return int(re.search(rf"^quayside_{name}_total (\d+)", metrics.read().decode(), re.M)[1])
-    except OSError:
-        return 0
+class Counter:
+    """One metric of some parts, added up from the first answer of each. A part may restart, or fail to answer."""
+
+    def __init__(self, show, posts, name):
+        self.token = (show / "keys" / "operator.token").read_text().strip()
+        self.posts, self.name, self.last, self.total = posts, name, {}, 0
+
+    def ask(self, monitor):
+        request = urllib.request.Request(f"http://{monitor}/metrics", headers={"Authorization": f"Bearer {self.token}"})
+        try:
+            with urllib.request.urlopen(request, timeout=1) as metrics:
+                return int(re.search(rf"^quayside_{self.name}_total (\d+)", metrics.read().decode(), re.M)[1])
+        except (OSError, http.client.HTTPException):
+            return None
+
+    def read(self):
+        for monitor in (post["monitor"] for post in self.posts):
+            if (count := self.ask(monitor)) is not None:
+                last, self.last[monitor] = self.last.get(monitor, count), count
+                self.total += count - last if count >= last else count
+        return self.total
+
+    def restart(self):
+        """The parts count from nothing again."""
+        self.last = dict.fromkeys(self.last, 0)
 
 
 def await_handoff(show, parts):
     """Returns within a few milliseconds of a director proposing a plan. The report says whom it involved."""
-    directors = [post for name, post in parts.items() if name.startswith("director-")]
-    plans = (sum(counter(show, post, "plans") for post in directors) for _ in itertools.count())
-    before = next(plans)
-    next(now for now in plans if now > before)
+    plans = Counter(show, [post for name, post in parts.items() if name.startswith("director-")], "plans")
+    while not plans.read():
+        pass
 
 
 def play(args):
@@ -107,67 +143,81 @@ def play(args):
         (args.out / folder).mkdir(parents=True, exist_ok=True)
 
     def launch(name, *words):
-        log = open(args.out / "logs" / f"{name}.log", "a")
         command = [args.program, *map(str, words), "--config", args.show / "cluster.toml"]
-        return subprocess.Popen(command, stdout=log, stderr=log)
+        return Process(command, args.out / "logs" / f"{name}.log")
 
     mine = [name for name, post in parts.items() if post["machine"] == args.machine]
     if not mine:
         # Nobody would fetch its record, and it would still be on offer to the next show.
         return print(f"machine {args.machine} has no part in this show")
 
-    def launch_parts():
-        return {name: launch(name, "run", name, "--data", args.data, "--record", args.out / "events") for name in mine}
-
-    running, strikes = launch_parts(), []
+    running = {name: launch(name, "run", name, "--data", args.data, "--record", args.out / "events") for name in mine}
     gates = [name for name in parts if name.startswith("gate-")]
+    troupes = args.bots if args.bots is not None else [gates.index(name) for name in mine if name in gates]
+    shares = {part: 1 if gates[part] in mine else args.share for part in troupes}
     bots = {}
-    for part in args.bots if args.bots is not None else [gates.index(name) for name in mine if name in gates]:
+    for part, share in shares.items():
         words = ["bots", args.show / "scenario.toml", "--out", args.out / "bots", "--start", args.start]
-        words += ["--seed", args.seed, "--part", part, "--of", len(gates), "--players-per-connection", 1 if gates[part] in mine else args.share]
+        words += ["--seed", args.seed, "--part", part, "--of", len(gates), "--players-per-connection", share]
         bots[f"bots-{part}"] = launch(f"bots-{part}", *words)
 
+    messages = Counter(args.show, [parts[name] for name in mine], "messages_sent")
+    # Held while the processes and their count of messages are read or changed.
+    accounts, strikes = threading.Lock(), []
+
+    def sample(at):
+        sleep_until(start + at)
+        with accounts:
+            used = {name: process.cpu_s() for name, process in (running | bots).items()}
+            return time.time(), used, [*traffic(), messages.read()]
+
     def crash(at, lasts):
+        # Peaks and counts die with a part. To read them just before the blow would spoil its aim.
+        sample(at - 1)
         sleep_until(start + at)
         await_handoff(args.show, parts)
-        struck = time.time()
-        for child in running.values():
-            child.kill()
+        with accounts:
+            struck = time.time()
+            for process in running.values():
+                process.child.kill()
+            for process in running.values():
+                process.reap()
+            messages.restart()
         sleep_until(struck + lasts)
-        strikes.append({"harm": "Kill", "machine": args.machine, "struck": struck, "undone": time.time(), "aimed": True})
-        running.update(launch_parts())
+        with accounts:
+            strikes.append({"harm": "Kill", "machine": args.machine, "struck": struck, "undone": time.time(), "aimed": True})
+            for process in running.values():
+                process.start()
 
     if args.crash_in_handoff:
         threading.Thread(target=crash, args=args.crash_in_handoff, daemon=True).start()
 
-    def sample(at):
-        sleep_until(start + at)
-        used = {name: usage(child.pid) for name, child in (running | bots).items()}
-        return time.time(), used, [*traffic(), sum(counter(args.show, parts[name], "messages_sent") for name in mine)]
-
     (began, before, sent_before), (ended, after, sent) = sample(scenario["warmup_s"]), sample(scenario["duration_s"])
     span = max(ended - began, 1e-3)
     costs = {
-        name: {"cores": max(0, after[name][0] - before[name][0]) / span, "peak_resident_bytes": after[name][1]}
-        for name in after
-        if before[name] and after[name]
+        name: {"cores": max(0, after[name] - before[name]) / span, "peak_resident_bytes": process.peak_bytes}
+        for name, process in (running | bots).items()
     }
     rates = {what: max(0, now - then) / span for what, now, then in zip(NETWORK, sent, sent_before)}
-    mishaps = [f"{name} ended with {child.returncode}" for name, child in bots.items() if child.wait() != 0]
+    mishaps = [f"{name} ended with {it.child.returncode}" for name, it in bots.items() if it.child.wait() != 0]
     sleep_until(start + scenario["duration_s"] + AFTERMATH_S)
+    # Never given back: the show is over, and a crash that is still waiting for its handoff must not strike now.
+    accounts.acquire()
+    if args.crash_in_handoff and not strikes:
+        mishaps.append(f"the crash of machine {args.machine} never struck, or was not undone in time")
     deaths = [
-        {"part": name, "at": int(time.time() * 1e6), "status": str(child.returncode), "excused": False,
-         "last_words": (args.out / "logs" / f"{name}.log").read_text()[-2000:]}
-        for name, child in running.items()
-        if child.poll() is not None
+        {"part": name, "at": int(time.time() * 1e6), "status": str(process.child.returncode), "excused": False,
+         "last_words": process.log.read_text()[-2000:]}
+        for name, process in running.items()
+        if process.child.poll() is not None
     ]
-    for child in running.values():
-        child.send_signal(signal.SIGINT)
-    for child in running.values():
-        child.wait()
+    for process in running.values():
+        process.child.send_signal(signal.SIGINT)
+    for process in running.values():
+        process.child.wait()
 
     summary = {"costs": costs, "sent_a_second": rates, "deaths": deaths, "mishaps": mishaps, "strikes": strikes}
-    offer(args, summary | {"share": args.share})
+    offer(args, summary | {"share": max(shares.values(), default=1)})
 
 
 def offer(args, summary):
@@ -211,6 +261,8 @@ def gather(args):
     with concurrent.futures.ThreadPoolExecutor(len(hosts)) as pool:
         missing = [failure for failure in pool.map(fetch, hosts) if failure]
     machines = [json.loads(path.read_text()) for path in args.out.glob("machine-*.json")]
+    if not machines:
+        raise SystemExit(f"No machine offered a record on port {RECORD_PORT} in {args.patience} s. Is `play` still running?")
     costs = {name: cost for machine in machines for name, cost in machine["costs"].items()}
     parts = {name: cost for name, cost in costs.items() if name in config["parts"]}
     server_cores = sum(cost["cores"] for cost in parts.values())

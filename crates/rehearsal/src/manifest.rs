@@ -21,6 +21,7 @@ use crate::scenario::{Fault, Scenario};
 pub struct Manifest {
     /// The scenario's, unless the command line gave another.
     pub seed: u64,
+    /// The most, if the bots of some machines shared connections and others did not.
     pub players_per_connection: u32,
     /// When the script began.
     pub start: Time,

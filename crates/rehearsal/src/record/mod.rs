@@ -45,6 +45,7 @@ pub struct Record {
     pub start: Time,
     /// "webtransport" or "websocket".
     pub transport: String,
+    /// The most, if the parts differ.
     pub players_per_connection: u32,
     pub players_wanted: u32,
     /// The most that each thread had open at once, added up.
@@ -133,6 +134,7 @@ impl Record {
     pub fn join(&mut self, other: Record) {
         self.parts.extend(other.parts);
         self.players_wanted += other.players_wanted;
+        self.players_per_connection = self.players_per_connection.max(other.players_per_connection);
         self.connections += other.connections;
         other.schedules.into_iter().for_each(|schedule| self.note_schedule(schedule));
         self.lives.extend(other.lives);

@@ -68,7 +68,11 @@ impl Report {
 
     fn players_in_words(&self) -> String {
         let Players { wanted, joined, refused, connections, .. } = self.players;
-        let (transport, each) = (&self.run.transport, self.run.players_per_connection);
+        let transport = &self.run.transport;
+        let each = match self.run.players_per_connection {
+            1 => "1".to_owned(),
+            most => format!("up to {most}"),
+        };
         format!(
             "{joined} of {wanted} joined, {refused} refused; {connections} {transport} connections, {each} to each"
         )

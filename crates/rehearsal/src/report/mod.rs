@@ -79,6 +79,7 @@ pub struct Run {
     pub duration_s: f64,
     pub warmup_s: f64,
     pub transport: String,
+    /// The most, if the bots of some machines shared connections and others did not.
     pub players_per_connection: u32,
 }
 

@@ -161,6 +161,8 @@ impl Draft {
         if self.sections.is_empty() {
             return;
         }
+        // The answers are counted as riding with the frame, so they must not end a packet that others have filled.
+        outgoing.room(player.outlet, MAX_DATAGRAM);
         let mut in_packet = player.send_answers(outgoing);
         let mut sections = &self.sections[..];
         while !sections.is_empty() {

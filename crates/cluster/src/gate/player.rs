@@ -107,14 +107,16 @@ impl Player {
         (5 * owed + owed.div_ceil(MAX_ANSWERS) * overhead).min(MOST_OWED_BYTES)
     }
 
-    /// Sends what is owed, and returns how many bytes that took.
+    /// Sends what is owed, and returns how many bytes that took beyond one packet's overhead. Each message of
+    /// a backlog that needs several may end a packet.
     pub fn send_answers(&mut self, outgoing: &mut Outgoing) -> usize {
-        let mut bytes = 0;
+        let (mut bytes, mut messages) = (0, 0);
         self.answers.pay(|answers| {
+            messages += 1;
             bytes +=
                 outgoing.write(self.outlet, |out| Down::encode_answers(self.seat, self.body, answers, out));
         });
         self.owed_by = Time::NEVER;
-        bytes
+        bytes + if messages > 1 { messages * self.outlet.carrier.overhead() } else { 0 }
     }
 }

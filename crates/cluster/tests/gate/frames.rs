@@ -4,12 +4,17 @@ use std::time::Duration;
 use quayside_cluster::address::NodeId;
 use quayside_cluster::audience::Audience;
 use quayside_cluster::control::{CastId, LotId};
+use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::Lane;
 use quayside_cluster::{Address, Event, Message, Outbox};
-use quayside_wire::{Down, FARTHER, Finding, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Turnaway, Up, View};
+use quayside_wire::{
+    Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Turnaway, Up, View,
+    envelopes,
+};
 use quayside_world::{BodyId, Tick};
 
 use crate::crowd::Crowd;
+use crate::inputs::input;
 use crate::rig::{Rig, SCHEDULE, digest, ms};
 use crate::small_venue;
 
@@ -422,4 +427,45 @@ fn a_gate_on_a_very_slow_machine_still_looks_up_every_few_milliseconds() {
     };
     let longest = (0..200).map(|_| turn()).max().unwrap();
     assert!((ms(2)..=ms(16)).contains(&longest), "{longest:?}");
+}
+
+/// A shared connection's packets are full at much the same players in every round, and a player whose answers
+/// ended one while their frame began the next got a packet more in each tick than the gate had counted.
+#[test]
+fn nobody_on_a_shared_connection_is_sent_more_for_sitting_where_its_packets_end() {
+    let mut rig = Rig::new(Crowd::scattered(10, 70_000, &[(1500, [2.0, 2.0, 30.0, 20.0])]), 2);
+    let players = (0..128).map(|seat| (Seat(seat), 70_000 + u32::from(seat)));
+    rig.gate.opened(rig.now, ConnectionId(0), Carrier::Stream);
+    players.clone().for_each(|(seat, player)| rig.hello(0, seat, 1, player));
+    rig.run(ms(1000));
+    rig.packets.clear();
+    for number in 1..=300 {
+        players.clone().for_each(|(seat, player)| rig.say(0, seat, input(player, number, rig.tick())));
+        rig.run(ms(if number % 3 == 0 { 18 } else { 16 }));
+    }
+    assert!(rig.packets.iter().filter(|(.., packet)| packet.len() > MAX_BATCH * 9 / 10).count() > 200);
+
+    for pair in rig.packets.windows(2).filter(|pair| pair[0].2.len() > MAX_BATCH * 9 / 10) {
+        let [last, first] = [envelopes(&pair[0].2).last(), envelopes(&pair[1].2).next()];
+        let (last, first) = (last.unwrap().unwrap(), first.unwrap().unwrap());
+        assert!(
+            last.seat != first.seat || Down::frame(last).is_some(),
+            "answers were parted from their frame"
+        );
+    }
+
+    let mut arrivals = BTreeMap::<u16, Vec<(Time, usize)>>::new();
+    for (at, _, packet) in &rig.packets {
+        let messages: Vec<_> = envelopes(packet).map(Result::unwrap).collect();
+        for run in messages.chunk_by(|a, b| a.seat == b.seat) {
+            let bytes: usize = run.iter().map(|message| message.bytes.len()).sum();
+            arrivals.entry(run[0].seat.0).or_default().push((*at, bytes + bytes.div_ceil(MAX_DATAGRAM) * 78));
+        }
+    }
+    let in_a_second = |from: &[(Time, usize)]| -> usize {
+        from.iter().take_while(|(at, _)| at.since(from[0].0) < ms(1000)).map(|(_, bytes)| 8 * bytes).sum()
+    };
+    let seconds = arrivals.values().flat_map(|all| (0..all.len()).map(|first| in_a_second(&all[first..])));
+    let most = seconds.max().unwrap();
+    assert!((280_000..=300_000).contains(&most), "{most}");
 }

@@ -13,6 +13,8 @@ use crate::record::{Glimpse, GlimpsedFrame, Life};
 use crate::scenario::Abuse;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The guard's. The record has only how much, so the log says who and when.
+const MOST_BYTES_IN_A_SECOND: u32 = 300_000 / 8;
 /// A grid that has not come for this long is counted as a gap without waiting for it.
 const GRID_OVERDUE: Duration = Duration::from_secs(4);
 
@@ -25,8 +27,8 @@ pub struct Witness {
     counted_from: Time,
     /// Since the first frame on the present connection.
     reception: Option<Reception>,
-    /// When the latest second of traffic began to arrive, and its bytes so far.
-    second: (Time, usize),
+    /// When the latest second of traffic began to arrive, and its bytes and packets so far.
+    second: (Time, u32, u32),
     glimpse: Option<Box<Glimpse>>,
     pub life: Box<Life>,
 }
@@ -59,7 +61,7 @@ impl Witness {
             last_final: Tick::OPENING,
             counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
-            second: (now, 0),
+            second: (now, 0, 0),
             glimpse: None,
             life: Box::new(life),
         }
@@ -91,12 +93,17 @@ impl Witness {
     /// Traffic goes by arrival: bots that fall behind read several seconds of it in one.
     pub fn add_bytes(&mut self, arrived: Time, bytes: usize, watch: &mut Watch) {
         if arrived >= self.second.0 + SECOND {
-            let (_, bytes) = std::mem::replace(&mut self.second, (arrived, 0));
+            let (from, bytes, packets) = std::mem::replace(&mut self.second, (arrived, 0, 0));
             if self.ledger.honest {
-                watch.samplers.kbit.record(bytes as f64 * 0.008);
+                watch.samplers.kbit.record(f64::from(bytes) * 0.008);
+                if bytes > MOST_BYTES_IN_A_SECOND {
+                    let (body, second) = (self.body().0, watch.second_at(from));
+                    tracing::warn!(body, second, bytes, packets, "a player was sent too much in a second");
+                }
             }
         }
-        self.second.1 += bytes;
+        self.second.1 += bytes as u32;
+        self.second.2 += 1;
     }
 
     /// The player may steer by it from `known_from`.

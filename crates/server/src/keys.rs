@@ -148,8 +148,10 @@ impl Credentials {
         let (chain, key) =
             (vec![CertificateDer::from_pem_slice(&pem)?], PrivateKeyDer::from_pem_slice(&pem)?);
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The library's first choice is several times dearer, and a part that restarts is dialled by hundreds.
+        let kx_groups = vec![ring::kx_group::X25519];
         #[allow(deprecated, reason = "no post-quantum key exchange, but it builds without CMake")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+        let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&version::TLS13])?

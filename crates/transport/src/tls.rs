@@ -120,8 +120,10 @@ fn crypto() -> Arc<CryptoProvider> {
     static AES_128: LazyLock<SupportedCipherSuite> =
         LazyLock::new(|| with_noted_keys(TLS13_AES_128_GCM_SHA256));
     let cipher_suites = vec![*AES_128, TLS13_CHACHA20_POLY1305_SHA256, TLS13_AES_256_GCM_SHA384];
+    // The library would start with P-384, which costs each end a millisecond. Browsers offer X25519.
+    let kx_groups = vec![provider::kx_group::X25519, provider::kx_group::SECP256R1];
     #[allow(deprecated, reason = "no post-quantum key exchange, but it builds without CMake")]
-    Arc::new(CryptoProvider { cipher_suites, ..provider::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..provider::default_provider() })
 }
 
 impl CertificateHash {

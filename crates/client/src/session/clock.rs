@@ -5,35 +5,29 @@ use std::time::Duration;
 
 use quayside_wire::{Pong, Time};
 
-/// A player who is nearer than this, one way, always stamps the tick in which they act.
-const NEAR: Duration = Duration::from_millis(250);
-/// For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
-const FAR_AFTER: Duration = Duration::from_millis(700);
+use super::distance::{Distance, NEAR, Noise};
 
+/// Assumed of every path, since a few samples can agree by chance.
+pub const LEAST_JITTER_US: i64 = 15_000;
 /// For how long one quick frame or answer outweighs the pings. Longer than a few frames, in case those are slow or lost.
 const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
 
 /// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
 /// offset between them, and `down` is the way back minus it.
 #[derive(Clone, Copy, Debug)]
-struct Sample {
-    up: i64,
-    down: i64,
+pub struct Sample {
+    pub up: i64,
+    pub down: i64,
     /// For how long it lay at the gate before it was read.
     wait: i64,
+    /// How long after it was due the session's owner asked for it.
+    tardiness: i64,
 }
 
 impl Sample {
-    fn round_trip(self) -> i64 {
+    pub fn round_trip(self) -> i64 {
         self.up + self.down
     }
-}
-
-/// The least time that a trip takes, as it was last reckoned.
-#[derive(Clone, Copy, Debug)]
-struct Way {
-    micros: i64,
-    at: Duration,
 }
 
 /// What the samples come to.
@@ -58,9 +52,10 @@ pub struct Clock {
     samples: VecDeque<Sample>,
     /// How many of the latest samples were taken since the path last changed.
     on_this_path: usize,
-    way: Option<Way>,
+    distance: Option<Distance>,
+    /// The echo and the tardiness of the latest pings that were tardy at all.
+    tardy: VecDeque<(u64, Duration)>,
     first_heard: Option<Duration>,
-    far_since: Option<Duration>,
     near_until: Duration,
     /// How many samples in a row have put the clock a step away from where it is held.
     steps_doubted: usize,
@@ -79,10 +74,8 @@ impl Clock {
     const STEP_AFTER: usize = 6;
     /// How far two good clocks drift apart while the samples are kept.
     const DRIFT_US: i64 = 3_000;
-    const CREEP_US_PER_S: i64 = 1_000;
-    const PLAIN_STEP_US: i64 = 60_000;
-    /// Assumed of every path, since a few samples can agree by chance.
-    const LEAST_JITTER_US: i64 = 15_000;
+    /// A newcomer who may be far waits up to this long to be sure, or their first inputs would be late.
+    const SURE_WITHIN: Duration = Duration::from_millis(1_500);
     const MOST_FOR_A_BUSY_GATE_US: i64 = 66_000;
 
     pub fn estimate(&self) -> Option<&Estimate> {
@@ -98,8 +91,14 @@ impl Clock {
         self.estimate.is_some_and(|path| path.is_far)
     }
 
+    pub fn heeds_frames(&self) -> bool {
+        self.distance.as_ref().is_some_and(|it| it.is_far() || it.is_rising())
+    }
+
     /// No frame leaves before its tick starts, so a young one shows a short path, sooner than a ping can.
     pub fn on_frame(&mut self, now: Duration, tick_started: Time) {
+        let down = micros(now.as_micros() as u64) - micros(tick_started.0);
+        self.distance.iter_mut().for_each(|it| it.on_frame(down));
         if self.estimate.is_some_and(|path| path.venue_time(now).since(tick_started) < NEAR) {
             self.near_until = now + QUICK_FRAME_COUNTS_FOR;
         }
@@ -113,17 +112,27 @@ impl Clock {
     }
 
     pub fn is_settled(&self) -> bool {
-        let in_doubt = self.far_since.is_some() && !self.is_far();
+        let in_doubt = self.distance.as_ref().is_some_and(Distance::is_in_doubt);
         self.on_this_path >= Self::ENOUGH && !in_doubt && self.steps_doubted == 0
+    }
+
+    /// Gives the echo for a ping that is sent `now`.
+    pub fn ping(&mut self, now: Duration, tardiness: Duration) -> u64 {
+        let echo = now.as_micros() as u64;
+        if !tardiness.is_zero() {
+            self.tardy.truncate(Self::KEPT - 1);
+            self.tardy.push_front((echo, tardiness));
+        }
+        echo
     }
 
     /// `pong.echo` is when the ping was sent, on the same clock as `now`.
     pub fn learn(&mut self, now: Duration, pong: &Pong) {
-        // Far beyond any real time, and small enough that no sum of a few overflows.
-        let micros = |time: u64| time.min(1 << 56) as i64;
         let up = micros(pong.received.0) - micros(pong.echo);
         let down = micros(now.as_micros() as u64) - micros(pong.sent.0);
-        let sample = Sample { up, down, wait: (micros(pong.sent.0) - micros(pong.received.0)).max(0) };
+        let wait = (micros(pong.sent.0) - micros(pong.received.0)).max(0);
+        let tardy = self.tardy.iter().find(|&&(echo, _)| echo == pong.echo);
+        let sample = Sample { up, down, wait, tardiness: tardy.map_or(0, |it| micros(it.1.as_micros() as u64)) };
 
         // No trip takes less than no time. If these would, one of the clocks has jumped in between.
         self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);
@@ -135,16 +144,14 @@ impl Clock {
         if self.path_has_changed() {
             self.on_this_path = Self::NEW_PATH_AFTER;
         }
-        self.follow_way(now);
+        let noise = self.noise();
+        let distance = self.distance.get_or_insert_with(|| Distance::new(now));
+        distance.learn(now, sample, noise);
+        let (is_far, is_in_doubt) = (distance.is_far(), distance.is_in_doubt());
         let offset = self.follow_offset();
-        let mut estimate = self.reckon(offset);
-        self.far_since = estimate.is_far.then(|| self.far_since.unwrap_or(now));
-        estimate.is_far = self.far_since.is_some_and(|since| now >= since + FAR_AFTER);
-        // A newcomer who may be far waits to be sure, or their first inputs would all be late.
-        let sure = estimate.is_far == self.far_since.is_some();
-        let heard_enough = now >= *self.first_heard.get_or_insert(now) + Self::FIRST_AFTER;
-        if self.estimate.is_some() || (sure && heard_enough) {
-            self.estimate = Some(estimate);
+        let first_after = if is_in_doubt { Self::SURE_WITHIN } else { Self::FIRST_AFTER };
+        if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
+            self.estimate = Some(self.reckon(offset, is_far));
         }
     }
 
@@ -157,20 +164,30 @@ impl Clock {
         let trips = self.path().map(Sample::round_trip);
         let older = trips.clone().skip(Self::NEW_PATH_AFTER);
         let Some((least, most)) = older.clone().min().zip(older.max()) else { return false };
-        let usual = least - Self::LEAST_JITTER_US..=most + Self::LEAST_JITTER_US;
+        let usual = least - LEAST_JITTER_US..=most + LEAST_JITTER_US;
         trips.take(Self::NEW_PATH_AFTER).all(|trip| !usual.contains(&trip))
     }
 
-    /// A busy computer at either end adds a little to every ping for seconds on end, which must not make a
-    /// near player far. So the way lengthens slowly, unless it has plainly become another.
-    fn follow_way(&mut self, now: Duration) {
-        let least = |trip: fn(Sample) -> i64| self.path().map(trip).min().expect("there is a sample");
-        let measured = (least(|it| it.up) + least(|it| it.down)) / 2;
-        let known = self.way.filter(|way| measured < way.micros + Self::PLAIN_STEP_US);
-        let crept = known.map(|way| {
-            way.micros + Self::CREEP_US_PER_S * now.saturating_sub(way.at).as_millis() as i64 / 1_000
-        });
-        self.way = Some(Way { micros: crept.map_or(measured, |crept| crept.min(measured)), at: now });
+    /// The quickest of some trips on this path, and how much slower the others are.
+    fn spread(&self, trip: fn(Sample) -> i64) -> (i64, i64) {
+        let count = self.on_this_path;
+        let mut trips = [0; Self::KEPT];
+        trips.iter_mut().zip(self.path()).for_each(|(slot, sample)| *slot = trip(sample));
+        let trips = &mut trips[..count];
+        trips.sort_unstable();
+        // One ping that was held up says little about the next packet, so the median bounds the spread.
+        (trips[0], (trips[count - 1] - trips[0]).min(3 * (trips[count / 2] - trips[0]) + LEAST_JITTER_US))
+    }
+
+    /// A computer that is slow to take up one packet is about as slow to pass on another, and that would
+    /// count as part of a trip.
+    fn noise(&self) -> Noise {
+        let latest = || self.samples.iter().rev().take(Self::ENOUGH);
+        let longest = |delay: fn(&Sample) -> i64| latest().map(delay).max().expect("there is a sample");
+        Noise {
+            jitter: self.spread(|it| it.up).1.max(self.spread(|it| it.down).1).max(LEAST_JITTER_US),
+            busy: longest(|it| it.wait) + longest(|it| it.tardiness) / 2,
+        }
     }
 
     /// A ping that is under way when the path changes is slow one way and quick the other, which looks like
@@ -183,7 +200,7 @@ impl Clock {
         let measured = (up - down) / 2;
         let known = self.estimate.map(|path| path.offset).filter(|_| self.samples.len() > Self::ENOUGH);
         let kept = known.filter(|known| {
-            let is_step = (known - measured).abs() > Self::LEAST_JITTER_US;
+            let is_step = (known - measured).abs() > LEAST_JITTER_US;
             is_step && (-down..=up).contains(known) && self.steps_doubted < Self::STEP_AFTER
         });
         self.steps_doubted = kept.map_or(0, |_| self.steps_doubted + 1);
@@ -198,28 +215,21 @@ impl Clock {
         (2 * longest).min(Self::MOST_FOR_A_BUSY_GATE_US)
     }
 
-    fn reckon(&self, offset: i64) -> Estimate {
-        let count = self.on_this_path;
-        let mut ups = [0; Self::KEPT];
-        ups.iter_mut().zip(self.path()).for_each(|(up, sample)| *up = sample.up - offset);
-        let ups = &mut ups[..count];
-        ups.sort_unstable();
-        // One ping that was held up says little about the next packet, so the median bounds the spread.
-        let seen = (ups[count - 1] - ups[0]).min(3 * (ups[count / 2] - ups[0]) + Self::LEAST_JITTER_US);
+    fn reckon(&self, offset: i64, is_far: bool) -> Estimate {
+        let ((up, seen), (down, _)) = (self.spread(|it| it.up), self.spread(|it| it.down));
         // What so few samples may have missed, at either end of the spread.
-        let jitter = seen.max(Self::LEAST_JITTER_US);
-        let unseen = 2 * jitter / count as i64;
-        let one_way = self.way.expect("there is a sample").micros;
-
-        // It takes more to become far than to stay so.
-        let doubt = jitter.min(if self.is_far() { unseen } else { 2 * unseen });
-
+        let unseen = 2 * seen.max(LEAST_JITTER_US) / self.on_this_path as i64;
         let span = |micros: i64| Duration::from_micros(micros.max(0) as u64);
         Estimate {
             offset,
-            is_far: span(one_way - doubt) >= NEAR,
-            longest_way_up: span(ups[0] + seen + unseen + self.busy_gate()),
-            round_trip: span(2 * (one_way + seen)),
+            is_far,
+            longest_way_up: span(up - offset + seen + unseen + self.busy_gate()),
+            round_trip: span(up + down + 2 * seen),
         }
     }
+}
+
+/// Cut off far beyond any real time, and where no sum of a few overflows.
+fn micros(time: u64) -> i64 {
+    time.min(1 << 56) as i64
 }

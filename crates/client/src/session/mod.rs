@@ -1,6 +1,7 @@
 //! One player's side of the protocol: bytes and time in, bytes and events out.
 
 mod clock;
+mod distance;
 mod errands;
 mod inputs;
 mod questions;
@@ -24,6 +25,8 @@ use self::standby::Standby;
 use self::watch::{WORD_WITHIN, Watch};
 
 const NEVER: Duration = Duration::MAX;
+/// As soon as there is a connection, which is no promise of any time.
+const AT_ONCE: Duration = Duration::ZERO;
 const HELLO_EVERY: Duration = Duration::from_millis(150);
 const PING_EVERY: Duration = Duration::from_millis(1_500);
 /// A far player has to notice soon when they no longer are.
@@ -215,9 +218,11 @@ impl Session {
     /// Appends one packet, which fits a datagram, if one is due. A player alone on a connection has seat 0.
     /// On a shared one each has a seat of their own, which is not given to another.
     pub fn transmit(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
-        if now < self.next_packet() {
+        let due = self.next_packet();
+        if now < due {
             return false;
         }
+        let tardiness = if due == AT_ONCE { Duration::ZERO } else { now - due };
         let start = out.len();
         match &mut self.line {
             Line::Greeting { hello_due, .. } if *hello_due <= now => {
@@ -227,7 +232,7 @@ impl Session {
             Line::Seated => self.write_play(now, seat, out),
             _ => {}
         }
-        self.write_ping(now, seat, out);
+        self.write_ping(now, tardiness, seat, out);
         out.len() > start
     }
 
@@ -240,7 +245,7 @@ impl Session {
     fn greet(&mut self, now: Duration, word_due: Duration) {
         self.attempt += 1;
         self.line = Line::Greeting { is_open: false, hello_due: now, welcome: None };
-        (self.ping_due, self.asked_to_move) = (now, None);
+        (self.ping_due, self.asked_to_move) = (AT_ONCE, None);
         self.watch.on_new_gate(word_due);
     }
 
@@ -282,14 +287,14 @@ impl Session {
         }
     }
 
-    fn write_ping(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+    fn write_ping(&mut self, now: Duration, tardiness: Duration, seat: Seat, out: &mut Vec<u8>) {
         let at_ease = self.clock.is_settled() && self.is_seated();
         let every = if self.clock.is_far() { FAR_PING_EVERY } else { PING_EVERY };
         // A ping goes early if that lets it share a packet.
         let early = if at_ease { every / 3 } else { Duration::ZERO };
         if now + early >= self.ping_due {
             self.ping_due = now + if at_ease { every } else { HURRIED_PING_EVERY };
-            Up::Ping { echo: now.as_micros() as u64 }.encode(seat, out);
+            Up::Ping { echo: self.clock.ping(now, tardiness) }.encode(seat, out);
         }
     }
 }

@@ -137,7 +137,7 @@ impl Session {
         if !matches!(self.line, Line::Greeting { .. }) {
             self.watch.on_frame(now, self.unanswered() == 0);
         }
-        if self.clock.is_far()
+        if self.clock.heeds_frames()
             && let (Some(schedule), Some(Section::Scene(scene))) = (self.schedule(), frame.sections().next())
         {
             self.clock.on_frame(now, schedule.start_of(scene.tick));

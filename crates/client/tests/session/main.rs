@@ -1,6 +1,7 @@
 //! What a session promises its player.
 
 mod gates;
+mod near;
 mod stage;
 
 use std::time::Duration;

@@ -1,6 +1,7 @@
 //! One session, a lossy link and a stand-in for the gates, in virtual time.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use quayside_client::{Acted, Errand, Event, Session};
@@ -69,6 +70,12 @@ pub struct Stage {
     pub handshake: u32,
     /// A gate leaves packets unread for up to this long. What then misses the seal is refused.
     pub sloth_ms: u64,
+    /// It reads none before this.
+    pub gate_stalled_until: Duration,
+    /// It goes on with its turn for this long after it has written a reply.
+    pub turn_ms: RangeInclusive<u64>,
+    /// The player's own computer is behind by this much, in driving the session and in sending.
+    pub behind_ms: RangeInclusive<u64>,
     /// Frames are this old when they leave.
     pub frame_age: Duration,
     /// How long a handshake waits at its gate.
@@ -107,6 +114,9 @@ impl Stage {
             dead_ahead: 0,
             handshake: 0,
             sloth_ms: 0,
+            gate_stalled_until: Duration::ZERO,
+            turn_ms: 0..=0,
+            behind_ms: 0..=0,
             frame_age: ms(15),
             queue: Duration::ZERO,
             epoch: EPOCH,
@@ -210,7 +220,7 @@ impl Stage {
         if standby_opens {
             self.session.standby_opened(self.now);
         }
-        if self.now < self.session.next_wake() {
+        if self.now - ms(*self.behind_ms.start()).min(self.now) < self.session.next_wake() {
             return;
         }
         while let Some(errand) = self.session.errand(self.now) {
@@ -269,7 +279,7 @@ impl Stage {
 
     fn serve(&mut self, call: usize, packet: &[u8]) {
         let (time, terms) = (self.venue_time(), self.terms);
-        let wait = if self.sloth_ms > 0 { ms(self.random.u64(..=self.sloth_ms)) } else { Duration::ZERO };
+        let wait = self.draw(0..=self.sloth_ms) + self.gate_stalled_until.saturating_sub(self.now);
         let read = time + wait;
         for envelope in envelopes(packet) {
             let reply = match (Up::decode(envelope.unwrap()).unwrap(), self.ailment(call)) {
@@ -319,7 +329,7 @@ impl Stage {
     fn send_frame(&mut self, call: usize) {
         let Call { seated, hushed, ailment, .. } = self.calls[call];
         let sends = matches!(self.ailment(call), None | Some(Ailment::CannotReachTheLog));
-        if seated && !hushed && sends && self.now.as_millis().is_multiple_of(33) {
+        if seated && !hushed && sends && self.now >= self.gate_stalled_until && self.now.as_millis().is_multiple_of(33) {
             let mut packet = Vec::new();
             let tick = self.terms.schedule.tick_at(self.venue_time() - self.frame_age);
             FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, Tier::Others, Record::NARROW, &[]);
@@ -330,11 +340,19 @@ impl Stage {
         }
     }
 
+    /// No dice are thrown for what is certain, so that a new kind of trouble changes no other test's seeds.
+    fn draw(&mut self, millis: RangeInclusive<u64>) -> Duration {
+        ms(if millis.start() == millis.end() { *millis.start() } else { self.random.u64(millis) })
+    }
+
     fn launch(&mut self, way: Way, call: usize, packet: Vec<u8>) {
         let Link { delay_ms, jitter_ms, loss, duplicate } = self.link;
         let copies = usize::from(self.random.f64() >= loss) + usize::from(self.random.f64() < duplicate);
         for _ in 0..copies {
-            let leaves = if let Way::Down(wait) = way { self.now + wait } else { self.now };
+            let leaves = match way {
+                Way::Up => self.now + self.draw(self.behind_ms.clone()),
+                Way::Down(wait) => self.now + wait + self.draw(self.turn_ms.clone()),
+            };
             let arrives = leaves.max(self.calls[call].opens) + ms(delay_ms + self.random.u64(..=jitter_ms));
             self.flying.insert((arrives, self.random.u64(..)), (way, call, packet.clone()));
         }

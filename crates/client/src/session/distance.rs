@@ -1,0 +1,163 @@
+//! Whether a player is far, and so may stamp ahead.
+//!
+//! Whatever is slow at either end only ever adds to a trip. So one quick trip proves a short path, and no
+//! number of slow ones proves a long one: the quickest trips are remembered until the path has plainly
+//! become another. Times are in microseconds.
+
+use std::time::Duration;
+
+use super::clock::{LEAST_JITTER_US, Sample};
+
+/// A player who is nearer than this, one way, always stamps the tick in which they act.
+pub const NEAR: Duration = Duration::from_millis(250);
+const NEAR_US: i64 = NEAR.as_micros() as i64;
+/// For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once.
+const FAR_AFTER: Duration = Duration::from_millis(700);
+/// What two idle computers add to the quickest trip.
+const OVERHEAD_US: i64 = 1_000;
+/// A path that is this much longer both ways is another. A busy computer at one end lengthens one way.
+const PLAIN_RISE_US: i64 = 60_000;
+const PLAIN_AFTER: i64 = 8;
+/// So is one that has been this much longer for a whole stretch.
+const LASTING_RISE_US: i64 = 5_000;
+/// Short enough for two clocks to drift by no more than a millisecond or two.
+const STRETCH: Duration = Duration::from_secs(10);
+const JITTER_FADES_OVER: i64 = 32;
+/// More samples than these show nothing more.
+const PLENTY: i64 = 128;
+
+/// How far the latest samples can be trusted.
+#[derive(Clone, Copy, Debug)]
+pub struct Noise {
+    pub jitter: i64,
+    /// What busy computers may have added to every one of them, one way.
+    pub busy: i64,
+}
+
+impl Noise {
+    /// By how much the quickest of `count` trips may have missed the quickest possible, but for a chance
+    /// of about e to the power of `-2 * sure`.
+    fn luck(self, sure: i64, count: i64) -> i64 {
+        self.jitter.min(sure * self.jitter / count.min(PLENTY))
+    }
+
+    fn doubt(self, count: i64) -> i64 {
+        self.luck(8, count) + self.busy + OVERHEAD_US
+    }
+}
+
+/// The quickest trips of some samples in a row.
+#[derive(Clone, Copy, Debug)]
+struct Stretch {
+    began: Duration,
+    count: i64,
+    up: i64,
+    down: i64,
+    round_trip: i64,
+}
+
+impl Stretch {
+    fn new(began: Duration) -> Stretch {
+        Stretch { began, count: 0, up: i64::MAX, down: i64::MAX, round_trip: i64::MAX }
+    }
+
+    fn with(self, sample: Sample) -> Stretch {
+        Stretch {
+            count: self.count + 1,
+            up: self.up.min(sample.up),
+            down: self.down.min(sample.down),
+            round_trip: self.round_trip.min(sample.round_trip()),
+            ..self
+        }
+    }
+
+    /// The two quickest trips need not be one ping's, unless a clock has stepped between them.
+    fn way(self, noise: Noise) -> i64 {
+        ((self.up + self.down) / 2).max(self.round_trip / 2 - noise.jitter)
+    }
+}
+
+#[derive(Debug)]
+pub struct Distance {
+    /// The least that a trip has taken on this path, since when, and of how many.
+    way: i64,
+    since: Duration,
+    count: i64,
+    /// The present stretch, and the one before it.
+    stretches: [Stretch; 2],
+    /// The latest samples, for as long as each was plainly slower both ways.
+    rise: Option<Stretch>,
+    /// The most of late. A few samples in a row often agree by chance, and one such moment would do.
+    jitter: i64,
+    is_far: bool,
+}
+
+impl Distance {
+    pub fn new(now: Duration) -> Distance {
+        let stretches = [Stretch::new(now); 2];
+        Distance { way: i64::MAX, since: now, count: 0, stretches, rise: None, jitter: 0, is_far: false }
+    }
+
+    pub fn is_far(&self) -> bool {
+        self.is_far
+    }
+
+    pub fn is_rising(&self) -> bool {
+        self.rise.is_some()
+    }
+
+    /// Whether more pings may soon show that the player is far.
+    pub fn is_in_doubt(&self) -> bool {
+        !self.is_far && (self.rise.is_some() || (self.way >= NEAR_US && self.count < PLENTY))
+    }
+
+    /// Frames come many times as often as pongs, and so find the gaps between stalls that those miss.
+    pub fn on_frame(&mut self, down: i64) {
+        let is_quick = !is_plainly_slower(down, self.stretches.map(|it| it.down));
+        self.rise.take_if(|rise| is_quick || down < rise.down - LEAST_JITTER_US);
+    }
+
+    pub fn learn(&mut self, now: Duration, sample: Sample, noise: Noise) {
+        self.jitter = noise.jitter.max(self.jitter - self.jitter / JITTER_FADES_OVER);
+        let noise = Noise { jitter: self.jitter, ..noise };
+        let is_slower = is_plainly_slower(sample.up, self.stretches.map(|it| it.up))
+            && is_plainly_slower(sample.down, self.stretches.map(|it| it.down));
+        self.rise = is_slower.then(|| self.rise.unwrap_or(Stretch::new(now)).with(sample));
+        let present = self.stretches[0].with(sample);
+
+        if let Some(rise) = self.rise.filter(|it| it.count >= PLAIN_AFTER && now >= it.began + FAR_AFTER) {
+            self.begin_path(rise, noise);
+        } else if self.count > 0 && sample.round_trip() / 2 < self.way - LEAST_JITTER_US {
+            // Its few samples must not borrow the certainty of the old path's many.
+            let shorter = Stretch { began: self.since, ..Stretch::new(now).with(sample) };
+            self.begin_path(shorter, noise);
+            self.stretches[0].began = now;
+        } else {
+            (self.way, self.count) = (self.way.min(present.way(noise)), self.count + 1);
+            self.stretches[0] = present;
+            if now >= present.began + STRETCH {
+                self.end_stretch(now, noise);
+            }
+        }
+        // It takes more to become far than to stay so.
+        let doubt = if self.is_far { noise.luck(3, self.count) } else { noise.doubt(self.count) };
+        self.is_far = self.way - doubt >= NEAR_US && now >= self.since + FAR_AFTER;
+    }
+
+    fn begin_path(&mut self, first: Stretch, noise: Noise) {
+        (self.way, self.since, self.count) = (first.way(noise), first.began, first.count);
+        (self.stretches, self.rise) = ([first; 2], None);
+    }
+
+    fn end_stretch(&mut self, now: Duration, noise: Noise) {
+        let ended = self.stretches[0];
+        if ended.way(noise) - noise.doubt(ended.count) >= self.way + LASTING_RISE_US {
+            self.begin_path(ended, noise);
+        }
+        self.stretches = [Stretch::new(now), ended];
+    }
+}
+
+fn is_plainly_slower(trip: i64, [one, other]: [i64; 2]) -> bool {
+    trip.saturating_sub(one.min(other)) >= PLAIN_RISE_US
+}

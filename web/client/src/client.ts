@@ -1,7 +1,7 @@
 import { QuaysideError, type Setback } from "./errors.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
-import { type Event, Session } from "./session/session.js";
+import { type Event, PUMP_EVERY_MS, Session } from "./session/session.js";
 import { type Role, Switchboard } from "./switchboard.js";
 import { Malformed } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
@@ -9,7 +9,6 @@ import { intentOf, type Wish } from "./wire/intent.js";
 import { startOf } from "./wire/time.js";
 import { encode, type Input, type Up } from "./wire/up.js";
 
-const PUMP_EVERY_MS = 10;
 /** Timers that come this late mean that the program stood still, with packets waiting to be read. */
 const PAUSED_AFTER_MS = 100;
 

@@ -2,12 +2,16 @@ import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { type Admission, Client, type Dial, type Listener } from "../src/index.js";
 import { either } from "../src/line/dial.js";
 import { Reader, unsigned } from "../src/wire/bytes.js";
+import { venueTag } from "../src/wire/venue.js";
 
 const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 /** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
 const AHEAD_MS = 5_000_000;
 const BODY = unsigned(4, 7);
-const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...unsigned(4, 0)];
+/** No size, no blocks and no zones. */
+const VENUE = new Uint8Array(16);
+const TAG = unsigned(4, venueTag(VENUE));
+const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...TAG];
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -22,22 +26,28 @@ class Gates {
   readonly hushed = new Set<string>();
   isFull = false;
   handshakeTrips = 1;
+  /** A reply leaves this long after it was written, and what it replies to lay unread for as long. */
+  turnMs = 0;
+  readonly heard = { packets: 0, inputs: 0 };
   readonly #verdicts = new Map<number, number[]>();
   #packets = 0;
 
   constructor(
-    readonly delayMs: number,
+    public delayMs: number,
     readonly losesEvery = Infinity,
   ) {}
 
   readonly dial: Dial = ({ gate }, listener) => {
     let isOpen = true;
-    const carry = (arrive: () => void) => {
+    const carry = (arrive: () => void, afterMs = 0) => {
       const isLost = ++this.#packets % this.losesEvery === 0 || this.dead.has(gate);
-      if (!isLost) setTimeout(() => isOpen && arrive(), this.delayMs + ((this.#packets * 7) % 15));
+      if (!isLost) setTimeout(() => isOpen && arrive(), afterMs + this.delayMs + ((this.#packets * 7) % 15));
     };
     const reply = (kind: number, contents: number[]) =>
-      carry(() => listener.received(Uint8Array.of(kind, 0, 0, ...unsigned(2, contents.length), ...contents)));
+      carry(
+        () => listener.received(Uint8Array.of(kind, 0, 0, ...unsigned(2, contents.length), ...contents)),
+        2 * this.turnMs,
+      );
     const frames = setInterval(() => {
       reply(134, [0, 0, 0, 0, 0, 0]);
       if (this.draining.has(gate)) reply(138, []);
@@ -52,18 +62,22 @@ class Gates {
 
   #hear(gate: string, packet: Reader, reply: (kind: number, contents: number[]) => void): void {
     const now = performance.now() + AHEAD_MS;
+    this.heard.packets += 1;
     while (packet.left > 0) {
       const kind = packet.take(3)[0];
       const contents = packet.take(packet.unsigned(2));
       const [attempt, micros] = [contents.subarray(2, 6), unsigned(8, now * 1000)];
       if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
-      if (kind === 2) reply(131, [...contents, ...micros, ...micros, ...TERMS]);
+      if (kind === 2)
+        reply(131, [...contents, ...micros, ...unsigned(8, (now + this.turnMs) * 1000), ...TERMS]);
+      if (kind === 6) reply(137, [...TAG, ...unsigned(4, VENUE.length), ...unsigned(4, 0), ...VENUE]);
       if (kind === 8) reply(139, []);
       if (kind === 9) this.hushed.add(gate);
       const inputs = new Reader(kind === 3 ? contents.subarray(4) : new Uint8Array());
       while (inputs.left > 0) {
         const [number, tick] = [inputs.unsigned(4), inputs.unsigned(8), inputs.take(4)];
+        this.heard.inputs += 1;
         const verdict = this.#verdicts.get(number) ?? (now <= tick / 0.03 + 300 ? [0, ...step(tick)] : [1]);
         this.#verdicts.set(number, verdict);
         reply(132, [...BODY, ...step(number), ...verdict]);
@@ -111,6 +125,37 @@ test("a player who is just nearer than 250 ms never stamps ahead", async () => {
   expect(outcomes.filter(({ answer, lead }) => answer !== "Accepted" || lead > 0)).toEqual([]);
 });
 
+test("nor at a gate that is busy, as they join or later", async () => {
+  for (const turnMs of [40, 0]) {
+    const gates = Object.assign(new Gates(245), { turnMs });
+    const client = await joined(gates);
+    gates.turnMs = 40;
+    expect((await play(client, 300)).filter(({ lead }) => lead > 0)).toEqual([]);
+  }
+});
+
+test("one whose line turns slow soon stamps ahead, and stops when it is quick again", async () => {
+  const gates = new Gates(50);
+  const client = await joined(gates);
+  gates.delayMs = 300;
+  expect((await play(client, 60)).slice(25).filter(({ answer }) => answer !== "Accepted")).toEqual([]);
+  gates.delayMs = 50;
+  expect((await play(client, 60)).slice(3).filter(({ lead }) => lead > 0)).toEqual([]);
+});
+
+test.each([
+  { delayMs: 15, packets: 1.05, copies: 1.05 },
+  { delayMs: 100, packets: 1.55, copies: 3.05 },
+  { delayMs: 300, packets: 2.25, copies: 5.05 },
+])("at $delayMs ms an input costs at most $packets packets and $copies copies, as in Rust", async (it) => {
+  const gates = new Gates(it.delayMs);
+  const client = await joined(gates);
+  const before = { ...gates.heard };
+  await play(client, 1000);
+  expect((gates.heard.packets - before.packets) / 1000).toBeLessThan(it.packets);
+  expect((gates.heard.inputs - before.inputs) / 1000).toBeLessThan(it.copies);
+});
+
 test("a gate that falls silent is left for another within 2 s, and every input is answered", async () => {
   const gates = new Gates(100);
   const client = await joined(gates);
@@ -137,6 +182,21 @@ test.each([15, 100, 300])(
     expect((await back) - diedAt).toBeLessThan(2_000);
   },
 );
+
+test.each([150, 300])("and from %d ms for one who has only just joined, or changed gate", async (delayMs) => {
+  const gates = Object.assign(new Gates(delayMs), { handshakeTrips: 2 });
+  const client = new Client({ ...ADMISSION, gates: ["a:1", "b:1", "c:1"] }, gates);
+  const seatedAt: number[] = [];
+  client.subscribe((it) => {
+    if (it.kind === "connected" && seatedAt.push(performance.now()) < 3)
+      setTimeout(() => gates.dead.add(it.gate));
+  });
+  await pass(15_000);
+  expect([seatedAt[1]! - seatedAt[0]!, seatedAt[2]! - seatedAt[1]!].map((it) => it < 2_000)).toEqual([
+    true,
+    true,
+  ]);
+});
 
 test("a player who is asked to move hushes the old gate, and no input is late", async () => {
   const gates = new Gates(100);

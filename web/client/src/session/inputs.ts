@@ -3,16 +3,19 @@ import type { Intent } from "../wire/intent.js";
 import { INPUT_WINDOW_MS, MAX_LEAD_TICKS } from "../wire/time.js";
 import { type Input, MAX_INPUTS } from "../wire/up.js";
 
-/** Between an input and its repeats, while one could still be in time. */
-export const REPEAT_GAP_MS = 25;
+/** The least time between an input and its repeat. Sooner, and both would often be lost together. */
+export const REPEAT_GAP_MS = 5;
+/** An answer that takes this much longer than the round trip has probably been lost, or its input has. */
 const OVERDUE_AFTER_MS = 60;
+/** After a stall, the round trip is believed to be as long as the stall was. */
+const ASK_AT_LEAST_EVERY_MS = 1000;
 const MOST_UNANSWERED = 1024;
 
 interface Unanswered {
   input: Input;
   acted: number;
-  /** When it is next to be sent. */
-  due: number;
+  /** When it may next be sent. Zero until the present gate has been sent it. */
+  again: number;
 }
 
 /** One body's inputs, from their numbering to their answers. */
@@ -21,6 +24,9 @@ export class Inputs {
   readonly since: number;
   #lastNumber: number;
   #lastTick = 0;
+  #due = Infinity;
+  /** The last moment at which a repeat of the unsent ones would still be in time. */
+  #lastChance = Infinity;
   /** Oldest first. */
   readonly #unanswered = new Map<number, Unanswered>();
 
@@ -37,42 +43,63 @@ export class Inputs {
     return this.#unanswered.values().next().value?.acted;
   }
 
+  /** When they are worth a packet of their own. */
+  get due(): number {
+    return this.#unanswered.size > 0 ? this.#due : Infinity;
+  }
+
   /** A new gate has none of what was sent before. */
   resume(now: number, welcome: Welcome): void {
     this.#lastNumber = Math.max(this.#lastNumber, welcome.lastInput);
-    this.#unanswered.forEach((it) => (it.due = now));
+    this.#unanswered.forEach((it) => (it.again = 0));
+    this.#due = now;
   }
 
-  add(now: number, tick: number, intent: Intent): Input {
+  /** `lastChance` gives the last moment at which a copy for some tick can be sent and be in time. */
+  add(now: number, tick: number, intent: Intent, lastChance: (tick: number) => number): Input {
     // A newer intent must not apply before an older one, unless the older stamp came of a wrong clock.
     this.#lastTick = this.#lastTick <= tick + MAX_LEAD_TICKS ? Math.max(tick, this.#lastTick) : tick;
     const input = { number: ++this.#lastNumber, tick: this.#lastTick, intent };
-    this.#unanswered.set(input.number, { input, acted: now, due: now });
+    this.#unanswered.set(input.number, { input, acted: now, again: 0 });
+    [this.#due, this.#lastChance] = [now, Math.min(this.#lastChance, lastChance(input.tick))];
     return input;
   }
 
-  /** Whether this is the first answer to that input. */
-  crossOff(number: number): boolean {
-    return this.#unanswered.delete(number);
+  /** Gives when the player acted, unless the input has been answered before. */
+  crossOff(number: number): number | undefined {
+    const acted = this.#unanswered.get(number)?.acted;
+    this.#unanswered.delete(number);
+    return acted;
   }
 
+  /** Repeats nothing of its own accord before `until`. */
   holdRepeats(until: number): void {
-    this.#unanswered.forEach((it) => (it.due = Math.max(it.due, until)));
+    if (this.#unanswered.get(this.#lastNumber)?.again !== 0) this.#due = Math.max(this.#due, until);
   }
 
   /**
-   * While a copy could still be in time, an input is repeated often. After that only its answer is at
-   * stake, and it is asked for once in a round trip, as such repeats count against the player's rate.
+   * Those that are worth a place in a packet which is going anyway.
+   *
+   * While a copy could still be in time, an input rides in the next packet, and then whenever its age has
+   * doubled. After that only its answer is at stake, and it is asked for once in a round trip, as such
+   * repeats count against the player's rate.
    */
-  takeDue(now: number, roundTrip: number): Input[] {
-    const backoff = Math.min(8 * OVERDUE_AFTER_MS, (now - (this.waitingSince ?? now)) / 8);
-    const isFresh = (it: Unanswered) => now < it.acted + INPUT_WINDOW_MS;
+  take(now: number, roundTrip: number): Input[] {
+    const oldest = this.waitingSince;
+    if (oldest === undefined) return [];
+    const backoff = Math.min(8 * OVERDUE_AFTER_MS, Math.max(OVERDUE_AFTER_MS, (now - oldest) / 8));
     const all = [...this.#unanswered.values()];
-    if (!all.some((it) => it.due <= now)) return [];
-    const sent = all.filter((it) => it.due <= now || isFresh(it)).slice(0, MAX_INPUTS);
+    const sent = all.filter((it) => it.again <= now).slice(0, MAX_INPUTS);
     for (const it of sent) {
-      it.due = now + (isFresh(it) ? REPEAT_GAP_MS : roundTrip + Math.max(OVERDUE_AFTER_MS, backoff));
+      const [age, asksAgain] = [now - it.acted, Math.min(roundTrip + backoff, ASK_AT_LEAST_EVERY_MS)];
+      it.again = now + (age < INPUT_WINDOW_MS ? Math.max(age, REPEAT_GAP_MS) : asksAgain);
     }
+
+    // The next input usually comes first and carries these along, so most repeats cost no packet.
+    const soonest = Math.min(...all.map((it) => it.again));
+    const overdue = Math.max(oldest + roundTrip + OVERDUE_AFTER_MS, now + backoff);
+    if (soonest <= now) this.#due = now;
+    else [this.#due, this.#lastChance] = [Math.max(Math.min(overdue, this.#lastChance), soonest), Infinity];
     return sent.map((it) => it.input);
   }
 }

@@ -1,7 +1,7 @@
 import type { Answer, Down, Finding, Reason, Turnaway, Welcome } from "../wire/down.js";
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
-import { INPUT_WINDOW_MS, type Terms, tickAt } from "../wire/time.js";
+import { INPUT_WINDOW_MS, startOf, type Terms, tickAt } from "../wire/time.js";
 import { type Input, type Up, VERSION } from "../wire/up.js";
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
@@ -10,10 +10,17 @@ import { Questions } from "./questions.js";
 import { Standby } from "./standby.js";
 import { type Deadlines, HANDSHAKE_TRIPS, Watch, WORD_WITHIN_MS } from "./watch.js";
 
-const HELLO_EVERY_MS = 150;
+/** The session's owner comes round this often. */
+export const PUMP_EVERY_MS = 10;
+/** Between a packet being due and leaving. */
+const SLOTH_MS = PUMP_EVERY_MS + 3;
 const HUSH_EVERY_MS = 20;
-const PING_EVERY_MS = 1000;
-const HURRIED_PING_EVERY_MS = 80;
+const PING_EVERY_MS = 1500;
+/** A far player has to notice soon when they no longer are. */
+const FAR_PING_EVERY_MS = 300;
+const HURRIED_PING_EVERY_MS = 100;
+/** It shares a packet with each ping. */
+const HELLO_EVERY_MS = HURRIED_PING_EVERY_MS;
 const ASK_AGAIN_AFTER_MS = 200;
 const ASSUMED_ROUND_TRIP_MS = 600;
 
@@ -86,16 +93,19 @@ export class Session {
     if (errand === "dropStandby") standby.drop();
     if (errand === "move") this.#oldSeat = { attempt: this.#attempt, hushDue: now };
     if (errand === "switch" || errand === "move") {
+      const hasRaced = this.#line.is === "greeting";
       this.#greet(now, ticket, standby.wordDue(now, roundTrip));
       if (standby.isOpen) this.connected(now);
-      standby.take(now);
+      standby.take(now, hasRaced);
     }
     return errand;
   }
 
   connected(now: number): void {
     this.#pingDue = now;
-    if (this.#line.is === "greeting") [this.#line.helloDue, this.#line.isOpen] = [now, true];
+    if (this.#line.is !== "greeting") return;
+    [this.#line.helloDue, this.#line.isOpen] = [now, true];
+    this.watch.onOpen(now + this.roundTrip + WORD_WITHIN_MS);
   }
 
   /** One that ends before its welcome is left to its deadline, so that tries do not come in a rush. */
@@ -107,10 +117,17 @@ export class Session {
   act(now: number, intent: Intent): Input | undefined {
     const [inputs, present] = [this.#inputs, this.tickAt(now)];
     if (!inputs || inputs.isBacklogged || this.#leaving || present === undefined) return;
+    const { offset, longestWayUp } = this.path!;
+    const longest = SLOTH_MS + longestWayUp;
     // The first tick whose window this can reach, with one repeat.
-    const arrives = now + this.path!.longestWayUp + REPEAT_GAP_MS;
-    const inReach = this.path!.isFar ? this.tickAt(arrives - INPUT_WINDOW_MS)! + 1 : 0;
-    return inputs.add(now, Math.floor(Math.max(present, inReach, inputs.since)), intent);
+    const inReach = this.tickAt(now + REPEAT_GAP_MS + longest - INPUT_WINDOW_MS)! + 1;
+    const tick = Math.floor(Math.max(present, this.#clock.mayStampAhead(now) ? inReach : 0, inputs.since));
+    return inputs.add(
+      now,
+      tick,
+      intent,
+      (it) => startOf(this.terms!, it) + INPUT_WINDOW_MS - offset - longest,
+    );
   }
 
   /** Takes the body out of the venue, once every input has its answer. */
@@ -127,10 +144,12 @@ export class Session {
       line.helloDue = now + HELLO_EVERY_MS;
       messages.push({ kind: "Hello", version: VERSION, attempt: this.#attempt, ticket: line.ticket });
     }
-    if (this.#pingDue <= now) {
-      const atEase = this.#clock.isSettled && line.is === "seated";
-      this.#pingDue = now + (atEase ? PING_EVERY_MS : HURRIED_PING_EVERY_MS);
-      messages.push({ kind: "Ping", echo: BigInt(Math.round(now * 1000)) });
+    const atEase = this.#clock.isSettled && line.is === "seated";
+    const every = !atEase ? HURRIED_PING_EVERY_MS : this.path!.isFar ? FAR_PING_EVERY_MS : PING_EVERY_MS;
+    // A ping goes early if that lets it share a packet.
+    if (this.#pingDue <= now + (atEase && messages.length > 0 ? every / 3 : 0)) {
+      messages.push({ kind: "Ping", echo: this.#clock.ping(now, now - this.#pingDue - PUMP_EVERY_MS) });
+      this.#pingDue = now + every;
     }
     return messages;
   }
@@ -140,7 +159,7 @@ export class Session {
   }
 
   transmitToOldGate(now: number): Up[] {
-    const [old, inputs] = [this.#oldSeat, this.#dueInputs(now)];
+    const [old, inputs] = [this.#oldSeat, this.#dueInputs(now, false)];
     if (!old || now < old.hushDue) return inputs;
     old.hushDue = now + HUSH_EVERY_MS;
     return [{ kind: "Hush", attempt: old.attempt }, ...inputs];
@@ -151,14 +170,15 @@ export class Session {
     const isOurs = "attempt" in message && message.attempt === this.#attempt;
     switch (message.kind) {
       case "Frame":
-        if (line.is === "seated") this.#onFrame(now);
+        if (line.is === "seated") this.#onFrame(now, message.sections[0]);
         return this.#inputs ? [{ kind: "frame", sections: message.sections }] : [];
       case "Answers":
         return message.body === this.body ? message.answers.flatMap((it) => this.#onAnswer(now, it)) : [];
       case "Pong":
         this.#clock.learn(Number(message.echo) / 1000, message.received / 1000, message.sent / 1000, now);
+        if (!this.#clock.isSettled) this.#hurryPing(now);
         if (line.is === "greeting") this.watch.onWord(now);
-        if (line.is === "seated") this.standby.onPath(now, this.roundTrip);
+        if (line.is === "seated") this.standby.onPath(now, this.#clock.quickestRoundTrip!);
         return this.#onTerms(now, message.terms);
       case "Welcome":
         if (isOurs && line.is === "greeting") line.welcome = message;
@@ -226,14 +246,16 @@ export class Session {
     this.watch.onNewGate(wordDue);
   }
 
-  #dueInputs(now: number): Up[] {
-    const inputs = this.#inputs?.takeDue(now, this.roundTrip);
-    return inputs?.length ? [{ kind: "Inputs", body: this.body!, inputs }] : [];
+  #dueInputs(now: number, mayRide: boolean): Up[] {
+    const inputs =
+      this.#inputs && (mayRide || this.#inputs.due <= now) ? this.#inputs.take(now, this.roundTrip) : [];
+    return inputs.length > 0 ? [{ kind: "Inputs", body: this.body!, inputs }] : [];
   }
 
   #play(now: number): Up[] {
     const againAt = now + this.roundTrip + ASK_AGAIN_AFTER_MS;
-    const messages = [...this.#dueInputs(now), ...this.questions.takeDue(now, againAt)];
+    const messages = this.questions.takeDue(now, againAt);
+    messages.unshift(...this.#dueInputs(now, messages.length > 0 || this.#pingDue <= now));
     if (this.#leaving && this.#leaving.due <= now && this.#inputs!.waitingSince === undefined) {
       this.#leaving.due = now + ASK_AGAIN_AFTER_MS;
       messages.push({ kind: "Leave", body: this.body! });
@@ -241,18 +263,25 @@ export class Session {
     return messages;
   }
 
-  #onFrame(now: number): void {
+  #onFrame(now: number, first: Section | undefined): void {
+    if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
     const nothingIsOwed = this.#inputs!.waitingSince === undefined && !this.#leaving;
     if (nothingIsOwed) this.watch.onAnswer(now);
     else this.watch.onWord(now);
   }
 
   #onAnswer(now: number, answer: Answer): Event[] {
-    if (!this.#inputs!.crossOff(answer.number)) return [];
+    const acted = this.#inputs!.crossOff(answer.number);
+    if (acted === undefined) return [];
+    this.#clock.onAnswer(now, acted);
     if (this.#line.is === "seated") this.watch.onAnswer(now);
     // The path or a clock may have changed.
-    if (answer.answer !== "Accepted") this.#pingDue = Math.min(this.#pingDue, now + HURRIED_PING_EVERY_MS);
+    if (answer.answer !== "Accepted") this.#hurryPing(now);
     return [{ kind: "answer", ...answer }];
+  }
+
+  #hurryPing(now: number): void {
+    this.#pingDue = Math.min(this.#pingDue, now + HURRIED_PING_EVERY_MS);
   }
 
   /** Play starts once there is both a welcome and a reading of the clock. */
@@ -262,6 +291,7 @@ export class Session {
       this.questions.onVenueTag(terms.venue);
     }
     const welcome = this.#line.is === "greeting" && this.#line.welcome;
+    if (welcome) this.standby.onWelcome(now, this.#clock.quickestRoundTrip);
     if (!welcome || !this.path) return [];
     [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
     this.watch.onWelcome(now, this.roundTrip);

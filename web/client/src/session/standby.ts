@@ -2,8 +2,10 @@ import { HANDSHAKE_TRIPS, WORD_WITHIN_MS } from "./watch.js";
 
 /** With a longer round trip, a browser that dials at the first doubt may not be playing within 2 s. */
 const NEEDED_ABOVE_MS = 220;
+/** With a longer one than this there is nothing to spare, and a newcomer does not wait to dial. */
+const URGENT_ABOVE_MS = 300;
 const NEEDLESS_BELOW_MS = 180;
-/** And up to twice as long again: not in the same rush as all who have just joined or changed gate. */
+/** When a path turns long, and up to twice as long again: not in one rush with all who have met the same lag. */
 const DIAL_AFTER_MS = 1000;
 const ASK_EVERY_MS = 1500;
 const ASK_AGAIN_AFTER_MS = 200;
@@ -12,7 +14,7 @@ const FIRST_READY_WITHIN_MS = 2500;
 const READY_WITHIN_MS = 800;
 /** One that was dialled in doubt is kept until the gate has served for this long. */
 const KEPT_FOR_MS = 3000;
-/** A far player who has no connection left dials two. When a crowd does, every first one is served first. */
+/** When a crowd dials at once, those who have no gate yet are served before those who want a second. */
 const HEAD_START_MS = 150;
 const REST_MS = 100;
 const MOST_DOUBLINGS = 7;
@@ -41,7 +43,13 @@ export class Standby {
 
   onPath(now: number, roundTrip: number): void {
     if (roundTrip < NEEDLESS_BELOW_MS) this.#farFrom = Infinity;
-    else if (roundTrip > NEEDED_ABOVE_MS && this.#farFrom === Infinity) this.#farFrom = aWhileAfter(now);
+    else if (roundTrip > NEEDED_ABOVE_MS && this.#farFrom === Infinity)
+      this.#farFrom = now + DIAL_AFTER_MS * (1 + 2 * Math.random());
+  }
+
+  /** The gate may fail at any moment from now, so a far player does not wait. */
+  onWelcome(now: number, quickestRoundTrip = 0): void {
+    if (quickestRoundTrip > URGENT_ABOVE_MS && this.#farFrom === Infinity) this.#farFrom = now;
   }
 
   /** `needed` is from when the present gate gives cause. */
@@ -76,9 +84,12 @@ export class Standby {
     return (isOpen ? now : dialled + HANDSHAKE_TRIPS * roundTrip) + roundTrip + WORD_WITHIN_MS;
   }
 
-  /** It becomes the player's own connection. */
-  take(now: number): void {
-    if (this.#farFrom < Infinity) this.#farFrom = aWhileAfter(now);
+  /**
+   * It becomes the player's own connection, and a far player dials the next at once. Not so if it has won a
+   * race: gates are then likely to have queues, and the welcome is soon enough.
+   */
+  take(now: number, hasRaced: boolean): void {
+    if (this.#farFrom < Infinity) this.#farFrom = hasRaced ? Infinity : now + HEAD_START_MS;
     this.drop();
   }
 
@@ -105,8 +116,4 @@ export class Standby {
   excuse(pause: number): void {
     if (this.#call?.ready !== undefined) this.#call.ready += pause;
   }
-}
-
-function aWhileAfter(now: number): number {
-  return now + DIAL_AFTER_MS * (1 + 2 * Math.random());
 }

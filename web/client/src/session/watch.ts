@@ -32,6 +32,11 @@ export class Watch {
     [this.#tried, this.#answered, this.heard] = [this.#tried + 1, wordDue, undefined];
   }
 
+  /** However long the handshake took, nothing could be said before it was over. */
+  onOpen(wordDue: number): void {
+    if (this.heard === undefined) this.#answered = Math.max(this.#answered, wordDue);
+  }
+
   onWord(now: number): void {
     if (this.heard === undefined) this.#answered = now;
     this.heard = now;

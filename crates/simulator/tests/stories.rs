@@ -152,6 +152,17 @@ fn a_replica_that_is_slow_but_alive_costs_no_late_tick_and_one_election_at_most(
 }
 
 #[test]
+fn a_shard_that_loses_its_leader_refuses_no_input_that_was_in_time() {
+    let leader = Victim::Part(Address::Log(Group::Shard(ShardId(0)), ReplicaId(0)));
+    for harm in [Harm::Kill, Harm::Pause, CUT] {
+        let strike_at = |ms| Fault { at: Duration::from_millis(ms), ..strike(harm, leader) };
+        let shows = (4_000..4_033).step_by(8).flat_map(|ms| shows(Weather::Squalls, &[strike_at(ms)]));
+        let refused = Vec::from_iter(shows.map(|(_, show)| show.refused_in_time));
+        assert_eq!(refused.iter().sum::<u64>(), 0, "{harm:?}: {refused:?}");
+    }
+}
+
+#[test]
 fn a_stall_of_every_replica_at_once_moves_no_lead() {
     let stall = Fault { lasts: Duration::from_millis(55), ..strike(Harm::Pause, Victim::AllReplicas) };
     for ((seed, show), (_, calm)) in

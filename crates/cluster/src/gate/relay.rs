@@ -17,6 +17,9 @@ const BATCH_EVERY: Duration = Duration::from_millis(5);
 const LAST_CALL: Duration = Duration::from_millis(2);
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
+/// They are also given the inputs whose windows close within this long. A new leader seals what is overdue
+/// as it takes office, before a gate could know to send it anything.
+const URGENT_WITHIN: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
 /// And then after as long again as it has waited: a log that is only slow must not be sent everything twice.
 const RESEND_AFTER: Duration = Duration::from_millis(50);
@@ -32,6 +35,8 @@ struct Unanswered {
     submitted: Submitted,
     arrived: Time,
     sent: Time,
+    /// When it is to be given to the followers, if the leader is suspect by then.
+    urgent: Time,
 }
 
 #[derive(Debug)]
@@ -78,14 +83,16 @@ impl Relay {
 
     /// An input whose window is about to close does not wait for others to make up a batch.
     pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
+        let mut urgent = Time::NEVER;
         if submitted.objection.is_none() {
+            urgent = window_closes - URGENT_WITHIN;
             self.next_batch = self.next_batch.min(window_closes - LAST_CALL);
         }
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
         }
         let key = (submitted.input.body, submitted.input.number);
-        self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived });
+        self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived, urgent });
         self.batch.push(submitted);
     }
 
@@ -121,7 +128,7 @@ impl Relay {
                 out,
             );
             if now >= self.waiting_since + SUSPECT_AFTER && !self.is_idle() {
-                self.probe(out);
+                self.probe(now, out);
             }
         }
     }
@@ -146,9 +153,17 @@ impl Relay {
         }
     }
 
-    /// One input is enough: a new leader answers it, and a follower says who leads.
-    fn probe(&self, out: &mut Out) {
-        let inputs: Vec<_> = self.unanswered.values().take(1).map(|input| input.submitted).collect();
+    /// A new leader answers, and a follower says who leads. One input is enough for that.
+    fn probe(&mut self, now: Time, out: &mut Out) {
+        let urgent = self.unanswered.values_mut().filter(|input| input.urgent <= now).take(MOST_RESENT);
+        let give = |input: &mut Unanswered| {
+            input.urgent = Time::NEVER;
+            input.submitted
+        };
+        let mut inputs: Vec<_> = urgent.map(give).collect();
+        if inputs.is_empty() {
+            inputs.extend(self.unanswered.values().take(1).map(|input| input.submitted));
+        }
         let leader = Address::Log(self.group, self.leader);
         for replica in self.layout.replicas_of(self.group).filter(|&replica| replica != leader) {
             out.send(replica, Submit { inputs: inputs.clone() });

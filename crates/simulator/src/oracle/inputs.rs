@@ -132,6 +132,7 @@ impl Inputs {
             };
             let excused = script.weather == Weather::Squalls && deadlines.is_troubled(reached);
             let (reached, closes) = (true_time(reached), schedule.window_closes(tick));
+            summary.refused_in_time += u64::from(!is_accepted && reached + CLOCK_ERROR <= closes);
             if script.weather != Weather::Storm {
                 let right = if is_accepted {
                     reached < closes + CLOCK_ERROR

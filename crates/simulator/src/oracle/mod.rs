@@ -72,6 +72,8 @@ pub struct Summary {
     pub digest: Digest,
     pub accepted: u64,
     pub refused: u64,
+    /// Though they reached a gate inside their window.
+    pub refused_in_time: u64,
     pub joins: u64,
     pub leaves: u64,
     pub handoffs: u64,

@@ -5,6 +5,7 @@ mod batch;
 mod closed;
 mod counter;
 mod desk;
+mod early;
 mod ledger;
 mod recent;
 mod state;
@@ -25,6 +26,7 @@ use crate::{Address, Event, Layout, Message, Outbox};
 pub use batch::{Batch, recall};
 use counter::Counter;
 use desk::Desk;
+use early::Early;
 use state::State;
 pub use state::Summary;
 
@@ -41,15 +43,13 @@ const MOST_TICKS_AHEAD: u64 = 4 * TICKS_PER_SECOND;
 const REMEMBERED_TICKS: u64 = 65 * TICKS_PER_SECOND;
 const SUMMARY_EVERY: u64 = 5 * TICKS_PER_SECOND;
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
-/// Batches that a new leader keeps until it has applied its predecessors' entries.
-const MOST_EARLY_SUBMITS: usize = 256;
 
 pub struct Shard {
     layout: Layout,
     id: ShardId,
     state: State,
     desk: Option<Desk>,
-    early: Vec<(Address, Submit)>,
+    early: Early,
     counter: Counter,
     control: Follower,
     control_sealed: Tick,
@@ -64,7 +64,7 @@ impl Shard {
             id,
             state: State::new(layout.shards),
             desk: None,
-            early: Vec::new(),
+            early: Early::default(),
             counter: Counter::default(),
             control: Follower::new(layout, id.index() + replica.index()),
             control_sealed: Tick::OPENING,
@@ -73,14 +73,12 @@ impl Shard {
         }
     }
 
-    fn submit(&mut self, gate: Address, submit: Submit, log: &Consensus, out: &mut Outbox<Job>) {
+    fn submit(&mut self, now: Time, gate: Address, submit: Submit, log: &Consensus, out: &mut Outbox<Job>) {
         let Some(desk) = &mut self.desk else {
-            match log.term_led() {
-                None => out.send(gate, log.not_leader()),
-                Some(_) if self.early.len() < MOST_EARLY_SUBMITS => self.early.push((gate, submit)),
-                Some(_) => {}
+            if log.term_led().is_none() {
+                out.send(gate, log.not_leader());
             }
-            return;
+            return self.early.keep(now, gate, submit);
         };
         let (mut inputs, accounts) = (submit.inputs, &self.state.accounts);
         inputs.retain(|one| self.layout.shard_of(one.input.body) == self.id);
@@ -179,7 +177,7 @@ impl Machine for Shard {
 
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
         match message {
-            Message::Submit(submit) => self.submit(from, submit, log, out),
+            Message::Submit(submit) => self.submit(now, from, submit, log, out),
             Message::PullInputs(pull) => self.counter.take(now, from, pull, &self.state),
             Message::Inquiry(inquiry) => {
                 if let Some(desk) = &mut self.desk {
@@ -196,8 +194,10 @@ impl Machine for Shard {
     }
 
     fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
-        for (gate, submit) in std::mem::take(&mut self.early) {
-            self.submit(gate, submit, log, out);
+        if self.desk.is_some() {
+            self.early.take().for_each(|(gate, submit)| self.submit(now, gate, submit, log, out));
+        } else if log.term_led().is_none() {
+            self.early.forget_old(now);
         }
         log.may_seal(self.control_sealed);
         let mut due = self.propose(now, log);

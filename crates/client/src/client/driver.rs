@@ -119,7 +119,7 @@ impl Driver {
                     if is_fallback {
                         shared.session.connected(now);
                     }
-                    shared.session.opened();
+                    shared.session.opened(now);
                 }
             },
             Heard::Closed(reason) => match (self.dialler.on_closed(role, id, reason), role) {

@@ -91,6 +91,11 @@ impl Clock {
         self.estimate.is_some_and(|path| path.is_far)
     }
 
+    /// It is known from the first pong on, well before there is an estimate.
+    pub fn quickest_round_trip(&self) -> Option<Duration> {
+        self.path().map(Sample::round_trip).min().map(|micros| Duration::from_micros(micros.max(0) as u64))
+    }
+
     pub fn heeds_frames(&self) -> bool {
         self.distance.as_ref().is_some_and(|it| it.is_far() || it.is_rising())
     }
@@ -132,7 +137,8 @@ impl Clock {
         let down = micros(now.as_micros() as u64) - micros(pong.sent.0);
         let wait = (micros(pong.sent.0) - micros(pong.received.0)).max(0);
         let tardy = self.tardy.iter().find(|&&(echo, _)| echo == pong.echo);
-        let sample = Sample { up, down, wait, tardiness: tardy.map_or(0, |it| micros(it.1.as_micros() as u64)) };
+        let sample =
+            Sample { up, down, wait, tardiness: tardy.map_or(0, |it| micros(it.1.as_micros() as u64)) };
 
         // No trip takes less than no time. If these would, one of the clocks has jumped in between.
         self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);

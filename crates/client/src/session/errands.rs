@@ -53,10 +53,11 @@ impl Session {
                 if errand == Errand::Move {
                     self.old_seat = Some(OldSeat { attempt: self.attempt, hush_due: now });
                 }
-                let call = self.standby.take(now).expect("there is a standby to change to");
+                let has_raced = matches!(self.line, Line::Greeting { .. });
+                let call = self.standby.take(now, has_raced).expect("there is a standby to change to");
                 self.greet(now, call.word_due(now, round_trip));
                 if call.is_open {
-                    self.opened();
+                    self.opened(now);
                 }
             }
         }
@@ -72,9 +73,11 @@ impl Session {
     }
 
     /// The present connection's handshake is over. An owner that says so of a standby must say so of this too.
-    pub fn opened(&mut self) {
+    pub fn opened(&mut self, now: Duration) {
+        let word_due = now + self.round_trip() + WORD_WITHIN;
         if let Line::Greeting { is_open, .. } = &mut self.line {
             *is_open = true;
+            self.watch.on_open(word_due);
         }
     }
 

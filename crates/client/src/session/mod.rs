@@ -27,7 +27,8 @@ use self::watch::{WORD_WITHIN, Watch};
 const NEVER: Duration = Duration::MAX;
 /// As soon as there is a connection, which is no promise of any time.
 const AT_ONCE: Duration = Duration::ZERO;
-const HELLO_EVERY: Duration = Duration::from_millis(150);
+/// It shares a packet with each ping.
+const HELLO_EVERY: Duration = HURRIED_PING_EVERY;
 const PING_EVERY: Duration = Duration::from_millis(1_500);
 /// A far player has to notice soon when they no longer are.
 const FAR_PING_EVERY: Duration = Duration::from_millis(300);

@@ -82,8 +82,8 @@ impl Session {
                 if !self.clock.is_settled() {
                     self.hurry_ping(now);
                 }
-                if self.is_seated() {
-                    self.standby.on_path(now, self.round_trip());
+                if let Some(round_trip) = self.clock.quickest_round_trip().filter(|_| self.is_seated()) {
+                    self.standby.on_path(now, round_trip);
                 }
                 self.on_terms(pong.terms);
                 if greeting {
@@ -183,10 +183,11 @@ impl Session {
 
     /// Play starts once there is both a welcome and a reading of the clock.
     fn enter<'a>(&mut self, now: Duration, tell: &mut impl FnMut(Event<'a>)) {
-        let (Line::Greeting { welcome: Some(welcome), .. }, Some(_)) = (&self.line, self.clock.estimate())
-        else {
+        let Line::Greeting { welcome: Some(welcome), .. } = &self.line else { return };
+        self.clock.quickest_round_trip().into_iter().for_each(|trip| self.standby.on_welcome(now, trip));
+        if self.clock.estimate().is_none() {
             return;
-        };
+        }
         let welcome = **welcome;
         (self.line, self.old_seat) = (Line::Seated, None);
         self.watch.on_welcome(now, self.round_trip());

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use super::watch::WORD_WITHIN;
-use super::{ASK_AGAIN_AFTER, HELLO_EVERY, NEVER};
+use super::{ASK_AGAIN_AFTER, NEVER};
 
 /// With a longer round trip, a browser that dials at the first doubt may not be playing within 2 s (P7).
 const NEEDED_ABOVE: Duration = Duration::from_millis(220);
+/// With a longer one than this there is nothing to spare, and a newcomer does not wait to dial.
+const URGENT_ABOVE: Duration = Duration::from_millis(300);
 const NEEDLESS_BELOW: Duration = Duration::from_millis(180);
-/// A far player dials after this long and up to twice as long again, and so not in the same rush as all who
-/// have just joined, changed gate or met the same lag.
+/// A player whose path turns long dials after this long and up to twice as long again, and so not in the same
+/// rush as all who have met the same lag.
 const DIAL_AFTER: Duration = Duration::from_secs(1);
+const FIRST_ASK_EVERY: Duration = Duration::from_millis(150);
 /// Sooner than QUIC would send a packet of its own to keep the connection.
 const ASK_EVERY: Duration = Duration::from_millis(1_500);
 /// Beyond the round trips: for a first `Ready`, which may wait in a busy gate's queue, and for a later one.
@@ -18,7 +21,7 @@ const FIRST_READY_WITHIN: Duration = Duration::from_millis(2_500);
 const READY_WITHIN: Duration = Duration::from_millis(800);
 /// One that was dialled in doubt is kept until the gate has served for this long.
 const KEPT_FOR: Duration = Duration::from_secs(3);
-/// A far player who has no connection left dials two. When a crowd does, every first one is served first.
+/// When a crowd dials at once, those who have no gate yet are served before those who want a second.
 const HEAD_START: Duration = Duration::from_millis(150);
 const REST: Duration = Duration::from_millis(100);
 const MOST_DOUBLINGS: u32 = 7;
@@ -60,6 +63,14 @@ impl Standby {
         }
     }
 
+    /// The gate may fail at any moment from now, so a far player does not wait. The doors do no more for
+    /// that, and nothing more for those whom they turn away.
+    pub fn on_welcome(&mut self, now: Duration, quickest_round_trip: Duration) {
+        if quickest_round_trip > URGENT_ABOVE {
+            self.far_from.get_or_insert(now);
+        }
+    }
+
     /// `needed` is from when the present gate gives cause.
     pub fn dial_due(&self, needed: Duration) -> Duration {
         needed.min(self.far_from.unwrap_or(NEVER)).max(self.rests_until)
@@ -88,9 +99,10 @@ impl Standby {
         }
     }
 
-    /// It becomes the player's own connection.
-    pub fn take(&mut self, now: Duration) -> Option<Call> {
-        self.far_from = self.far_from.map(|_| a_while_after(now));
+    /// It becomes the player's own connection, and a far player dials the next at once. Not so if it has won
+    /// a race: gates are then likely to have queues, and the welcome is soon enough.
+    pub fn take(&mut self, now: Duration, has_raced: bool) -> Option<Call> {
+        self.far_from = self.far_from.filter(|_| !has_raced).map(|_| now + HEAD_START);
         self.call.take()
     }
 
@@ -101,7 +113,8 @@ impl Standby {
     /// Whether it is time to ask, which is then taken to be done.
     pub fn ask(&mut self, now: Duration, round_trip: Duration) -> bool {
         let Some(call) = self.call.as_mut().filter(|call| call.ask_due <= now) else { return false };
-        call.ask_due = now + if call.ready.is_some() { round_trip + ASK_AGAIN_AFTER } else { HELLO_EVERY };
+        call.ask_due =
+            now + if call.ready.is_some() { round_trip + ASK_AGAIN_AFTER } else { FIRST_ASK_EVERY };
         true
     }
 

@@ -61,6 +61,14 @@ impl Watch {
         *self = Watch { tried: self.tried.saturating_add(1), answered: word_due, heard: None };
     }
 
+    /// However long the handshake took, nothing could be said before it was over. To change gate while the
+    /// welcome is on its way would cost the player a round trip, and a third gate a handshake.
+    pub fn on_open(&mut self, word_due: Duration) {
+        if self.heard.is_none() {
+            self.answered = self.answered.max(word_due);
+        }
+    }
+
     pub fn on_first_word(&mut self, now: Duration) {
         if self.heard.replace(now).is_none() {
             self.answered = now;

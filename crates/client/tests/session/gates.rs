@@ -48,6 +48,27 @@ fn a_player_is_playing_again_within_2_s_of_their_gate_failing() {
 }
 
 #[test]
+fn so_is_one_who_has_only_just_joined_or_changed_gate() {
+    let delays = [15, 50, 90, 110, 150, 200, 240, 260, 300];
+    for (handshake, delay_ms) in (1..=3).flat_map(|trips| delays.map(|ms| (trips, ms))) {
+        let (mut joined, mut changed) = (Duration::ZERO, Duration::ZERO);
+        for (seed, after_ms) in (0..40).zip([0, 30, 100, 300, 600, 1_000, 2_000, 4_000].into_iter().cycle()) {
+            let mut stage = Stage::arriving(seed, Link { loss: 0.0, ..usual(delay_ms) });
+            stage.handshake = handshake;
+            while !stage.session.is_seated() {
+                stage.play(ms(1), 0);
+            }
+            for slowest in [&mut joined, &mut changed] {
+                stage.play(ms(after_ms), 30);
+                *slowest = time_to_return(&mut stage, Ailment::Dead).max(*slowest);
+            }
+        }
+        println!("{handshake} round trips to connect, {delay_ms} ms: {joined:?} and {changed:?}");
+        assert!(joined.max(changed) <= seconds(2));
+    }
+}
+
+#[test]
 fn so_is_one_whose_first_choice_is_dead_too() {
     for (seed, delay_ms) in (0..60).zip([15, 50, 90, 110, 300].into_iter().cycle()) {
         let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
@@ -77,6 +98,19 @@ fn a_player_whose_handshake_is_queued_keeps_their_place() {
         let took = time_to_return(&mut stage, Ailment::Dead);
         assert!(took <= ms(queue_ms + 700), "{queue_ms} ms: {took:?}");
         assert!(stage.dials() <= 4, "{queue_ms} ms: {}", stage.dials());
+    }
+}
+
+#[test]
+fn a_far_player_whose_handshake_was_slow_waits_for_the_welcome_that_is_on_its_way() {
+    for queue_ms in (0..=600).step_by(50) {
+        let mut stage = playing(queue_ms, 300, 1);
+        let (gates, dials) = (stage.gates_used, stage.dials());
+        stage.drop_line();
+        stage.queue = ms(queue_ms);
+        stage.play(ms(1_260 + queue_ms), 30);
+        assert!(stage.session.is_seated(), "{queue_ms} ms");
+        assert_eq!((stage.gates_used, stage.dials()), (gates + 1, dials + 2));
     }
 }
 

@@ -215,7 +215,7 @@ impl Stage {
         let opens = |call: usize| self.calls[call].opens == self.now && self.ailment(call).is_none();
         let [present_opens, standby_opens, _] = self.roles.map(|call| call.is_some_and(opens));
         if present_opens {
-            self.session.opened();
+            self.session.opened(self.now);
         }
         if standby_opens {
             self.session.standby_opened(self.now);
@@ -329,7 +329,12 @@ impl Stage {
     fn send_frame(&mut self, call: usize) {
         let Call { seated, hushed, ailment, .. } = self.calls[call];
         let sends = matches!(self.ailment(call), None | Some(Ailment::CannotReachTheLog));
-        if seated && !hushed && sends && self.now >= self.gate_stalled_until && self.now.as_millis().is_multiple_of(33) {
+        if seated
+            && !hushed
+            && sends
+            && self.now >= self.gate_stalled_until
+            && self.now.as_millis().is_multiple_of(33)
+        {
             let mut packet = Vec::new();
             let tick = self.terms.schedule.tick_at(self.venue_time() - self.frame_age);
             FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, Tier::Others, Record::NARROW, &[]);

@@ -101,6 +101,7 @@ impl Door {
                 Some(body) if minutes.leaving.binary_search(body).is_ok() => return true,
                 Some(&body) => {
                     self.returning.insert(body, *gate);
+                    self.next_inquiry = Time::default();
                     None
                 }
                 None if notice.closed => Some(Turnaway::Closed),

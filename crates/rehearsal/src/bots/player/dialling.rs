@@ -172,7 +172,7 @@ impl Player {
         if is_on(self.standby, hookup) {
             self.session.standby_opened(uptime(now));
         } else if is_on(self.call, hookup) {
-            self.session.opened();
+            self.session.opened(uptime(now));
         }
     }
 

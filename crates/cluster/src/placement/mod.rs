@@ -1,4 +1,4 @@
-//! Which lot each body should be in. Each owner's [`Surveyor`] follows its islands, and the leading
+//! Which lot each body should be in. Each owner takes a [`survey`] of its islands, and the leading
 //! director's [`Planner`] turns their surveys into handoffs.
 //!
 //! Halos make any placement correct, so all this is about cost: islands whole, lots compact and of about
@@ -13,7 +13,7 @@ mod surveyor;
 
 pub use planner::{Brief, Planner};
 pub use sizing::Sizing;
-pub use surveyor::Surveyor;
+pub use surveyor::survey;
 
 /// A survey is taken of every tick that is a multiple of this.
 pub const SURVEY_EVERY: u64 = 6;

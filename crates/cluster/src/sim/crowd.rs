@@ -6,7 +6,7 @@ use crate::control::{Join, LotId, Orders};
 use crate::packed::Packed;
 
 /// What a lot reads in one step: first the bodies that it steps, by id, then the others near them.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug)]
 pub struct Crowd {
     pub bodies: Vec<Body>,
     pub own: usize,
@@ -35,22 +35,20 @@ impl Crowd {
         Crowd { bodies, own }
     }
 
-    /// The same, with only those others that are within `depth` of the lot's rectangle.
-    pub fn with_rim(&self, depth: i32) -> Crowd {
-        let (own, others) = self.bodies.split_at(self.own);
-        let Some(all) = Bounds::around(own.iter().map(Body::place)) else { return Crowd::default() };
-        let rim = others.iter().filter(|body| all.grown(depth).contains(body.place()));
-        Crowd { bodies: own.iter().chain(rim).copied().collect(), own: self.own }
-    }
-
-    pub fn others(&self) -> &[Body] {
-        &self.bodies[self.own..]
-    }
-
-    pub fn into_own(mut self) -> Vec<Body> {
-        self.bodies.truncate(self.own);
-        self.bodies.shrink_to_fit();
-        self.bodies
+    /// Brings those others that are within `depth` of the lot's rectangle to the front of the others, by id,
+    /// and counts them.
+    pub fn gather_rim(&mut self, depth: i32) -> usize {
+        let (own, others) = self.bodies.split_at_mut(self.own);
+        let Some(all) = Bounds::around(own.iter().map(Body::place)) else { return 0 };
+        let mut count = 0;
+        for at in 0..others.len() {
+            if all.grown(depth).contains(others[at].place()) {
+                others.swap(count, at);
+                count += 1;
+            }
+        }
+        others[..count].sort_by_key(|body| body.id);
+        count
     }
 }
 

@@ -84,11 +84,14 @@ impl Feed {
             return;
         }
         let far_behind = stage.notice.schedule.tick_at(stage.now) > tick + PORTION_TICKS;
-        for (shard, tap) in stage.layout.shards().zip(&mut self.taps) {
-            let here = |body: &&BodyId| stage.layout.shard_of(**body) == shard;
-            let mut bodies: Vec<BodyId> = own.iter().filter(here).copied().collect();
+        let by_shard = |bodies: &[BodyId]| {
+            let mut shares = vec![Vec::new(); stage.layout.shards.into()];
+            bodies.iter().for_each(|&body| shares[stage.layout.shard_of(body).index()].push(body));
+            shares
+        };
+        for ((tap, mut bodies), rim) in self.taps.iter_mut().zip(by_shard(own)).zip(by_shard(rim)) {
             if tap.sealed < tick || bodies.iter().any(|body| tap.covered.binary_search(body).is_err()) {
-                bodies.extend(rim.iter().filter(here));
+                bodies.extend(rim);
                 bodies.sort();
                 bodies.dedup();
                 tap.pull = Some(tap.pull_for(self.lot, tick, bodies, far_behind));
@@ -129,9 +132,7 @@ impl Feed {
     /// The inputs of the tick that was aimed at, in order, once every shard has sealed it.
     pub fn sealed(&self) -> Option<Vec<Input>> {
         let tick = self.aim.filter(|_| self.taps.iter().all(|tap| tap.pull.is_none()))?;
-        let mut inputs = Vec::new();
-        absorb(&mut inputs, self.batches.get(&tick).map_or(&[], Vec::as_slice));
-        Some(inputs)
+        Some(absorb(&mut Vec::new(), self.batches.get(&tick).map_or(&[], Vec::as_slice)))
     }
 
     pub fn batches(&self) -> &Batches {
@@ -143,11 +144,34 @@ impl Feed {
     }
 }
 
-/// Adds batches to a sorted run of inputs, each input once.
-pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) {
-    batches.iter().for_each(|batch| inputs.extend_from_slice(batch));
-    inputs.sort_by_key(|input| u64::from(input.body.0) << 32 | u64::from(input.number.0));
-    inputs.dedup();
+/// Adds batches to a sorted run of inputs, each input once. Returns those that are news, in order.
+pub fn absorb(inputs: &mut Vec<Input>, batches: &[Packed<Input>]) -> Vec<Input> {
+    let key = |input: &Input| u64::from(input.body.0) << 32 | u64::from(input.number.0);
+    let mut news = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
+    batches.iter().for_each(|batch| news.extend_from_slice(batch));
+    news.sort_unstable_by_key(key);
+    news.dedup();
+
+    let (mut merged, mut rest) = (Vec::with_capacity(inputs.len() + news.len()), &inputs[..]);
+    news.retain(|new| {
+        let (before, after) = rest.split_at(rest.iter().take_while(|old| key(old) < key(new)).count());
+        let is_news = after.first() != Some(new);
+        merged.extend_from_slice(before);
+        merged.extend(is_news.then_some(*new));
+        rest = after;
+        is_news
+    });
+    merged.extend_from_slice(rest);
+    *inputs = merged;
+    news
+}
+
+/// Says of one body after another, in order of id, whether it is among the `sorted` ones.
+pub fn is_among(mut sorted: &[BodyId]) -> impl FnMut(BodyId) -> bool {
+    move |body| {
+        sorted = &sorted[sorted.iter().take_while(|&&other| other < body).count()..];
+        sorted.first() == Some(&body)
+    }
 }
 
 impl Tap {
@@ -157,8 +181,8 @@ impl Tap {
 
     fn pull_for(&self, lot: LotId, from: Tick, covers: Vec<BodyId>, far_behind: bool) -> Pull {
         let since = self.index.filter(|_| !far_behind);
-        let is_known = |body: &BodyId| since.is_some() && self.covered.binary_search(body).is_ok();
-        let (known, fresh): (Vec<_>, Vec<_>) = covers.iter().copied().partition(is_known);
+        let mut is_known = is_among(if since.is_some() { &self.covered } else { &[] });
+        let (known, fresh): (Vec<_>, Vec<_>) = covers.iter().partition(|&&body| is_known(body));
         let since = since.unwrap_or_default();
 
         // The tag is a hash of the question. A counter would take the answer to a question of this

@@ -11,12 +11,12 @@ use super::crowd::{self, Crowd};
 use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
-use super::provisional::Provisional;
+use super::provisional::{Basis, Provisional, RIM};
 use crate::audience::Audience;
 use crate::control::{LotId, Orders, Role};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Outlook};
 use crate::message::{self, Deposit, Report, Withdraw};
-use crate::placement::{SURVEY_EVERY, Surveyor};
+use crate::placement::{SURVEY_EVERY, survey};
 use crate::{Address, Event};
 
 const WITHDRAW_PATIENCE: Duration = Duration::from_millis(40);
@@ -41,7 +41,6 @@ pub struct Duties {
     pub provisional: Provisional,
     /// The last tick whose final state the gates have been sent.
     shown: Tick,
-    surveyor: Surveyor,
 }
 
 enum Phase {
@@ -50,7 +49,15 @@ enum Phase {
     /// Waiting for the next tick's halos.
     Gathering,
     /// The next tick's first half is done. Waiting for its seal.
-    Moved(Vec<Body>),
+    Moved(Moved),
+}
+
+/// Both are by id.
+#[derive(Default)]
+struct Moved {
+    own: Vec<Body>,
+    /// An owner's only, and only for prediction: its halo is not complete.
+    rim: Vec<Body>,
 }
 
 impl Lane {
@@ -90,9 +97,8 @@ impl Lane {
     pub fn play(&mut self, role: &Role, stage: &Stage) {
         let owns = role.owner == stage.me;
         if owns != self.duties.is_some() {
-            let (provisional, surveyor) = (Provisional::new(stage.now), Surveyor::default());
-            self.duties =
-                owns.then_some(Duties { provisional, shown: self.done - SHOW_BACK_TICKS, surveyor });
+            let provisional = Provisional::new(stage.now);
+            self.duties = owns.then_some(Duties { provisional, shown: self.done - SHOW_BACK_TICKS });
         }
         self.feed.set_rank(role.nodes().take_while(|&node| node != stage.me).count());
     }
@@ -148,32 +154,40 @@ impl Lane {
                 Phase::Moved(self.move_crowd(Crowd::muster(self.lot, orders, &held, &halos), orders, stage));
         }
 
-        let Phase::Moved(bodies) = &mut self.phase else { return false };
+        let Phase::Moved(moved) = &mut self.phase else { return false };
         let Some(outlook) = Outlook::after(orders.tick, stage.control) else { return false };
         let Some(inputs) = self.feed.sealed() else { return false };
-        let bodies = std::mem::take(bodies);
-        self.finish(bodies, &inputs, orders, &outlook, stage);
+        let Moved { own, mut rim } = std::mem::take(moved);
+        self.finish(own, &inputs, orders, &outlook, stage);
+        if let Some(duties) = &mut self.duties {
+            act_all(&mut rim, &inputs);
+            let own = self.history.bodies(self.done).expect("just stepped").clone();
+            duties.provisional.rebase(Basis {
+                tick: self.done,
+                own,
+                rim: rim.into(),
+                ground: self.ground.clone(),
+            });
+        }
         true
     }
 
     /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.
-    fn move_crowd(&mut self, mut crowd: Crowd, orders: &Orders, stage: &mut Stage) -> Vec<Body> {
-        if let Some(duties) = &mut self.duties {
-            duties.provisional.rebase(self.done, &crowd, &self.ground);
+    fn move_crowd(&mut self, mut crowd: Crowd, orders: &Orders, stage: &mut Stage) -> Moved {
+        let owns = self.duties.is_some();
+        let rim = crowd.own..crowd.own + if owns { crowd.gather_rim(RIM) } else { 0 };
+        stage.solver.advance(&self.ground, &mut crowd.bodies, rim.end);
+        if owns && orders.tick.0.is_multiple_of(SURVEY_EVERY) && !orders.roster(self.lot).is_empty() {
+            let survey = survey(self.lot, orders.tick, &crowd.bodies, crowd.own, stage.solver.touches());
+            stage.out.send(Address::Director(stage.notice.director), survey);
         }
-        stage.solver.advance(&self.ground, &mut crowd.bodies, crowd.own);
-        if let Some(duties) = &mut self.duties {
-            duties.surveyor.observe(orders.tick, &crowd.bodies, crowd.own, stage.solver.touches());
-            if orders.tick.0.is_multiple_of(SURVEY_EVERY) && !orders.roster(self.lot).is_empty() {
-                stage.out.send(Address::Director(stage.notice.director), duties.surveyor.survey(self.lot));
-            }
-        }
-        let mut bodies = crowd.into_own();
-        crowd::come_and_go(&mut bodies, orders, |join| join.lot == self.lot);
+        let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };
+        crowd::come_and_go(&mut moved.own, orders, |join| join.lot == self.lot);
+        crowd::come_and_go(&mut moved.rim, orders, |_| false);
         if let Some(venue) = &orders.venue {
             self.ground = Arc::new(Ground::new(venue));
         }
-        bodies
+        moved
     }
 
     /// The second half. This is all that stands between a seal and its report.

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{INPUT_WINDOW, Schedule, TICK, Time};
-use quayside_world::{BodyId, Ground, Tick, units};
+use quayside_world::{Body, BodyId, Ground, Tick, units};
 
 use super::Stage;
-use super::crowd::Crowd;
 use super::feed::Feed;
 use super::rollback::Pass;
 use crate::control::LotId;
+use crate::packed::Packed;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
 /// edge is wrong, and the error must not travel this far before the pass ends.
-const RIM: i32 = units(0.75);
+pub const RIM: i32 = units(0.75);
 /// When the window of one tick closes, this many later ones have started.
 const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
 /// A frame waits this long into its tick for a fresh final state, and the inputs that come with it.
@@ -35,11 +35,14 @@ pub struct Provisional {
     empty_frames: u64,
 }
 
-/// The last final state of a lot and its rim.
+/// The last final state of a lot, and its rim as the lot's own lane stepped it. The neighbours' results for
+/// the rim would be exact, but a frame would then wait for the slowest of them.
 #[derive(Clone)]
 pub struct Basis {
     pub tick: Tick,
-    pub crowd: Arc<Crowd>,
+    /// Both are by id.
+    pub own: Packed<Body>,
+    pub rim: Packed<Body>,
     pub ground: Arc<Ground>,
 }
 
@@ -48,12 +51,12 @@ impl Provisional {
         Provisional { stint: now, basis: None, frame: None, empty_frames: 0 }
     }
 
-    pub fn rebase(&mut self, tick: Tick, crowd: &Crowd, ground: &Arc<Ground>) {
-        self.basis = Some(Basis { tick, crowd: Arc::new(crowd.with_rim(RIM)), ground: ground.clone() });
+    pub fn rebase(&mut self, basis: Basis) {
+        self.basis = Some(basis);
     }
 
     pub fn rim(&self) -> impl Iterator<Item = BodyId> {
-        self.basis.iter().flat_map(|basis| basis.crowd.others()).map(|body| body.id)
+        self.basis.iter().flat_map(|basis| basis.rim.iter()).map(|body| body.id)
     }
 
     /// When the next pass should start, if nothing new comes first.

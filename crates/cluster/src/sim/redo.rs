@@ -4,16 +4,35 @@
 //! did last time, and nobody else comes near, they end it as they did last time. So the result has the same
 //! bits as a full step, and nothing has to track which input caused which change.
 
-use quayside_world::{Body, Ground, Groups, Solver};
+use std::collections::BTreeMap;
+
+use quayside_world::{Body, Ground, Groups, Solver, Tick};
 
 /// With more pairs for each body than this, a crowd is nearly all one island, and it is not worth finding out.
 const PACKED_PAIRS_PER_BODY: f32 = 1.6;
 /// With more than this share to be stepped, skipping the rest costs more than it saves.
-const WORTH_SKIPPING: f32 = 0.75;
+const WORTH_SKIPPING: f32 = 0.2;
+/// Once this many ticks in a row have had nothing worth skipping, the rest of the pass is not remembered: the next
+/// one would hardly skip any of it. With two, what is remembered can grow by a tick in each frame.
+const REMEMBERED_IN_VAIN: u32 = 2;
+
+/// What is remembered of one lot's passes.
+#[derive(Default)]
+pub struct Moves {
+    by_tick: BTreeMap<Tick, Move>,
+    /// How many ticks in a row of this pass have been stepped whole.
+    in_vain: u32,
+}
+
+impl Moves {
+    pub fn begin_pass(&mut self, first: Tick) {
+        *self = Moves { by_tick: self.by_tick.split_off(&first), in_vain: 0 };
+    }
+}
 
 /// The first half of one tick, as it was last computed. All three lists are in order of id.
 #[derive(Default)]
-pub struct Move {
+struct Move {
     before: Vec<Body>,
     after: Vec<Body>,
     /// The index of one member of each body's island, the same for all its members.
@@ -35,18 +54,29 @@ pub struct Redo {
 }
 
 impl Redo {
-    /// Moves `bodies`, which are in order of id. Returns what to pass next time, and how many were stepped.
-    pub fn advance(&mut self, ground: &Ground, bodies: &mut [Body], earlier: Option<Move>) -> (Move, usize) {
-        let mut record = earlier.unwrap_or_default();
+    /// Moves `bodies`, which are in order of id, through `tick`. Returns how many were stepped.
+    pub fn advance(&mut self, ground: &Ground, bodies: &mut [Body], tick: Tick, moves: &mut Moves) -> usize {
+        if moves.in_vain == REMEMBERED_IN_VAIN {
+            moves.by_tick.remove(&tick);
+            self.solver.advance(ground, bodies, bodies.len());
+            return bodies.len();
+        }
+        let stepped = self.redo(ground, bodies, moves.by_tick.entry(tick).or_default());
+        moves.in_vain = if stepped == bodies.len() { moves.in_vain + 1 } else { 0 };
+        stepped
+    }
+
+    /// Replaces the `record` of the last time with one of this.
+    fn redo(&mut self, ground: &Ground, bodies: &mut [Body], record: &mut Move) -> usize {
         self.islands = Groups::new(bodies.len());
-        let changed = self.find_twins(bodies, &record);
+        let changed = self.find_twins(bodies, record);
         record.before.clear();
         record.before.extend_from_slice(bodies);
 
         let (stepped, is_packed) = if changed as f32 > bodies.len() as f32 * WORTH_SKIPPING {
             (bodies.len(), self.step_all(ground, bodies))
         } else {
-            (self.step_changed(ground, bodies, &record), false)
+            (self.step_changed(ground, bodies, record), false)
         };
 
         record.after.clear();
@@ -57,7 +87,7 @@ impl Redo {
         } else {
             record.islands.extend((0..bodies.len() as u32).map(|body| self.islands.root(body)));
         }
-        (record, stepped)
+        stepped
     }
 
     /// Finds the bodies whose whole island is as it was, and returns how many others there are.
@@ -158,8 +188,7 @@ mod tests {
     fn skipping_matches_a_full_pass(mut scene: Scene) -> f64 {
         scene.run(2.0);
         let (mut redo, mut solver) = (Redo::default(), Solver::default());
-        let mut moves: Vec<Option<Move>> = (0..9).map(|_| None).collect();
-        let mut inputs = vec![Vec::new(); moves.len()];
+        let (mut moves, mut inputs) = (Moves::default(), vec![Vec::new(); 9]);
         let (mut stepped, mut all) = (0, 0);
         for pass in 0..40 {
             let body = scene.bodies[pass * 37 % scene.bodies.len()].id;
@@ -169,13 +198,14 @@ mod tests {
             scene.bodies.remove(pass * 91 % scene.bodies.len());
 
             let (mut skipping, mut full) = (scene.bodies.clone(), scene.bodies.clone());
-            for (earlier, inputs) in moves.iter_mut().zip(&inputs) {
-                let (record, count) = redo.advance(&scene.ground, &mut skipping, earlier.take());
+            moves.begin_pass(Tick(0));
+            for (tick, inputs) in (0..).map(Tick).zip(&inputs) {
+                let count = redo.advance(&scene.ground, &mut skipping, tick, &mut moves);
                 solver.advance(&scene.ground, &mut full, skipping.len());
                 assert_eq!(skipping, full, "pass {pass}");
                 act_all(&mut skipping, inputs);
                 act_all(&mut full, inputs);
-                (*earlier, stepped, all) = (Some(record), stepped + count, all + full.len());
+                (stepped, all) = (stepped + count, all + full.len());
             }
         }
         1.0 - stepped as f64 / all as f64

@@ -8,9 +8,9 @@ use quayside_world::{Body, BodyId, Bounds, Ground, Input, Tick, act_all};
 
 use super::Sim;
 use super::crowd::come_and_go;
-use super::feed::{Batches, absorb};
+use super::feed::{Batches, absorb, is_among};
 use super::provisional::Basis;
-use super::redo::{Move, Redo};
+use super::redo::{Moves, Redo};
 use crate::control::{LotId, Orders};
 use crate::{Event, Worker};
 
@@ -44,7 +44,9 @@ pub struct Rollback {
 struct Memory {
     stint: Time,
     ground: Arc<Ground>,
-    moves: BTreeMap<Tick, Move>,
+    /// The tick that it ran up to.
+    frame: Tick,
+    moves: Moves,
     /// Each tick's inputs in order, and how many of its batches they came from.
     inputs: BTreeMap<Tick, (Vec<Input>, usize)>,
 }
@@ -54,30 +56,28 @@ impl Worker<Sim> for Rollback {
         let Pass { lot, stint, basis, frame, .. } = &pass;
         // This also forgets the lots that this node no longer owns.
         self.lots.retain(|other, memory| {
-            let stale = memory.moves.last_key_value().is_none_or(|(&last, _)| last <= basis.tick);
+            let stale = memory.frame <= basis.tick;
             !stale && (other != lot || memory.stint == *stint && Arc::ptr_eq(&memory.ground, &basis.ground))
         });
         let memory = self.lots.entry(*lot).or_insert_with(|| Memory {
             stint: *stint,
             ground: basis.ground.clone(),
-            moves: BTreeMap::new(),
+            frame: basis.tick,
+            moves: Moves::default(),
             inputs: BTreeMap::new(),
         });
-        memory.moves = memory.moves.split_off(&basis.tick.next());
+        memory.moves.begin_pass(basis.tick.next());
 
-        let mut own: Vec<BodyId> = basis.crowd.bodies[..basis.crowd.own].iter().map(|body| body.id).collect();
+        let mut own: Vec<BodyId> = basis.own.iter().map(|body| body.id).collect();
         let late_inputs = memory.take_inputs(&pass, &own);
-        let mut bodies = basis.crowd.bodies.clone();
+        let mut bodies = [&basis.own[..], &basis.rim].concat();
         bodies.sort_by_key(|body| body.id);
         let region = Bounds::around(bodies.iter().map(Body::place));
 
         let (mut depth, mut stepped, mut skipped) = (0, 0, 0);
         for tick in basis.tick.next().through(*frame) {
-            let earlier = memory.moves.remove(&tick);
-            let redone = earlier.is_some();
-            let (moved, count) = self.redo.advance(&basis.ground, &mut bodies, earlier);
-            memory.moves.insert(tick, moved);
-            depth += u32::from(redone && (depth > 0 || count > 0));
+            let count = self.redo.advance(&basis.ground, &mut bodies, tick, &mut memory.moves);
+            depth += u32::from(tick <= memory.frame && (depth > 0 || count > 0));
             (stepped, skipped) = (stepped + count as u32, skipped + (bodies.len() - count) as u32);
 
             if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
@@ -88,8 +88,10 @@ impl Worker<Sim> for Rollback {
             act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));
         }
 
+        memory.frame = *frame;
         own.sort();
-        bodies.retain(|body| own.binary_search(&body.id).is_ok());
+        let mut is_own = is_among(&own);
+        bodies.retain(|body| is_own(body.id));
         let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped, skipped };
         Forecast { lot: *lot, frame: *frame, bodies, event }
     }
@@ -107,12 +109,9 @@ impl Memory {
             if new.is_empty() {
                 continue;
             }
-            let is_news = |input: &&Input| {
-                own.binary_search(&input.body).is_ok() && inputs.binary_search(input).is_err()
-            };
+            let mut is_own = is_among(own);
             late[pass.frame.since(tick) as usize] +=
-                new.iter().flat_map(|new| new.iter()).filter(is_news).count() as u32;
-            absorb(inputs, new);
+                absorb(inputs, new).iter().filter(|input| is_own(input.body)).count() as u32;
             *taken = batches.len();
         }
         late

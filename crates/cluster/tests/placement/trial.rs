@@ -1,4 +1,4 @@
-//! Placement with the rest of the cluster taken away. One solver steps the whole crowd; each lot's surveyor
+//! Placement with the rest of the cluster taken away. One solver steps the whole crowd; each lot's survey
 //! sees its own part of that, and plans take effect as late as they would through the log.
 
 use std::collections::VecDeque;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::control::{LotId, Orders};
-use quayside_cluster::placement::{Brief, Planner, SURVEY_EVERY, Sizing, Surveyor};
+use quayside_cluster::message::Survey;
+use quayside_cluster::placement::{Brief, Planner, SURVEY_EVERY, Sizing, survey};
 use quayside_world::scenes::Scene;
 use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
 
@@ -24,7 +25,7 @@ pub struct Trial {
     pub figures: Figures,
     lot_count: usize,
     landings: Vec<(LotId, Bounds)>,
-    surveyors: Vec<Surveyor>,
+    surveys: Vec<Survey>,
     /// Sealed, and not yet in effect.
     orders: VecDeque<Arc<Orders>>,
     /// Of the whole crowd, as the check would find them.
@@ -59,7 +60,7 @@ impl Trial {
             figures: Figures::default(),
             lot_count: 1,
             landings: Vec::new(),
-            surveyors: Vec::new(),
+            surveys: Vec::new(),
             orders: VecDeque::new(),
             islands: Islands::default(),
         }
@@ -79,9 +80,9 @@ impl Trial {
         self.scene.step();
         self.hand_off();
         let touches: Vec<Touch> = self.scene.touches().collect();
-        let mut members = vec![Vec::new(); self.surveyors.len().max(self.lot_count)];
+        let mut members = vec![Vec::new(); self.surveys.len().max(self.lot_count)];
         (0..).zip(&self.lots).for_each(|(index, lot)| members[lot.index()].push(index));
-        self.surveyors.resize_with(members.len(), Surveyor::default);
+        self.surveys.resize_with(members.len(), Survey::default);
         let halos: usize =
             (0..).zip(&members).map(|(lot, own)| self.observe(LotId(lot), own, &touches)).sum();
         if self.scene.tick.0.is_multiple_of(SURVEY_EVERY) {
@@ -116,7 +117,7 @@ impl Trial {
         }
     }
 
-    /// Shows a surveyor what its lane would see, and gives the size of the halo.
+    /// Surveys what a lot's lane would see, and gives the size of the halo.
     fn observe(&mut self, lot: LotId, own: &[usize], touches: &[Touch]) -> usize {
         let crowd = &self.scene.bodies;
         let near =
@@ -132,15 +133,14 @@ impl Trial {
         let ours =
             touches.iter().filter(|t| self.lots[t.a as usize] == lot || self.lots[t.b as usize] == lot);
         let ours = ours.map(|t| Touch { a: local[t.a as usize], b: local[t.b as usize], ..*t });
-        self.surveyors[lot.index()].observe(self.scene.tick, &bodies, own.len(), ours);
+        self.surveys[lot.index()] = survey(lot, self.scene.tick, &bodies, own.len(), ours);
         bodies.len() - own.len()
     }
 
     fn plan(&mut self) {
         self.lot_count = Sizing::default().lots_wanted(self.lots.len(), self.nodes, self.lot_count);
-        let surveys = (0..).zip(&self.surveyors).map(|(lot, surveyor)| surveyor.survey(LotId(lot))).collect();
         let brief = Brief {
-            surveys,
+            surveys: self.surveys.clone(),
             orders: self.orders.iter().cloned().collect(),
             lots: self.lot_count,
             ..Brief::default()

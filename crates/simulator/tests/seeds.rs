@@ -32,9 +32,11 @@ fn a_thousand_shows_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_failed_no_longer_do() {
-    // Some failed in deep replays, which a short wait for a checkpoint would cut off.
-    let script = |&seed| Script { most_unkept_ticks: MOST_UNKEPT_TICKS, ..Script::from_seed(seed) };
-    keep_their_promises(ONCE_FAILED.iter().map(script));
+    // Some failed in deep replays, which a short wait for a checkpoint would cut off. Those are played both ways.
+    let drawn = || ONCE_FAILED.iter().copied().map(Script::from_seed);
+    let shortened = drawn().filter(|script| script.most_unkept_ticks < MOST_UNKEPT_TICKS);
+    let deep = shortened.map(|script| Script { most_unkept_ticks: MOST_UNKEPT_TICKS, ..script });
+    keep_their_promises(drawn().chain(deep));
 }
 
 #[test]

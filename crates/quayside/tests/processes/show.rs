@@ -1,6 +1,7 @@
 //! A cluster whose parts a test starts and stops one by one, while a crowd plays and notes every answer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, MutexGuard};
@@ -8,12 +9,13 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use quayside_client::{Client, Error, Update};
-use quayside_cluster::Address;
+use quayside_cluster::{Address, Event};
 use quayside_rehearsal::replay;
 use quayside_server::archive::History;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::monitor::Status;
+use quayside_server::recorder::{self, wall_time};
 use quayside_server::{Config, Operator, gate, keys};
 use quayside_wire::{Answer, Area, PlayerId, Ticket, Time, Turnaway};
 use quayside_world::{BodyId, Intent, Stance, Tick};
@@ -23,6 +25,7 @@ use crate::{PATIENCE, PROGRAM, take_turn, wait_until};
 
 /// Each sends up to 50 inputs a second, so that every batch, seal and handover has some in it.
 const CROWD: usize = 120;
+const EVENTS: &str = "events";
 
 pub struct Show {
     pub launcher: Launcher,
@@ -34,8 +37,15 @@ pub struct Show {
 
 struct Player {
     accepted: Arc<AtomicU64>,
-    /// Ends with its body, and the tick of each input that was accepted.
-    playing: JoinHandle<(BodyId, Vec<Tick>)>,
+    playing: JoinHandle<Visit>,
+}
+
+struct Visit {
+    body: BodyId,
+    /// The tick of each input that was accepted.
+    accepted: Vec<Tick>,
+    /// If it was turned away for overload: from the last such try until it was let in.
+    kept_out: Option<Range<Time>>,
 }
 
 impl Show {
@@ -51,7 +61,8 @@ impl Show {
         config.save().unwrap();
         keys::make_missing(&config).unwrap();
 
-        let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home);
+        let events = home.0.join(EVENTS);
+        let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home).recording(Some(events));
         config.parts.keys().for_each(|&part| launcher.start(part).unwrap());
         let mut show = Show { launcher, players: Vec::new(), over: Arc::default(), _folder, _turn };
         wait_until("ticks are final", || config.gates().all(|(gate, _)| show.status(gate).tick.is_some()));
@@ -114,11 +125,15 @@ impl Show {
     pub fn close(mut self) {
         self.play_on();
         self.over.store(true, Ordering::Relaxed);
-        let told = BTreeMap::from_iter(self.players.drain(..).map(|player| player.playing.join().unwrap()));
+        let visits = Vec::from_iter(self.players.drain(..).map(|player| player.playing.join().unwrap()));
+        let told = BTreeMap::from_iter(visits.iter().map(|visit| (visit.body, visit.accepted.clone())));
         let last = *told.values().flatten().max().unwrap();
         // A digest is logged a second or two after its tick.
         wait_until("it is archived", || self.operator().notice().is_ok_and(|it| it.archived > last + 90));
         assert_eq!(self.launcher.reap(), []);
+        for kept_out in visits.iter().filter_map(|visit| visit.kept_out.as_ref()) {
+            assert!(self.declared_overload(kept_out), "a player was turned away by a venue with room");
+        }
 
         let mut logged = BTreeMap::<_, Vec<_>>::new();
         let note = |replay::Step { entry, .. }: replay::Step| {
@@ -131,6 +146,18 @@ impl Show {
         assert_eq!(replay::replay(&history, replay::Options::default(), note).unwrap().mismatches, 0);
         assert_eq!(logged, told);
         println!("{} inputs were accepted, and each is in the history once", told.values().flatten().count());
+    }
+
+    /// Whether a director or a gate was, by its own record, in overload at some time in `span`.
+    fn declared_overload(&self, span: &Range<Time>) -> bool {
+        recorder::read_all(&self.launcher.home.0.join(EVENTS)).unwrap().values().any(|record| {
+            let said = Vec::from_iter(record.iter().filter_map(|recorded| match recorded.event {
+                Event::Overloaded(is) | Event::Strained(is) => Some((recorded.at, is)),
+                _ => None,
+            }));
+            let at_start = said.iter().rfind(|(at, _)| *at < span.start).is_some_and(|&(_, is)| is);
+            at_start || said.iter().any(|(at, is)| *is && span.contains(at))
+        })
     }
 }
 
@@ -145,24 +172,25 @@ impl Drop for Show {
     }
 }
 
-async fn play(
-    config: &Config,
-    player: PlayerId,
-    count: &AtomicU64,
-    over: &AtomicBool,
-) -> (BodyId, Vec<Tick>) {
+async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &AtomicBool) -> Visit {
     let ticket = Ticket { player, area: Area::Anywhere, expires: Time::NEVER };
     let ticket = keys::ticket_issuer(config).unwrap().issue(&ticket);
     let gates = Vec::from_iter(config.gates().map(|(_, address)| address));
+    let mut last_refused_try = None;
     let mut client = loop {
+        let tried = wall_time();
         match Client::join(&gates, &gate::trust(config).unwrap(), &ticket).await {
-            // P9: a busy computer may shut the doors for a while. `play_on` fails if they stay so.
+            // P9: a busy computer may shut the doors for a while. `play_on` fails if they stay so, and
+            // `close` if no overload was declared.
             Err(Error::TurnedAway { reason: Turnaway::Overloaded, retry_after }) => {
+                last_refused_try = Some(tried);
                 tokio::time::sleep(retry_after).await;
             }
             joined => break joined.unwrap(),
         }
     };
+    // Word that an overload is over takes a moment to reach the doors.
+    let kept_out = last_refused_try.map(|tried| tried - Duration::from_secs(1)..wall_time());
     let body = loop {
         if let Update::Connected { body, .. } = client.next().await.unwrap() {
             break body;
@@ -181,5 +209,5 @@ async fn play(
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
     accepted.sort();
-    (body, accepted)
+    Visit { body, accepted, kept_out }
 }

@@ -23,8 +23,8 @@ use self::deadlines::Deadlines;
 use self::fencing::Fencing;
 use self::inputs::Inputs;
 use self::truth::Claims;
-use crate::Script;
 use crate::disks::{Disk, Store};
+use crate::{Script, Weather};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -222,6 +222,7 @@ impl Oracle {
             }
             Told::Abandoned(input) => promise!(3, false, "{player:?} never got an answer to {input:?}"),
             Told::TurnedAway { reason: Turnaway::Overloaded, .. } => {
+                promise!(9, self.script.weather != Weather::Calm, "{player:?} was turned away in a calm");
                 self.summary.turned_away_in_overload += 1
             }
             Told::Frame(frame) => {

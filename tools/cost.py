@@ -8,14 +8,14 @@ Options that it does not know go to `quayside rehearse`.
 
 import argparse
 import collections
-import json
 import os
 import re
 import resource
 import subprocess
-import tempfile
 import time
 from pathlib import Path
+
+from rehearsal import Rehearsal, children
 
 # A sim node that takes less of a core than this is a spare.
 SPARE_CORES = 0.01
@@ -42,11 +42,7 @@ def kind_of(name):
 
 
 def kinds_by_process(rehearsal):
-    kinds = {}
-    for child in Path(f"/proc/{rehearsal.pid}/task/{rehearsal.pid}/children").read_text().split():
-        words = Path(f"/proc/{child}/cmdline").read_text().split("\0")
-        kinds[child] = kind_of(words[2] if words[1] == "run" else words[1])
-    return kinds
+    return {process: kind_of(name) for process, name in children(rehearsal.process).items()}
 
 
 def confine(rehearsal, server_cores):
@@ -56,12 +52,12 @@ def confine(rehearsal, server_cores):
             os.sched_setaffinity(int(thread), cores[server_cores:] if kind == "bots" else cores[:server_cores])
 
 
-def profile(rehearsal, folder):
+def profile(rehearsal):
     """Samples every core for four seconds, and counts each kind of part's functions."""
-    data = str(folder / "perf.data")
+    data = str(rehearsal.folder / "perf.data")
     subprocess.run(["perf", "record", "-q", "-a", "-F", "499", "-o", data, "sleep", "4"], check=True)
     kinds = kinds_by_process(rehearsal)
-    rehearsal.wait()
+    rehearsal.process.wait()
     counts = collections.defaultdict(collections.Counter)
     for line in subprocess.check_output(["perf", "script", "-i", data, "-F", "pid,ip,sym"], text=True).splitlines():
         pid, address, function = line.split(maxsplit=2)
@@ -95,16 +91,11 @@ def main():
     script = given.scenario.read_text()
     script = re.sub(r"(?m)^count = (\d+)", lambda count: f"count = {round(int(count[1]) * given.scale)}", script)
     warm_s, end_s = (float(re.search(rf"{key}_s = (\S+)", script)[1]) for key in ["warmup", "duration"])
-    with tempfile.TemporaryDirectory() as folder:
-        folder = Path(folder)
-        scenario, run, log = folder / "scenario.toml", folder / "run", folder / "log"
-        scenario.write_text(script)
-        command = [given.program, "rehearse", scenario, "--out", run, *others]
-        rehearsal = subprocess.Popen(command, stdout=log.open("w"), stderr=subprocess.STDOUT)
-        while rehearsal.poll() is None and not (run / "logs/bots-0.log").exists():
+    with Rehearsal(given.program, script, others) as rehearsal:
+        while not (rehearsal.out / "logs/bots-0.log").exists():
+            if rehearsal.process.poll() is not None:
+                raise SystemExit(rehearsal.log.read_text())
             time.sleep(0.1)
-        if rehearsal.poll() is not None:
-            raise SystemExit(log.read_text())
 
         # The script starts up to three seconds after the bots do.
         started = time.monotonic()
@@ -115,11 +106,11 @@ def main():
         before = ticks_by_state()
         time.sleep(max(end_s - warm_s - (8 if given.profile else 3), 1))
         spent = [after - before for before, after in zip(before, ticks_by_state())]
-        counts = profile(rehearsal, folder) if given.profile else {}
-        rehearsal.wait()
+        counts = profile(rehearsal) if given.profile else {}
+        report, manifest = rehearsal.results()
 
-        print_costs(json.loads((run / "manifest.json").read_text()))
-        print_outcome(json.loads((run / "report.json").read_text()), log.read_text())
+        print_costs(manifest)
+        print_outcome(report, rehearsal.log.read_text())
         idle, stolen = (spent[3] + spent[4]) / sum(spent), spent[7] / sum(spent)
         gigabytes = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 1e6
         after_s = time.monotonic() - started - end_s
@@ -130,4 +121,5 @@ def main():
             print(f"{kind}:", ", ".join(shares))
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -8,11 +8,9 @@ A figure from a run that was overloaded is too good, as such a gate sends half o
 """
 
 import argparse
-import json
 import math
-import subprocess
-import tempfile
-from pathlib import Path
+
+from rehearsal import Rehearsal
 
 LINK = "{ delay_ms = [15, 300], median_ms = 60, jitter_ms = 15, loss = 0.005, duplicate = 0.001 }"
 
@@ -77,15 +75,11 @@ def main():
     parser.add_argument("--seconds", type=int, default=10, help="that are measured")
     parser.add_argument("--inputs-per-s", type=int, default=30)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        script, out = Path(folder, "scenario.toml"), Path(folder, "run")
-        script.write_text(scenario(options.players, options.seconds, options.inputs_per_s))
-        words = [options.program, "rehearse", script, "--out", out, "--nodes", options.nodes]
-        words += ["--gates", options.gates, "--players-per-connection", options.players_per_connection]
-        run = subprocess.run(words, capture_output=True, text=True)
-        if not (out / "report.json").exists():
-            raise SystemExit(run.stderr)
-        print(describe(*(json.loads((out / name).read_text()) for name in ["report.json", "manifest.json"])))
+    script = scenario(options.players, options.seconds, options.inputs_per_s)
+    words = ["--nodes", options.nodes, "--gates", options.gates]
+    words += ["--players-per-connection", options.players_per_connection]
+    with Rehearsal(options.program, script, words) as rehearsal:
+        print(describe(*rehearsal.results()))
 
 
 if __name__ == "__main__":

@@ -11,19 +11,20 @@ import sys
 import time
 from pathlib import Path
 
+from rehearsal import children
+
 EVERY_S = 30
 
 
 def parts_of(rehearsal):
     """The name and resident bytes of each part that the rehearsal has started."""
-    for process in Path("/proc").glob("[0-9]*"):
+    for process, name in children(rehearsal).items():
         try:
-            status, words = (process / "status").read_text(), (process / "cmdline").read_text().split("\0")
+            resident = re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{process}/status").read_text())
         except OSError:
             continue
-        resident = re.search(r"VmRSS:\s+(\d+)", status)
-        if resident and f"PPid:\t{rehearsal}\n" in status and words[1:2] == ["run"]:
-            yield words[2], int(resident[1]) * 1024
+        if resident and name != "bots":
+            yield name, int(resident[1]) * 1024
 
 
 def bytes_under(folder):
@@ -47,7 +48,7 @@ def main():
             sys.exit(rehearsal.wait(EVERY_S))
         except subprocess.TimeoutExpired:
             now = round(time.monotonic() - began)
-        for part, memory in sorted(parts_of(rehearsal.pid)):
+        for part, memory in sorted(parts_of(rehearsal)):
             print(now, part, memory, sum(map(bytes_under, out.glob(f"*/{part}"))), sep=",", file=table)
         print(now, "history", 0, bytes_under(out / "history"), sep=",", file=table)
 

@@ -38,6 +38,7 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
+    /// Not worked out from `nodes`, which forgets one that is silent for long, as the sickest are.
     shunned_until: BTreeMap<MachineId, Time>,
 }
 

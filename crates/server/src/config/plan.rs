@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use quayside_cluster::address::{GateId, MachineId, NodeId};
 use quayside_cluster::{Address, Layout};
@@ -64,14 +65,14 @@ impl Size {
 /// Hands out addresses.
 pub enum Ports {
     /// Loopback, at ports that are free now.
-    Local { taken: BTreeSet<u16> },
+    Local { taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
     /// Each machine's host, and its next port.
     Hosts(Vec<(String, u16)>),
 }
 
 impl Ports {
     pub fn local() -> Ports {
-        Ports::Local { taken: BTreeSet::new() }
+        Ports::Local { taken: BTreeSet::new(), ephemeral: ephemeral_ports() }
     }
 
     pub fn on_hosts(hosts: &[String], first_port: u16) -> Ports {
@@ -81,12 +82,11 @@ impl Ports {
     /// On this computer, `earlier`'s port is given again if it is free.
     fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
         match self {
-            Ports::Local { taken } => {
+            Ports::Local { taken, ephemeral } => {
                 let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
                 let drawn =
                     std::iter::repeat_with(|| fastrand::u16(LOCAL_PORTS)).take(10 * LOCAL_PORTS.len());
                 // Between now and the part's start, another part's dialling could be given such a port.
-                let ephemeral = ephemeral_ports();
                 let safe =
                     drawn.clone().filter(|port| !ephemeral.as_ref().is_some_and(|it| it.contains(port)));
                 let port = earlier
@@ -108,7 +108,7 @@ impl Ports {
 }
 
 /// Those that the system gives to outgoing connections, where it says which they are.
-fn ephemeral_ports() -> Option<std::ops::RangeInclusive<u16>> {
+fn ephemeral_ports() -> Option<RangeInclusive<u16>> {
     let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
     let (first, last) = range.trim().split_once(char::is_whitespace)?;
     Some(first.parse().ok()?..=last.trim().parse().ok()?)

@@ -52,7 +52,7 @@ the first form was wrong, and whether the second was as strict.
 | Change | Was the first form wrong? | What was done |
 |---|---|---|
 | Stamping ahead is excused just after a `lag` cue | Yes: no player can know at once that its path has become shorter | The excuse held after any lag. It now holds only after one that made the player far, and the guard's figure counts what it excuses |
-| A newcomer under 20 cm cannot pass through anyone | **No.** [Specks do go through feet](easing-newcomers-in.md) | Narrowed to 8 cm, and counted in the figure. The step is not mended |
+| A newcomer under 20 cm cannot pass through anyone | **No.** [Specks do go through feet](easing-newcomers-in.md) | Narrowed to 8 cm at first. Then the step was mended, and the excuse deleted |
 | The gate's catch-up test lost its slowest gate, and looked only from the 60th tick | In part: no gate can carry 30 ticks in 7.5 packets of three. But then nothing tested such a gate | [That case is back](catching-up-under-overload.md), held to what can be held. The others are held from the 45th tick, inside P7's 2 s |
 | The simulator does not time a player who hangs up while changing gates | Yes, if it hung up on a sound gate | It also dropped those who hung up on the failed one. They are timed again |
 | The page may draw its player 17 cm inside a crowd, not 10 | No, though no promise is about it | [It is 11.8](drawing-ones-own-body.md), and is held to 12 |

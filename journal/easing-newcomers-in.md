@@ -26,9 +26,34 @@ The cap on the spring had been there only to ease joins, and had become the thin
 The check for passing through a body then caught specks, and was changed to leave out any body that does not reach up to the
 other's axis (20 cm), on the belief that they slip beneath a foot. **That belief was wrong.** A later review put the first check
 back on `tests/newcomers.rs`: it caught 4 of 13,800 newcomers, each 3 to 4 cm tall, with both bodies flat on the floor. They
-really are trodden on, and go through the sole. The step is unchanged. The exception is now only for specks under 8 cm, the overlap
-that is allowed anyway (`is_underfoot`), and a report's figure counts them.
+really are trodden on, and go through the sole. For a while the check excused specks under 8 cm. [The kick](#the-kick) ended that.
 
 `scenarios/revolving-door.toml` went from a p99 of 12.8 cm to 5.7, with 7.7 at the deepest. (The machine was too busy for that
 run's timings to count.) Eighteen more mixes of riots, runners, circles and surfers had nobody pass through anything. One was
 over the guard in its worst tick, at 8.4 cm, and the deepest overlap, among surfers, was 29 cm.
+
+## The kick
+
+We had put the passes down to crushes. Counting them by scene showed that nearly all were among **runners**, at about 1 newcomer in 500,
+and while the speck was 1 to 2 cm in radius. A sole meets such a speck from above, so their contact points at the floor and hardly aside.
+And a runner covers 5 cm in a substep, half of the distance at which the two first touch.
+
+A spring that acts level, or a least size for a speck, would fling out whoever lands beside an axis, which is the overlap that specks were
+made to avoid. Neither was built. What is wanted is only that the two come no closer. So a pair with a newcomer in it gets a second brace,
+level with the floor and with no spring: it takes away the closing speed that would bring their axes within 5 cm.
+
+The seven crowded scenes of `tests/newcomers.rs`, newcomers among 2,000 grown runners, and newcomers in a riot were each played with 60 fresh seeds, by a program that was not kept:
+
+| | Rules 2 | Rules 3, with the kick |
+|---|---|---|
+| Passes through a body, of 1,041,090 newcomers | 577, of which 549 among runners | **0** |
+| Times that an axis came within the smaller body's radius of another, which the check does not count | 1,353 | 68 |
+| The same, among those who joined on one spot | 2,277 | 1,721 |
+| Overlap in the worst tick at p99, cm, when 4,000 join at once: mean and worst seed | 7.82, 7.91 | 7.82, 7.95 |
+| The same, among runners who all join | 7.01, **8.80** | 7.01, **8.80** |
+| Until the last of the 4,000 is grown, s: mean and worst seed | 54.6, 70.8 | 55.1, 72.5 |
+| A step of 8,000 who press: the fastest of 3,000, on a busy computer, ms | 0.648 | 0.643 |
+
+On 12 other seeds, 10 cm in place of 5 also had no pass, but raised the runners' worst p99 from 7.35 to 7.86 cm. A vector of pairs with no newcomer
+skips the kick, and grown crowds get the bits that they got before, so the recorded crowds' bands did not move. The check's excuse is deleted.
+Zero in a million is a measurement and not a proof: the brace is a force, and enough force against it would win.

@@ -20,6 +20,7 @@ pub mod scenes;
 mod si;
 mod solver;
 mod space;
+mod trespass;
 mod venue;
 mod world;
 
@@ -34,10 +35,11 @@ pub use ids::{BodyId, TICKS_PER_SECOND, Tick};
 pub use input::{Input, InputNumber, Intent, Stance};
 pub use islands::{Churn, Count, Island, Islands, Wholeness};
 pub use piece::Piece;
-pub use solver::{HALO_DEPTH, REACH, Solver, Touch, is_underfoot, may_touch, passed_through};
+pub use solver::{HALO_DEPTH, REACH, Solver, Touch, may_touch};
 pub use space::{Axis, Bounds, Place, UNITS_PER_METRE, metres, units};
+pub use trespass::passed_through;
 pub use venue::{Block, FileError, Flaw, JOINS_PER_SQUARE_METRE, Lattice, Venue, VenueSpec};
 pub use world::{Events, Moved, World};
 
 /// Changes whenever the same log would give other bits. The log records it.
-pub const RULES_VERSION: u32 = 2;
+pub const RULES_VERSION: u32 = 3;

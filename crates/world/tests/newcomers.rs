@@ -102,6 +102,22 @@ fn runners_who_join_among_runners_go_through_nobody() {
 }
 
 #[test]
+fn a_runner_kicks_a_speck_aside_wherever_in_the_way_it_lands() {
+    for (ahead, aside) in (0..60).flat_map(|ahead| (-8..=8).map(move |aside| (ahead, aside))) {
+        let (mut scene, mut faults) = (empty(20.0), Faults::default());
+        let course = Bounds::at(Place::from_metres(19.0, 10.0));
+        scene.add(Place::from_metres(1.0, 10.0), Movement::Mosh { area: course }.into());
+        scene.run(2.0);
+        let (Place { x, y }, [speed, ..]) = (scene.bodies[0].place(), scene.bodies[0].velocity());
+        assert!(speed > 2.5, "the runner makes only {speed} m/s");
+        let [x, y] = [metres(x) + 0.005 * f64::from(ahead), metres(y) + 0.002 * f64::from(aside)];
+        scene.join(Place::from_metres(x, y), Role::default());
+        (0..15).for_each(|_| scene.step_checked(&mut faults));
+        assert_eq!(faults, Faults::default(), "at {ahead}, {aside}");
+    }
+}
+
+#[test]
 fn in_a_room_that_cannot_hold_them_newcomers_stay_small() {
     let mut scene = empty(8.0);
     let room = scene.venue.bounds();

@@ -1,6 +1,6 @@
 //! Whether the replayed bodies stayed solid.
 
-use quayside_world::{Body, MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE, is_underfoot, passed_through};
+use quayside_world::{Body, MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE, passed_through};
 
 use super::walk::Frame;
 use crate::report::Spread;
@@ -14,8 +14,6 @@ pub struct Contacts {
     pub within: Depths,
     pub across: Depths,
     pub trespasses: u64,
-    /// Specks that went through a foot. They are reported, and not judged.
-    pub trodden_on: u64,
     pub first_trespass: Option<String>,
 }
 
@@ -42,12 +40,7 @@ impl Contacts {
             }
         }
         near_pairs(&mut moves, |(old_a, new_a), (old_b, new_b)| {
-            if !passed_through([old_a, old_b], [new_a, new_b]) {
-                return;
-            }
-            if is_underfoot([old_a, old_b]) {
-                contacts.trodden_on += 1;
-            } else {
+            if passed_through([old_a, old_b], [new_a, new_b]) {
                 contacts
                     .trespass(|| format!("body {} went through body {} in tick {tick}", old_a.id, old_b.id));
             }
@@ -65,7 +58,6 @@ impl Contacts {
         self.within.join(&other.within);
         self.across.join(&other.across);
         self.trespasses += other.trespasses;
-        self.trodden_on += other.trodden_on;
         self.first_trespass = self.first_trespass.take().or(other.first_trespass);
     }
 }

@@ -175,9 +175,8 @@ impl Judge {
         let elsewhere = contacts.within.centimetres().p99.unwrap_or(0.0);
         let name = "overlap along cuts, p99, against 1 cm more than elsewhere";
         self.always(name, "cm", AtMost(elsewhere + 1.0), contacts.across.centimetres().p99);
-        let [all, judged] = [contacts.trespasses + contacts.trodden_on, contacts.trespasses]
-            .map(|count| (!walk.digests.is_empty()).then_some(count as f64));
-        self.add("passes through a body, a wall or the floor", "", AtMost(0.0), all, judged);
+        let trespasses = (!walk.digests.is_empty()).then_some(contacts.trespasses as f64);
+        self.always("passes through a body, a wall or the floor", "", AtMost(0.0), trespasses);
     }
 
     fn always(&mut self, name: &str, unit: &'static str, limit: Limit, figure: Option<f64>) {

@@ -2,7 +2,7 @@
 
 use super::Scene;
 use crate::solver::chest_force;
-use crate::{Body, Bounds, MAX_MOVE, Solver, Touch, act_all, is_underfoot, metres, passed_through, units};
+use crate::{Body, Bounds, MAX_MOVE, Solver, Touch, act_all, metres, passed_through, units};
 
 /// The value that this share of `values` does not exceed, or 0 if there are none.
 pub fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> f64 {
@@ -86,8 +86,7 @@ impl Scene {
         }
         let swapped = |pair: &Touch| {
             let (a, b) = (pair.a as usize, pair.b as usize);
-            let old = [&before[a], &before[b]];
-            passed_through(old, [&self.bodies[a], &self.bodies[b]]) && !is_underfoot(old)
+            passed_through([&before[a], &before[b]], [&self.bodies[a], &self.bodies[b]])
         };
         faults.through_body += self.solver.near().filter(swapped).count();
     }

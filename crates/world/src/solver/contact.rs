@@ -34,6 +34,9 @@ const BRACE_DEPTH: f32 = 0.05;
 const BRACE_SPEED: f32 = 0.4;
 /// Newtons for each metre a second too fast: what stops two light bodies in one substep.
 const BRACE: f32 = 28.0 / SUBSTEP_SECONDS;
+/// A foot kicks a speck that would come nearer than this to its axis, even from this far above it.
+const KICK_WITHIN: f32 = 0.05;
+const KICK_ABOVE: f32 = 0.02;
 const FRICTION: f32 = 0.12;
 /// Below about this sliding speed, friction fades rather than changing sign at every substep.
 const CREEP_SPEED: f32 = 0.2;
@@ -171,9 +174,16 @@ fn forces<S: Simd>(simd: S, gaps: [S::i32s; 8]) -> [S::i32s; 8] {
 
     let sliding_squared = (approach.dot(approach) - closing * closing).max(0.0);
     let drag = spring * FRICTION / (sliding_squared + CREEP_SPEED * CREEP_SPEED).sqrt();
-    let force = normal.times(pressure - drag * closing).plus(approach.times(drag));
+    let mut force = normal.times(pressure - drag * closing).plus(approach.times(drag));
 
-    let damping = spring * (1.0 / REBOUND_SPEED) + drag + (brace * 100.0).min(BRACE);
+    let mut damping = spring * (1.0 / REBOUND_SPEED) + drag + (brace * 100.0).min(BRACE);
+    // This adds exactly nothing to a grown pair, so it does not matter which pairs share a vector.
+    if radii.simd_lt(SLIGHTEST_PAIR).any_true() {
+        let (away, kick) = kick(simd, apart, approach, radii);
+        force = force.plus(away.times(kick));
+        damping += (kick * 100.0).min(BRACE);
+    }
+
     let ballast = (damping + stiffening * firmness * (2.0 * SUBSTEP_SECONDS)) * (0.6 * SUBSTEP_SECONDS);
     let zero = S::i32s::splat(simd, 0);
     let tangles = depth.simd_gt(TANGLED).select(zero + 1, zero);
@@ -181,6 +191,22 @@ fn forces<S: Simd>(simd: S, gaps: [S::i32s; 8]) -> [S::i32s; 8] {
     let overlap = (overlap * (1.0 / METRES_PER_UNIT)).to_int();
     let sum = sum::<S>;
     [sum(force.0), sum(force.1), sum(force.2), sum(pressure), sum(ballast), tangles, tight, overlap]
+}
+
+/// The level direction in which a foot and a speck are kept apart, and the newtons that it takes.
+///
+/// A sole meets a speck from above, so their contact presses it to the floor and hardly aside, and the
+/// foot would go over it. This only stops the two from coming closer. It has no spring, so a speck
+/// that has landed beside an axis is not flung out.
+#[inline(always)]
+fn kick<S: Simd>(simd: S, apart: Vector<S>, approach: Vector<S>, radii: S::f32s) -> (Vector<S>, S::f32s) {
+    let zero = S::f32s::splat(simd, 0.0);
+    let level = Vector::<S>(apart.0, apart.1, zero);
+    let distance = level.dot(level).sqrt();
+    let away = level.times(distance.max(METRES_PER_UNIT).recip());
+    let allowed = ((distance - radii.min(KICK_WITHIN)) * (0.5 / SUBSTEP_SECONDS)).max(0.0);
+    let applies = radii.simd_lt(SLIGHTEST_PAIR) & apart.2.abs().simd_le(radii + KICK_ABOVE);
+    (away, applies.select((approach.dot(away) - allowed).max(0.0) * BRACE, zero))
 }
 
 /// Newtons with which two bodies at rest push each other apart when they overlap by `depth` units.

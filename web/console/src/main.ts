@@ -1,5 +1,5 @@
 import { fetchBoard, fetchOverview } from "./api";
-import { TICKS_PER_SECOND } from "./board";
+import { type Board, TICKS_PER_SECOND } from "./board";
 import { Playhead } from "./playhead";
 import { pronounce, Screen } from "./screen";
 
@@ -37,8 +37,16 @@ function playRecording(screen: Screen, playhead: Playhead) {
   });
 }
 
-fetchBoard().then((board) => {
+async function firstBoard(): Promise<Board> {
+  for (;;) {
+    const board = await fetchBoard().catch(complain);
+    if (board) return board;
+    await sleep(BOARD_EVERY_MS);
+  }
+}
+
+void firstBoard().then((board) => {
   const screen = new Screen(board);
   if (board.source.kind === "live") followLive(screen);
   else playRecording(screen, new Playhead(board.source.last));
-}, complain);
+});

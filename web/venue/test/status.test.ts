@@ -11,6 +11,7 @@ test.each<[string, News[], number]>([
   ["Trying another; your place is kept", [CONNECTED, { kind: "reconnecting" }], 1_000],
   ["No gate answers. Check your network", [{ kind: "reconnecting" }], 10_000],
   ["The venue is full", [{ kind: "turnedAway", reason: "Full", retryMs: 5_000 }], 0],
+  ["You have stopped trying", [{ kind: "noTicket" }, { kind: "gaveUp" }, { kind: "noTicket" }], 0],
   ["Sign in again", [{ kind: "ended", reason: "BadTicket", why: "" }], 0],
 ])("the player is told: %s", (words, story, laterMs) => {
   const status = new Status();

@@ -1,10 +1,10 @@
-import { type Admission, TICKS_PER_SECOND, type Update, type Wish } from "quayside-client";
+import { type Admission, TICKS_PER_SECOND, type Wish } from "quayside-client";
 import { type FromWorker, sharedNow, type Timing, type ToWorker } from "./messages.js";
 
 const RENEW_TICKET_EVERY_MS = 10 * 60_000;
 const ASK_AGAIN_AFTER_MS = 2_000;
 
-export type News = Update | { kind: "noTicket" };
+export type News = Exclude<FromWorker, Timing> | { kind: "noTicket" };
 
 /** The page's end of the worker that holds the client. */
 export class Link {

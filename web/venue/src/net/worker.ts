@@ -5,19 +5,27 @@ import type { FromWorker, ToWorker } from "./messages.js";
 
 const TIMING_EVERY_MS = 250;
 let client: Client | undefined;
+let hasGivenUp = false;
 
 const tell = (message: FromWorker) => postMessage(message);
 
 onmessage = ({ data }: MessageEvent<ToWorker>) => {
   if (data.kind === "act") client?.act(data.wish).catch(expectSetback);
-  else if (data.kind === "leave") client?.leave().catch(expectSetback);
+  else if (data.kind === "leave") leave();
   else if (client) client.admission = data.admission;
-  else {
+  else if (!hasGivenUp) {
     client = new Client(data.admission, { dial: data.delayMs > 0 ? delayed(data.delayMs) : dial });
     client.subscribe((update) => (update.kind === "connected" && tellTiming(), tell(update)));
     setInterval(tellTiming, TIMING_EVERY_MS);
   }
 };
+
+/** One who is still at the door has no body to take out, so the venue will never say that they have left. */
+function leave(): void {
+  hasGivenUp = client?.body === undefined;
+  if (hasGivenUp) tell({ kind: "gaveUp" });
+  client?.leave().catch(expectSetback);
+}
 
 function tellTiming(): void {
   const [zero, venueTime, roundTripMs] = [client?.timeOf(0), client?.venueTime(0), client?.roundTripMs];

@@ -1,5 +1,5 @@
 /** From the least to the most that a computer is asked to draw. */
-export const GRADES = [
+const GRADES = [
   { mostPixels: 0.5e6, samples: 0, fineWithin: 5, farShare: 0.15 },
   { mostPixels: 1e6, samples: 0, fineWithin: 7, farShare: 0.35 },
   { mostPixels: 1.6e6, samples: 2, fineWithin: 10, farShare: 0.7 },

@@ -153,8 +153,10 @@ function neon(): BufferGeometry[] {
   return [...arches, tube(across(3).map((x) => new Vector3(30 * x, 0.03, -0.15)))];
 }
 
+/** Made once: a stage is built again whenever a barrier moves, and nothing frees a texture with it. */
+const wordmark = lettering("QUAYSIDE");
+
 function screens(lighting: Lighting): Mesh[] {
-  const wordmark = lettering("QUAYSIDE");
   const screen = (picture: number, [width, height]: [number, number], centre: Triple, parameters = {}) => {
     const shape = new PlaneGeometry(width, height)
       .rotateX(Math.PI / 2)

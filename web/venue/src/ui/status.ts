@@ -40,6 +40,7 @@ export class Status {
       case "reconnecting":
         return this.#state === "playing" ? enter("reconnecting") : undefined;
       case "noTicket":
+        if (this.#state === "out") return;
         return enter("joining", "This page cannot get a ticket. Check that the show is still running.");
       case "turnedAway":
         return enter("joining", `${ADVICE[news.reason]} This page keeps trying.`);
@@ -47,6 +48,8 @@ export class Status {
         return enter("out", ADVICE[news.reason]);
       case "left":
         return enter("out", "You have left the venue.");
+      case "gaveUp":
+        return enter("out", "You have stopped trying to join.");
       case "answer":
         if (news.answer !== "Accepted") this.#refusal = { sentence: REFUSALS[news.answer], at: now };
     }

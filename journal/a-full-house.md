@@ -97,4 +97,12 @@ change gate as they walk. Then a director, at 0.2 of its one core now, and the r
 ![Memory and live log through two hours](../benchmarks/long-night.png)
 
 `long-night.toml`, 5,000 players at 10 to a connection, on one machine of 8 cores, at b5dfb76 (before the second round). Of 216,000 ticks none was late, and the worst took 369 ms. All 373 million inputs were answered, the replay matches, and an input took 1.36 bytes of archive.
-A shard's live log stayed between 42 and 105 MB. Memory is flat after the first peak, but for gates, which crept by about 1 MB an hour; we did not find out why. The verdict is *fail*: one input was stamped ahead, and an input took 100.3 ms to show. The venue called itself overloaded for a fifth of the time.
+A shard's live log stayed between 42 and 105 MB. Memory is flat after the first peak, but for gates, which [crept](#what-creeps-in-a-gate). The verdict is *fail*: one input was stamped ahead, and an input took 100.3 ms to show. The venue called itself overloaded for a fifth of the time.
+
+### What creeps in a gate
+
+The three gates gained 5.1, 2.6 and 6.0 MB in the first hour, mostly in steps, and 0.9, 0.1 and 0.8 MB in the second. One stood at 24.1 MB for an hour.
+We looked for a leak and found none. We read the tables and queues of the gate's logic and of its WebSockets for one that nothing empties. Then
+`tests/gate/memory.rs` counted the live bytes of the logic while crowds of 200 came, acted, asked, met a stall and were cut off. Over 1,152 crowds, about an hour
+of virtual time and 230,000 joins, the first 50 added 1.36 MB and all the rest 27 KB. So what we saw is most likely buffers growing to the most that they have had to
+hold, and the allocator's pages. That is an inference: no heap of a real gate was profiled, and the WebTransport library was not in either run.

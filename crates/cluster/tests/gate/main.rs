@@ -4,6 +4,7 @@ mod crowd;
 mod door;
 mod frames;
 mod inputs;
+mod memory;
 mod rig;
 
 use quayside_wire::{Down, Scene, Seat, Time, envelopes};

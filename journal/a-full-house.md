@@ -101,8 +101,8 @@ A shard's live log stayed between 42 and 105 MB. Memory is flat after the first 
 
 ### What creeps in a gate
 
-The three gates gained 5.1, 2.6 and 6.0 MB in the first hour, mostly in steps, and 0.9, 0.1 and 0.8 MB in the second. One stood at 24.1 MB for an hour.
+The three gates gained 5.2, 2.6 and 6.0 MB in the first hour, mostly in steps, and 1.0, 0.2 and 0.9 MB in the second. One stood at 24.1 MB for nearly an hour.
 We looked for a leak and found none. We read the tables and queues of the gate's logic and of its WebSockets for one that nothing empties. Then
 `tests/gate/memory.rs` counted the live bytes of the logic while crowds of 200 came, acted, asked, met a stall and were cut off. Over 1,152 crowds, about an hour
-of virtual time and 230,000 joins, the first 50 added 1.36 MB and all the rest 27 KB. So what we saw is most likely buffers growing to the most that they have had to
+of virtual time and 230,000 joins, the first 50 added 1.36 MB and all the rest 17 KB. So what we saw is most likely buffers growing to the most that they have had to
 hold, and the allocator's pages. That is an inference: no heap of a real gate was profiled, and the WebTransport library was not in either run.

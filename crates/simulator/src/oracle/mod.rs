@@ -24,7 +24,7 @@ use self::fencing::Fencing;
 use self::inputs::Inputs;
 use self::truth::Claims;
 use crate::disks::{Disk, Store};
-use crate::{Script, Weather};
+use crate::{Harm, Script, Weather};
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -222,7 +222,9 @@ impl Oracle {
             }
             Told::Abandoned(input) => promise!(3, false, "{player:?} never got an answer to {input:?}"),
             Told::TurnedAway { reason: Turnaway::Overloaded, .. } => {
-                promise!(9, self.script.weather != Weather::Calm, "{player:?} was turned away in a calm");
+                let swamped = self.script.faults.iter().any(|fault| matches!(fault.harm, Harm::Swamp));
+                let has_cause = swamped || self.script.weather != Weather::Calm;
+                promise!(9, has_cause, "{player:?} was turned away for overload in a calm");
                 self.summary.turned_away_in_overload += 1
             }
             Told::Frame(frame) => {

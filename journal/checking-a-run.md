@@ -58,4 +58,14 @@ the first form was wrong, and whether the second was as strict.
 | The page may draw its player 17 cm inside a crowd, not 10 | No, though no promise is about it | [It is 11.8](drawing-ones-own-body.md), and is held to 12 |
 | Chromium gets a second try at starting | Yes: it failed before any of our code ran | Kept, and it now says when that happens |
 
+Two later changes were read in the same way:
+
+| Change | As strict? | What was done |
+|---|---|---|
+| A process test's player tries again after `Overloaded` | No. The first form was wrong, as P9 lets a busy computer shut the doors, but the second would pass a venue that refused joins for no reason | Such a refusal must now be matched by an overload in a gate's or a director's record. And in simulated time, where speed is no excuse, nobody may be turned away in a calm |
+| Seeds that once failed keep the full ceiling on unkept ticks | Yes for the bugs that they found, but those that draw the short ceiling were no longer played with it | They are played both ways |
+
+Those process tests still fail on a computer that is starved. With 20 busy loops on their 4 cores for the first 10 s, 24 of 120 players were neither let in nor
+turned away before their clients gave up, at 10 s. We did not find where their joins waited. On quiet cores the slowest join took 0.43 s.
+
 [docs/checking.md](../docs/checking.md#where-the-check-is-softer-than-the-promises) has the same review of the check's readings.

@@ -225,12 +225,14 @@ impl Clock {
         let ((up, seen), (down, _)) = (self.spread(|it| it.up), self.spread(|it| it.down));
         // What so few samples may have missed, at either end of the spread.
         let unseen = 2 * seen.max(LEAST_JITTER_US) / self.on_this_path as i64;
+        // A path that has just turned slow must not be taken for a gate that does not answer.
+        let latest = self.path().take(Self::NEW_PATH_AFTER).map(Sample::round_trip).min();
         let span = |micros: i64| Duration::from_micros(micros.max(0) as u64);
         Estimate {
             offset,
             is_far,
             longest_way_up: span(up - offset + seen + unseen + self.busy_gate()),
-            round_trip: span(up + down + 2 * seen),
+            round_trip: span(latest.expect("there is a sample").max(up + down + 2 * seen)),
         }
     }
 }

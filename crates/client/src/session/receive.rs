@@ -190,7 +190,7 @@ impl Session {
         }
         let welcome = **welcome;
         (self.line, self.old_seat) = (Line::Seated, None);
-        self.watch.on_welcome(now, self.round_trip());
+        self.watch.on_welcome(now);
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
             inputs.resume(now, &welcome);
             self.see_leave_through(now);

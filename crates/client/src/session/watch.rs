@@ -51,6 +51,8 @@ pub struct Watch {
     tried: u32,
     /// When this gate's first word is due, or when it last gave a welcome or an answer.
     answered: Duration,
+    /// All that had no answer was sent again then.
+    welcomed: Duration,
     /// When it was last heard, if at all. Once playing, only frames and answers count: a gate that is cut
     /// off from the cluster still returns pings.
     heard: Option<Duration>,
@@ -58,7 +60,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn on_new_gate(&mut self, word_due: Duration) {
-        *self = Watch { tried: self.tried.saturating_add(1), answered: word_due, heard: None };
+        *self = Watch { tried: self.tried.saturating_add(1), answered: word_due, ..Watch::default() };
     }
 
     /// However long the handshake took, nothing could be said before it was over. To change gate while the
@@ -75,14 +77,14 @@ impl Watch {
         }
     }
 
-    /// What is sent again now cannot be answered before `round_trip` has passed.
-    pub fn on_welcome(&mut self, now: Duration, round_trip: Duration) {
-        (self.answered, self.heard) = (now + round_trip, Some(now + FIRST_FRAME_WITHIN - SILENT.give_up));
+    pub fn on_welcome(&mut self, now: Duration) {
+        (self.answered, self.welcomed) = (now, now);
+        self.heard = Some(now + FIRST_FRAME_WITHIN - SILENT.give_up);
     }
 
     /// Being turned away is an answer too.
     pub fn on_answer(&mut self, now: Duration) {
-        *self = Watch { tried: 0, answered: now, heard: Some(now) };
+        *self = Watch { answered: now, heard: Some(now), ..Watch::default() };
     }
 
     pub fn on_frame(&mut self, now: Duration, all_answered: bool) {
@@ -106,7 +108,8 @@ impl Watch {
     /// `waiting_since` is when the oldest thing that has no answer was first sent.
     pub fn in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Deadlines {
         let silent = self.after(self.heard.unwrap_or(self.answered), SILENT);
-        let unanswered = |since: Duration| self.after((since + round_trip).max(self.answered), UNANSWERED);
+        let answer_due = |since: Duration| (since.max(self.welcomed) + round_trip).max(self.answered);
+        let unanswered = |since| self.after(answer_due(since), UNANSWERED);
         waiting_since.map_or(silent, |since| silent.min(unanswered(since)))
     }
 

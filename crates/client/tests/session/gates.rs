@@ -115,6 +115,26 @@ fn a_far_player_whose_handshake_was_slow_waits_for_the_welcome_that_is_on_its_wa
 }
 
 #[test]
+fn one_who_comes_back_on_a_line_that_has_turned_slow_does_not_blame_the_gate() {
+    let leaves_a_sound_gate = |&seed: &u64| {
+        let mut stage = playing(seed, 300, 1);
+        stage.held_until = stage.now + ms(500);
+        stage.play(ms(500), 20);
+        stage.drop_line();
+        stage.link = Link { delay_ms: 700, loss: 0.3, ..stage.link };
+        while !stage.session.is_seated() {
+            stage.play(ms(1), 20);
+        }
+        let gates = stage.gates_used;
+        stage.play(seconds(4), 20);
+        stage.gates_used > gates
+    };
+    let leavers = (0..200).filter(leaves_a_sound_gate).count();
+    println!("{leavers} of 200 left");
+    assert!(leavers <= 4);
+}
+
+#[test]
 fn only_a_far_player_keeps_a_standby_and_it_is_sent_less_than_a_packet_a_second() {
     for (delay_ms, is_far) in [(15, false), (70, false), (120, true), (300, true)] {
         let mut stage = playing(1, delay_ms, 1);

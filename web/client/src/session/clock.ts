@@ -105,10 +105,12 @@ export class Clock {
     const unseen = (2 * Math.max(up.seen, LEAST_JITTER_MS)) / this.#recent.length;
     // What reaches a busy gate just in time is passed on too late for the log's seal.
     const busyGate = Math.min(MOST_FOR_A_BUSY_GATE_MS, 2 * longest(this.#samples, "wait"));
+    // A path that has just turned slow must not be taken for a gate that does not answer.
+    const ofLate = Math.min(...this.#recent.slice(-NEW_PATH_AFTER).map(roundTrip));
     this.path = {
       offset,
       isFar: this.#distance.isFar,
-      roundTrip: up.least + down.least + 2 * up.seen,
+      roundTrip: Math.max(ofLate, up.least + down.least + 2 * up.seen),
       longestWayUp: up.least - offset + up.seen + unseen + busyGate,
     };
   }

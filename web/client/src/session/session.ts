@@ -294,7 +294,7 @@ export class Session {
     if (welcome) this.standby.onWelcome(now, this.#clock.quickestRoundTrip);
     if (!welcome || !this.path) return [];
     [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
-    this.watch.onWelcome(now, this.roundTrip);
+    this.watch.onWelcome(now);
     const resumed = welcome.body === this.body;
     if (resumed) this.#inputs!.resume(now, welcome);
     else this.#inputs = new Inputs(welcome);

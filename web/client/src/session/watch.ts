@@ -25,6 +25,8 @@ export class Watch {
   #tried = 0;
   /** When this gate's first word is due, or when it last gave a welcome or an answer. */
   #answered = 0;
+  /** All that had no answer was sent again then. */
+  #welcomed = 0;
   /** In play only frames and answers count: a gate that is cut off from the cluster still returns pings. */
   heard: number | undefined;
 
@@ -42,18 +44,19 @@ export class Watch {
     this.heard = now;
   }
 
-  onWelcome(now: number, roundTrip: number): void {
-    [this.#answered, this.heard] = [now + roundTrip, now + FIRST_FRAME_WITHIN_MS - SILENT_MS.giveUp];
+  onWelcome(now: number): void {
+    [this.#answered, this.#welcomed, this.heard] = [now, now, now + FIRST_FRAME_WITHIN_MS - SILENT_MS.giveUp];
   }
 
   /** Also a frame, when no answer is owed. */
   onAnswer(now: number): void {
-    [this.#tried, this.#answered, this.heard] = [0, now, now];
+    [this.#tried, this.#answered, this.#welcomed, this.heard] = [0, now, 0, now];
   }
 
   /** The player's own program stood still for this long, which is no fault of the gate's. */
   excuse(pause: number): void {
     this.#answered += pause;
+    this.#welcomed += pause;
     if (this.heard !== undefined) this.heard += pause;
   }
 
@@ -68,7 +71,8 @@ export class Watch {
 
   inPlay(roundTrip: number, waitingSince = Infinity): Deadlines {
     const silent = this.#after(this.heard ?? this.#answered, SILENT_MS);
-    const owed = this.#after(Math.max(waitingSince + roundTrip, this.#answered), UNANSWERED_MS);
+    const answerDue = Math.max(waitingSince, this.#welcomed) + roundTrip;
+    const owed = this.#after(Math.max(answerDue, this.#answered), UNANSWERED_MS);
     return { doubt: Math.min(silent.doubt, owed.doubt), giveUp: Math.min(silent.giveUp, owed.giveUp) };
   }
 

@@ -211,7 +211,8 @@ impl Director {
         // One that does not hear the log cannot lead, and must not keep the others from taking over.
         others.filter(|_| since.is_some()).for_each(|other| out.send(other, beat));
         if self.leads {
-            // So that the control group learns of it, if its leader alone cannot hear this director's plans.
+            // The control group seals only so far beyond the last final tick. It also learns from this if its
+            // leader alone cannot hear this director's plans.
             self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, beat));
         }
         self.gates.forget_unheard_since(now - SUBSCRIPTION_LASTS);

@@ -28,13 +28,24 @@ pub use state::{Minutes, State};
 /// Older orders are read from disk, if anyone wants them.
 const TICKS_IN_MEMORY: usize = 30 * TICKS_PER_SECOND as usize;
 const MOST_ORDERS_IN_A_BULLETIN: usize = 60;
+/// Whatever is sealed has to be stepped, and the doors are shut until it has been. So when no tick becomes
+/// final for this long the venue waits. Lanes that are three times as quick as the show make it up in 10 s.
+const MOST_UNFINAL_TICKS: u64 = 20 * TICKS_PER_SECOND;
 const SUMMARY_EVERY: u64 = 20 * TICKS_PER_SECOND;
+
+const NO_CHECKPOINT: &str =
+    "no checkpoint has been kept for too long; see that a majority of the archives run, and can write";
+const NO_FINALITY: &str = "no tick has become final for too long; look for an alarm, and see that a director and some sim nodes run";
 
 pub struct Control {
     settings: Settings,
     state: State,
     chair: Option<Chair>,
     pace: Pace,
+    /// The latest that a leading director has told of.
+    last_final: Tick,
+    /// The last tick that was sealed when it last said that it waits.
+    complained: Option<Tick>,
     /// Of the last ticks to be sealed.
     orders: VecDeque<Arc<Orders>>,
     bookmarks: Bookmarks,
@@ -50,6 +61,8 @@ impl Control {
             settings,
             state: State::default(),
             chair: None,
+            last_final: Tick::OPENING,
+            complained: None,
             orders: VecDeque::new(),
             bookmarks: Bookmarks::default(),
             pulls: Waiting::default(),
@@ -57,9 +70,26 @@ impl Control {
         }
     }
 
-    fn ceiling(&self) -> Tick {
-        self.state.notice.as_ref().map_or(Tick::OPENING, |notice| notice.kept.tick)
-            + self.settings.most_unkept_ticks
+    /// The last tick that may be sealed, and what to tell an operator when it has been.
+    fn ceiling(&self) -> (Tick, &'static str) {
+        let kept = self.state.notice.as_ref().map_or(Tick::OPENING, |notice| notice.kept.tick);
+        let unkept = (kept + self.settings.most_unkept_ticks, NO_CHECKPOINT);
+        // A kept tick is final, whether or not a director can reach this replica. Before the first, a
+        // cluster's parts may start as far apart as they like.
+        match self.last_final.max(kept) {
+            Tick::OPENING => unkept,
+            last_final => unkept.min((last_final + MOST_UNFINAL_TICKS, NO_FINALITY)),
+        }
+    }
+
+    /// Once, though a venue that is catching up slowly may touch its ceiling in every tick.
+    fn complain_if_waiting(&mut self, before: Tick, out: &mut Outbox<Job>) {
+        let ((ceiling, why), sealed) = (self.ceiling(), self.state.sealed);
+        let is_news = self.complained.is_none_or(|last| sealed >= last + MOST_UNFINAL_TICKS);
+        if is_news && (before.next()..=sealed).contains(&ceiling) {
+            self.complained = Some(sealed);
+            out.note(Event::Waits(why.into()));
+        }
     }
 
     /// Proposes what is due, and returns when more will be.
@@ -140,10 +170,7 @@ impl Machine for Control {
             before.next().through(sealed).for_each(|tick| out.note(Event::Sealed { tick }));
             chair.committed(out);
         }
-        if (before.next()..=sealed).contains(&self.ceiling()) {
-            let what = "no checkpoint has been kept for too long; see that a majority of the archives run, and can write";
-            out.note(Event::Waits(what.into()));
-        }
+        self.complain_if_waiting(before, out);
         if let Some(what) = self.objection().filter(|_| before == Tick::OPENING) {
             out.note(Event::Alarm { tick: sealed, what });
         }
@@ -164,6 +191,7 @@ impl Machine for Control {
                     self.pace.hear(shard, progress);
                 }
             }
+            (Message::Beat(beat), _) => self.last_final = self.last_final.max(beat.last_final),
             (Message::Usher(usher), Some(chair)) => chair.usher(from, usher, &self.state),
             (Message::Proposal(proposal), Some(chair)) => chair.receive(from, proposal),
             (Message::Findings(findings), Some(chair)) => chair.door.hear(findings, &self.state, out),
@@ -176,7 +204,7 @@ impl Machine for Control {
     }
 
     fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
-        self.pace.ceiling = self.ceiling();
+        (self.pace.ceiling, _) = self.ceiling();
         log.may_seal(self.pace.limit().unwrap_or(Tick::OPENING));
         if self.pulls_stirred && log.is_trusted() {
             self.serve_pulls(now, log, out);

@@ -29,7 +29,7 @@ pub struct Due {
 pub struct Pace {
     /// By shard.
     heard: Vec<Option<Progress>>,
-    /// No later tick may be sealed until another checkpoint is kept.
+    /// No later tick may be sealed until more are final, or another checkpoint is kept.
     pub ceiling: Tick,
 }
 
@@ -45,7 +45,7 @@ impl Pace {
         }
     }
 
-    /// When the tick after `sealed` will be due, unless it waits for a shard or a checkpoint.
+    /// When the tick after `sealed` will be due, unless it waits for a shard or the ceiling.
     pub fn next_seal(&self, sealed: Tick, schedule: Option<Schedule>) -> Time {
         match (self.limit(), schedule) {
             (Some(limit), Some(schedule)) if sealed < limit => {

@@ -28,6 +28,7 @@ fn a_thousand_shows_keep_every_promise() {
     assert!(most(|show| show.faults > 0 && show.accepted > 500), "the faults did not strike under load");
     assert!(most(|show| show.final_views > 1000 && show.exact_states > 0 && show.leaves > 0));
     assert!(shows.iter().any(|show| show.schedule_restarts > 0));
+    assert!(shows.iter().filter(|show| show.most_dozing > 0).count() > 30, "hardly a spare dozed");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::address::{Group, NodeId, ReplicaId, ShardId};
 use quayside_simulator::{Cue, Fault, Harm, Script, Summary, Victim, Weather, play};
 use rayon::prelude::*;
 
@@ -79,6 +79,17 @@ fn a_lot_that_loses_owner_and_understudy_together_is_back_within_two_seconds() {
 }
 
 #[test]
+fn spares_that_doze_take_over_within_two_seconds_when_all_that_were_awake_die() {
+    let kill = |node| strike(Harm::Kill, Victim::Part(Address::Sim(NodeId(node))));
+    (0..8).into_par_iter().for_each(|seed| {
+        let (weather, nodes, faults) = (Weather::Squalls, 60, (0..50).map(kill).collect());
+        let show = play(&Script { weather, nodes, faults, ..Script::in_weather(Weather::Calm, seed) });
+        let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+        assert!(show.roused > 0, "seed {seed}: {show:#?}");
+    });
+}
+
+#[test]
 fn a_machine_that_fails_in_the_middle_of_a_recovery_is_got_over_within_two_seconds() {
     let second = Fault { cue: Cue::Recovery, ..strike(Harm::Kill, Victim::Machine) };
     shows(Weather::Squalls, &[strike(Harm::Kill, Victim::Owner), second]);
@@ -134,6 +145,21 @@ fn with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is(
         assert!((120..=150).contains(&show.deepest_replay), "seed {seed}: {show:#?}");
         assert_eq!(show.schedule_restarts, 1, "seed {seed}");
     });
+}
+
+#[test]
+fn however_long_no_tick_is_final_there_are_only_twenty_seconds_to_catch_up() {
+    for (victim, seed) in
+        [Victim::AllDirectors, Victim::AllSims].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let faults = vec![Fault::plain(seconds(3), Harm::Kill, victim, seconds(100))];
+        let (weather, length, longest_job) = (Weather::Storm, seconds(103), Duration::from_millis(20));
+        let calm = Script::in_weather(Weather::Calm, seed);
+        let show = play(&Script { weather, length, longest_job, faults, ..calm });
+        let show = show.unwrap_or_else(|breach| panic!("seed {seed}, {victim:?}: {breach}"));
+        assert!((570..=600).contains(&show.longest_backlog), "seed {seed}, {victim:?}: {show:#?}");
+        assert_eq!(show.schedule_restarts, 1, "seed {seed}, {victim:?}");
+    }
 }
 
 #[test]

@@ -40,13 +40,14 @@ fn many(first: u64, end: u64) -> bool {
     let kept: Vec<Summary> = (first..end).par_bridge().filter_map(play).collect();
     let total = |count: fn(&Summary) -> u64| kept.iter().map(count).sum::<u64>();
     println!(
-        "{} ticks, {} inputs accepted, {} handoffs, {} faults, {} elections, {} recasts, {} restarts of the schedule",
+        "{} ticks, {} inputs accepted, {} handoffs, {} faults, {} elections, {} recasts, {} dozing spares cast, {} restarts of the schedule",
         total(|show| show.ticks),
         total(|show| show.accepted),
         total(|show| show.handoffs),
         total(|show| show.faults),
         total(|show| show.elections),
         total(|show| show.recasts),
+        total(|show| show.roused),
         total(|show| show.schedule_restarts),
     );
     let failed = end.saturating_sub(first) - kept.len() as u64;

@@ -7,7 +7,7 @@ mod inputs;
 mod saved;
 mod truth;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,6 +83,9 @@ pub struct Summary {
     pub faults: u64,
     pub elections: u64,
     pub recasts: u64,
+    /// The most spares that dozed at once, and how often one was cast.
+    pub most_dozing: usize,
+    pub roused: u64,
     pub schedule_restarts: u64,
     pub messages: u64,
     pub moved_barriers: u64,
@@ -90,6 +93,8 @@ pub struct Summary {
     pub slowest_return: Duration,
     /// The most ticks by which a lane started behind the last final one.
     pub deepest_replay: u64,
+    /// The most ticks that were sealed and not yet final.
+    pub longest_backlog: u64,
     /// The most that any one disk held.
     pub most_entries: usize,
     pub most_checkpoints: usize,
@@ -99,6 +104,7 @@ pub struct Oracle {
     script: Script,
     orders: BTreeMap<Tick, Arc<Orders>>,
     cast: Cast,
+    dozing: BTreeSet<Address>,
     /// The version of the latest notice, and whether it declares overload.
     overloaded: (u64, bool),
     inputs: Inputs,
@@ -110,11 +116,13 @@ pub struct Oracle {
 
 impl Oracle {
     pub fn new(script: &Script) -> Oracle {
-        let (orders, cast, overloaded, inputs, claims, deadlines, fencing, summary) = Default::default();
+        let (orders, cast, dozing, overloaded, inputs, claims, deadlines, fencing, summary) =
+            Default::default();
         Oracle {
             script: script.clone(),
             orders,
             cast,
+            dozing,
             overloaded,
             inputs,
             claims,
@@ -150,8 +158,18 @@ impl Oracle {
                 let casts = bulletin.notice.iter().map(|notice| &notice.cast);
                 if let Some(cast) = casts.into_iter().find(|cast| cast.id > self.cast.id) {
                     self.cast = cast.clone();
+                    let nodes = cast.roles.iter().flat_map(|role| role.nodes());
+                    self.summary.roused +=
+                        nodes.filter(|&node| self.dozing.remove(&Address::Sim(node))).count() as u64;
                 }
+                let backlog = bulletin.sealed.since(self.deadlines.last_final());
+                self.summary.longest_backlog = self.summary.longest_backlog.max(backlog);
             }
+            Message::Pulse(pulse) if pulse.dozes => {
+                self.dozing.insert(from);
+                self.summary.most_dozing = self.summary.most_dozing.max(self.dozing.len());
+            }
+            Message::Pulse(_) => _ = self.dozing.remove(&from),
             Message::Answers(answers) => {
                 let Address::Log(shard, _) = from else { panic!("only the log answers") };
                 let disks: Vec<_> = self.script.layout.replicas_of(shard).map(disk_of).collect();

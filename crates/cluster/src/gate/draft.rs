@@ -10,6 +10,7 @@ use super::found::Found;
 use super::line::Outgoing;
 use super::picture::Picture;
 use super::player::Player;
+use super::strain::Pace;
 use crate::audience::Notes;
 
 /// The far tier is about 35 in a frame. This many fit a message at any width.
@@ -46,18 +47,17 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// The frame stands for `stride` ticks.
-    pub fn begin(&mut self, now: Time, player: &mut Player, stride: u32) {
+    pub fn begin(&mut self, now: Time, player: &mut Player, pace: Pace) {
         self.records.clear();
         self.sections.clear();
-        self.cells = CELLS_PER_FRAME * stride as usize;
+        self.cells = CELLS_PER_FRAME * (1 + usize::from(pace.is_thin()));
         let mut allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
-        // A thinned frame is full with the final ticks of its own stride, so any more must come from above
+        // A thinned frame is full with the final ticks since the last, so any more must come from above
         // the pace. Otherwise a delay, once built up, would stay for as long as the overload.
-        let to_catch_up = if stride > 1 { player.traffic.headroom(now) } else { allowed };
+        let to_catch_up = if pace.is_thin() { player.traffic.headroom(now) } else { allowed };
         self.allowed_to_catch_up = to_catch_up.saturating_sub(FrameWriter::EMPTY_BYTES);
         // Thinning is meant to save packets, so the far tier must not spill into a second one.
-        if stride > 1 && !player.shares {
+        if pace.is_thin() && !player.shares {
             allowed = allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(self.cells));
         }
         self.allowed = allowed.saturating_sub(FrameWriter::EMPTY_BYTES);

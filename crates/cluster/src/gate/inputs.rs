@@ -20,8 +20,6 @@ const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(25);
 const SHARED_BEAT_MICROS: u64 = 8_000;
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
-/// No more players than this are answered without the gate looking up.
-const MOST_ALONE: usize = 256;
 
 impl Gate {
     pub(super) fn take_inputs(
@@ -85,10 +83,11 @@ impl Gate {
 
     /// Sends the answers that no frame has taken in time.
     pub(super) fn send_due_answers(&mut self, now: Time) {
-        if now < self.answers_due {
+        let most = self.rounds.most_lone_answers();
+        if now < self.answers_due || most == 0 {
             return;
         }
-        self.answers_due = self.players.take_overdue(now, MOST_ALONE, |player| {
+        self.answers_due = self.players.take_overdue(now, most, |player| {
             // Otherwise they go with the next frame that there is room for.
             if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
                 let bytes = player.send_answers(&mut self.outgoing);

@@ -11,7 +11,7 @@ use super::draft::Draft;
 use super::found::Found;
 use super::player::Player;
 use super::sight::Show;
-use super::strain::Strain;
+use super::strain::{Pace, Strain};
 
 /// A round starts once every lot has shown its tick, and at the latest this long after the tick starts.
 const PATIENCE: Duration = Duration::from_millis(42);
@@ -20,7 +20,10 @@ const MOST_SLICE: usize = 128;
 /// On a machine so slow that writing and sending a slice takes longer than this, slices get smaller. The rest
 /// of the turn does not count: a rush of handshakes would then leave those who are in with hardly any frames.
 const LONGEST_SLICE: Duration = Duration::from_millis(8);
-const LEAST_SLICE: usize = 16;
+/// The same while players' packets wait to be read. An input that waits is refused, and a frame is only late.
+const LONGEST_SLICE_WITH_A_QUEUE: Duration = Duration::from_millis(2);
+const A_QUEUE: Duration = Duration::from_millis(8);
+const LEAST_SLICE: usize = 8;
 /// A scene that comes late is drawn into the round that is under way, but not more often than this.
 const REDRAW_AFTER: Duration = Duration::from_millis(8);
 /// A player is asked of memory while those before them get their frames.
@@ -38,6 +41,9 @@ pub struct Rounds {
     needed: Option<Tick>,
     /// How many times slices have been halved.
     halvings: u32,
+    /// How long the last packet that was read in this turn had waited.
+    pub queue: Duration,
+    pace: Pace,
     pub strain: Strain,
     drawn: Time,
     row_steps: u32,
@@ -56,13 +62,28 @@ struct Round {
 impl Rounds {
     /// The last slice has been sent.
     pub fn fit_slices(&mut self, now: Time) {
+        let longest = if self.queue > A_QUEUE { LONGEST_SLICE_WITH_A_QUEUE } else { LONGEST_SLICE };
         match self.under_way.map(|round| now.since(round.last_slice)) {
-            Some(took) if took > LONGEST_SLICE && MOST_SLICE >> self.halvings > LEAST_SLICE => {
-                self.halvings += 1
-            }
-            Some(took) if took < LONGEST_SLICE / 2 => self.halvings = self.halvings.saturating_sub(1),
+            Some(took) if took > longest && self.slice() > LEAST_SLICE => self.halvings += 1,
+            Some(took) if took < longest / 2 => self.halvings = self.halvings.saturating_sub(1),
             _ => {}
         }
+        self.queue = Duration::ZERO;
+    }
+
+    fn slice(&self) -> usize {
+        MOST_SLICE >> self.halvings
+    }
+
+    /// How many players may be sent a packet with nothing but answers in this turn. A gate that is behind has
+    /// more answers that miss their frame, and sending each alone would put it further behind.
+    pub fn most_lone_answers(&self) -> usize {
+        if self.under_way.is_none() || self.pace.allows_lone_answers() { self.slice() } else { 0 }
+    }
+
+    /// An overloaded gate rests in every second tick, if it can.
+    fn earliest_next(&self) -> Tick {
+        self.tick.next() + u64::from(self.strain.is_overloaded())
     }
 
     fn note_needed(&mut self, tick: Option<Tick>) {
@@ -70,7 +91,7 @@ impl Rounds {
     }
 
     pub fn next_wake(&self, schedule: Schedule) -> Time {
-        self.under_way.map_or(schedule.start_of(self.tick.next()) + PATIENCE, |round| round.started)
+        self.under_way.map_or(schedule.start_of(self.earliest_next()) + PATIENCE, |round| round.started)
     }
 }
 
@@ -82,7 +103,7 @@ impl Gate {
         let present = schedule.tick_at(now);
         // The schedule has restarted if the present is before the last round.
         self.rounds.tick = self.rounds.tick.min(present);
-        let next = self.rounds.tick.next().max(schedule.tick_at(now - PATIENCE));
+        let next = self.rounds.earliest_next().max(schedule.tick_at(now - PATIENCE));
         let ready = || now >= schedule.start_of(next) + PATIENCE || self.provisional.has_reached(now, next);
         if self.rounds.under_way.is_none() && next <= present && ready() {
             self.start_round(now, next);
@@ -100,7 +121,7 @@ impl Gate {
         (rounds.tick, rounds.count, rounds.drawn) = (tick, rounds.count + 1, Time::default());
         rounds.under_way =
             Some(Round { started: now, last_slice: now, slots: self.players.order().len(), next_slot: 0 });
-        if self.provisional.has_news(tick) && rounds.count.is_multiple_of(rounds.strain.stride().into()) {
+        if self.provisional.has_news(tick) {
             self.provisional.pass_the_turn();
         }
         if rounds.count % ADD_UP_GRID_EVERY == 1 {
@@ -120,21 +141,22 @@ impl Gate {
         }
         while self.finals.draw_next(now, rounds.row_steps) {}
 
-        let stride = rounds.strain.stride();
+        let pace = rounds.strain.pace(now.since(round.started));
+        rounds.pace = pace;
         let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
-        let show = Show { now, schedule, stride, provisional, finals, coarse };
-        let end = round.slots.min(round.next_slot + (MOST_SLICE >> rounds.halvings) * stride as usize);
+        let show = Show { now, schedule, pace, provisional, finals, coarse };
+        let end = round.slots.min(round.next_slot + rounds.slice());
         for nth in round.next_slot..end {
             let (slot, soon) = (self.players.order()[nth], self.players.order().get(nth + WARM_AHEAD));
             soon.inspect(|&&soon| self.players.warm(soon, size_of::<Player>()));
             let Some(player) = self.players.at(slot) else { continue };
             player.over_pace = player.traffic.spare(now) == 0;
-            if player.hushed || !player.sight.is_in_turn(nth, rounds.count, stride) {
+            if player.hushed {
                 rounds.note_needed(player.sight.next_final);
                 continue;
             }
             let (was_lost, next_final) = (player.sight.is_lost(), player.sight.next_final);
-            rounds.draft.begin(now, player, stride);
+            rounds.draft.begin(now, player, pace);
             show.choose(player, &mut rounds.draft, &mut rounds.found);
             if rounds.draft.fits(now, player) {
                 rounds.draft.send(now, player, show.coarse, &mut self.outgoing);

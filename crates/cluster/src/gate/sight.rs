@@ -12,6 +12,7 @@ use super::found::Found;
 use super::picture::{Edge, Picture};
 use super::player::Player;
 use super::provisional::Provisional;
+use super::strain::Pace;
 use crate::audience::Notes;
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
@@ -27,8 +28,8 @@ const CATCH_UP_AFTER: u8 = 15;
 const MOST_FINALS: usize = 4;
 /// An overloaded gate is short of packets above all, so it catches up in full ones. This many scenes fill one.
 const SCENES_IN_A_PACKET: usize = 3;
-const MOST_SCENES: usize = 3 * SCENES_IN_A_PACKET;
-/// Provisional state gives up its place to final ticks (P9), but not in more frames in a row than this.
+/// Provisional state gives up its place to final ticks (P9), but not in more frames in a row than this,
+/// or twice as many while a delay is being made up.
 const GIVES_WAY_FOR: u8 = 4;
 /// A body that is missing from this many whole final ticks in a row has left the venue.
 const GONE_AFTER_TICKS: u8 = 90;
@@ -70,19 +71,11 @@ pub struct Sight {
     behind_for: u8,
     /// For how many frames in a row provisional state has been left out to catch up.
     gave_way_for: u8,
-    /// While frames are thinned, the slot that the player had when that began.
-    thinned_in: Option<u32>,
     missing: u8,
     pub next_cell: u16,
 }
 
 impl Sight {
-    /// A player keeps their turn when the slots are sorted, or they would wait a round longer for a frame.
-    pub fn is_in_turn(&mut self, slot: usize, round: u64, stride: u32) -> bool {
-        self.thinned_in = (stride > 1).then(|| self.thinned_in.unwrap_or(slot as u32));
-        self.thinned_in.is_none_or(|slot| (u64::from(slot) + round).is_multiple_of(stride.into()))
-    }
-
     pub fn is_lost(&self) -> bool {
         self.near.at.is_none() || self.finals.at.is_none()
     }
@@ -96,8 +89,7 @@ impl Sight {
 pub struct Show<'a> {
     pub now: Time,
     pub schedule: Schedule,
-    /// Each player gets a frame once in this many ticks.
-    pub stride: u32,
+    pub pace: Pace,
     pub provisional: &'a Provisional,
     pub finals: &'a Finals,
     pub coarse: &'a Coarse,
@@ -111,27 +103,34 @@ impl Show<'_> {
         if let Some((at, edge)) = near {
             self.choose_far(&mut player.sight, at, edge, draft, found);
         }
-        player.next_frame = self.now + TICK * self.stride;
+        player.next_frame = self.now + self.pace.period();
     }
 
     /// Whether the frame holds provisional state, and how many final ticks at most.
     fn share_out(&self, sight: &mut Sight) -> (bool, usize) {
-        let (stride, gave_way_for) = (self.stride as usize, std::mem::take(&mut sight.gave_way_for));
-        if stride == 1 {
+        let gave_way_for = std::mem::take(&mut sight.gave_way_for);
+        if !self.pace.is_thin() {
             return (true, MOST_FINALS);
         }
         let overdue = self.finals.from(sight.next_final).filter(|drawn| self.is_overdue(drawn.tick)).count();
-        if overdue <= stride {
-            return (true, stride);
+        if overdue < SCENES_IN_A_PACKET {
+            return (true, SCENES_IN_A_PACKET - 1);
         }
-        let provisional = gave_way_for == GIVES_WAY_FOR;
+        let provisional = gave_way_for >= if overdue > SCENES_IN_A_PACKET { 2 * GIVES_WAY_FOR } else { GIVES_WAY_FOR };
         sight.gave_way_for = if provisional { 0 } else { gave_way_for + 1 };
-        let scenes = (overdue + usize::from(provisional)).min(MOST_SCENES);
-        (provisional, scenes - scenes % SCENES_IN_A_PACKET - usize::from(provisional))
+        let most_packets = if self.pace.is_slow() { 1 } else { 2 };
+        let packets = ((overdue + usize::from(provisional)) / SCENES_IN_A_PACKET).min(most_packets);
+        let finals = packets * SCENES_IN_A_PACKET - usize::from(provisional);
+        // A gate that cannot carry every final tick sends the newest, or they would all be old.
+        if self.pace.period() > TICK * SCENES_IN_A_PACKET as u32 {
+            let newest = self.finals.from(None).next().map(|drawn| drawn.tick.next() - finals as u64);
+            sight.next_final = sight.next_final.max(newest);
+        }
+        (provisional, finals)
     }
 
     fn is_overdue(&self, tick: Tick) -> bool {
-        self.schedule.start_of(tick) + FINAL_SENT_BY < self.now + TICK * self.stride
+        self.schedule.start_of(tick) + FINAL_SENT_BY < self.now + self.pace.period()
     }
 
     fn choose_near(
@@ -172,12 +171,12 @@ impl Show<'_> {
 
     fn choose_finals(&self, player: &mut Player, most: usize, draft: &mut Draft, found: &mut Found) {
         let sight = &mut player.sight;
-        let behind_for = std::mem::take(&mut sight.behind_for);
+        let (behind_for, usual) = (std::mem::take(&mut sight.behind_for), 1 + u32::from(self.pace.is_thin()));
         for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(most)) {
             let catch_up =
-                self.is_overdue(drawn.tick) || (nth == self.stride && behind_for >= CATCH_UP_AFTER);
-            if nth >= self.stride && !(catch_up && draft.affords_more()) {
-                sight.behind_for = if nth == self.stride { behind_for.saturating_add(1) } else { 0 };
+                self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
+            if nth >= usual && !(catch_up && draft.affords_more()) {
+                sight.behind_for = if nth == usual { behind_for.saturating_add(1) } else { 0 };
                 break;
             }
             sight.next_final = Some(drawn.tick.next());

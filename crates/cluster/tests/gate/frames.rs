@@ -1,5 +1,4 @@
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use quayside_cluster::address::NodeId;
 use quayside_cluster::audience::Audience;
@@ -8,7 +7,7 @@ use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::Lane;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::{
-    Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Turnaway, Up, View,
+    Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Up, View,
     envelopes,
 };
 use quayside_world::{BodyId, Tick};
@@ -28,15 +27,15 @@ fn ranked(crowd: &Crowd, tick: Tick, body: u32) -> Vec<(u64, View)> {
     ranked
 }
 
-fn final_ticks(rig: &Rig, player: u32) -> Vec<Tick> {
+pub fn final_ticks(rig: &Rig, player: u32) -> Vec<Tick> {
     rig.scenes(player).filter(|(_, scene)| scene.is_final()).map(|(_, scene)| scene.tick).collect()
 }
 
-fn assert_consecutive(ticks: &[Tick], at_least: usize) {
+pub fn assert_consecutive(ticks: &[Tick], at_least: usize) {
     assert!(ticks.len() >= at_least && ticks.is_sorted_by(|a, b| a.next() == *b), "{ticks:?}");
 }
 
-fn assert_within_the_traffic(rig: &Rig, player: u32) {
+pub fn assert_within_the_traffic(rig: &Rig, player: u32) {
     let packets: Vec<_> = rig.packets.iter().filter(|(_, to, _)| to.0 == u64::from(player)).collect();
     for (first, (start, ..)) in packets.iter().enumerate() {
         let second = packets[first..].iter().take_while(|(at, ..)| at.since(*start) < ms(1000));
@@ -259,30 +258,6 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
 }
 
 #[test]
-fn an_overloaded_gate_thins_provisional_state_refuses_joins_keeps_final_state_and_recovers() {
-    let mut rig = small_venue();
-    rig.admit(1..=100);
-    rig.packet_cost = ms(1) / 2;
-    rig.packets.clear();
-    rig.run(ms(2000));
-    assert!(rig.gate.is_overloaded());
-    rig.admit([500]);
-
-    let refused = |message| matches!(message, Down::TurnedAway(it) if it.reason == Turnaway::Overloaded);
-    assert!(rig.heard(500).any(|(_, message)| refused(message)));
-    assert_consecutive(&final_ticks(&rig, 100), 85);
-    assert!(rig.scenes(100).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. })).count() < 65);
-
-    let packets = rig.packets.iter().filter(|(at, to, _)| to.0 == 100 && rig.now.since(*at) < ms(1000));
-    assert!(packets.count() < 24, "thinning saves packets");
-
-    rig.packet_cost = ms(0);
-    rig.run(ms(7000));
-    assert!(!rig.gate.is_overloaded());
-    assert_eq!(rig.gate.players(), 100);
-}
-
-#[test]
 fn any_bodys_exact_state_can_be_asked_for_at_a_limited_rate() {
     let mut rig = small_venue();
     rig.admit([1]);
@@ -361,73 +336,6 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
     assert_within_the_traffic(&rig, 70_000);
 }
 
-/// A gate whose 100 players are too many for it, 3 s after half a second of late announcements.
-fn overloaded_and_stalled(packet_cost: Duration) -> Rig {
-    let mut rig = Rig::new(Crowd::scattered(9, 70_000, &[(600, [2.0, 2.0, 20.0, 15.0])]), 2);
-    rig.admit(70_000..70_100);
-    rig.packet_cost = packet_cost;
-    rig.run(ms(1500));
-    rig.announce_after = |_| ms(560);
-    rig.run(ms(500));
-    rig.packets.clear();
-    rig.announce_after = |_| ms(320);
-    rig.run(ms(3000));
-    assert!(rig.gate.is_overloaded());
-    rig
-}
-
-fn final_ages(rig: &Rig, player: u32) -> Vec<Duration> {
-    let finals = rig.scenes(player).filter(|(_, scene)| scene.is_final());
-    finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).collect()
-}
-
-/// At 7.5 packets a second, of three scenes each, no gate could keep the guards on final state.
-#[test]
-fn a_gate_too_slow_to_carry_every_final_tick_skips_some_and_falls_no_further_behind() {
-    let rig = overloaded_and_stalled(ms(4) / 3);
-    for player in [70_000, 70_051, 70_099] {
-        let (ticks, ages) = (final_ticks(&rig, player), final_ages(&rig, player));
-        assert!(ticks.len() >= 60 && ticks.is_sorted_by(|a, b| a < b), "{ticks:?}");
-        assert!(ages.iter().all(|&age| age < ms(850)), "{ages:?}");
-        assert_within_the_traffic(&rig, player);
-    }
-}
-
-#[test]
-fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
-    // Even thinned, a player gets a packet only every 2.3 or 2.5 ticks, and one holds three scenes.
-    for packet_cost in [ms(76) / 100, ms(5) / 6] {
-        let rig = overloaded_and_stalled(packet_cost);
-        for player in [70_000, 70_051, 70_099] {
-            assert_consecutive(&final_ticks(&rig, player), 88);
-            assert_within_the_traffic(&rig, player);
-            let ages = final_ages(&rig, player);
-            assert!(ages[0] > ms(550), "no delay was built up");
-            // The 45th tick is sent within 2 s of the stall's onset (P7).
-            assert!(ages[45..].iter().all(|&age| age < ms(450)), "{packet_cost:?}: {ages:?}");
-            assert!(
-                rig.scenes(player).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. })).count() >= 6
-            );
-        }
-    }
-}
-
-#[test]
-fn a_gate_on_a_very_slow_machine_still_looks_up_every_few_milliseconds() {
-    let mut rig = Rig::new(Crowd::scattered(10, 1, &[(300, [2.0, 2.0, 20.0, 20.0])]), 2);
-    rig.admit(1..=300);
-    rig.packet_cost = ms(1) / 5;
-    rig.run(ms(2000));
-    assert_eq!(rig.gate.players(), 300);
-
-    let mut turn = || {
-        let began = rig.now;
-        rig.run(ms(1) / 1000);
-        rig.now.since(began)
-    };
-    let longest = (0..200).map(|_| turn()).max().unwrap();
-    assert!((ms(2)..=ms(16)).contains(&longest), "{longest:?}");
-}
 
 /// A shared connection's packets are full at much the same players in every round, and a player whose answers
 /// ended one while their frame began the next got a packet more in each tick than the gate had counted.

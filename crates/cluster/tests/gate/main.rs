@@ -5,6 +5,7 @@ mod door;
 mod frames;
 mod inputs;
 mod memory;
+mod overload;
 mod rig;
 
 use quayside_wire::{Down, Scene, Seat, Time, envelopes};

@@ -159,8 +159,11 @@ impl Director {
                 Ok(None) => return,
                 Err(alarm) => return self.raise(alarm, out),
             };
-            let gates = self.gates.ids().map(Address::Gate);
-            for to in gates.chain(self.cast.1.iter().copied().map(Address::Sim)) {
+            // A gate needs only one director's word, so each begins with another share of them.
+            let mut gates: Vec<_> = self.gates.ids().map(Address::Gate).collect();
+            let first = gates.len() * self.me.index() / usize::from(self.layout.directors);
+            gates.rotate_left(first);
+            for to in gates.into_iter().chain(self.cast.1.iter().copied().map(Address::Sim)) {
                 out.send(to, announcement.clone());
             }
             out.note(Event::Announced { tick: next, digest: announcement.digest });

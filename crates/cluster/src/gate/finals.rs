@@ -14,8 +14,8 @@ use crate::finality::{Announcement, HORIZON};
 use crate::message::{Encore, Scene};
 use crate::packed::Packed;
 
-/// A scene usually comes before its announcement. If it has not this long after, it is asked for.
-const ENCORE_AFTER: Duration = Duration::from_millis(10);
+/// A scene comes about when its announcement does. If it has not this long after, it is asked for.
+const ENCORE_AFTER: Duration = Duration::from_millis(15);
 /// How long an announced tick waits for a lot's scene, which may never come if all its nodes have died.
 const SCENE_PATIENCE: Duration = Duration::from_millis(60);
 /// How long a tick waits for an announcement that has been overtaken by a later one.

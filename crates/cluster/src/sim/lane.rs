@@ -114,6 +114,12 @@ impl Lane {
         duties.shown = self.done;
     }
 
+    /// Ends the tick if it was waiting only for its seal and that has come, and says whether it did.
+    pub fn conclude(&mut self, stage: &mut Stage) -> bool {
+        let orders = stage.control.orders(self.done.next()).filter(|_| matches!(self.phase, Phase::Moved(_)));
+        orders.is_some_and(|orders| self.step(orders, stage))
+    }
+
     /// Goes on to the end of the next tick if it can, and says whether it got there.
     pub fn advance(&mut self, stage: &mut Stage) -> bool {
         if let Phase::Restoring { ask_at, tries, .. } = &mut self.phase {

@@ -120,6 +120,10 @@ impl Sim {
             let lane = self.lanes.entry(lot).or_insert_with(|| Lane::start(lot, &notice.kept, stage));
             lane.play(role, stage);
         }
+        // The whole venue waits for a report. It leaves now, and scenes and halos are made in the next turn.
+        if self.lanes.values_mut().map(|lane| lane.conclude(stage)).filter(|&did| did).count() > 0 {
+            return true;
+        }
         let mut unfinished = false;
         for lane in self.lanes.values_mut() {
             unfinished |= (0..TICKS_A_TURN).all(|_| lane.advance(stage));

@@ -128,12 +128,17 @@ impl Mesh {
     }
 
     /// Sends what it can, in one write for each peer, and keeps the rest for a while.
+    ///
+    /// Sixty writes take milliseconds, so their order counts: the log first, and then as the part has said them.
     pub fn send(&mut self, messages: impl IntoIterator<Item = (Address, Message)>) {
         let now = Instant::now();
+        let (mut routes, mut listed) = (Vec::new(), BTreeSet::new());
         for (peer, message) in messages {
-            self.enqueue(now, peer, &message);
+            routes.extend(self.enqueue(now, peer, &message).filter(|&route| listed.insert(route)));
         }
-        for route in std::mem::take(&mut self.waiting) {
+        routes.extend(std::mem::take(&mut self.waiting).difference(&listed));
+        routes.sort_by_key(|route| !matches!(route.peer, Address::Log(..)));
+        for route in routes {
             self.serve(now, route);
         }
         for slot in std::mem::take(&mut self.unwritten) {
@@ -161,10 +166,11 @@ impl Mesh {
         }
     }
 
-    fn enqueue(&mut self, now: Instant, peer: Address, message: &Message) {
+    fn enqueue(&mut self, now: Instant, peer: Address, message: &Message) -> Option<Route> {
         frame::encode(message, &mut self.encoded);
         if self.encoded.len() > MAX_FRAME {
-            return tracing::error!(%peer, bytes = self.encoded.len(), "a message is too large to send");
+            tracing::error!(%peer, bytes = self.encoded.len(), "a message is too large to send");
+            return None;
         }
         let channel = if self.encoded.len() < BULK_FROM { Channel::Prompt } else { Channel::Bulk };
         let route = Route { peer, channel };
@@ -173,7 +179,7 @@ impl Mesh {
             .or_insert_with(|| Outlet::new(channel))
             .backlog
             .push(now, &mut self.encoded);
-        self.waiting.insert(route);
+        Some(route)
     }
 
     fn serve(&mut self, now: Instant, route: Route) {

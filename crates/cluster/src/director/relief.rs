@@ -22,6 +22,7 @@ const FRESH_FOR: Duration = Duration::from_millis(500);
 const REFERRAL: u8 = 6;
 const SHOWN_BY_A_REPORT: u8 = 2;
 
+/// Those that have lately asked for announcements.
 #[derive(Default)]
 pub struct Gates(BTreeMap<GateId, Known>);
 
@@ -35,6 +36,10 @@ struct Known {
 }
 
 impl Known {
+    fn needs_relief(&self, now: Time) -> bool {
+        self.pressed_since.is_some_and(|since| now.since(since) >= PRESSED_FOR)
+    }
+
     fn prospect(&self) -> u8 {
         self.load.busy_percent.saturating_add(self.expected)
     }
@@ -50,10 +55,12 @@ impl Gates {
         let since = before.and_then(|known| known.pressed_since).unwrap_or(now);
         let pressed_since = (load.busy_percent >= PRESSED_FROM).then_some(since);
         let expected = before.map_or(0, |known| known.expected.saturating_sub(SHOWN_BY_A_REPORT));
-        let needs_relief = pressed_since.is_some_and(|since| now.since(since) >= PRESSED_FOR);
         let spared_until = before.map(|known| known.spared_until).unwrap_or_default();
-        let spared_until = if needs_relief { now + SPARED_FOR } else { spared_until };
-        self.0.insert(gate, Known { load, heard: now, pressed_since, spared_until, expected });
+        let mut known = Known { load, heard: now, pressed_since, spared_until, expected };
+        if known.needs_relief(now) {
+            known.spared_until = now + SPARED_FOR;
+        }
+        self.0.insert(gate, known);
     }
 
     pub fn forget_unheard_since(&mut self, then: Time) {
@@ -62,7 +69,7 @@ impl Gates {
 
     /// Where `gate` should send some of its players, if it should.
     pub fn relieve(&mut self, now: Time, gate: GateId) -> Option<Relief> {
-        self.0.get(&gate)?.pressed_since.filter(|&since| now.since(since) >= PRESSED_FOR)?;
+        self.0.get(&gate).filter(|known| known.needs_relief(now))?;
         let open = |known: &&mut Known| {
             known.load.address.is_some() && now.since(known.heard) < FRESH_FOR && now >= known.spared_until
         };

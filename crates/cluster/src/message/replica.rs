@@ -47,6 +47,8 @@ pub enum Word {
     Raft(RaftWord),
     /// A follower to its leader, with each standing: the gates and directors that have just called it.
     Callers(Vec<Address>),
+    /// A follower to the others: in this term it has synced its leader's log up to this index.
+    Acknowledged(LogEnd),
 }
 
 /// How a replica is. Each tells the others many times a second.

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Changes whenever a message does.
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 /// Room for a snapshot of a full house's shard, several times over.
 pub const MAX_FRAME: usize = 256 << 20;
 const HEADER: usize = 4;

@@ -29,6 +29,7 @@ impl Consensus {
         for &other in &news.reborn {
             self.disregard_past_of(other);
             self.echoes.forget(other);
+            self.acknowledged.forget(other);
             self.election.note_rebirth();
             self.tell_standing(now, other, out);
         }
@@ -58,6 +59,7 @@ impl Consensus {
         match word {
             Word::Standing(standing) => self.hear_standing(from, standing),
             Word::Callers(callers) => self.election.peers[from.index()].callers = (now, callers),
+            Word::Acknowledged(held) => _ = self.acknowledged.hear(from, held),
             Word::Raft(word) => {
                 let message = convert::word_to_raft(word, from, self.me, self.node.store().members());
                 if self.admits(now, &message) {

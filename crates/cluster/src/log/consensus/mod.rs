@@ -9,6 +9,7 @@ mod hearing;
 mod leading;
 mod pulse;
 mod scribe;
+mod shortcut;
 mod store;
 mod truce;
 mod trust;
@@ -30,6 +31,7 @@ use election::Election;
 use handover::Tenure;
 use pulse::Pulse;
 use scribe::Scribe;
+use shortcut::Acknowledged;
 pub use store::Store;
 use truce::Truce;
 use trust::Trust;
@@ -59,6 +61,7 @@ pub struct Consensus {
     pulse: Pulse,
     echoes: Echoes,
     truce: Truce,
+    acknowledged: Acknowledged,
     callers: Callers,
     /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
     /// committed is on a majority of disks, and a slow sync here should delay nobody.
@@ -93,6 +96,7 @@ impl Consensus {
             pulse: Pulse::default(),
             echoes: Echoes::new(layout.replicas),
             truce: Truce::default(),
+            acknowledged: Acknowledged::new(layout.replicas),
             callers: Callers::default(),
             learnt,
             next_fetch: Time::default(),
@@ -192,6 +196,7 @@ impl Consensus {
     /// Sends and writes whatever Raft has ready, and returns what has newly been committed.
     pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<Learnt> {
         let mut learnt = Vec::new();
+        self.commit_among_followers();
         while self.node.has_ready() {
             learnt.extend(self.take_ready(now, out).map(Learnt::Base));
         }
@@ -235,8 +240,9 @@ impl Consensus {
             self.scribe.next_write();
         }
         // What promises nothing need not wait for the disk.
-        let (promises, others) = ready.take_persisted_messages().into_iter().partition(is_promise);
-        let promises: Vec<_> = Vec::into_iter(promises).map(|message| self.post(now, message)).collect();
+        let (made, others): (Vec<_>, Vec<_>) = ready.take_persisted_messages().into_iter().partition(is_promise);
+        let mut promises: Vec<_> = made.iter().flat_map(|message| self.copy_to_followers(message)).collect();
+        promises.extend(made.into_iter().map(|message| self.post(now, message)));
         let others = ready.take_messages().into_iter().chain(others);
         let others: Vec<_> = others.map(|message| self.post(now, message)).collect();
         self.send(now, others, out);

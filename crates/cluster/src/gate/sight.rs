@@ -116,7 +116,8 @@ impl Show<'_> {
         if overdue < SCENES_IN_A_PACKET {
             return (true, SCENES_IN_A_PACKET - 1);
         }
-        let provisional = gave_way_for >= if overdue > SCENES_IN_A_PACKET { 2 * GIVES_WAY_FOR } else { GIVES_WAY_FOR };
+        let provisional =
+            gave_way_for >= if overdue > SCENES_IN_A_PACKET { 2 * GIVES_WAY_FOR } else { GIVES_WAY_FOR };
         sight.gave_way_for = if provisional { 0 } else { gave_way_for + 1 };
         let most_packets = if self.pace.is_slow() { 1 } else { 2 };
         let packets = ((overdue + usize::from(provisional)) / SCENES_IN_A_PACKET).min(most_packets);
@@ -173,8 +174,7 @@ impl Show<'_> {
         let sight = &mut player.sight;
         let (behind_for, usual) = (std::mem::take(&mut sight.behind_for), 1 + u32::from(self.pace.is_thin()));
         for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(most)) {
-            let catch_up =
-                self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
+            let catch_up = self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
             if nth >= usual && !(catch_up && draft.affords_more()) {
                 sight.behind_for = if nth == usual { behind_for.saturating_add(1) } else { 0 };
                 break;

@@ -7,8 +7,7 @@ use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::Lane;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::{
-    Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Up, View,
-    envelopes,
+    Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Up, View, envelopes,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -335,7 +334,6 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
     assert!(at.since(SCHEDULE.start_of(last.tick)) < ms(355), "the player has not caught up");
     assert_within_the_traffic(&rig, 70_000);
 }
-
 
 /// A shared connection's packets are full at much the same players in every round, and a player whose answers
 /// ended one while their frame began the next got a packet more in each tick than the gate had counted.

@@ -113,9 +113,9 @@ fn a_gate_that_suddenly_turns_slow_keeps_final_state_fresh_and_answers_every_inp
     rig.packet_cost = ms(2) / 3;
     let (start, mut sent) = (rig.now, 0);
     while rig.now.since(start) < ms(3000) {
-        for nth in sent..rig.now.since(start).as_millis() as u32 * 3 {
-            let player = 1 + nth * 37 % 100;
-            rig.say(player, Seat(0), input(player, 1 + nth / 100, rig.tick()));
+        while sent < rig.now.since(start).as_millis() as u32 * 3 {
+            let player = 1 + sent * 37 % 100;
+            rig.say(player, Seat(0), input(player, 1 + sent / 100, rig.tick()));
             sent += 1;
         }
         rig.run(ms(1));

@@ -240,7 +240,8 @@ impl Consensus {
             self.scribe.next_write();
         }
         // What promises nothing need not wait for the disk.
-        let (made, others): (Vec<_>, Vec<_>) = ready.take_persisted_messages().into_iter().partition(is_promise);
+        let (made, others): (Vec<_>, Vec<_>) =
+            ready.take_persisted_messages().into_iter().partition(is_promise);
         let mut promises: Vec<_> = made.iter().flat_map(|message| self.copy_to_followers(message)).collect();
         promises.extend(made.into_iter().map(|message| self.post(now, message)));
         let others = ready.take_messages().into_iter().chain(others);

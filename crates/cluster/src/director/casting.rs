@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::address::{MachineId, NodeId};
 use crate::control::{Cast, CastId, LotId, Role};
 
-/// An owner runs the provisional lane too, which costs several times the final one.
-const OWNING: u32 = 6;
+/// An owner runs the provisional lane too, which costs about twice the final one. Every lane takes as much memory
+/// as any other, so to overrate that would pile understudies on the few nodes that own nothing.
+const OWNING: u32 = 3;
 const UNDERSTUDYING: u32 = 1;
 
 pub struct Candidate<'a> {
@@ -242,6 +243,13 @@ mod tests {
                 company.assert_sound();
             }
         }
+    }
+
+    #[test]
+    fn the_few_nodes_that_own_nothing_are_not_given_every_understudy() {
+        let cast = Company::of(32, 27).cast;
+        let lanes = |node| cast.roles.iter().filter(|role| role.has(NodeId(node))).count();
+        assert!((0..32).all(|node| lanes(node) <= 4), "{cast:?}");
     }
 
     #[test]

@@ -14,14 +14,16 @@ use crate::{Address, Outbox};
 
 /// Nothing that a wake says leaves until it ends. So a wake answers with about this many inputs at most,
 /// a fraction of a millisecond's work, and the first lanes are stepping while the last are served.
-const INPUTS_IN_A_WAKE: usize = 8192;
+const INPUTS_IN_A_WAKE: usize = 4096;
 /// Just long enough to end the wake.
 const AT_ONCE: Duration = Duration::from_micros(1);
 
 #[derive(Debug, Default)]
 pub struct Counter {
-    /// For the next tick to be sealed, or the last.
-    prompt: Waiting<PullInputs>,
+    /// For the next tick to be sealed, or the last. Owners' go first: a frame waits for them, and a tick is final
+    /// as soon as either lane of each lot has stepped it.
+    owners: Waiting<PullInputs>,
+    understudies: Waiting<PullInputs>,
     /// For archives, and lanes that are catching up.
     bulk: Waiting<PullInputs>,
     /// Some pull may have become answerable since they were last looked at.
@@ -29,10 +31,13 @@ pub struct Counter {
 }
 
 impl Counter {
-    pub fn take(&mut self, now: Time, asker: Address, pull: PullInputs, state: &State) {
+    pub fn take(&mut self, now: Time, asker: Address, owns: bool, pull: PullInputs, state: &State) {
         let is_prompt = matches!(pull.bodies, Whose::These { .. }) && pull.from + 3 > state.sealed;
-        let queue = if is_prompt { &mut self.prompt } else { &mut self.bulk };
-
+        let queue = match (is_prompt, owns) {
+            (true, true) => &mut self.owners,
+            (true, false) => &mut self.understudies,
+            (false, _) => &mut self.bulk,
+        };
         self.stirred |= pull.from <= state.sealed;
         queue.add(now, asker, pull, |pull, earlier| pull == earlier);
     }
@@ -47,7 +52,8 @@ impl Counter {
             return Time::NEVER;
         }
         let (mut spent, mut more) = (0, false);
-        for (queue, budget) in [(&mut self.prompt, INPUTS_IN_A_WAKE), (&mut self.bulk, 1)] {
+        let queues = [(&mut self.owners, INPUTS_IN_A_WAKE), (&mut self.understudies, INPUTS_IN_A_WAKE), (&mut self.bulk, 1)];
+        for (queue, budget) in queues {
             queue.serve(now, |asker, pull| {
                 if pull.from > state.sealed {
                     return false;

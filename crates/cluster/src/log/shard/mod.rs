@@ -101,6 +101,11 @@ impl Shard {
         }
     }
 
+    fn is_an_owner(&self, asker: Address) -> bool {
+        let mut roles = self.control.notice().into_iter().flat_map(|notice| &notice.cast.roles);
+        roles.any(|role| asker == Address::Sim(role.owner))
+    }
+
     /// None while the world has not opened, or if it has other rules than this program.
     fn schedule(&self) -> Option<Schedule> {
         self.control.notice().filter(|notice| notice.rules == RULES_VERSION).map(|notice| notice.schedule)
@@ -178,7 +183,7 @@ impl Machine for Shard {
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
         match message {
             Message::Submit(submit) => self.submit(now, from, submit, log, out),
-            Message::PullInputs(pull) => self.counter.take(now, from, pull, &self.state),
+            Message::PullInputs(pull) => self.counter.take(now, from, self.is_an_owner(from), pull, &self.state),
             Message::Inquiry(inquiry) => {
                 if let Some(desk) = &mut self.desk {
                     desk.inquire(from, inquiry);

@@ -8,13 +8,18 @@ use super::line::ConnectionId;
 use super::player::Player;
 use crate::warm::warm_first;
 
+/// Sending answers alone is so little work that it takes several players' to cover the wait for memory.
+const WARM_AHEAD: usize = 4;
+
 /// Where a player is kept for as long as they are in. Another may have it a second after they have gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot(u32);
 
 #[derive(Debug, Default)]
 pub struct Players {
-    slots: Vec<Option<Player>>,
+    slots: Vec<Player>,
+    /// An `Option` would keep this in a line of the player's that an input has no other use for.
+    taken: Vec<bool>,
     /// Each slot's `owed_by`, or an earlier one. Apart, so that finding the few that are due reads no player.
     owed_by: Vec<Time>,
     /// It changes little, so that frames come evenly.
@@ -31,11 +36,11 @@ impl Players {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Player> + Clone {
-        self.slots.iter().flatten()
+        self.slots.iter().zip(&self.taken).filter_map(|(player, taken)| taken.then_some(player))
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Player> {
-        self.slots.iter_mut().flatten()
+        self.slots.iter_mut().zip(&self.taken).filter_map(|(player, taken)| taken.then_some(player))
     }
 
     pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {
@@ -44,7 +49,7 @@ impl Players {
 
     #[inline]
     pub fn at(&mut self, slot: Slot) -> Option<&mut Player> {
-        self.slots[slot.0 as usize].as_mut()
+        self.taken[slot.0 as usize].then(|| &mut self.slots[slot.0 as usize])
     }
 
     #[inline]
@@ -75,36 +80,39 @@ impl Players {
     }
 
     /// Hands over the `most` first players whose answers can wait no longer, and returns when the next one's cannot.
-    pub fn take_overdue(&mut self, now: Time, mut most: usize, mut pay: impl FnMut(&mut Player)) -> Time {
-        let mut next = Time::NEVER;
-        for (owed_by, player) in self.owed_by.iter_mut().zip(&mut self.slots) {
-            if *owed_by <= now && most > 0 {
-                most -= 1;
-                player.iter_mut().filter(|player| player.owed_by <= now).for_each(&mut pay);
-                let later = player.as_ref().map(|player| player.owed_by).filter(|&later| later > now);
-                *owed_by = later.unwrap_or(Time::NEVER);
-            }
-            next = next.min(*owed_by);
+    pub fn take_overdue(&mut self, now: Time, most: usize, mut pay: impl FnMut(&mut Player)) -> Time {
+        let due = (0..).map(Slot).zip(&self.owed_by).filter(|&(_, &owed_by)| owed_by <= now);
+        let due: Vec<Slot> = due.map(|(slot, _)| slot).take(most).collect();
+        for (nth, &slot) in due.iter().enumerate() {
+            due.get(nth + WARM_AHEAD).inspect(|&&soon| self.warm(soon, size_of::<Player>()));
+            self.at(slot).into_iter().filter(|player| player.owed_by <= now).for_each(&mut pay);
+            let later = self.at(slot).map(|player| player.owed_by).filter(|&later| later > now);
+            self.note_owed_by(slot, later.unwrap_or(Time::NEVER));
         }
-        next
+        self.owed_by.iter().copied().fold(Time::NEVER, Time::min)
     }
 
     pub fn insert(&mut self, player: Player) -> &mut Player {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.owed_by.push(Time::NEVER);
-            Slot(self.slots.len() as u32 - 1)
-        });
+        let slot = self.free.pop().unwrap_or(Slot(self.slots.len() as u32));
         self.order.push(slot);
         assert!(self.by_body.insert(player.body, slot).is_none(), "one body has two seats");
         let seat = (player.outlet.connection, player.seat);
         assert!(self.by_seat.insert(seat, slot).is_none(), "one seat has two bodies");
-        self.slots[slot.0 as usize].insert(player)
+        let index = slot.0 as usize;
+        if index == self.slots.len() {
+            self.slots.push(player);
+            self.taken.push(true);
+            self.owed_by.push(Time::NEVER);
+        } else {
+            (self.slots[index], self.taken[index]) = (player, true);
+        }
+        &mut self.slots[index]
     }
 
     pub fn remove(&mut self, body: BodyId) {
         let slot = self.by_body.remove(&body).expect("a seat's player is in");
-        let player = self.slots[slot.0 as usize].take().expect("a body's slot is taken");
+        assert!(std::mem::take(&mut self.taken[slot.0 as usize]), "a body's slot is taken");
+        let player = &self.slots[slot.0 as usize];
         self.by_seat.remove(&(player.outlet.connection, player.seat));
     }
 
@@ -112,7 +120,7 @@ impl Players {
     /// and not in every slice. Then from south to north, as pictures are laid out: each player's search
     /// finds in the processor's cache what the last few players' searches brought there.
     pub fn sort(&mut self) {
-        let player = |slot: &Slot| self.slots[slot.0 as usize].as_ref();
+        let player = |slot: &Slot| self.taken[slot.0 as usize].then(|| &self.slots[slot.0 as usize]);
         self.free.extend(self.order.extract_if(.., |slot| player(slot).is_none()));
         self.order.sort_by_cached_key(|slot| {
             let player = player(slot)?;

@@ -52,7 +52,11 @@ impl Counter {
             return Time::NEVER;
         }
         let (mut spent, mut more) = (0, false);
-        let queues = [(&mut self.owners, INPUTS_IN_A_WAKE), (&mut self.understudies, INPUTS_IN_A_WAKE), (&mut self.bulk, 1)];
+        let queues = [
+            (&mut self.owners, INPUTS_IN_A_WAKE),
+            (&mut self.understudies, INPUTS_IN_A_WAKE),
+            (&mut self.bulk, 1),
+        ];
         for (queue, budget) in queues {
             queue.serve(now, |asker, pull| {
                 if pull.from > state.sealed {

@@ -183,7 +183,9 @@ impl Machine for Shard {
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
         match message {
             Message::Submit(submit) => self.submit(now, from, submit, log, out),
-            Message::PullInputs(pull) => self.counter.take(now, from, self.is_an_owner(from), pull, &self.state),
+            Message::PullInputs(pull) => {
+                self.counter.take(now, from, self.is_an_owner(from), pull, &self.state)
+            }
             Message::Inquiry(inquiry) => {
                 if let Some(desk) = &mut self.desk {
                     desk.inquire(from, inquiry);

@@ -59,14 +59,45 @@ So the old guess was right too. Two gates that are overloaded by 1,500 players e
 All but the first of those runs gave handshakes twice their old share of a turn, and we took that back. `gatecrash` had begun to fail, with final state 600 ms old on gates that were half idle.
 A gate halved its slices of frames whenever a *turn* took over 8 ms, and reading and handshakes could fill that by themselves. Slices now go by their own time.
 
-## What is left
+## The first seconds
 
-For the first 3 to 6 s after joining or changing gate a far player has no standby yet. By arithmetic, a browser whose gate dies just then misses the 2 s. The tests wait that time out, and so do not show it.
+A far player dialled their standby 1 to 3 s after joining or changing gate, to keep out of the rush, and the tests waited that time out. With the gate killed
+from 0 to 4 s after the welcome, and the next one likewise, the worst of 40 seeds from 300 ms, in ms:
+
+| | Our client | A browser | A WebSocket |
+|---|---|---|---|
+| Just joined, before and now | 1,830; 1,534 | **2,448**; 1,527 | **3,057**; 1,533 |
+| Just changed gate | 1,836; 1,526 | **2,440**; 1,529 | **2,023**; 1,992 |
+
+The delay spared the doors nothing in a rush that lasts, as the same handshakes came two seconds later. Now a newcomer with a round trip over 300 ms dials with the welcome, so not if
+they are turned away, and has most of the handshake behind them while they make sure that they are far. Whoever takes their standby dials the next 150 ms later. We did not go by how long the
+first handshake took, which is known sooner: in a queue everyone would look far, and double it. A real gate's 100 ms would put the last figure over the 2 s.
+
+## Coming back to a queue
+
+`far-side`, where everyone is 300 ms away, loses 3% of packets and reconnects on cue, took 2.5 s at p99 to play again. Two round trips are 1.25 s, so we looked for where a third was spent.
+
+- **A gate's first word was due by a time reckoned from the dialling.** After 250 ms in the queue, or one lost packet, a player left for the standby while the welcome was on its way. It now runs from the handshake's end.
+- **A line that had turned slow was blamed on the gate.** The round trip was reckoned once, at the welcome, from old pings. In virtual time 142 of 200 such players left a sound gate, and now none.
+- A hello is repeated with every ping, each 100 ms and not 150, which is fewer packets too. The control group asks for a returning body's last input at once, where it waited up to 50 ms.
+
+Playing again, in ms. These were not measured apart, and the computer was shared with other work:
+
+| | p50 | p99 | Verdict |
+|---|---|---|---|
+| Before, twice | 1,533; 1,539 | 2,621; 2,548 | Both void: the bots fell behind |
+| Without the second, twice, beside heavy builds | 1,512; 1,530 | 2,151; 2,208 | Both void |
+| Now | 1,340 | 1,732 | Pass |
+| Now, seed 77 | 1,346 | 1,736 | Fail: every guard held, but a sync of 102 ms made two ticks late |
+
+The median fell by more than these changes explain, so some of the gain is a quieter computer. Sending inputs with the hello would have them count a round trip sooner, and bring no frame sooner; we did not build it.
+
+## What is left
 
 A far player whose gate and standby fail together needs three round trips after the second is doubted, and misses the 2 s. So does one who
 reconnects by themselves from 300 ms away in a browser, as both connections have gone with their line. Nothing in a client can shorten those.
-`far-side`, where everyone is 300 ms away, loses 3% of packets and reconnects on cue, now misses the guard: 2.5 s at p99, where bots that paid for no handshake had 1.9.
-The players of its dead gate take 1.9 s. At first a far player with no connection left dialled two at once and waited for the first to be overdue, which gave 3.5 s.
+A gate that dies between a welcome and the first frame is given 1.5 s.
+At first a far player with no connection left dialled two at once and waited for the first to be overdue, which gave 3.5 s in `far-side`.
 
 ## Two gates' frames
 

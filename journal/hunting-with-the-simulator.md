@@ -59,3 +59,17 @@ After the log learnt to replace slow leaders, 49,500 seeds were played again (89
 went on sealing. Catching up took 19 s after the healing, the doors stayed shut for it, and one player was not back in within the 20 s. No answer was wrong. Lanes were
 waiting on a disk for each portion of 30 ticks, and made 140 ticks a second. With portions of 60 the same seed on the same commit made 150 to 330, and passed, though by another course. That is a quicker
 recovery, not a bounded one: while no director runs the log goes on sealing, and all of it must be stepped afterwards. With that change (5632b68), 91,840 fresh seeds all passed.
+
+## A bound on catching up
+
+The only bound on that backlog was the 20 minutes for which the venue goes on without a checkpoint. A story with no director for 100 s failed as 54727 had. No speed cures that, so the control
+group now seals at most 20 s beyond the last final tick, says that it waits, and starts the schedule again afterwards. The leading director's beats already told it of that tick. The kept checkpoint
+counts too, so a replica that hears no director stops nothing. The story passes, with every sim node gone as well.
+
+It also means that inputs are no longer acknowledged for minutes into a world that nobody can see. The price: the schedule can now restart though no Raft group lost its majority, after 20 s in which P7 was
+long broken. A shorter bound would catch up sooner, and give up on outages that lanes could have made good. We did not measure other bounds.
+
+## Spares that doze
+
+No show had enough nodes for one to doze. One seed in 23 now has forty more, chosen so that no seed which had failed is among them, and no dice are thrown for it. Chance hardly ever needs
+such a spare: one was cast in 1,000 seeds. So a story kills the first 50 nodes of 60 at once. Finality is back within 2 s, and it found nothing.

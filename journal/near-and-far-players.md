@@ -6,7 +6,7 @@ Two demands meet at 250 ms. A nearer player must never stamp ahead, or rollback 
 miss the window: someone who acts at the end of a tick has 267 ms, jitter included. So a client has to know on which side
 it is to within a few milliseconds, from pings that jitter, on computers that sometimes stall.
 
-## What we do
+## What we did first
 
 The least trip each way over the last 16 pings gives the clock and the path's length. A player is far only when that length,
 less a doubt for what so few samples may have missed, has been over 250 ms for 700 ms. A far player stamps the first tick
@@ -59,6 +59,56 @@ joined in the rush, while their thread of bots was behind; the record was not ke
 the kernel's stamp, and a bot the moment at which its link let the pong go. What a thread is behind in *sending* still lengthens the path.
 
 After a lag, a young frame shows that a player is near again, but an overloaded gate's frames are not young. An answer that comes within 500 ms now shows it too.
+
+## Remembering the quickest trip
+
+Near players still stamped ahead now and then: from 1 to 501 inputs in large runs, each of which failed for it. So we stopped guessing from
+reports, and gave the stand-in gate and player what real ones have: a gate that sends a pong some time after it wrote the time in it, and a
+computer that is behind. Players at 200, 235, 245, 248 and 249 ms who stamped ahead at least once (`cargo test -p quayside-client --test session near`):
+
+| | Before | Now | Now, of twenty times as many fresh seeds |
+|---|---|---|---|
+| Five quiet minutes, each computer adding 1 or 2 ms | 2 of 100 | 0 | 0 |
+| The first pings, with 15, 40 or 100 ms of jitter | 7 of 2,000 | 0 | **3** |
+| The gate turns busy | 153 of 200 | 0 | 0 |
+| The player's computer falls behind | 166 of 200 | 0 | 0 |
+| Both | 120 of 200 | 0 | 0 |
+| Joining in a rush | 306 of 600 | 0 | 0 |
+| A new gate with a queue | 69 of 200 | 0 | 0 |
+| The gate stalls twenty times in a row | 0 of 300 | 0 | 0 |
+| The line does | 72 of 300 | 0 | **4** |
+
+The design was at fault, and no threshold. It forgot. Sixteen pings are under two seconds when a client is worried, so every busy spell was a new path, and
+a quiet player at 249 ms threw the same dice every few seconds for the whole show. But a slow computer only ever adds to a trip: one quick trip proves a short
+path, and no number of slow ones proves a long one. So `session::distance` keeps the quickest for as long as the path is the same, and the doubt for luck shrinks with
+all its pings, up to 128. A path is another only when:
+
+- **It is 60 ms longer both ways**, for eight pings and 700 ms. A busy gate lengthens the way down, and a busy player the way up. A frame that is quicker than those pongs ends the count.
+- **It is 5 ms longer for all of ten seconds**, beyond doubt. This replaces the rise of 1 ms a second, which a long enough busy spell always won.
+- It is plainly shorter, which one ping can show.
+
+A newcomer has nothing to remember. But a pong says how long its ping lay unread, and a session knows how late it was asked for a packet. A computer that is slow to take
+up one packet is about as slow to pass on another, so both go into the doubt. A newcomer who is in doubt waits for up to 1.5 s, where it was 0.7.
+
+Far players lose nothing by it. Late, in %, before and now: 0.054 and 0.010 at 253 ms, 0.027 and 0.020 at 256, 0.096 and 0 at 260, 0.007 and 0.010 at 300. When a line turns slow, the last late
+input comes after 1.9 to 3.2 s at worst, where it was 2.1 to 3.4; from 15 ms it is 2.4 and was 2.1. The price is that a path which grows by under 60 ms is believed only after 10 to 20 s.
+
+**"Never" is still a matter of odds**, as 249.9 and 250.1 ms look alike through jitter. The three that are left were at 245 and 249 ms with 40 or 100 ms of jitter. The four were all one line that
+opened for 1 ms in every 199, so that pings, 100 ms apart, always just missed it. And a player whose lag has ended cannot know that until something has crossed the new path.
+
+What failed on the way: a doubt of five times the jitter over the count left 9 of 2,000 newcomers, and eight times left 3. The rest was the jitter's own estimate, which dips by chance
+at some moment; it now fades slowly. Timing only pings' tardiness missed a computer that was behind with everything else. Our first story of repeated stalls held the line from before the join, and we split it
+in two: a line that has never been quicker is a long one.
+
+The TypeScript client had a simpler clock of its own, and now has this one. It also repeated every input every 25 ms. For an input every 107 ms, in virtual time:
+
+| One way, ms | 15 | 100 | 300 |
+|---|---|---|---|
+| Packets for an input, before and now | 2.1, 1.0 | 4.4, 1.5 | 4.7, 2.1 |
+| Copies of it | 2.0, 1.0 | 8.9, 2.6 | 14.0, 5.0 |
+| Packets of the Rust client, at random moments | 1.0 | 1.4 | 2.2 |
+
+At 100 ms both send a packet for an overdue answer that has meanwhile come. Not sending it would save gates up to a third of such players' packets; we have not tried.
 
 ## Leaving a gate
 

@@ -29,6 +29,19 @@ In-window inputs accepted outside faults, in %. One run each, with 8 nodes and t
 
 The third row still misses, and we have not found why. On connections of their own those players get 99.976%.
 
+## A new leader sealed too soon
+
+`gatecrash` (seed 503) accepted 99.88% from 250 to 300 ms. That is 18 inputs of 13,000, with 8 from the band below and none from under 150 ms: what one or two
+hitches of 60 ms would cost. The report has two such, each a stall of a shard's replicas, and one ended in an election. Seed 505, which missed in four bands, had an election too.
+
+An election cost inputs by design. A new leader seals what is overdue as it takes office, and a gate learnt of it only by its next probe, and sent what was unanswered after that. So whatever
+had gone to the silent leader with less than some 70 ms to spare was refused. We could have had the new leader wait, which would add to the worst ticks that there are. Instead a gate that suspects
+the leader gives the followers each input whose window is about to close, once, and a follower keeps those for 200 ms. In 40 simulated shows with a leader killed, 17 inputs that were in
+time were refused before, and now none; none either with it paused or cut off.
+
+**A gate that stalls still costs such inputs** (seed 512, with no election: 99.5%). A shard could wait with its seal until every gate has spoken. But the slowest of sixty gates would then be in every tick's path,
+and the stalls that matter are longer than the 90 ms that there are. We did not build it.
+
 ## Traffic
 
 The token bucket only cut the far crowd. The nearest, answers and pongs could run it into debt, and `far-side` reached 307 and

@@ -8,6 +8,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Before the design](before-the-design.md): what throw-away prototypes measured of physics, barriers, transports and logs.
 - [A tick in two halves](a-tick-in-two-halves.md): doing a tick's physics while its window is still open.
 - [A full house](a-full-house.md): 40,000 players on a hundred machines.
+- [From the seal to the gates](from-the-seal-to-the-gates.md): what leaves first, and followers that commit without their leader.
 - [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
 - [The baseline](baseline.md): what Quayside is measured against.
 
@@ -52,7 +53,8 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
-- [Spells of slowness](spells-of-slowness.md): a gate that runs three times slower for a second, unexplained.
+- [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
+- [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
 - [Near and far players](near-and-far-players.md): when a client stamps ahead.
 

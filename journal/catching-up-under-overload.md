@@ -21,3 +21,5 @@ to even waited a round longer. They now keep their turn.
 whatever it leaves out. At 7.5 a second it skips a quarter of the final ticks, and the rest are up to 820 ms old; at 10 it skips hardly
 any and never catches up (up to 790 ms). That misses the guards, and the only cure is more gates. The test at first had the slower gate,
 and that case was replaced by one at 13. It is back as a test of its own, which holds what can be held: order, and a bounded age.
+
+Since then such a gate [sends the newest ticks](spells-of-slowness.md), and those are under 450 ms old.

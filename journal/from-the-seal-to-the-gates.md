@@ -1,0 +1,41 @@
+# From the seal to the gates
+
+## The problem
+
+In [a full house](a-full-house.md) the median tick was sealed at 313 ms and heard by the last gate at 329. On 16 machines that was 311 and 318. The worst ticks were of two kinds: a shard's leader that was slow
+for a moment, and a single gate that heard late.
+
+## Why a gate hears late
+
+We had only guessed. So on 16 machines each gate logged its long turns, with the time that it ran and waited and its page faults, beside a real-time thread on each core that only slept.
+In the one turn of 50 ms the gate waited 2 ms for a core and had one page fault, and that core's real-time thread lost 44 ms too. The host had stopped one core. That is one case, and the three others were under 27 ms.
+
+A second thread could hear announcements while the first stands still. It would improve our figure and no player's lot, so we did not build it. What is left is to be done sooner, so that a stall has more room.
+
+## What leaves first
+
+A write to a socket costs tens of microseconds, and nothing left before a part's turn was over. Then it left in the order of addresses: sim nodes, gates, directors. That was the worst order, twice:
+
+- A lane's report waited for the next tick's halos and for sixty gates' scenes to be made and written. Now a turn ends with the report.
+- An announcement went to 54 lanes, which need it three ticks later, before any gate. Now messages leave as the part has said them, the log's first, and each of the three directors begins with another third of the gates.
+
+## A seal that crosses its leader once
+
+Lanes get seals from followers. In Raft a follower learns of a commit from its leader, so a seal crossed the leader's machine three times: out, back as an acknowledgement, and out again.
+
+| Option | |
+|---|---|
+| Replace a slow leader sooner | [Done](a-leader-that-is-slow-but-alive.md) as far as it goes. An election takes longer than most slow moments |
+| No leader: gates write to every replica | Nobody would decide an input's one answer. Another log, not a change to this one. Not built |
+| Lanes count acknowledgements themselves | A lane would need two replicas' words, and to know about terms and lives. Not built |
+| **Followers tell each other what they have synced** (kept) | One more small message for each write. The rule is the leader's own, and so is forgetting a replica that has restarted |
+
+`cargo run --profile hunt --example slow_replicas`, the worst tick of 24 simulated shows, in ms:
+
+| A shard's leader | Before | After |
+|---|---|---|
+| runs for 3 ms and stalls for 15, 25, 35, 60 | 343, 362, 381, 391 | 330, 340, 352, 361 |
+| has a queue on its line of 10, 20, 40, 80 ms | 346, 379, 373, 373 | 346, 338, 346, 346 |
+| is paused | 362 | 358 |
+
+A slow follower costs what it did, and there are no more elections. Players' answers still wait for the leader.

@@ -69,14 +69,14 @@ computer that is behind. Players at 200, 235, 245, 248 and 249 ms who stamped ah
 | | Before | Now | Now, of twenty times as many fresh seeds |
 |---|---|---|---|
 | Five quiet minutes, each computer adding 1 or 2 ms | 2 of 100 | 0 | 0 |
-| The first pings, with 15, 40 or 100 ms of jitter | 7 of 2,000 | 0 | **3** |
+| The first pings, with 15, 40 or 100 ms of jitter | 7 of 2,000 | 0 | **2** |
 | The gate turns busy | 153 of 200 | 0 | 0 |
 | The player's computer falls behind | 166 of 200 | 0 | 0 |
 | Both | 120 of 200 | 0 | 0 |
 | Joining in a rush | 306 of 600 | 0 | 0 |
 | A new gate with a queue | 69 of 200 | 0 | 0 |
 | The gate stalls twenty times in a row | 0 of 300 | 0 | 0 |
-| The line does | 72 of 300 | 0 | **4** |
+| The line does | 72 of 300 | 0 | **6** |
 
 The design was at fault, and no threshold. It forgot. Sixteen pings are under two seconds when a client is worried, so every busy spell was a new path, and
 a quiet player at 249 ms threw the same dice every few seconds for the whole show. But a slow computer only ever adds to a trip: one quick trip proves a short
@@ -90,15 +90,16 @@ all its pings, up to 128. A path is another only when:
 A newcomer has nothing to remember. But a pong says how long its ping lay unread, and a session knows how late it was asked for a packet. A computer that is slow to take
 up one packet is about as slow to pass on another, so both go into the doubt. A newcomer who is in doubt waits for up to 1.5 s, where it was 0.7.
 
-Far players lose nothing by it. Late, in %, before and now: 0.054 and 0.010 at 253 ms, 0.027 and 0.020 at 256, 0.096 and 0 at 260, 0.007 and 0.010 at 300. When a line turns slow, the last late
-input comes after 1.9 to 3.2 s at worst, where it was 2.1 to 3.4; from 15 ms it is 2.4 and was 2.1. The price is that a path which grows by under 60 ms is believed only after 10 to 20 s.
+Far players lose nothing by it. Late, in %, before and now: 0.007 and 0.021 at 249 ms, 0.054 and 0.013 at 253, 0.027 and 0.007 at 256, 0.096 and 0 at 260, 0.007 and 0 at 300. When a line turns slow, the last late
+input comes after 2.0 to 3.2 s at worst, where it was 2.1 to 3.4; from 15 ms it is 2.3 and was 2.1. The price is that a path which grows by under 60 ms is believed only after 10 to 20 s.
 
-**"Never" is still a matter of odds**, as 249.9 and 250.1 ms look alike through jitter. The three that are left were at 245 and 249 ms with 40 or 100 ms of jitter. The four were all one line that
+**"Never" is still a matter of odds**, as 249.9 and 250.1 ms look alike through jitter. The two that are left were at 248 ms with 40 or 100 ms of jitter. The six were all one line that
 opened for 1 ms in every 199, so that pings, 100 ms apart, always just missed it. And a player whose lag has ended cannot know that until something has crossed the new path.
 
 What failed on the way: a doubt of five times the jitter over the count left 9 of 2,000 newcomers, and eight times left 3. The rest was the jitter's own estimate, which dips by chance
 at some moment; it now fades slowly. Timing only pings' tardiness missed a computer that was behind with everything else. Our first story of repeated stalls held the line from before the join, and we split it
-in two: a line that has never been quicker is a long one.
+in two: a line that has never been quicker is a long one. And as first written a line that grew from 247 to 258 ms was never believed, as seven pings in ten seconds leave too much doubt. A player now pings
+quickly while their present ten seconds look long.
 
 The TypeScript client had a simpler clock of its own, and now has this one. It also repeated every input every 25 ms. For an input every 107 ms, in virtual time:
 
@@ -106,7 +107,7 @@ The TypeScript client had a simpler clock of its own, and now has this one. It a
 |---|---|---|---|
 | Packets for an input, before and now | 2.1, 1.0 | 4.4, 1.5 | 4.7, 2.1 |
 | Copies of it | 2.0, 1.0 | 8.9, 2.6 | 14.0, 5.0 |
-| Packets of the Rust client, at random moments | 1.0 | 1.4 | 2.2 |
+| Packets of the Rust client, at random moments | 1.0 | 1.3 | 2.2 |
 
 At 100 ms both send a packet for an overdue answer that has meanwhile come. Not sending it would save gates up to a third of such players' packets; we have not tried.
 

@@ -108,7 +108,11 @@ impl Distance {
 
     /// Whether more pings may soon show that the player is far.
     pub fn is_in_doubt(&self) -> bool {
-        !self.is_far && (self.rise.is_some() || (self.way >= NEAR_US && self.count < PLENTY))
+        let may_be_far = self.way >= NEAR_US && self.count < PLENTY;
+        let present = Some(self.stretches[0]).filter(|it| it.count > 1);
+        let may_have_grown =
+            present.is_some_and(|it| (it.up + it.down) / 2 >= NEAR_US.max(self.way + LASTING_RISE_US));
+        !self.is_far && (self.is_rising() || may_be_far || may_have_grown)
     }
 
     /// Frames come many times as often as pongs, and so find the gaps between stalls that those miss.

@@ -2,6 +2,7 @@
 
 use quayside_client::Acted;
 use quayside_wire::Answer;
+use quayside_world::Tick;
 
 use super::stage::{Ailment, Link, Stage, ms};
 use super::{seconds, usual};
@@ -144,5 +145,29 @@ fn but_one_whose_line_turns_slow_is_soon_in_time_again() {
         let slowest = (0..100).map(last_late).max().unwrap();
         println!("{delay_ms} ms and {lag_ms} more: last late after {slowest} ms");
         assert!(slowest < 4_500, "{delay_ms} ms and {lag_ms} more");
+    }
+}
+
+#[test]
+fn and_so_in_the_end_is_one_whose_line_grows_a_little_or_who_was_misled_by_a_step_of_the_clock() {
+    type Change = fn(&mut Stage);
+    let changes: [(u64, Change); 3] = [
+        (247, |stage| stage.link.delay_ms += 11),
+        (258, |stage| stage.epoch = stage.epoch + ms(30)),
+        (258, |stage| stage.epoch = stage.epoch - seconds(3_600)),
+    ];
+    for (delay_ms, change) in changes {
+        let stays_late = |&seed: &u64| {
+            let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
+            stage.terms.version += 1;
+            stage.terms.schedule.tick = Tick(1_000_000);
+            stage.play(ms(20_000 + 200 * seed), 5);
+            change(&mut stage);
+            stage.play(seconds(40), 5);
+            let settled = stage.acted.len();
+            stage.play(seconds(10), 30);
+            stage.late_share(settled) > 0.0
+        };
+        assert_eq!((0..50).filter(stays_late).count(), 0, "from {delay_ms} ms");
     }
 }

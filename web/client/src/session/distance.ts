@@ -49,7 +49,10 @@ export class Distance {
 
   /** Whether more pings may soon show that the player is far. */
   get isInDoubt(): boolean {
-    return !this.isFar && (this.#rise !== undefined || (this.#way >= NEAR_MS && this.#count < PLENTY));
+    const { count, up, down } = this.#stretches[0];
+    const mayBeFar = this.#way >= NEAR_MS && this.#count < PLENTY;
+    const mayHaveGrown = count > 1 && (up + down) / 2 >= Math.max(NEAR_MS, this.#way + LASTING_RISE_MS);
+    return !this.isFar && (this.#rise !== undefined || mayBeFar || mayHaveGrown);
   }
 
   /** Frames come many times as often as pongs, and so find the gaps between stalls that those miss. */

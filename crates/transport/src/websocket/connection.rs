@@ -1,7 +1,6 @@
 //! One TCP connection, from its first byte to its last.
 
 use std::io::{self, Read, Write};
-use std::net::Shutdown;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -305,8 +304,7 @@ impl Connection {
             false => self.full_since.or(Some(now)),
         };
         if self.is_lingering() && self.full_since.is_none() {
-            // The peer may have gone already.
-            let _ = self.pipe.socket.shutdown(Shutdown::Write);
+            self.pipe.shut();
         }
         Ok(())
     }

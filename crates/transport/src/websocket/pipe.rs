@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
+use std::net::Shutdown;
 
 use mio::net::TcpStream;
 use tungstenite::protocol::frame::FrameHeader;
@@ -14,6 +15,7 @@ pub struct Pipe {
     layer: Layer,
     /// About how many bytes have been written and not yet taken by the kernel.
     unsent: usize,
+    is_shut: bool,
 }
 
 enum Layer {
@@ -27,6 +29,7 @@ impl Pipe {
             socket,
             layer: Layer::Plain { incoming: VecDeque::new(), outgoing: VecDeque::new() },
             unsent: 0,
+            is_shut: false,
         }
     }
 
@@ -90,6 +93,15 @@ impl Pipe {
                 Err(error) if is_not_yet(&error) => return Ok(false),
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// Tells the peer that no more will be written. Only once: each `shutdown` makes the socket ready again, so a
+    /// loop that did it at every flush would never sleep until the peer hung up.
+    pub fn shut(&mut self) {
+        if !std::mem::replace(&mut self.is_shut, true) {
+            // The peer may have gone already.
+            let _ = self.socket.shutdown(Shutdown::Write);
         }
     }
 }

@@ -51,6 +51,26 @@ fn a_message_that_waits_to_be_read_keeps_its_time_of_arrival() {
 }
 
 #[test]
+fn an_end_that_has_hung_up_sleeps_while_its_peer_is_not_run() {
+    for transport in BOTH {
+        let mut pair = Pair::new();
+        let ((near, _), (_, far)) = (pair.admit(transport), pair.admit(transport));
+        for (hub, id) in [(&mut pair.players.hub, near), (&mut pair.gate.hub, far)] {
+            hub.close(id, "that will do");
+            let (closed, mut turns) = (Instant::now(), 0);
+            while closed.elapsed() < Duration::from_millis(200) {
+                hub.flush();
+                hub.wait(Duration::from_millis(10)).unwrap();
+                hub.receive(|_, _| {});
+                turns += 1;
+            }
+            // Twenty for its timers. A slow computer only makes fewer.
+            assert!(turns < 60, "{transport:?}: {turns}");
+        }
+    }
+}
+
+#[test]
 fn either_end_hears_the_last_words_and_the_reason_and_nothing_is_kept() {
     for transport in BOTH {
         let mut pair = Pair::new();

@@ -195,10 +195,11 @@ impl Hub {
     }
 
     /// How many bytes the last flush sent, on which connections, that an earlier one had found no room for.
-    /// What TCP holds up, it holds in the kernel, and is not seen here.
+    /// What TCP has sent, and must send again, is not seen here.
     pub fn left_late(&self) -> impl Iterator<Item = (ConnectionId, usize)> {
-        let late = self.webtransports.left_late.iter();
-        late.map(|&(key, bytes)| (ConnectionId::new(Transport::WebTransport, key), bytes))
+        let named = |transport| move |&(key, bytes): &_| (ConnectionId::new(transport, key), bytes);
+        let datagrams = self.webtransports.left_late.iter().map(named(Transport::WebTransport));
+        datagrams.chain(self.websockets.left_late.iter().map(named(Transport::WebSocket)))
     }
 }
 

@@ -29,6 +29,8 @@ const TLS_HEADER_BYTES: usize = 5;
 const PEEK_BYTES: usize = 4 << 10;
 /// So much later than its bytes arrived may a client believe that they did.
 const READ_LATE_AFTER: Duration = Duration::from_millis(5);
+/// Bytes that have waited this long for room in the kernel reach the peer in a bunch with those that follow.
+const LEAVES_LATE_AFTER: Duration = Duration::from_millis(8);
 
 /// What a gate answers with.
 pub struct Host {
@@ -47,6 +49,8 @@ pub struct Connection {
     phase: Phase,
     /// When the kernel last took anything, if it has since refused more.
     full_since: Option<Instant>,
+    /// When it first refused, if it has not taken everything since.
+    jammed_since: Option<Instant>,
     /// A player's messages that wait for the handshake.
     early: Vec<Bytes>,
 }
@@ -74,6 +78,7 @@ impl Connection {
             role: Role::Server,
             phase: Phase::Unheard,
             full_since: None,
+            jammed_since: None,
             early: Vec::new(),
         };
         connection.bound_kernel_backlog();
@@ -106,8 +111,12 @@ impl Connection {
     /// Left alone, the kernel would queue megabytes for a slow peer: minutes of stale frames.
     fn bound_kernel_backlog(&self) {
         #[cfg(target_os = "linux")]
-        let _ =
-            socket2::SockRef::from(&self.pipe.socket).set_tcp_notsent_lowat(self.allowance.backlog() as u32);
+        let _ = socket2::SockRef::from(&self.pipe.socket).set_tcp_notsent_lowat(self.kernel_backlog() as u32);
+    }
+
+    /// A frame for each player. We cannot see when these bytes leave, so any more of them wait here.
+    fn kernel_backlog(&self) -> usize {
+        self.allowance.players() as usize * crate::MAX_DATAGRAM_BYTES
     }
 
     /// Whether the costly part of its handshake is still to come.
@@ -293,7 +302,8 @@ impl Connection {
         }
     }
 
-    pub fn flush(&mut self, now: Instant) -> Result<(), Ending> {
+    /// Returns how many bytes have now left late. At the end of a jam, those that the kernel held count too.
+    pub fn flush(&mut self, now: Instant) -> Result<usize, Ending> {
         if let Phase::Open(socket) = &mut self.phase {
             socket.flush(&mut self.pipe).map_err(Ending::because)?;
         }
@@ -306,7 +316,10 @@ impl Connection {
         if self.is_lingering() && self.full_since.is_none() {
             self.pipe.shut();
         }
-        Ok(())
+        let was_jammed = self.jammed_since.is_some_and(|since| now > since + LEAVES_LATE_AFTER);
+        self.jammed_since = self.full_since.and(self.jammed_since.or(Some(now)));
+        let held = if self.full_since.is_none() { self.kernel_backlog() } else { 0 };
+        Ok(if was_jammed { before - self.pipe.unsent() + held } else { 0 })
     }
 
     /// Ends the connection on our own account, and says so to its owner too.

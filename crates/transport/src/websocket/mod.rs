@@ -47,6 +47,8 @@ pub struct WebSockets {
     on_the_clock: BTreeSet<DefaultKey>,
     /// Found while flushing, when there was nobody to tell.
     broken: Vec<(DefaultKey, Ending)>,
+    /// In the last flush.
+    pub left_late: Vec<(DefaultKey, usize)>,
     strangers: Strangers,
     scratch: Vec<u8>,
 }
@@ -154,13 +156,16 @@ impl WebSockets {
 
     pub fn flush(&mut self) {
         let now = Instant::now();
+        self.left_late.clear();
         for key in self.to_flush.drain(..) {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.listed = false;
             match connection.flush(now) {
                 Err(ending) => self.broken.push((key, ending)),
-                Ok(()) if connection.is_on_the_clock() => drop(self.on_the_clock.insert(key)),
-                Ok(()) => {}
+                Ok(late) => {
+                    self.on_the_clock.extend(connection.is_on_the_clock().then_some(key));
+                    self.left_late.extend((late > 0).then_some((key, late)));
+                }
             }
         }
     }

@@ -162,6 +162,30 @@ fn a_player_who_has_not_read_for_a_while_is_spared_the_stale_frames() {
 }
 
 #[test]
+fn what_a_full_websocket_held_up_is_told_of_when_it_leaves() {
+    let mut pair = Pair::new();
+    let (_, far) = pair.admit(Transport::WebSocket);
+    let flush_after = |pair: &mut Pair, message: &[u8]| {
+        pair.gate.hub.send(far, message);
+        pair.gate.hub.flush();
+        pair.gate.hub.left_late().filter(|&(id, _)| id == far).map(|(_, bytes)| bytes).sum::<usize>()
+    };
+    assert_eq!(flush_after(&mut pair, b"prompt"), 0);
+    (0..10_000).for_each(|_| _ = flush_after(&mut pair, &[0; 1_000]));
+    std::thread::sleep(Duration::from_millis(20));
+
+    // Only the player takes turns, so that no flush of the gate's goes unseen.
+    let (mut late, started) = (0, Instant::now());
+    while pair.players.messages.last().is_none_or(|(_, message)| message != b"fresh") {
+        assert!(started.elapsed() < Duration::from_secs(40), "the jam never ended");
+        pair.players.turn();
+        late += flush_after(&mut pair, b"fresh");
+    }
+    assert!(late >= 4_000, "{late}");
+    assert_eq!(flush_after(&mut pair, b"prompt"), 0);
+}
+
+#[test]
 fn garbage_and_oversized_requests_get_a_reason_and_harm_nobody() {
     let mut pair = Pair::new();
     let honest = BOTH.map(|transport| pair.admit(transport));

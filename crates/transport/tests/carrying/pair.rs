@@ -19,7 +19,7 @@ impl End {
         End { hub, opened: Vec::new(), messages: Vec::new(), closed: Vec::new() }
     }
 
-    fn turn(&mut self) {
+    pub fn turn(&mut self) {
         self.hub.flush();
         self.hub.wait(Duration::from_millis(1)).unwrap();
         self.hub.receive(|id, event| match event {

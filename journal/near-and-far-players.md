@@ -93,6 +93,9 @@ up one packet is about as slow to pass on another, so both go into the doubt. A 
 Far players lose nothing by it. Late, in %, before and now: 0.007 and 0.021 at 249 ms, 0.054 and 0.013 at 253, 0.027 and 0.007 at 256, 0.096 and 0 at 260, 0.007 and 0 at 300. When a line turns slow, the last late
 input comes after 2.0 to 3.2 s at worst, where it was 2.1 to 3.4; from 15 ms it is 2.3 and was 2.1. The price is that a path which grows by under 60 ms is believed only after 10 to 20 s.
 
+On real processes, `near-miss.toml` has 2,000 players at 240 to 250 ms, a rush, and gates that stall and crawl. With nothing excused they stamped 125 inputs of 503,000 ahead before, and none of 498,000 now.
+That is one run each on a shared computer, and neither passed: the first sent a player 347 kbit in a second, and in the second the bots fell behind.
+
 **"Never" is still a matter of odds**, as 249.9 and 250.1 ms look alike through jitter. The two that are left were at 248 ms with 40 or 100 ms of jitter. The six were all one line that
 opened for 1 ms in every 199, so that pings, 100 ms apart, always just missed it. And a player whose lag has ended cannot know that until something has crossed the new path.
 

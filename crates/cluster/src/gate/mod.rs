@@ -179,6 +179,13 @@ impl Gate {
         }
     }
 
+    /// And for what a path that stood still has only now delivered, all at once: that of the last `delay`.
+    pub fn held_up(&mut self, now: Time, connection: ConnectionId, delay: Duration) {
+        for body in self.lines.get(&connection).into_iter().flat_map(Line::bodies) {
+            self.players.get(body).expect("a seat's player is in").traffic.bunch(now - delay, now);
+        }
+    }
+
     pub fn players(&self) -> usize {
         self.players.count()
     }

@@ -71,6 +71,16 @@ impl Traffic {
         }
     }
 
+    /// All that was spent `since` then has arrived `now`. The far crowd makes room for it.
+    pub fn bunch(&mut self, since: Time, now: Time) {
+        self.slide(now);
+        let slots = (since.0 / SLOT_MICROS..=self.latest_slot).rev().take(SLOTS as usize);
+        let bytes =
+            slots.map(|slot| usize::from(std::mem::take(&mut self.slots[(slot % SLOTS) as usize]))).sum();
+        self.sum -= bytes;
+        self.spend(now, bytes);
+    }
+
     fn count(&mut self, now: Time, bytes: usize) {
         self.slide(now);
         let slot = &mut self.slots[(self.latest_slot % SLOTS) as usize];
@@ -108,5 +118,20 @@ mod tests {
             sent.iter().filter(|(at, _)| (from.0..=from.0 + 1_000_000).contains(&at.0)).map(|it| it.1).sum()
         };
         assert_eq!(sent.iter().map(second_from).max(), Some(CEILING));
+    }
+
+    #[test]
+    fn what_a_path_delivers_in_a_bunch_counts_from_then() {
+        let (mut traffic, mut arrived) = (Traffic::new(Time(0), Carrier::Datagrams), 0);
+        let stall = Time(2_000_000)..Time(2_300_000);
+        for now in (0..3_300).step_by(20).map(|ms| Time(ms * 1_000)) {
+            if now == stall.end {
+                traffic.bunch(stall.start, now);
+            }
+            let bytes = traffic.room(now).min(700);
+            traffic.spend(now, bytes);
+            arrived += if now >= stall.start { bytes } else { 0 };
+        }
+        assert!((CEILING - 700..=CEILING).contains(&arrived), "{arrived}");
     }
 }

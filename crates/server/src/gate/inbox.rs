@@ -46,6 +46,7 @@ impl Inbox {
             }
         });
         self.deliver(now, gate);
+        hub.held_up().for_each(|(id, delay)| gate.held_up(now, ConnectionId(id.0), delay));
         count
     }
 

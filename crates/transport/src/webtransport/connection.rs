@@ -2,20 +2,22 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, StreamEvent, Transmit};
 
 use super::http3::{self, DATAGRAM_PREFIX, Http3};
-use super::tuning::{self, HOLD_ACKS, PACKET_BYTES};
+use super::tuning::{self, Gauges, HOLD_ACKS, PACKET_BYTES};
 use super::warmth::{KeySpots, Spot, Way};
 use crate::allowance::Allowance;
 use crate::{Ending, Event};
 
 /// How long the reason for closing is given to arrive. A browser forgets it if the connection closes first.
 const LINGER: Duration = Duration::from_secs(1);
+/// On a path that is simply too narrow every acknowledgement is late, and nothing arrives in a bunch.
+const HOLD_UPS_APART: Duration = Duration::from_secs(1);
 
 pub struct Connection {
     pub handle: ConnectionHandle,
@@ -27,8 +29,8 @@ pub struct Connection {
     pub was_jammed: bool,
     quic: quinn_proto::Connection,
     keys: KeySpots,
-    /// For how many players its congestion window is.
-    width: Arc<AtomicU32>,
+    gauges: Arc<Gauges>,
+    last_hold_up: Instant,
     http3: Http3,
     phase: Phase,
     /// Datagrams that the path has had no room for. They wait here, where the oldest can still be dropped.
@@ -62,7 +64,8 @@ impl Connection {
             was_jammed: false,
             all_room: quic.datagrams().send_buffer_space(),
             keys,
-            width: tuning::width(&quic),
+            gauges: tuning::gauges(&quic),
+            last_hold_up: now,
             quic,
             http3,
             phase: Phase::Opening,
@@ -75,13 +78,20 @@ impl Connection {
     pub fn warm_belongings(&self, way: Way) {
         self.keys.warm(way);
         Spot::of(self.quic.congestion_state()).warm();
-        Spot::of(&*self.width).warm();
+        Spot::of(&*self.gauges).warm();
     }
 
     pub fn admit(&mut self, players: u32) {
         if self.allowance.admit(players) {
-            self.width.store(self.allowance.players(), Ordering::Relaxed);
+            self.gauges.players.store(self.allowance.players(), Ordering::Relaxed);
         }
+    }
+
+    /// After a packet that `arrived` then. If it shows that the path had stood still, for how long. All that was
+    /// sent in that time may have reached the peer only now.
+    pub fn take_hold_up(&mut self, now: Instant, arrived: Instant) -> Option<Duration> {
+        let delay = self.gauges.take_hold_up(now.saturating_duration_since(arrived))?;
+        (now > std::mem::replace(&mut self.last_hold_up, now) + HOLD_UPS_APART).then_some(delay)
     }
 
     /// Whether all that it owes the peer is an acknowledgement, which can wait.

@@ -13,7 +13,7 @@ mod warmth;
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use mio::Registry;
@@ -49,6 +49,7 @@ pub struct WebTransports {
     due: SecondaryMap<DefaultKey, Instant>,
     to_flush: Vec<DefaultKey>,
     pub left_late: Vec<(DefaultKey, usize)>,
+    pub held_up: Vec<(DefaultKey, Duration)>,
     waiting: Lobby<Incoming>,
     strangers: Strangers,
     packets: Vec<Packet>,
@@ -88,6 +89,7 @@ impl WebTransports {
             due: SecondaryMap::new(),
             to_flush: Vec::new(),
             left_late: Vec::new(),
+            held_up: Vec::new(),
             waiting: Lobby::new(),
             strangers: Strangers::default(),
             packets: Vec::new(),
@@ -153,6 +155,7 @@ impl WebTransports {
 
     pub fn receive(&mut self, turn: Turn, listener: Listener<'_>) {
         let slice = turn.for_reading();
+        self.held_up.clear();
         let mut packets = mem::take(&mut self.packets);
         while let Some(socket) = self.sockets.iter_mut().flatten().find(|socket| socket.readable)
             && let Some(now) = slice.now()
@@ -260,6 +263,7 @@ impl WebTransports {
         let connection = &mut self.connections[key];
         let was_at_ease = connection.is_at_ease();
         connection.on_packet(now, arrived, event, bytes, tell(listener, key));
+        self.held_up.extend(connection.take_hold_up(now, arrived).map(|delay| (key, delay)));
         if was_at_ease && connection.is_at_ease() {
             let hold = now + tuning::HOLD_ACKS;
             self.due.insert(key, self.due.get(key).map_or(hold, |&due| due.min(hold)));

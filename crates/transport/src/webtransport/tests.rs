@@ -20,6 +20,8 @@ struct Path {
     one_way_ms: u64,
     loss: f64,
     kbit_per_s: u64,
+    /// For this long it delivers nothing to the player, and then all that it has held.
+    stall_ms: u64,
 }
 
 struct End {
@@ -29,12 +31,20 @@ struct End {
     sent: VecDeque<(Instant, Vec<u8>)>,
     path_free_at: Instant,
     packets: usize,
+    hold_ups: Vec<Duration>,
 }
 
 impl End {
     fn new(now: Instant, server: Option<quinn_proto::ServerConfig>) -> End {
         let endpoint = Endpoint::new(Arc::default(), server.map(Arc::new), false, None);
-        End { endpoint, connection: None, sent: VecDeque::new(), path_free_at: now, packets: 0 }
+        End {
+            endpoint,
+            connection: None,
+            sent: VecDeque::new(),
+            path_free_at: now,
+            packets: 0,
+            hold_ups: Vec::new(),
+        }
     }
 
     fn hear(&mut self, now: Instant, peer: &mut End, mut tell: impl FnMut(Event<'_>)) {
@@ -45,7 +55,9 @@ impl End {
                     self.connection = Some(Connection::new(now, handle, quic, Http3::answering()));
                 }
                 Some(DatagramEvent::ConnectionEvent(_, event)) => {
-                    self.connection.as_mut().unwrap().on_packet(now, now, event, packet.len(), &mut tell);
+                    let connection = self.connection.as_mut().unwrap();
+                    connection.on_packet(now, now, event, packet.len(), &mut tell);
+                    self.hold_ups.extend(connection.take_hold_up(now, now));
                 }
                 _ => {}
             }
@@ -84,8 +96,9 @@ fn address() -> SocketAddr {
     ([127, 0, 0, 1], 443).into()
 }
 
-/// Returns the age of each frame that arrived, beyond the path's own delay, and the player's packets.
-fn watch_over(path: Path) -> (Vec<u64>, usize) {
+/// Returns the age of each frame that arrived, beyond the path's own delay, the player's packets, and the hold-ups
+/// that the gate noticed.
+fn watch_over(path: Path) -> (Vec<u64>, usize, Vec<Duration>) {
     let (identity, start, mut random) =
         (Identity::self_signed(), Instant::now(), fastrand::Rng::with_seed(1));
     let (mut gate, mut player) = (End::new(start, Some(tuning::server(&identity))), End::new(start, None));
@@ -98,6 +111,9 @@ fn watch_over(path: Path) -> (Vec<u64>, usize) {
     for ms in 0..first_frame_ms + FRAMES as u64 * FRAME_EVERY_MS {
         let now = start + Duration::from_millis(ms);
         gate.hear(now, &mut player, |_| {});
+        if (20_000..20_000 + path.stall_ms).contains(&ms) {
+            gate.sent.iter_mut().take(1).for_each(|(arrives, _)| *arrives = now + Duration::from_millis(1));
+        }
         player.hear(now, &mut gate, |event| {
             if let Event::Message(frame, _) = event {
                 ages.push(ms - u64::from_le_bytes(*frame.first_chunk().unwrap()) - path.one_way_ms);
@@ -109,13 +125,14 @@ fn watch_over(path: Path) -> (Vec<u64>, usize) {
         player.speak(now, ms, None, path, &mut random);
     }
     ages.sort_unstable();
-    (ages, player.packets)
+    (ages, player.packets, gate.hold_ups)
 }
 
 #[test]
 fn loss_on_a_long_path_costs_only_the_frames_that_are_lost_and_few_acknowledgements() {
     for (one_way_ms, loss) in [(15, 0.02), (150, 0.02), (300, 0.05)] {
-        let (ages, acknowledgements) = watch_over(Path { one_way_ms, loss, kbit_per_s: 10_000 });
+        let (ages, acknowledgements, _) =
+            watch_over(Path { one_way_ms, loss, kbit_per_s: 10_000, stall_ms: 0 });
         let arrived = ages.len() as f64 / FRAMES as f64;
         assert!((0.97 - loss..1.0 - loss / 2.0).contains(&arrived), "{one_way_ms} ms: {arrived}");
         assert!(ages[ages.len() * 99 / 100] <= 5, "{one_way_ms} ms: {} ms", ages[ages.len() * 99 / 100]);
@@ -125,8 +142,20 @@ fn loss_on_a_long_path_costs_only_the_frames_that_are_lost_and_few_acknowledgeme
 
 #[test]
 fn a_path_that_is_too_narrow_skips_frames_and_builds_no_endless_queue() {
-    let (ages, _) = watch_over(Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 150 });
+    let (ages, _, hold_ups) = watch_over(Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 150, stall_ms: 0 });
+    assert!(hold_ups.len() <= 1, "{hold_ups:?}");
     assert!((FRAMES / 2..FRAMES * 2 / 3).contains(&ages.len()), "{}", ages.len());
     // A full window takes most of a second to pass at this rate. Without it, the queue would only grow.
     assert!(ages[ages.len() - 1] < 1_000, "{} ms", ages[ages.len() - 1]);
+}
+
+#[test]
+fn a_path_that_stands_still_is_noticed_once_and_a_sound_one_never() {
+    let hold_ups = |stall_ms| watch_over(Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 10_000, stall_ms }).2;
+    assert!(hold_ups(0).is_empty());
+    assert!(
+        matches!(hold_ups(300)[..], [delay] if (260..=460).contains(&delay.as_millis())),
+        "{:?}",
+        hold_ups(300)
+    );
 }

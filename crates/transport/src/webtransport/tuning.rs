@@ -64,10 +64,28 @@ fn transport() -> TransportConfig {
     config
 }
 
-/// For how many players a connection's window is.
-pub fn width(connection: &Connection) -> Arc<AtomicU32> {
+/// What a connection and its congestion window tell each other. quinn gives no other way to it.
+#[derive(Debug)]
+pub struct Gauges {
+    /// For how many players the window is.
+    pub players: AtomicU32,
+    /// The longest that a packet took to be acknowledged, beyond the empty path's round trip, since this was last read.
+    most_delay_ms: AtomicU32,
+}
+
+impl Gauges {
+    /// How long the path held up what has just been acknowledged, if the peer's own wait does not explain it.
+    /// The acknowledgement itself has `waited` here to be read.
+    pub fn take_hold_up(&self, waited: Duration) -> Option<Duration> {
+        let delay = Duration::from_millis(self.most_delay_ms.load(Ordering::Relaxed).into());
+        self.most_delay_ms.store(0, Ordering::Relaxed);
+        Some(delay).filter(|&delay| delay > waited + Duration::from_millis(MAX_ACK_DELAY_MS.into()))
+    }
+}
+
+pub fn gauges(connection: &Connection) -> Arc<Gauges> {
     let window = connection.congestion_state().clone_box().into_any().downcast::<FreshWindow>();
-    window.expect("every connection has this controller").players
+    window.expect("every connection has this controller").gauges
 }
 
 /// Congestion control for a flow whose rate is fixed and whose bytes go stale.
@@ -77,7 +95,7 @@ pub fn width(connection: &Connection) -> Arc<AtomicU32> {
 /// A queue does: once the round trip grows past the slack, the window is full and frames are skipped.
 #[derive(Clone, Debug)]
 struct FreshWindow {
-    players: Arc<AtomicU32>,
+    gauges: Arc<Gauges>,
     least_round_trip: Duration,
 }
 
@@ -91,7 +109,8 @@ impl FreshWindow {
 
 impl Default for FreshWindow {
     fn default() -> FreshWindow {
-        FreshWindow { players: Arc::new(AtomicU32::new(1)), least_round_trip: Self::LONGEST_ROUND_TRIP }
+        let gauges = Arc::new(Gauges { players: AtomicU32::new(1), most_delay_ms: AtomicU32::new(0) });
+        FreshWindow { gauges, least_round_trip: Self::LONGEST_ROUND_TRIP }
     }
 }
 
@@ -103,7 +122,11 @@ impl ControllerFactory for FreshWindow {
 
 impl Controller for FreshWindow {
     fn on_ack(&mut self, now: Instant, sent: Instant, _bytes: u64, _app_limited: bool, _: &RttEstimator) {
-        self.least_round_trip = self.least_round_trip.min(now.saturating_duration_since(sent));
+        let round_trip = now.saturating_duration_since(sent);
+        self.least_round_trip = self.least_round_trip.min(round_trip);
+        let (most, delay) =
+            (&self.gauges.most_delay_ms, (round_trip - self.least_round_trip).as_millis() as u32);
+        most.store(delay.max(most.load(Ordering::Relaxed)), Ordering::Relaxed);
     }
 
     fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _persistent: bool, _lost_bytes: u64) {}
@@ -112,7 +135,7 @@ impl Controller for FreshWindow {
 
     fn window(&self) -> u64 {
         let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
-        u64::from(self.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms
+        u64::from(self.gauges.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

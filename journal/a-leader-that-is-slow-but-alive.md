@@ -70,3 +70,8 @@ No worse, and too few runs to say more. In only one of the ten, that with 6 elec
 
 Raft's own words are about 1,600 a second at a leader, by our count from the code. Answers to 50 gates are 6,000, and their batches at least as many. Telling followers
 only of the commits that seal would save 360, so we did not. Fewer batches in a tick would save more, and [cost the answers time](electing-log-leaders.md#how-many-writes-in-a-tick).
+
+## A favourite on a slow machine
+
+In a later full house (seed 311) one shard changed its leader nine times in five minutes. Its favourite was on a machine that the host robbed of a third as much time as it used. As a follower it looked well, got the lead back after 20 s,
+and lost it again. None of those made a tick late, but a change of leader is among the worst ticks of most runs. The wait now grows fourfold with each return.

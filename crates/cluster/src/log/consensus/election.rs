@@ -50,6 +50,8 @@ pub struct Peer {
 pub struct Election {
     /// The replica that leads when all are well.
     pub favourite: ReplicaId,
+    /// How often this replica has given the lead back to it.
+    pub given_back: u32,
     last_leader: Option<ReplicaId>,
     last_term: u64,
     pub heard_leader: Time,
@@ -73,6 +75,7 @@ impl Election {
     pub fn new(favourite: ReplicaId, replicas: u8) -> Election {
         Election {
             favourite,
+            given_back: 0,
             last_leader: None,
             last_term: 0,
             heard_leader: Time::default(),

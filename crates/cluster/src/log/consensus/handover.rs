@@ -13,6 +13,9 @@ use crate::address::ReplicaId;
 
 /// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
 const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
+/// A slow machine looks well while it only follows, and each change of leader puts a tick at risk. So every
+/// return makes the next wait four times as long, up to this many times.
+const MOST_DISAPPOINTMENTS: u32 = 3;
 /// Two replicas' news of another group can be this many ticks apart with no link down.
 const NEWS_APART: u64 = 6;
 /// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
@@ -119,7 +122,9 @@ impl Consensus {
             self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(self.pulse.lag_at_worst() * 2));
         let is_well =
             keeps_up && self.hears_all(favourite) && self.has_followed(now, favourite, QUORUM_PATIENCE);
-        let is_proven = self.tenure.favourite_well.extend(now, is_well) > FAVOURITE_PROVES_ITSELF;
+        let probation =
+            FAVOURITE_PROVES_ITSELF * 4u32.pow(self.election.given_back.min(MOST_DISAPPOINTMENTS));
+        let is_proven = self.tenure.favourite_well.extend(now, is_well) > probation;
         self.soundest(now, |other| is_proven && other == favourite)
     }
 

@@ -103,6 +103,15 @@ fn the_lead_goes_back_to_its_favourite_once_that_has_been_well_for_a_while() {
     rig.run_for(seconds(15));
     assert_eq!(rig.leader(SHARD), Some(favourite));
     assert!(rig.worst_seal(back) < ms(335));
+
+    // The second time it waits longer.
+    rig.kill(favourite);
+    rig.run_for(seconds(1));
+    rig.start(favourite);
+    rig.run_for(seconds(70));
+    assert_ne!(rig.leader(SHARD), Some(favourite));
+    rig.run_for(seconds(15));
+    assert_eq!(rig.leader(SHARD), Some(favourite));
 }
 
 #[test]

@@ -93,6 +93,13 @@ pub enum Event<'a> {
 pub struct Ending(pub String);
 
 impl Ending {
+    const BUSY: &str = "the gate is too busy to shake hands";
+
+    /// Whether a gate has refused the connection because its handshake had waited too long.
+    pub fn is_busy(&self) -> bool {
+        self.0 == Self::BUSY
+    }
+
     fn because(reason: impl fmt::Display) -> Ending {
         Ending(reason.to_string())
     }

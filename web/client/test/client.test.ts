@@ -7,6 +7,7 @@ import { venueTag } from "../src/wire/venue.js";
 const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 /** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
 const AHEAD_MS = 5_000_000;
+const [CLOSE, REPLACED] = [128, 5];
 const BODY = unsigned(4, 7);
 /** No size, no blocks and no zones. */
 const VENUE = new Uint8Array(16);
@@ -31,6 +32,8 @@ class Gates {
   readonly heard = { packets: 0, inputs: 0 };
   readonly #verdicts = new Map<number, number[]>();
   #packets = 0;
+  /** The gate that was last said hello to reads another hello with that ticket. */
+  replace = () => {};
 
   constructor(
     public delayMs: number,
@@ -69,6 +72,7 @@ class Gates {
       const [attempt, micros] = [contents.subarray(2, 6), unsigned(8, now * 1000)];
       if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
+      if (kind === 1) this.replace = () => reply(CLOSE, [...attempt, REPLACED]);
       if (kind === 2)
         reply(131, [...contents, ...micros, ...unsigned(8, (now + this.turnMs) * 1000), ...TERMS]);
       if (kind === 6) reply(137, [...TAG, ...unsigned(4, VENUE.length), ...unsigned(4, 0), ...VENUE]);
@@ -207,6 +211,23 @@ test("a player who is asked to move hushes the old gate, and no input is late", 
   const outcomes = await play(client, 30);
   expect([(await moved).gate === old, [...gates.hushed]]).toEqual([false, [old]]);
   expect(outcomes.filter(({ answer }) => answer !== "Accepted")).toEqual([]);
+});
+
+test("a player is not put out by a hello of their own that is read late, but is by another's", async () => {
+  const gates = new Gates(20);
+  gates.dead.add("a:1").add("b:1");
+  const client = new Client(ADMISSION, gates);
+  await pass(4_000);
+  gates.dead.clear();
+  await pass(2_000);
+  gates.replace();
+  await pass(1_000);
+  expect((await play(client, 1))[0]!.answer).toBe("Accepted");
+
+  await pass(5_000);
+  gates.replace();
+  await pass(100);
+  await expect(client.next("connected")).rejects.toThrow("joined from somewhere else");
 });
 
 test("joining a full venue says so, and a client that waits gets in when there is room", async () => {

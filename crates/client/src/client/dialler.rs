@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
-use quayside_transport::{ConnectionId, Hub, Route, Transport};
+use quayside_transport::{ConnectionId, Ending, Hub, Route, Transport};
+use quayside_wire::Turnaway;
 
+use super::Error;
 use crate::Errand;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
 const FALL_BACK_AFTER: Duration = Duration::from_millis(300);
 /// The least time between two tries, for when they fail at once.
 const REST: Duration = Duration::from_millis(100);
+/// A gate that refuses a handshake can name no time. This is the one that it names to others, and up to as much
+/// again, so that those who were refused together do not come back together.
+const RETRY_AFTER_MS: usize = 2_000;
 
 /// What a connection is for: see [`Errand`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +38,9 @@ pub struct Dialler {
     calls: [Option<Call>; 3],
     rests_until: Duration,
     pub last_failure: String,
+    /// Whether a gate has said that it is too busy to shake hands.
+    was_refused: bool,
+    seed: usize,
 }
 
 /// One try at one gate.
@@ -56,7 +64,18 @@ impl Dialler {
             calls: Default::default(),
             rests_until: Duration::ZERO,
             last_failure: "nothing came back".into(),
+            was_refused: false,
+            seed,
         }
+    }
+
+    /// What to tell a newcomer whom no gate has let in.
+    pub fn give_up(&self) -> Error {
+        if !self.was_refused {
+            return Error::Unreachable(self.last_failure.clone());
+        }
+        let retry_after = Duration::from_millis((RETRY_AFTER_MS + self.seed % RETRY_AFTER_MS) as u64);
+        Error::TurnedAway { reason: Turnaway::Overloaded, retry_after }
     }
 
     pub fn rests_until(&self) -> Duration {
@@ -109,6 +128,7 @@ impl Dialler {
         let call = self.calls[role as usize].as_mut().expect("the connection has this role");
         let (won, raced) = (call.rival == Some(id), [call.line.replace(id), call.rival.take()]);
         call.falls_back_at = None;
+        self.last_failure = "a gate took the call, and the venue has not answered".into();
         for loser in raced.into_iter().flatten().filter(|&other| other != id) {
             self.hub.close(loser, "the player has another connection");
         }
@@ -116,8 +136,9 @@ impl Dialler {
     }
 
     /// Returns whether that leaves no way to its gate.
-    pub fn on_closed(&mut self, role: Role, id: ConnectionId, reason: String) -> bool {
-        self.last_failure = reason;
+    pub fn on_closed(&mut self, role: Role, id: ConnectionId, ending: Ending) -> bool {
+        self.was_refused |= ending.is_busy();
+        self.last_failure = ending.0;
         let is_over = |call: &mut Call| {
             call.line.take_if(|line| *line == id);
             call.rival.take_if(|rival| *rival == id);

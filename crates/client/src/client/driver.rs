@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use quayside_transport::{self as transport, ConnectionId, Route};
+use quayside_transport::{self as transport, ConnectionId, Ending, Route};
 use quayside_wire::{Answer, Finding, Seat, Section};
 use quayside_world::{BodyId, InputNumber, Tick};
 use tokio::sync::{broadcast, oneshot};
@@ -40,7 +40,7 @@ pub struct Driver {
 enum Heard {
     Opened,
     Packet(Vec<u8>, Instant),
-    Closed(String),
+    Closed(Ending),
 }
 
 impl Driver {
@@ -64,7 +64,7 @@ impl Driver {
         self.dialler.hub.receive(|id, event| match event {
             transport::Event::Opened => heard.push((id, Heard::Opened)),
             transport::Event::Message(packet, at) => heard.push((id, Heard::Packet(packet.to_vec(), at))),
-            transport::Event::Closed(ending) => heard.push((id, Heard::Closed(ending.0))),
+            transport::Event::Closed(ending) => heard.push((id, Heard::Closed(ending))),
         });
         heard.into_iter().for_each(|(id, heard)| self.hear(shared, now, id, heard));
         shared.ending.clone().map_or(Ok(()), Err)?;
@@ -93,7 +93,7 @@ impl Driver {
         }
         match &self.entered {
             Some(entered) if entered.is_closed() => Err(Error::Gone),
-            Some(_) if now > GIVE_UP_AFTER => Err(Error::Unreachable(self.dialler.last_failure.clone())),
+            Some(_) if now > GIVE_UP_AFTER => Err(self.dialler.give_up()),
             _ => Ok(()),
         }
     }
@@ -122,7 +122,7 @@ impl Driver {
                     shared.session.opened(now);
                 }
             },
-            Heard::Closed(reason) => match (self.dialler.on_closed(role, id, reason), role) {
+            Heard::Closed(ending) => match (self.dialler.on_closed(role, id, ending), role) {
                 (true, Role::Present) => shared.session.disconnected(),
                 (true, Role::Standby) => shared.session.standby_disconnected(),
                 _ => {}

@@ -66,9 +66,9 @@ impl Session {
 
     /// From now on, what is transmitted goes to a new connection. It need not have finished its handshake.
     pub fn connected(&mut self, now: Duration) {
-        self.line = Line::Unused;
-        if !matches!(self.wish, Wish::StayOut) {
-            self.greet(now, now + 2 * self.round_trip() + WORD_WITHIN);
+        match self.wish {
+            Wish::StayOut => self.line = Line::Unused,
+            _ => self.greet(now, now + 2 * self.round_trip() + WORD_WITHIN),
         }
     }
 

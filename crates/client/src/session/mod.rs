@@ -35,6 +35,8 @@ const FAR_PING_EVERY: Duration = Duration::from_millis(300);
 const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
 /// Beyond the round trip, before a question or a leave is sent again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// For how long a hello may still be read after its connection was given up: longer than a silent one is kept.
+const STRAY_FOR: Duration = Duration::from_secs(10);
 /// Until one has been measured.
 const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 
@@ -52,6 +54,8 @@ pub struct Session {
     wish: Wish,
     line: Line,
     attempt: u32,
+    /// Until when an earlier hello, which had no reply, may yet take the player's seat from them.
+    stray_until: Duration,
     terms: Option<Terms>,
     clock: Clock,
     clock_error_us: i64,
@@ -101,6 +105,7 @@ impl Session {
             wish: Wish::Play,
             line: Line::None,
             attempt: 0,
+            stray_until: Duration::ZERO,
             terms: None,
             clock: Clock::default(),
             clock_error_us: 0,
@@ -244,6 +249,9 @@ impl Session {
     }
 
     fn greet(&mut self, now: Duration, word_due: Duration) {
+        if matches!(self.line, Line::Greeting { is_open: true, .. }) {
+            self.stray_until = now + STRAY_FOR;
+        }
         self.attempt += 1;
         self.line = Line::Greeting { is_open: false, hello_due: now, welcome: None };
         (self.ping_due, self.asked_to_move) = (AT_ONCE, None);

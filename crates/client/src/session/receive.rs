@@ -124,7 +124,7 @@ impl Session {
                 self.standby.ask_at_once(now);
                 tell(Event::Move { address });
             }
-            Down::Close(close) => self.on_close(close, tell),
+            Down::Close(close) => self.on_close(now, close, tell),
             // A reply to something that is over.
             _ => {}
         }
@@ -201,13 +201,15 @@ impl Session {
         tell(Event::Joined(welcome));
     }
 
-    fn on_close<'a>(&mut self, close: Close<'a>, tell: &mut impl FnMut(Event<'a>)) {
+    fn on_close<'a>(&mut self, now: Duration, close: Close<'a>, tell: &mut impl FnMut(Event<'a>)) {
         let Close { attempt, reason, why } = close;
         let ours = attempt == self.attempt;
         match reason {
             _ if matches!(self.wish, Wish::StayOut) || (attempt != 0 && !ours) => {}
             Reason::Version => self.go_out(Event::Ended { reason, why }, tell),
             Reason::Idle | Reason::Draining if ours => self.disconnected(),
+            // A gate that is behind on one transport reads hellos out of order, and cannot tell ours from another's.
+            Reason::Replaced if ours && now < self.stray_until => self.disconnected(),
             _ if ours => self.go_out(Event::Ended { reason, why }, tell),
             // The gate knows nothing of this seat. While greeting, that may be old news.
             _ if matches!(self.line, Line::Seated) => self.disconnected(),

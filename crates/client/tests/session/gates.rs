@@ -135,6 +135,24 @@ fn one_who_comes_back_on_a_line_that_has_turned_slow_does_not_blame_the_gate() {
 }
 
 #[test]
+fn a_player_is_not_put_out_by_a_hello_of_their_own_that_is_read_late_but_is_by_anothers() {
+    let mut stage = Stage::arriving(1, Link { loss: 0.0, ..usual(15) });
+    stage.handshake = 1;
+    stage.play(ms(1), 0);
+    stage.gate_stalled_until = seconds(4);
+    stage.play(seconds(5), 0);
+    assert!(stage.session.is_seated() && stage.gates_used > 1);
+
+    assert!(!stage.replace());
+    stage.play(seconds(1), 30);
+    assert!(stage.session.is_seated());
+    stage.play(seconds(10), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
+
+    assert!(stage.replace() && playing(1, 15, 1).replace());
+}
+
+#[test]
 fn only_a_far_player_keeps_a_standby_and_it_is_sent_less_than_a_packet_a_second() {
     for (delay_ms, is_far) in [(15, false), (70, false), (120, true), (300, true)] {
         let mut stage = playing(1, delay_ms, 1);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quayside_client::{Acted, Errand, Event, Session};
 use quayside_wire::{
-    Answer, Down, Finding, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Record, Refusal, Schedule, Seat, Terms,
-    Tier, Time, Up, Welcome, envelopes,
+    Answer, Close, Down, Finding, FrameWriter, MAX_DATAGRAM, PlayerId, Pong, Reason, Record, Refusal,
+    Schedule, Seat, Terms, Tier, Time, Up, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
@@ -176,6 +176,17 @@ impl Stage {
     /// Of the gate that the player is at.
     pub fn afflict(&mut self, ailment: Ailment) {
         self.calls[self.roles[0].unwrap()].ailment = Some(ailment);
+    }
+
+    /// The player's gate reads another hello with their ticket. Returns whether that ends their session.
+    pub fn replace(&mut self) -> bool {
+        let (mut packet, mut ended) = (Vec::new(), false);
+        let close = Close { attempt: self.session.attempt(), reason: Reason::Replaced, why: "" };
+        Down::Close(close).encode(Seat(0), &mut packet);
+        self.session
+            .receive(self.now, &packet, |event| ended |= matches!(event, Event::Ended { .. }))
+            .unwrap();
+        ended
     }
 
     pub fn drop_line(&mut self) {

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, StreamEvent, Transmit};
+use quinn_proto::{
+    ConnectionError, ConnectionEvent, ConnectionHandle, Endpoint, StreamEvent, Transmit, TransportErrorCode,
+};
 
 use super::http3::{self, DATAGRAM_PREFIX, Http3};
 use super::tuning::{self, Gauges, HOLD_ACKS, PACKET_BYTES};
@@ -253,6 +255,11 @@ impl Connection {
                 }
                 ConnectionLost { reason: ConnectionError::ApplicationClosed(close) } => {
                     return Err(Ending::because(String::from_utf8_lossy(&close.reason)));
+                }
+                ConnectionLost { reason: ConnectionError::ConnectionClosed(close) }
+                    if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
+                {
+                    return Err(Ending::because(Ending::BUSY));
                 }
                 ConnectionLost { reason } => return Err(Ending::because(reason)),
                 _ => {}

@@ -24,19 +24,26 @@ impl<Caller> Lobby<Caller> {
         self.fresh.len() + self.doubtful.len()
     }
 
-    pub fn enter(&mut self, now: Instant, caller: Caller) {
-        self.fresh.push_back((now, caller));
+    /// Not always at the back: one whose time of arrival is unknown has been given the present.
+    pub fn enter(&mut self, arrived: Instant, caller: Caller) {
+        self.fresh.insert(self.fresh.partition_point(|&(since, _)| since <= arrived), (arrived, caller));
     }
 
-    /// Those who have surely gone are given to `dismiss`.
-    pub fn next(&mut self, now: Instant, mut dismiss: impl FnMut(Caller)) -> Option<Caller> {
+    pub fn next(&mut self, now: Instant) -> Option<Caller> {
+        self.doubt(now);
+        self.fresh.pop_front().or_else(|| self.doubtful.pop_back()).map(|(_, caller)| caller)
+    }
+
+    /// One who has waited so long that they are to be told no (P9), which costs far less than a handshake.
+    pub fn next_stale(&mut self, now: Instant) -> Option<Caller> {
+        self.doubt(now);
+        self.doubtful.pop_front_if(|(since, _)| now > *since + STALE_AFTER).map(|(_, caller)| caller)
+    }
+
+    fn doubt(&mut self, now: Instant) {
         while let Some(old) = self.fresh.pop_front_if(|(since, _)| now > *since + SURELY_WANTED_FOR) {
             self.doubtful.push_back(old);
         }
-        while let Some((_, stale)) = self.doubtful.pop_front_if(|(since, _)| now > *since + STALE_AFTER) {
-            dismiss(stale);
-        }
-        self.fresh.pop_front().or_else(|| self.doubtful.pop_back()).map(|(_, caller)| caller)
     }
 }
 
@@ -53,12 +60,30 @@ mod tests {
             let now = start + Duration::from_millis(ms);
             let calling = (0..outside.len()).filter(|&nth| outside[nth] && nth as u64 == ms % PATIENCE_MS);
             calling.for_each(|nth| lobby.enter(now, (nth, ms)));
+            while lobby.next_stale(now).is_some() {}
             if ms % 4 == 0
-                && let Some((nth, called)) = lobby.next(now, drop)
+                && let Some((nth, called)) = lobby.next(now)
             {
                 outside[nth] &= ms >= called + PATIENCE_MS;
             }
         }
         assert!(outside.iter().filter(|&&outside| outside).count() < 20);
+    }
+
+    #[test]
+    fn a_gate_that_is_seldom_run_answers_every_caller_one_way_or_the_other() {
+        const TURN: Duration = Duration::from_millis(300);
+        let (start, mut lobby) = (Instant::now(), Lobby::new());
+        let (mut greeted, mut refused) = (Vec::new(), Vec::new());
+        // Three callers for each handshake that it has time for.
+        for turn in 0..60 {
+            let now = start + TURN * turn;
+            (0..if turn < 40 { 12 } else { 0 }).for_each(|_| lobby.enter(now, now));
+            refused.extend(std::iter::from_fn(|| lobby.next_stale(now)).map(|called| now - called));
+            greeted.extend(std::iter::from_fn(|| lobby.next(now)).take(4).map(|called| now - called));
+        }
+        assert_eq!(greeted.len() + refused.len(), 40 * 12);
+        assert!(greeted.len() >= 40 * 4 && !refused.is_empty());
+        assert!(greeted.iter().chain(&refused).all(|&waited| waited <= STALE_AFTER + TURN));
     }
 }

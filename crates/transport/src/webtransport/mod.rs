@@ -279,27 +279,37 @@ impl WebTransports {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 self.routed.push_back(Routed { key: self.by_handle[handle.0], event, bytes, arrived });
             }
-            Some(DatagramEvent::NewConnection(incoming)) => self.on_knock(now, incoming),
+            Some(DatagramEvent::NewConnection(incoming)) => self.on_knock(arrived, incoming),
             Some(DatagramEvent::Response(transmit)) => send(&mut self.sockets, &transmit, &mut self.buffer),
             None => {}
         }
     }
 
-    fn on_knock(&mut self, now: Instant, incoming: Incoming) {
+    /// Its wait counts from when it `arrived`: a gate that is seldom run has its queue in the socket.
+    fn on_knock(&mut self, arrived: Instant, incoming: Incoming) {
         let crowded = self.strangers.count() + self.waiting.count() > ASK_PROOF_ABOVE;
         if crowded && !incoming.remote_address_validated() {
             let transmit = self.endpoint.retry(incoming, &mut self.buffer).expect("it has not been retried");
             send(&mut self.sockets, &transmit, &mut self.buffer);
         } else {
-            self.waiting.enter(now, incoming);
+            self.waiting.enter(arrived, incoming);
         }
     }
 
     fn shake_hands(&mut self, turn: Turn) {
         let slice = turn.for_handshakes();
+        while let Some(now) = slice.now()
+            && let Some(stale) = self.waiting.next_stale(now)
+        {
+            self.buffer.clear();
+            let transmit = self.endpoint.refuse(stale, &mut self.buffer);
+            send(&mut self.sockets, &transmit, &mut self.buffer);
+        }
+        // A slice of its own, or a flood of those would keep everyone out.
+        let slice = turn.for_handshakes();
         while !self.strangers.is_full()
             && let Some(now) = slice.now()
-            && let Some(incoming) = self.waiting.next(now, |stale| self.endpoint.ignore(stale))
+            && let Some(incoming) = self.waiting.next(now)
         {
             self.buffer.clear();
             match self.endpoint.accept(incoming, now, &mut self.buffer, None) {

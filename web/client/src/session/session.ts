@@ -22,6 +22,8 @@ const HURRIED_PING_EVERY_MS = 100;
 /** It shares a packet with each ping. */
 const HELLO_EVERY_MS = HURRIED_PING_EVERY_MS;
 const ASK_AGAIN_AFTER_MS = 200;
+/** For how long a hello may still be read after its connection was given up. */
+const STRAY_FOR_MS = 10_000;
 const ASSUMED_ROUND_TRIP_MS = 600;
 
 export type Event =
@@ -61,6 +63,8 @@ export class Session {
   readonly #clock = new Clock();
   #line: Line = { is: "none", until: 0 };
   #attempt = 0;
+  /** Until when an earlier hello, which had no reply, may yet take the player's seat from them. */
+  #strayUntil = -Infinity;
   #pingDue = 0;
   #askedToMove: number | undefined;
   #oldSeat: { attempt: number; hushDue: number } | undefined;
@@ -204,7 +208,7 @@ export class Session {
       case "Ready":
         return [];
       case "Close":
-        return isOurs || message.attempt === 0 ? this.#onClose(isOurs, message) : [];
+        return isOurs || message.attempt === 0 ? this.#onClose(now, isOurs, message) : [];
     }
   }
 
@@ -237,6 +241,7 @@ export class Session {
   }
 
   #greet(now: number, ticket: string, wordDue: number): void {
+    if (this.#line.is === "greeting" && this.#line.isOpen) this.#strayUntil = now + STRAY_FOR_MS;
     this.#attempt += 1;
     [this.#line, this.#askedToMove, this.#pingDue] = [
       { is: "greeting", ticket, helloDue: now },
@@ -308,9 +313,12 @@ export class Session {
     return this.#goOut({ kind: "turnedAway", reason, retryMs }, now + retryMs);
   }
 
-  #onClose(isOurs: boolean, { reason, why }: { reason: Reason; why: string }): Event[] {
+  #onClose(now: number, isOurs: boolean, { reason, why }: { reason: Reason; why: string }): Event[] {
     if (this.#line.is === "none") return [];
-    const anotherGateMayDo = isOurs ? reason === "Idle" || reason === "Draining" : reason !== "Version";
+    // A gate that is behind on one transport reads hellos out of order, and cannot tell ours from another's.
+    const isOwnDoing = reason === "Replaced" && now < this.#strayUntil;
+    const isPassing = isOwnDoing || reason === "Idle" || reason === "Draining";
+    const anotherGateMayDo = isOurs ? isPassing : reason !== "Version";
     if (!anotherGateMayDo) return this.#goOut({ kind: "ended", reason, why });
     this.disconnected();
     return [];

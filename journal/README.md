@@ -53,6 +53,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
+- [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.

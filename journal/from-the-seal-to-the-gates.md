@@ -39,3 +39,11 @@ Lanes get seals from followers. In Raft a follower learns of a commit from its l
 | is paused | 362 | 358 |
 
 A slow follower costs what it did, and there are no more elections. Players' answers still wait for the leader.
+
+## Trying to break the followers' commit
+
+A second reader went through it against old disks, groups of five, entries overwritten before their sync, failing disks and terms, and found no fault. But the simulator
+checked disks only as a *leader's* answer left. It now checks them as any replica hands out inputs, and with that finds a copy that is sent before its sync in 969 seeds of 1,000.
+
+Counting an acknowledgement of an earlier term was still missed in all 1,000. In a group of three it seems to do no harm: what one follower has synced is never overwritten, as a
+leader that restarts is bound by it. It needs five, with a follower that stays with a deposed leader and is still heard. With that fault, the *schism*, 12 seeds find it.

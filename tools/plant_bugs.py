@@ -26,6 +26,14 @@ BUGS = {
     "acknowledge-before-sync": [
         ("log/consensus/mod.rs", "!matches!(message.msg_type, ", "!matches!(message.msg_type, MessageType::MsgAppendResponse | "),
     ],
+    # They tell only each other too soon, so their leader still answers no player before it should.
+    "copy-before-sync": [
+        ("log/consensus/mod.rs", "promises.extend(made.into_iter()", "self.send(now, promises.split_off(0), out);\npromises.extend(made.into_iter()"),
+    ],
+    # A follower counts what another acknowledged to an earlier leader.
+    "earlier-term-counts": [
+        ("log/consensus/shortcut.rs", "held.term == term", "held.term <= term"),
+    ],
     # Every lane agrees on a halo that is half as deep as a tick can reach.
     "thin-halo": [
         ("sim/crowd.rs", "all.grown(REACH)", "all.grown(REACH / 2)"),

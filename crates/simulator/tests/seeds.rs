@@ -1,7 +1,7 @@
 //! Whole shows from seeds. `hunt <seed>` tells the story of any that fails.
 
 use quayside_cluster::log::MOST_UNKEPT_TICKS;
-use quayside_simulator::{Script, Summary, play};
+use quayside_simulator::{Harm, Script, Summary, play};
 use rayon::prelude::*;
 
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
@@ -31,10 +31,17 @@ fn a_thousand_shows_keep_every_promise() {
     assert!(shows.iter().filter(|show| show.most_dozing > 0).count() > 30, "hardly a spare dozed");
 }
 
+/// Schisms were added later, and are drawn last.
+fn as_it_failed(seed: u64) -> Script {
+    let mut script = Script::from_seed(seed);
+    script.faults.retain(|fault| fault.harm != Harm::Schism);
+    script
+}
+
 #[test]
 fn seeds_that_once_failed_no_longer_do() {
     // Some failed in deep replays, which a short wait for a checkpoint would cut off. Those are played both ways.
-    let drawn = || ONCE_FAILED.iter().copied().map(Script::from_seed);
+    let drawn = || ONCE_FAILED.iter().copied().map(as_it_failed);
     let shortened = drawn().filter(|script| script.most_unkept_ticks < MOST_UNKEPT_TICKS);
     let deep = shortened.map(|script| Script { most_unkept_ticks: MOST_UNKEPT_TICKS, ..script });
     keep_their_promises(drawn().chain(deep));

@@ -23,6 +23,18 @@ impl MemoryDisk {
         self.entries.iter()
     }
 
+    /// Whether a base has taken the place of the entry at `index`.
+    pub fn is_past(&self, index: u64) -> bool {
+        self.shelf.base.as_ref().is_some_and(|base| base.index >= index)
+    }
+
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        self.entries
+            .get(self.count_before(index))
+            .filter(|entry| entry.index == index)
+            .map(|entry| entry.term)
+    }
+
     /// On a shard's disk: whether the entry that is `back` before the last accepts this input, if there is one.
     pub fn accepts(&self, back: usize, body: BodyId, number: InputNumber) -> Option<bool> {
         let batch = Batch::of(self.entries.iter().nth_back(back)?);

@@ -49,6 +49,7 @@ impl Fault {
                 upheaval(length, dice),
                 ambush(layout, length, dice),
                 noisy_neighbours(length, dice),
+                schisms(layout, length, dice),
             ]
             .concat(),
         }
@@ -142,6 +143,14 @@ fn noisy_neighbours(length: Duration, dice: &mut Dice) -> Vec<Fault> {
         let victim = *[Leader, Leader, Replica, Machine, AllReplicas].choose(dice).expect("some victims");
         Fault::plain(up_to(length, dice), harm, victim, up_to(length / 5, dice))
     };
+    (0..count).map(fault).collect()
+}
+
+/// Now and then a leader of five goes on writing to one follower, while the other three elect a new one. They
+/// still hear that follower acknowledge entries, which they will overwrite.
+fn schisms(layout: Layout, length: Duration, dice: &mut Dice) -> Vec<Fault> {
+    let count = if layout.replicas >= 5 && dice.random() { 3 } else { 0 };
+    let fault = |_| Fault::plain(up_to(length, dice), Harm::Schism, Victim::Leader, up_to(length / 10, dice));
     (0..count).map(fault).collect()
 }
 

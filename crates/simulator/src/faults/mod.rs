@@ -50,6 +50,8 @@ pub enum Harm {
     Fray,
     /// A log replica loses its links to every replica of the other groups, and keeps all the rest.
     Estrange,
+    /// A log replica is cut off from its group, but for one follower. That hears no other, and is heard by all.
+    Schism,
     /// A log replica loses its links to every gate, or to every director, and keeps all the rest.
     LoseGates,
     LoseDirectors,

@@ -180,6 +180,11 @@ impl Oracle {
                     self.inputs.answered(now, body, number, answer)?;
                 }
             }
+            Message::Inputs(inputs) => {
+                let Address::Log(shard, _) = from else { panic!("only the log hands out inputs") };
+                let disks: Vec<_> = self.script.layout.replicas_of(shard).map(disk_of).collect();
+                saved::check_handed_out(&disks, inputs.index)?;
+            }
             _ => {}
         }
         Ok(())

@@ -1,8 +1,10 @@
-//! P1: before an acknowledgement leaves, its input is on a majority of disks.
+//! P1: before an acknowledgement leaves, its input is on a majority of disks. So is whatever a lane is given to
+//! step (P5), which a follower may know to be committed before its leader does.
 //!
 //! A power cut at just the right moment would show the same, and only one show in a hundred has such luck.
 
 use quayside_cluster::log::MemoryDisk;
+use quayside_cluster::message::LogIndex;
 use quayside_world::{BodyId, InputNumber};
 
 use super::{Breach, promise};
@@ -21,5 +23,15 @@ pub fn check(disks: &[Option<&MemoryDisk>], body: BodyId, number: InputNumber) -
         });
         back += 1;
     }
+    Ok(())
+}
+
+/// A replica has handed out its log up to `index`. Entries of one index and term are the same entry.
+pub fn check_handed_out(disks: &[Option<&MemoryDisk>], LogIndex(index): LogIndex) -> Result<(), Breach> {
+    let legible = || disks.iter().flatten().filter(|disk| !disk.is_past(index));
+    let terms = || legible().filter_map(|disk| disk.term_at(index));
+    let alike = terms().map(|term| terms().filter(|&other| other == term).count()).max().unwrap_or(0);
+    let holders = disks.len() - legible().count() + alike;
+    promise!(5, index == 0 || 2 * holders > disks.len(), "entry {index} was handed out from {holders} disks");
     Ok(())
 }

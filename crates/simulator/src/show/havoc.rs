@@ -116,6 +116,7 @@ impl Show {
                 Harm::Drain => host.ask_to_leave(now),
                 Harm::Fray => self.fray(index, address),
                 Harm::Estrange => self.part(index, address, |other| is_of_another_group(address, other)),
+                Harm::Schism => self.split(index, address),
                 Harm::LoseGates => self.part(index, address, |other| matches!(other, Address::Gate(_))),
                 Harm::LoseDirectors => {
                     self.part(index, address, |other| matches!(other, Address::Director(_)))
@@ -162,6 +163,14 @@ impl Show {
         }
     }
 
+    fn split(&mut self, fault: usize, victim: Address) {
+        let Address::Log(group, _) = victim else { return };
+        let mut rest: Vec<_> = self.script.layout.replicas_of(group).filter(|&one| one != victim).collect();
+        let loyal = rest.swap_remove(self.dice.random_range(0..rest.len()));
+        self.part(fault, victim, |other| rest.contains(&other));
+        self.havoc.frayed.extend(rest.iter().map(|&other| (fault, other, loyal)));
+    }
+
     /// It comes down wherever it is put, on whoever stands there.
     fn move_barrier(&mut self) {
         let mut venue = self.script.venue.clone();
@@ -190,7 +199,7 @@ impl Show {
                 Harm::Full => host.disk.set_full(false),
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
                 Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier => {}
-                Harm::Estrange | Harm::LoseGates | Harm::LoseDirectors => {}
+                Harm::Estrange | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
             }
             self.schedule(address, self.agenda.now);
         }

@@ -89,3 +89,6 @@ A node that left a lot threw its history away, and its successor starts from a c
 unanswered when its player leaves, and a restarted gate knows no digests from before its start; we had not counted how much each explains.
 
 The report now counts them by cause, and the Rust client asks three more times when it is told to try again, through whichever gate it has by then.
+
+Once other changes had dealt that story's dice anew, it lost two inputs in its 40 shows. A gate with nothing to be answered cannot suspect its leader, so an input that came in the last 20 ms of its window went only to
+the dead one. A gate that has heard no answer for 20 ms now gives such inputs to the followers at once. A busy gate always has, so this costs it nothing.

@@ -50,6 +50,7 @@ pub struct Relay {
     batch: Vec<Submitted>,
     /// Since when there has been something to answer, and no answer.
     waiting_since: Time,
+    last_answer: Time,
     next_batch: Time,
     next_check: Time,
 }
@@ -64,6 +65,7 @@ impl Relay {
             unanswered: FxHashMap::default(),
             batch: Vec::new(),
             waiting_since: Time::default(),
+            last_answer: Time::default(),
             next_batch: Time::default(),
             next_check: Time::default(),
         }
@@ -98,7 +100,7 @@ impl Relay {
 
     /// Returns when the input first arrived, unless it had been answered already.
     pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<Time> {
-        self.waiting_since = now;
+        (self.waiting_since, self.last_answer) = (now, now);
         self.unanswered.remove(&(body, number)).map(|input| input.arrived)
     }
 
@@ -117,6 +119,11 @@ impl Relay {
                 let next = Vec::with_capacity(self.batch.len() * 5 / 4);
                 let inputs = std::mem::replace(&mut self.batch, next);
                 out.send(Address::Log(self.group, self.leader), Submit { inputs });
+            }
+            // A quiet gate has had no way to notice that the leader is gone.
+            if now >= self.last_answer + SUSPECT_AFTER {
+                let urgent = self.take_urgent(now);
+                self.tell_followers(urgent, out);
             }
         }
         if now >= self.next_check && !self.is_idle() {
@@ -155,17 +162,27 @@ impl Relay {
 
     /// A new leader answers, and a follower says who leads. One input is enough for that.
     fn probe(&mut self, now: Time, out: &mut Out) {
+        let mut inputs = self.take_urgent(now);
+        if inputs.is_empty() {
+            inputs.extend(self.unanswered.values().take(1).map(|input| input.submitted));
+        }
+        self.tell_followers(inputs, out);
+    }
+
+    fn take_urgent(&mut self, now: Time) -> Vec<Submitted> {
         let urgent = self.unanswered.values_mut().filter(|input| input.urgent <= now).take(MOST_RESENT);
         let give = |input: &mut Unanswered| {
             input.urgent = Time::NEVER;
             input.submitted
         };
-        let mut inputs: Vec<_> = urgent.map(give).collect();
-        if inputs.is_empty() {
-            inputs.extend(self.unanswered.values().take(1).map(|input| input.submitted));
-        }
+        urgent.map(give).collect()
+    }
+
+    fn tell_followers(&self, inputs: Vec<Submitted>, out: &mut Out) {
         let leader = Address::Log(self.group, self.leader);
-        for replica in self.layout.replicas_of(self.group).filter(|&replica| replica != leader) {
+        for replica in
+            self.layout.replicas_of(self.group).filter(|&replica| replica != leader && !inputs.is_empty())
+        {
             out.send(replica, Submit { inputs: inputs.clone() });
         }
     }

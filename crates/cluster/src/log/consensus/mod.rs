@@ -42,6 +42,8 @@ const MESSAGES_IN_FLIGHT: usize = 32;
 /// time for the show.
 const BETWEEN_FETCHES: Duration = Duration::from_millis(10);
 const COMPACTION_TURN: Duration = Duration::from_millis(300);
+/// All shards have a new base at the same tick, and on one computer they share a disk. So many take turns too.
+const SHARDS_IN_TURN: u64 = 4;
 
 /// What a machine must take in, in this order.
 pub enum Learnt {
@@ -129,8 +131,11 @@ impl Consensus {
     /// Whether a base at any entry that was learnt before this wake could be written now. Replicas take
     /// turns: freeing files holds up a disk's syncs, and a commit can do without one disk but not without two.
     pub fn may_compact(&self, now: Time) -> bool {
-        let turn = now.0 / COMPACTION_TURN.as_micros() as u64 % u64::from(self.layout.replicas);
-        turn == u64::from(self.me.0)
+        let (replicas, shards) =
+            (u64::from(self.layout.replicas), SHARDS_IN_TURN.min(self.layout.shards.into()));
+        let shard = if let Group::Shard(shard) = self.group { shard.index() as u64 % shards } else { 0 };
+        let turn = now.0 / COMPACTION_TURN.as_micros() as u64 % (replicas * shards);
+        turn == shard * replicas + u64::from(self.me.0)
             && self.scribe.is_idle()
             && self.node.raft.raft_log.applied == self.learnt
     }

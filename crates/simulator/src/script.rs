@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
-use quayside_cluster::Layout;
+use quayside_cluster::address::ArchiveId;
 use quayside_cluster::log::MOST_UNKEPT_TICKS;
 use quayside_cluster::placement::Sizing;
+use quayside_cluster::{Address, Layout};
 use quayside_world::{Block, Bounds, Place, Venue, units};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::network::{Link, up_to};
-use crate::{Dice, Fault};
+use crate::{Dice, Fault, Harm, Victim};
 
 /// By now the cluster has opened and the players are in. Faults start here, except in a storm.
 pub const SETTLED: Duration = Duration::from_secs(3);
+
+/// The one archive that a bare siege leaves running.
+const UNBESIEGED: Victim = Victim::Part(Address::Archive(ArchiveId(2)));
 
 /// What goes wrong, and so which promises apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +63,19 @@ impl Script {
             1..=3 => Weather::Squalls,
             _ => Weather::Storm,
         };
-        Script::in_weather(weather, seed)
+        let script = Script::in_weather(weather, seed);
+        // In a storm's own sieges other faults mostly get there first. No seed that had failed before is among these.
+        match seed % 100 {
+            46 => script.with_only(Fault::bare_siege(&[(Harm::Kill, Victim::AllDirectors)])),
+            96 => script
+                .with_only(Fault::bare_siege(&[(Harm::Wipe, UNBESIEGED), (Harm::Kill, Victim::AllSims)])),
+            _ => script,
+        }
+    }
+
+    fn with_only(self, faults: Vec<Fault>) -> Script {
+        let length = faults.iter().map(|fault| fault.at + fault.lasts).max().expect("some faults");
+        Script { faults, length, ..self }
     }
 
     pub fn in_weather(weather: Weather, seed: u64) -> Script {

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use quayside_cluster::Layout;
-use quayside_cluster::address::{Group, ShardId};
+use quayside_cluster::address::{ArchiveId, Group, ShardId};
+use quayside_cluster::{Address, Layout};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -53,6 +53,15 @@ impl Fault {
             ]
             .concat(),
         }
+    }
+
+    /// The first two archives are away for longer than a lane remembers, and near the end come these blows.
+    pub(crate) fn bare_siege(blows: &[(Harm, Victim)]) -> Vec<Fault> {
+        let second = Duration::from_secs(1);
+        let away =
+            |id| Fault::plain(SETTLED, Harm::Kill, Victim::Part(Address::Archive(ArchiveId(id))), SIEGE);
+        let blow = |&(harm, victim)| Fault::plain(SETTLED + SIEGE - 2 * second, harm, victim, second);
+        (0..2).map(away).chain(blows.iter().map(blow)).collect()
     }
 
     pub fn plain(at: Duration, harm: Harm, victim: Victim, lasts: Duration) -> Fault {

@@ -1,10 +1,18 @@
 # A full house on one computer
 
-**It fits, barely, and full-house.toml has not passed.** Of three runs, the best had no late tick in five minutes (worst 347 ms) and missed one guard: the most that a player
-was sent in a second was 303.9 kbit against 300. It took 16.4 server cores, which is **2,440 players for each**, and 5.1 for the bots. The other two were overloaded.
-The peak alone has passed with 40,000 players, also with the cluster confined to 20 cores. The baseline was void in every run of that size.
+**full-house.toml passed in two of the last three runs,** with 500 players to a connection, and none of the three had a late tick. The third missed the guard on traffic, in two of twelve million players' seconds.
+It takes 15.4 to 16.0 server cores, which is **about 2,500 players for each**, and 5.3 for the bots. It needs a quiet host. [Every guard's figure](../benchmarks/full-house-on-one-computer.csv) is kept.
 
-**Three more runs, at ae7a669 with K = 500, were all on time and all failed guards.** Their reports were not kept, only these figures:
+| Seed, commit | Verdict | Stolen | Worst tick, ms | Server cores | An input shows, p99 (100 ms) | Acknowledgement, p99 (50 ms) | Own body in frames (99%) | Most traffic (300 kbit) |
+|---|---|---|---|---|---|---|---|---|
+| 731, 6faea24 | fail: [a slow sync](#what-is-still-wrong) | not read | **410** | 15.3 | 71 | 30 | 99.99 | 295.9 |
+| 741, d6a0d72 | **pass** | 0.4% | 368 | 15.9 | 78 | 33 | 99.94 | 297.5 |
+| 742, d6a0d72 | fail: traffic | 0.6% | 351 | 16.0 | 90 | 39 | 99.86 | **303.9** |
+| 743, d6a0d72 | **pass** | 0.06% | 335 | 15.4 | 69 | 30 | 100 | 295.9 |
+
+Each of the last three also had about 13,000 inputs stamped ahead just after its lag cue, which the check excuses.
+
+**Before that, three runs at ae7a669 were all on time and all failed guards.** Their reports were not kept, only these figures:
 
 | Seed | Worst tick, ms | Server cores | An input shows, p99 (100 ms) | Most traffic (300 kbit) | Near players' inputs stamped ahead | Also |
 |---|---|---|---|---|---|---|
@@ -15,7 +23,51 @@ The peak alone has passed with 40,000 players, also with the cluster confined to
 Runs are on a quiet virtual machine of 32 cores (AMD EPYC), one for each row, with `tools/cost.py`, which calls `quayside rehearse`. Its host has other tenants: *stolen* is the share of
 time that it kept back. K is players to a connection. Cores are means after warm-up; where the machine is full they say what a part got, not what it wanted. There are 400 nodes and 12 gates unless a row says otherwise.
 
-## The whole show
+## Who was sent too much
+
+For a long time some player got 300.7 to 303.9 kbit in a second, and we guessed: at bots that read late, and at a ceiling too near the limit. Then we had the bots list every arrival of such a second, and the first list
+showed it. In about 22 of its 30 ticks, some 95 bytes of answers came in one WebSocket message, and the frame in the next. A gate counts answers as riding in their frame's packet. But a shared connection's message is
+full at 64 KB; the answers nearly always fit and the frame does not; and players keep their places in a round. So the same few players got a packet more than was counted in most ticks, 78 bytes each time.
+Since d832813 a gate makes room for both before it writes either. The worst second was 291.1 to 297.5 kbit in all twelve later runs of `peak.toml` and `short-peak.toml` whose bots kept up.
+
+A second way past the ceiling showed when a noisy host stopped the bots: TCP held up to six frames for each player, and let them go together. The kernel is now given one frame for each, three more wait where the gate sees
+them, and they count when they leave (6faea24). We stopped the bots of 12,000 players for 50, 100, 200, 400 and 800 ms, in three runs each way, alternately:
+
+| | Players' seconds over 300 kbit | The worst, kbit | Own body in final frames |
+|---|---|---|---|
+| Before | 12,256, 13,174, 13,362 | 461, 451, 454 | 93.2, 93.0, 93.3% |
+| After | 321, 154, 205 | 493, 397, 419 | 92.3, 91.9, 91.7% |
+
+Stops of 100 ms or less did no harm either way. So it is better and not cured, and a stalled player loses a few more frames. We guess that the rest is the receiving kernel, which gives one stamp to bytes that it has merged.
+
+## Where a frame's time goes
+
+We had gates and lanes note each step for a while (that code was not kept). This is `peak.toml` from 52 to 60 s, its worst part, when a tenth of the plaza comes back during the peak. Milliseconds from the start of the frame's tick:
+the median of all lots or gates, and the median of each tick's slowest. Two runs each way, alternately, with at most 0.2% of the time kept back by the host.
+
+| | Before (d832813) | After (the changes up to 899e0ce, and others' of that hour) |
+|---|---|---|
+| The shards have sealed | 11 / 12 | 11 / 11 |
+| The owner has stepped the final tick | 18 / 23 to 24 | 14 to 15 / 19 |
+| Its pass begins | 23 to 24 / 28 to 29 | 14 to 15 / 19 |
+| Its pass has ended | 30 to 31 / 36 to 37 | 21 / 27 |
+| A gate's round begins | 37 to 38 / 40 | 27 to 28 / 30 |
+| The round has ended | 49 to 50 / 58 to 61 | 38 to 39 / 43 |
+| **An input shows, p99** | **97, 96** | **72, 70** |
+| The same from 30 to 52 s | 78, 75 | 68, 68 |
+| Cores of the whole run: sim nodes with lanes; gates; server | 6.9; 6.0 to 6.1; 17.3 | 6.0; 5.8; 16.0 |
+
+The next seal comes at 44 ms. A round that lasts beyond it meets the burst of 54 lanes and 12 replicas, which rank above gates; we take that to be why ten milliseconds off the median took 25 off the tail.
+These went in together:
+
+- [A pass no longer waits for halos, and remembers less](rollback.md#a-pass-that-waits-for-nobody).
+- A follower answers 27 pulls one after another, and now answers the owners' first.
+- Owners found their islands in every tick, and sent them in every sixth. They now find them only then.
+- `Option<Player>` kept its tag in the player's fourth cache line, and an input warms only the first. That miss was 4.6% of a gate's samples, and players who were answered apart from a frame were not warmed at all.
+
+With 32 nodes one sim process took 119 MB. An owner was reckoned at six understudies, so the five nodes that owned nothing were dealt all 27, each with its five seconds of history. At three, the largest took **71 MB**.
+
+## The whole show, before those changes
 
 | Commit | K | Shards | Stolen | Verdict | Finality p99, max (ms) | Late | Shards, sim, gates | Server, bots | What went wrong |
 |---|---|---|---|---|---|---|---|---|---|
@@ -63,7 +115,8 @@ With all 40,000, `peak.toml`, one run each:
 | 18, with two shards | fail, 328 late | 784, 817 | 17.1 |
 | Not confined, 32 nodes | pass | 335, 340 | 18.0; one node took 104 MB |
 
-So the peak needs 20 cores, 2,000 players for each, and uses five sixths of them. 19, and 18 with four shards, were not tried.
+At 6faea24, one run each, it passed on 19 and on **18** (worst ticks 342 and 341 ms; 15.4 and 15.1 cores used). On 17 no tick was late, but four guards failed.
+So the peak needs 18 cores, 2,200 players for each, and uses five sixths of them.
 
 ## What was changed
 
@@ -84,6 +137,7 @@ Most of these went in together, so only some have a figure of their own.
 |---|---|
 | mimalloc | 7% less at 24,000 players against plain glibc, with sim nodes at 94 MB. Once glibc had huge pages too, none: server and bots took 23.3 against 23.5 and 22.5, and at K = 50, 25.0 against 24.8. Sim nodes took 70 MB against 50 |
 | Fat LTO, one codegen unit and x86-64-v3 | 19.4 against 20.4 cores, but the slower run had 16% stolen. The build took 278 s against 111 |
+| Three shards for four, again at 899e0ce | 15.8 and 15.7 server cores against 16.0 twice, with the busiest leader at 0.41 against 0.35, and no better lag. We kept four |
 | Five, three and two shards | 3.4, 2.5 to 3.0 and 2.2 to 2.5 cores, with the busiest leader at 0.32, 0.45 and 0.55 |
 | Ten and sixteen gates | 5.8 and 6.8 cores, against 6.3 to 6.6 for twelve |
 
@@ -98,10 +152,11 @@ Every other run of the short peak with 40,000 players, in order. *M* is a build 
 
 ## What is still wrong
 
-- **Traffic.** Its guard is on the worst second of any player. The 99th percentile is about 290 kbit, so one more frame in a second is enough to miss it. We blamed bots that read late, so they now take each record's
-  own stamp, and a gate keeps 1,200 bytes free on a stream. That did not cure it: two of three runs at half size missed it on a machine that was 60% idle, where the baseline did not. **We have not found the cause.**
-  At d19ac91, two more such runs passed (297.5 both), and so did two with a ceiling 1,050 bytes lower (297.5 and 295.9), which tells us nothing.
-- **There is no room for a noisy host.** With 25 cores busy, 5% stolen was enough, and once behind, that run stayed overloaded for four minutes.
+- **Traffic does not yet hold by construction.** In seed 742 two players got 37,642 and 37,906 bytes in a second, at 204 and 227 s, when gates were also slow to hear of ticks. We have not seen those seconds' arrivals. On a stream only the far crowd
+  leaves a frame's room for bunching, and the rest may fill the ceiling; that is the first thing to try. The bots' log says who and when.
+- **A slow sync made one tick late** in seed 731: two replicas of a shard took 93 and 101 ms. That tick and the next worst came just after a multiple of 150, when every shard has a new base and frees its files, all on the one disk. Shards now take turns (f3588da). None of the
+  next three runs had such a tick among its five worst, which is too few to show that this was the cause.
+- **There is no room for a noisy host.** Three runs of `peak.toml` with 3, 5 and 7% stolen were all overloaded and void, the last two with most of the changes above.
 - **Small K costs about 2.5 cores more,** at 50 against 200, much of it in the kernel. Of six runs with 50, one passed.
 - Sim nodes are now the largest part. The solver and the bodies' acting are a third of them, and the kernel nearly a quarter.
 

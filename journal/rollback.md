@@ -28,6 +28,13 @@ Frames are 20 ms younger and fewer are skipped, but they know less: an input sho
 We had expected 12 ms there, having left out of our sum the batch and the commit that an input must pass before any preview has it. That guard was the nearer to its limit, and cores
 are what one computer lacks, so the pass stays after the seal. It was close, and a venue that minds skipped frames most should choose the other way.
 
+## A pass that waits for nobody
+
+The pass used to start from the lot and its rim as they were mustered for the next final step, so it waited for the slowest neighbour's halo, and then for that step. On one computer that was 3 to 6 ms.
+But the rim is a guess anyway. So an owner now moves its rim along with its own bodies while the tick's window is open, has both act at the seal, and starts the pass at once (88298ea). Its own bodies get the same bits as before, which the
+understudy's report checks. The rim is one tick more of a guess, and the correction at full house is 2.5 cm at p99, as it was. Unlike the early pass above, this one knows all that the old one did, so an input shows that much sooner.
+[The figures](a-full-house-on-one-computer.md#where-a-frames-time-goes) are from one computer; it has not been measured on a hundred.
+
 ## Skipping
 
 The obvious way is to mark bodies dirty when an input arrives and spread the marks along contacts. On paper that loses
@@ -46,6 +53,17 @@ machine of its own (processors differ between them, so a gap of a fifth may be n
 We had guessed at half the cost for a loose crowd. But the guess was made when a step cost 600 ns a body, and it now costs
 90, so comparing and copying are no longer small beside it; and at ten inputs a second a third of all bodies change in every
 frame. It stays because it is one of the five rules. At full house all sim nodes together are a fifth of the server's cost.
+
+Later a profile put the comparing and copying at about as much as the solver. Microseconds for one pass, and the share skipped, with late inputs spread as at full house (medians of 120 passes, taken in turn on a busy computer):
+
+| | 1,500 wandering, 2 inputs a second | 10 | 30 | 1,800 at the stage, 30 |
+|---|---|---|---|---|
+| Skip unless 75% have changed, and remember every tick | 1,180; 84% | 1,579; 71% | 1,693; 52% | 2,092; 0% |
+| The same, but remember no more after two ticks in vain | 1,220; 81% | 1,562; 69% | 1,700; 51% | 1,646; 0% |
+| **And skip unless 20% have changed** | 1,186; 79% | 1,275; 48% | 1,178; 23% | 1,593; 0% |
+| Never skip | 808 | 851 | 843 | 1,496 |
+
+Skipping loses even when it skips five sixths. Without the rule, we would delete it.
 
 ## The rim
 

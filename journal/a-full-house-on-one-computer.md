@@ -28,7 +28,7 @@ time that it kept back. K is players to a connection. Cores are means after warm
 For a long time some player got 300.7 to 303.9 kbit in a second, and we guessed: at bots that read late, and at a ceiling too near the limit. Then we had the bots list every arrival of such a second, and the first list
 showed it. In about 22 of its 30 ticks, some 95 bytes of answers came in one WebSocket message, and the frame in the next. A gate counts answers as riding in their frame's packet. But a shared connection's message is
 full at 64 KB; the answers nearly always fit and the frame does not; and players keep their places in a round. So the same few players got a packet more than was counted in most ticks, 78 bytes each time.
-Since d832813 a gate makes room for both before it writes either. The worst second was 291.1 to 297.5 kbit in all twelve later runs of `peak.toml` and `short-peak.toml` whose bots kept up.
+Since d832813 a gate makes room for both before it writes either. The worst second was 291.1 to 297.5 kbit in all thirteen later runs of `peak.toml` and `short-peak.toml` whose bots kept up.
 
 A second way past the ceiling showed when a noisy host stopped the bots: TCP held up to six frames for each player, and let them go together. The kernel is now given one frame for each, three more wait where the gate sees
 them, and they count when they leave (6faea24). We stopped the bots of 12,000 players for 50, 100, 200, 400 and 800 ms, in three runs each way, alternately:
@@ -156,7 +156,7 @@ Every other run of the short peak with 40,000 players, in order. *M* is a build 
   leaves a frame's room for bunching, and the rest may fill the ceiling; that is the first thing to try. The bots' log says who and when.
 - **A slow sync made one tick late** in seed 731: two replicas of a shard took 93 and 101 ms. That tick and the next worst came just after a multiple of 150, when every shard has a new base and frees its files, all on the one disk. Shards now take turns (f3588da). None of the
   next three runs had such a tick among its five worst, which is too few to show that this was the cause.
-- **There is no room for a noisy host.** Three runs of `peak.toml` with 3, 5 and 7% stolen were all overloaded and void, the last two with most of the changes above.
+- **There is no room for a noisy host.** Three runs of `peak.toml` with 3, 5 and 7% stolen were all overloaded and void, the last two at 88298ea.
 - **Small K costs about 2.5 cores more,** at 50 against 200, much of it in the kernel. Of six runs with 50, one passed.
 - Sim nodes are now the largest part. The solver and the bodies' acting are a third of them, and the kernel nearly a quarter.
 

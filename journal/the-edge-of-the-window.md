@@ -39,6 +39,9 @@ had gone to the silent leader with less than some 70 ms to spare was refused. We
 the leader gives the followers each input whose window is about to close, once, and a follower keeps those for 200 ms. In 40 simulated shows with a leader killed, 17 inputs that were in
 time were refused before, and now none; none either with it paused or cut off.
 
+Once other changes had dealt that story's dice anew, it lost two inputs in its 40 shows. A gate with nothing to be answered cannot suspect its leader, so an input that came in the last 20 ms of its window went only to
+the dead one. A gate that has heard no answer for 20 ms now gives such inputs to the followers at once. A busy gate always has, so this costs it nothing.
+
 **A gate that stalls still costs such inputs** (seed 512, with no election: 99.5%). A shard could wait with its seal until every gate has spoken. But the slowest of sixty gates would then be in every tick's path,
 and the stalls that matter are longer than the 90 ms that there are. We did not build it.
 
@@ -89,6 +92,3 @@ A node that left a lot threw its history away, and its successor starts from a c
 unanswered when its player leaves, and a restarted gate knows no digests from before its start; we had not counted how much each explains.
 
 The report now counts them by cause, and the Rust client asks three more times when it is told to try again, through whichever gate it has by then.
-
-Once other changes had dealt that story's dice anew, it lost two inputs in its 40 shows. A gate with nothing to be answered cannot suspect its leader, so an input that came in the last 20 ms of its window went only to
-the dead one. A gate that has heard no answer for 20 ms now gives such inputs to the followers at once. A busy gate always has, so this costs it nothing.

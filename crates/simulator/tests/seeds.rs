@@ -31,6 +31,15 @@ fn a_thousand_shows_keep_every_promise() {
     assert!(shows.iter().filter(|show| show.most_dozing > 0).count() > 30, "hardly a spare dozed");
 }
 
+#[test]
+fn the_shows_that_sieges_and_dozing_spares_took_the_place_of_keep_them_too() {
+    let as_drawn = |seed| {
+        let script = Script::in_weather(Script::from_seed(seed).weather, seed);
+        Script { nodes: script.nodes % 40, ..script }
+    };
+    keep_their_promises((0..1000).filter(|seed| seed % 23 == 8 || seed % 50 == 46).map(as_drawn));
+}
+
 /// Schisms were added later, and are drawn last.
 fn as_it_failed(seed: u64) -> Script {
     let mut script = Script::from_seed(seed);

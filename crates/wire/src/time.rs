@@ -50,7 +50,8 @@ impl Sub<Duration> for Time {
     }
 }
 
-/// Pins one tick to the clock, and so all the others. It changes only after the log has lost a majority.
+/// Pins one tick to the clock, and so all the others. It changes only after the venue has had to wait, as for
+/// a majority of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
     pub tick: Tick,

@@ -56,6 +56,8 @@ pub struct Session {
     attempt: u32,
     /// Until when an earlier hello, which had no reply, may yet take the player's seat from them.
     stray_until: Duration,
+    /// The last connection ended with such a hello.
+    left_a_hello: bool,
     terms: Option<Terms>,
     clock: Clock,
     clock_error_us: i64,
@@ -97,6 +99,13 @@ enum Line {
     Seated,
 }
 
+impl Line {
+    /// And has had no reply.
+    fn has_said_hello(&self) -> bool {
+        matches!(self, Line::Greeting { is_open: true, .. })
+    }
+}
+
 impl Session {
     /// A player who wants to join, and needs a gate.
     pub fn new(ticket: &str) -> Session {
@@ -106,6 +115,7 @@ impl Session {
             line: Line::None,
             attempt: 0,
             stray_until: Duration::ZERO,
+            left_a_hello: false,
             terms: None,
             clock: Clock::default(),
             clock_error_us: 0,
@@ -249,7 +259,7 @@ impl Session {
     }
 
     fn greet(&mut self, now: Duration, word_due: Duration) {
-        if matches!(self.line, Line::Greeting { is_open: true, .. }) {
+        if std::mem::take(&mut self.left_a_hello) || self.line.has_said_hello() {
             self.stray_until = now + STRAY_FOR;
         }
         self.attempt += 1;

@@ -9,11 +9,11 @@ mod entourage;
 mod parcels;
 mod planner;
 mod sizing;
-mod surveyor;
+mod survey;
 
 pub use planner::{Brief, Planner};
 pub use sizing::Sizing;
-pub use surveyor::survey;
+pub use survey::survey;
 
 /// A survey is taken of every tick that is a multiple of this.
 pub const SURVEY_EVERY: u64 = 6;

@@ -15,7 +15,10 @@ use crate::{Misuse, misuse};
 /// comes back from a crash.
 const LOCAL_PORTS: Range<u16> = 10_240..32_768;
 const PLAYERS_PER_GATE: u32 = 800;
+/// On one computer a gate also pays for its players' side of loopback.
+const LOCAL_PLAYERS_PER_GATE: u32 = 400;
 const PLAYERS_PER_SHARD: u32 = 8000;
+const MOST_SHARDS: u16 = 64;
 const NODES_PER_MACHINE: u16 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,20 +30,18 @@ pub struct Size {
 }
 
 impl Size {
-    /// Gates are enough that the players of a dead one fit on the rest.
     pub fn for_machines(machines: u16, nodes: u16, players: u32) -> Size {
-        let gates = (players.div_ceil(PLAYERS_PER_GATE) + 1).clamp(2, machines.max(2).into()) as u16;
-        Size { nodes, gates, shards: players.div_ceil(PLAYERS_PER_SHARD).clamp(1, 64) as u8, machines }
+        let gates = gates_for(players, PLAYERS_PER_GATE, machines);
+        Size { nodes, gates, shards: shards_for(players, MOST_SHARDS), machines }
     }
 
     /// On one computer a machine is only a label, and more gates than its cores can serve would not help.
     /// Nor would many shards: they share one disk, and each has every lane and every gate to talk to.
-    /// While there are cores, a gate gets half as many players, as it also pays for their side of loopback.
     pub fn for_this_computer(nodes: u16, players: u32) -> Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
-        let gates = Size::for_machines(cores * 3 / 8, nodes, players.saturating_mul(2)).gates;
-        let shards = Size::for_machines(machines, nodes, players).shards.min((cores / 8).clamp(2, 64) as u8);
+        let gates = gates_for(players, LOCAL_PLAYERS_PER_GATE, cores * 3 / 8);
+        let shards = shards_for(players, (cores / 8).clamp(2, MOST_SHARDS));
         Size { nodes, gates, shards, machines }
     }
 
@@ -60,6 +61,15 @@ impl Size {
             .chain(sims)
             .zip((0..self.machines).map(MachineId).cycle())
     }
+}
+
+/// Enough that the players of a dead one fit on the rest.
+fn gates_for(players: u32, each: u32, most: u16) -> u16 {
+    (players.div_ceil(each) + 1).clamp(2, most.max(2).into()) as u16
+}
+
+fn shards_for(players: u32, most: u16) -> u8 {
+    players.div_ceil(PLAYERS_PER_SHARD).clamp(1, most.into()) as u8
 }
 
 /// Hands out addresses.

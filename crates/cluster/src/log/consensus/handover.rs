@@ -51,14 +51,13 @@ pub struct Tenure {
     just_sealed: bool,
 }
 
-impl Tenure {
-    /// So that a handover to the favourite that fails is not tried again at once.
-    pub fn begin_handover(&mut self) {
-        self.favourite_well = Streak::default();
-    }
-}
-
 impl Consensus {
+    pub(super) fn begin_handover(&mut self, now: Time, heir: ReplicaId) {
+        self.election.given_back += u32::from(self.proven_favourite(now) == Some(heir));
+        // So that a handover to the favourite that fails is not tried again at once.
+        self.tenure.favourite_well = Streak::default();
+    }
+
     /// This replica is proposing a seal that a tick is waiting for.
     pub fn seals(&mut self, now: Time) {
         (self.tenure.sealed_at, self.tenure.just_sealed) = (now, true);

@@ -38,8 +38,7 @@ impl Consensus {
         }
         if let Some(heir) = self.heir(now).filter(|_| since_handover > BETWEEN_HANDOVERS) {
             self.election.handover_began = now;
-            self.election.given_back += u32::from(heir == self.election.favourite);
-            self.tenure.begin_handover();
+            self.begin_handover(now, heir);
             self.node.transfer_leader(raft_id(heir));
         } else if self.scribe.is_failing() && since_handover > BETWEEN_HANDOVERS {
             // With no heir to take it, the lead would only pile up entries that cannot be written.

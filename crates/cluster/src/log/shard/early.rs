@@ -8,7 +8,7 @@ use quayside_wire::Time;
 use crate::Address;
 use crate::message::Submit;
 
-/// Longer than an election takes, with a second candidate.
+/// Longer than a first election takes, with a second candidate.
 const KEPT_FOR: Duration = Duration::from_millis(200);
 /// Beyond these the oldest go. Gates send them again, if too late.
 const MOST_INPUTS: usize = 1 << 16;

@@ -17,6 +17,7 @@ def parse():
     add = parser.add_argument
     add("--program", type=Path, default=Path(__file__).parents[2] / "target/release/quayside")
     add("--safety", action="store_true", help="a short, light run that asserts no deadline")
+    add("--outage", action="store_true", help="with --safety: begin with 30 s in which no tick can become final")
     add("--out", type=Path, help="keep the record in this new folder (by default it is kept only on failure)")
     add("--players", type=int, help="the audit's own (240, or 20 with --safety)")
     add("--bots", type=int, help="background load in a local run (1,000, or none with --safety)")
@@ -31,6 +32,8 @@ def parse():
     options = parser.parse_args()
     if not options.program.is_file():
         parser.error(f"there is no {options.program}: run `cargo build --release`, or give --program")
+    if options.outage and (options.attach or not options.safety):
+        parser.error("--outage is for a local run with --safety")
     if options.attach and not options.out:
         parser.error("--attach needs --out")
     if options.out and options.out.exists() and any(options.out.iterdir()):

@@ -1,6 +1,6 @@
 """Ways to doctor a record, each named for what it makes up, with the check that must then find more breaches."""
 
-from . import changing, deadlines, safety, strength, wire
+from . import changing, deadlines, safety, strength, waiting, wire
 from .record import VIEW, Fault
 from .wire import MS, SECOND
 
@@ -232,6 +232,17 @@ def everything_refused_or_slow(record):
     for entry in record.inputs.values():
         entry.answers[:] = [a._replace(heard=a.heard + 50 * MS, answer=wire.LATE) for a in entry.answers]
     record.traffic = {key: 37_501 for key in record.traffic}
+
+
+@caught_by(waiting.the_venue_waits_for_finality)
+def sealing_that_never_stops(record):
+    record.schedules = record.schedules[-1:]
+
+
+@caught_by(waiting.the_venue_waits_for_finality)
+def an_input_accepted_far_into_the_wait(record):
+    entry = max(waiting.answered_during(record, waiting.outages(record)[0]), key=lambda entry: entry.tick)
+    answer_with(entry, wire.ACCEPTED, entry.tick)
 
 
 @caught_by(strength.the_load_was_heavy_enough)

@@ -4,6 +4,7 @@ import shutil
 import time
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
+from .waiting import OUTAGE_S
 from .watch import wait_for
 from .wire import now
 
@@ -103,6 +104,10 @@ class Saboteur:
         self.drain(self.cluster.venue.gates[1])
         if thorough:
             self.slow(self.cluster.venue.gates[2])
+
+    def stop_finality(self):
+        """With no director no tick becomes final, though every group of the log has its majority."""
+        self.kill([name for name in self.cluster.venue.parts if name.startswith("director")], seconds=OUTAGE_S)
 
     def break_things(self, thorough):
         """No group has two old disks at once: only one replica of each ever gets one."""

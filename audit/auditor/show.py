@@ -79,7 +79,13 @@ def local(options):
             cluster.start_bots(options.bots, options.area)
             must(lambda: watch.bodies() >= options.bots, "the bots to be let in")
         saboteur = Saboteur(cluster, watch, rest_ticks=45 if options.safety else 135)
-        notes = play(cluster.venue, watch, options, options.bots, lambda crowd: saboteur.run(crowd, thorough=not options.safety))
+
+        def trouble(crowd):
+            if options.outage:
+                saboteur.stop_finality()
+            saboteur.run(crowd, thorough=not options.safety)
+
+        notes = play(cluster.venue, watch, options, options.bots, trouble)
     finally:
         cluster.close()
     notes |= {"deaths": cluster.deaths, "faults": saboteur.faults}

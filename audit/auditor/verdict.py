@@ -3,7 +3,7 @@
 import json
 import multiprocessing
 
-from . import changing, deadlines, safety, strength
+from . import changing, deadlines, safety, strength, waiting
 from .doctor import DOCTORS
 
 UNTIMED = {
@@ -32,6 +32,7 @@ TIMED = {
     deadlines.players_are_served_again_in_time: "P7",
     deadlines.guards_hold: "guards",
 }
+AFTER_AN_OUTAGE = {waiting.the_venue_waits_for_finality: "P10"}
 # Each job gets a copy of this by forking, and so may spoil it.
 RECORD = None
 
@@ -55,7 +56,7 @@ def judge(record, folder):
     if not record.views:
         print("The audit FAILED: no player was shown a final tick.", *record.stuck)
         return False
-    checks = UNTIMED | (TIMED if record.timed else {})
+    checks = UNTIMED | (TIMED if record.timed else {}) | (AFTER_AN_OUTAGE if waiting.outages(record) else {})
     doctors = [(doctor, check) for doctor, check in DOCTORS if check in checks]
     assert {check for _, check in doctors} == checks.keys(), "every check needs a doctor"
     jobs = [(None, check) for check in checks] + doctors

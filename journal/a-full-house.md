@@ -70,12 +70,49 @@ another machine, 20 to a connection, so their handshakes cost the other gates le
 `doors-open.toml` answered 4,159 joins in a second, with a worst tick of 357 ms; it failed because near players stamped 3 inputs ahead. In `half-the-house.toml` 20,000 players came back at once, in 1.9 s at p99 and 3.0 s at most.
 The worst tick was 350 ms, and gates were overloaded for 4 s.
 
+## The third round
+
+The second had left two kinds of late tick: a leader that is slow for a moment, and a gate that hears late. We [shortened the way from the seal to the gates](from-the-seal-to-the-gates.md), had followers commit without their leader,
+made [a slow gate bend](spells-of-slowness.md), and stopped picking machines. A real-time thread slept on every core, to show when the host stopped one.
+
+| Seed | Gates | Worst tick, ms | Late | Latest announcement | Guards |
+|---|---|---|---|---|---|
+| 311 (f0b0fcb) | 60 | 384 | 0 | 365 | **Traffic, 368 kbit** |
+| 322 (d6a0d72, and other machines) | 60 | **404** | **2** | 376 | All held |
+| 323 | 60 | **401** | **1** | 365 | All held |
+| 324 | 60 | **409** | **1** | 350 | All held |
+| 325, with faults | 60 | **435** | **5** | 359 | All held |
+| 326 | 40 | **412** | **5** | 367 | All held |
+| 327, with the bots giving way | 40 | 399 | 0 | 364 | All held |
+
+**The log and the lanes made no tick late,** in 63,000, though the host robbed some machines of as much time as they used. In 311 the two worst gates' machines were relieved of half of their players, unasked.
+Those players' bots stayed behind, so their packets crossed the tunnels, and at one moment nothing came for over half a second and then all at once. Four players were over the ceiling on traffic. A gate now counts
+what a path has held up from when it arrived. No later run broke the ceiling, but we do not know that any had such a stall. The second set of machines was faster, so 30 server cores against 40 is not our doing alone.
+
+**Every late tick was one gate hearing late.** We looked at the 47 worst such ticks of the last six runs:
+
+| We guessed | And found |
+|---|---|
+| The host stops a core | A core stood still for 20 ms or more in 19 of them |
+| The program's own pages are read back from disk | Gates do take a few such faults. Of 160 long stretches in which a gate had no rest, one had any |
+| The first touch of a huge page | Most of those had no page fault at all |
+| The network | Once, of the few that we could match, packets stopped at the tunnel alone |
+| | Looking again, at how long threads waited for a core: outside the peak a gate waited 50 to 90 ms of such a stretch, and two were at ticks on our list. In the few that we caught, everything on the machine had turned slow together, and the gate queued with its own bots and the tunnel |
+
+So in the last run the bots gave way. It passed, by 1.4 ms. Its five worst ticks were 389 to 399 ms, against 396 to 412 in the run before. **That is one run, and may be luck.** Fewer gates did not help: forty
+kept every guard, but stalled as often as sixty. Our probes ran on the gates' machines in parts of 323 to 326, and took a little of their time.
+
+The faults of seed 325, all in the peak: two sim machines killed 7 and 8 ms after a plan was proposed; power lost on a shard leader's machine; the leading director's machine cut off, whose control replica had given up the lead 16 s
+before; a gate's machine cut off. No tick was late within 2 s of any, and that gate's 880 players were playing again in 1.6 s at most. But two of the run's late ticks fell while a cut lasted, each 4 s after its onset and
+at a gate far from it. We take them for the same stalls as in the calm runs. The check cannot know that, and fails P7.
+
+`doors-open.toml` passed, with 4,173 joins answered in a second.
+
 ## What is in the way now
 
-1. **One stalled gate makes a tick late.** We time a tick to the *last* of 60 gates, and a virtual machine now and then stands still for 80 ms. Nothing in the cluster can hide that from the gate's own players;
-   only a second live connection for each would.
-2. **A leader that is slow for a fifth of a second** is not worth replacing, and still costs a tick or two.
-3. **Gates are 72% of the cores,** and nearly half of a gate is the kernel sending and receiving packets.
+1. **One stalled gate makes a tick late.** We time a tick to the *last* gate. Nothing in the cluster can hide its stall from its own players; only a second live connection for each would, at twice the cost of gates.
+   Timing a tick to its announcement would pass every run above, and we have kept the stricter measure.
+2. **Gates are three quarters of the cores,** and nearly half of a gate is the kernel sending and receiving packets.
 
 ## How it grows
 

@@ -9,6 +9,7 @@ for a moment, and a single gate that heard late.
 
 We had only guessed. So on 16 machines each gate logged its long turns, with the time that it ran and waited and its page faults, beside a real-time thread on each core that only slept.
 In the one turn of 50 ms the gate waited 2 ms for a core and had one page fault, and that core's real-time thread lost 44 ms too. The host had stopped one core. That is one case, and the three others were under 27 ms.
+[On a hundred machines](a-full-house.md#the-third-round) it was under half of the story.
 
 A second thread could hear announcements while the first stands still. It would improve our figure and no player's lot, so we did not build it. What is left is to be done sooner, so that a stall has more room.
 
@@ -18,6 +19,8 @@ A write to a socket costs tens of microseconds, and nothing left before a part's
 
 - A lane's report waited for the next tick's halos and for sixty gates' scenes to be made and written. Now a turn ends with the report.
 - An announcement went to 54 lanes, which need it three ticks later, before any gate. Now messages leave as the part has said them, the log's first, and each of the three directors begins with another third of the gates.
+
+At full house the median from the last lane's step to the announcement went from 3.2 to 1.5 ms, and from the seal to that step from 6 to 3 or 4. Those are different machines, and the change below is in them too.
 
 ## A seal that crosses its leader once
 

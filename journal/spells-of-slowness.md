@@ -56,3 +56,5 @@ if there is another gate to go to. We did not try holding QUIC's timers while pa
 ## More gates
 
 Before all this we gave small shows on one computer twice as many gates. `chaos` went from two passes in five to three, and `gatecrash` from three to one, with bots that stood still for seconds.
+With the changes above and as many gates, five new seeds each gave four passes of `chaos` and four of `gatecrash`, and no run was void. In both failures all three replicas, their disk and the bots stalled
+together, for about 100 ms, and one tick was late. We kept the gates, and have still not shown that they help.

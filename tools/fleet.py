@@ -31,6 +31,8 @@ from pathlib import Path
 RECORD_PORT = 7399
 # After the script: for the last answers, and for the archive to write the last ticks.
 AFTERMATH_S = 12
+# Real players take no time from their gate. When its machine turns slow, it must not wait behind its bots.
+BOTS_GIVE_WAY = 7
 NETWORK = ("bytes", "packets", "messages")
 
 
@@ -142,8 +144,8 @@ def play(args):
     for folder in ("events", "bots", "logs"):
         (args.out / folder).mkdir(parents=True, exist_ok=True)
 
-    def launch(name, *words):
-        command = [args.program, *map(str, words), "--config", args.show / "cluster.toml"]
+    def launch(name, *words, niceness=0):
+        command = ["nice", f"-n{niceness}", args.program, *map(str, words), "--config", args.show / "cluster.toml"]
         return Process(command, args.out / "logs" / f"{name}.log")
 
     mine = [name for name, post in parts.items() if post["machine"] == args.machine]
@@ -159,7 +161,7 @@ def play(args):
     for part, share in shares.items():
         words = ["bots", args.show / "scenario.toml", "--out", args.out / "bots", "--start", args.start]
         words += ["--seed", args.seed, "--part", part, "--of", len(gates), "--players-per-connection", share]
-        bots[f"bots-{part}"] = launch(f"bots-{part}", *words)
+        bots[f"bots-{part}"] = launch(f"bots-{part}", *words, niceness=BOTS_GIVE_WAY)
 
     messages = Counter(args.show, [parts[name] for name in mine], "messages_sent")
     # Held while the processes and their count of messages are read or changed.

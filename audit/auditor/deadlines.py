@@ -20,17 +20,23 @@ def percentile(values, share):
     return values[int(share * (len(values) - 1))] if values else 0
 
 
-def recovering(record, due, until):
-    """Whether being late from `due` to `until` is inside P7's allowance. Undoing a fault excuses nothing."""
-    return any(
-        fault.struck <= due and until <= (fault.undone + RECOVERY_OF_A_MAJORITY if fault.majority_lost else fault.struck + RECOVERY)
-        for fault in record.faults
-    )
+def recovering(record, due, until, still_down):
+    """Whether being late from `due` to `until` is inside P7's allowance. Undoing a fault excuses nothing.
+
+    After a lost majority the 2 s run from its return, and go on, up to 10 s, only while `still_down(fault)`.
+    """
+
+    def end(fault):
+        if not fault.majority_lost:
+            return fault.struck + RECOVERY
+        return fault.undone + (RECOVERY_OF_A_MAJORITY if still_down(fault) else RECOVERY)
+
+    return any(fault.struck <= due and until <= end(fault) for fault in record.faults)
 
 
 def calm(record, moment):
-    """Whether no fault excuses a guard: only the onset of one does, unless a majority was lost."""
-    return record.began < moment < record.ended and not recovering(record, moment + SEEN_BY, moment)
+    """Whether no fault excuses a guard: only the onset of one does, or a lost majority and the whole 10 s after it."""
+    return record.began < moment < record.ended and not recovering(record, moment + SEEN_BY, moment, lambda _: True)
 
 
 def proofs_of_lateness(record):
@@ -54,13 +60,24 @@ def first_sights(record):
     return {tick: heard for tick, heard in first.items() if record.began < record.start(tick) < record.ended}
 
 
+def finality_back(record):
+    """For each lost majority, by its return: when a tick was next seen final within its 400 ms."""
+    in_time = [heard for tick, heard in first_sights(record).items() if heard <= record.start(tick) + FINAL_BY]
+    return {f.undone: min((heard for heard in in_time if heard > f.undone), default=2**63) for f in record.faults if f.majority_lost}
+
+
 def ticks_are_final_in_time(record):
+    back = finality_back(record)
+
+    def excused(due, until):
+        return recovering(record, due, until, lambda fault: until <= back[fault.undone])
+
     for due, exact in proofs_of_lateness(record):
-        if not recovering(record, due, exact.asked):
+        if not excused(due, exact.asked):
             yield f"tick {exact.tick} was not final at {record.gates[exact.gate]} after {(exact.asked - due + FINAL_BY) / MS} ms"
     for tick, heard in sorted(first_sights(record).items()):
         start = record.start(tick)
-        if heard > start + SEEN_BY and not recovering(record, start + SEEN_BY, heard):
+        if heard > start + SEEN_BY and not excused(start + SEEN_BY, heard):
             yield f"nobody saw tick {tick} final until {(heard - start) / MS} ms, at {heard}"
 
 
@@ -93,7 +110,8 @@ def droughts(record):
 def players_are_served_again_in_time(record):
     for player, since, until in droughts(record):
         # A player who hops to a gate that is already down has the same 2 s from then.
-        if until - since > RECOVERY and not recovering(record, since + SEEN_BY, until):
+        # One who has been served since a majority came back has recovered from its loss.
+        if until - since > RECOVERY and not recovering(record, since + SEEN_BY, until, lambda fault: since < fault.undone):
             yield f"player {player} had no fresh final state for {(until - since) / MS} ms from {since}"
 
 
@@ -102,8 +120,13 @@ def troubled(record, moment):
     return any(f.struck < moment < f.undone + RECOVERY and set(f.parts) & set(record.gates) for f in record.faults)
 
 
+def own_trip(record, player):
+    """The player's least `Ping` round trip of the whole run, at any gate, so as to understate that of any one input."""
+    return max(record.least_trips.get(player, 0), 0)
+
+
 def figures(record):
-    """Each guard's figure, and its limit."""
+    """Each guard's figure, and its limit. One with no limit is only reported."""
     spans = {span for span in range(record.began // (100 * MS), record.ended // (100 * MS))}
     spans = {span for span in spans if calm(record, span * 100 * MS) and not troubled(record, span * 100 * MS)}
     judged = [entry for entry in record.inputs.values() if entry.sent // (100 * MS) in spans and entry.answers]
@@ -120,9 +143,11 @@ def figures(record):
         ages = (heard - starts[tick] for one in sights.values() for heard, tick in pairs(one) if heard // (100 * MS) in spans)
         return percentile(ages, 0.99) / MS
 
+    waits = [(entry.answers[0].heard - entry.sent, own_trip(record, entry.player)) for entry in in_window]
     return {
         "in-window inputs refused, %": (100 * sum(not accepted(entry) for entry in in_window) / max(len(in_window), 1), 0.1),
-        "acknowledgement p99, ms": (percentile((e.answers[0].heard - e.sent for e in in_window), 0.99) / MS, 50),
+        "acknowledgement p99, beyond the least round trip, ms": (percentile((wait - trip for wait, trip in waits), 0.99) / MS, 50),
+        "acknowledgement p99, with nothing taken off, ms": (percentile((wait for wait, _ in waits), 0.99) / MS, None),
         "age of provisional state p99, ms": (age(record.provisionals), 100),
         "age of final state p99, ms": (age(record.finals), 450),
         "most sent to a player in a second, kbit": (max(n for (_, s), n in record.traffic.items() if s * 10 in spans and s * 10 + 9 in spans) / 125, 300),
@@ -130,7 +155,9 @@ def figures(record):
 
 
 def guards_hold(record):
-    yield from (f"{name}: {figure:.3f}, over {limit}" for name, (figure, limit) in figures(record).items() if figure > limit)
+    for name, (figure, limit) in figures(record).items():
+        if limit is not None and figure > limit:
+            yield f"{name}: {figure:.3f}, over {limit}"
 
 
 def recoveries(record):

@@ -42,6 +42,29 @@ def a_calm_tick(record):
     return middle(t for t in record.views if all(deadlines.calm(record, record.start(t) + m) for m in moments))
 
 
+def a_tick_soon_after_a_recovery(record):
+    """The first that is past a majority's return, and the 2 s of a fault on its heels. In a full run that is well inside the 10 s."""
+    if not (returns := deadlines.finality_back(record)):
+        return a_calm_tick(record)
+    undone, back = min(returns.items())
+    moment = max(back, undone + 2 * SECOND)
+    for fault in sorted(record.faults, key=lambda fault: fault.struck):
+        if undone < fault.struck < moment + SECOND:
+            moment = max(moment, fault.struck + 2 * SECOND)
+    return min(tick for tick in record.views if record.start(tick) + 400 * MS > moment)
+
+
+def make_late(record, tick):
+    asked = record.start(tick) + 401 * MS
+    for gate in range(len(record.gates)):
+        record.exacts.append(record.exacts[0]._replace(asked=asked, heard=asked, gate=gate, tick=tick, finding=wire.NOT_FINAL_YET))
+
+
+def leave_waiting(record, tick):
+    start, finals = record.start(tick), max(record.finals.values(), key=len)
+    record.finals[7] = [n for pair in deadlines.pairs(finals) if not start < pair[0] < start + 2001 * MS for n in pair]
+
+
 @caught_by(safety.every_input_is_answered)
 def an_input_dropped_in_silence(record):
     an_input(record)[1].answers.clear()
@@ -210,9 +233,12 @@ def an_input_applied_again_by_the_new_gate(record):
 
 @caught_by(deadlines.ticks_are_final_in_time)
 def a_tick_late_by_a_millisecond(record):
-    asked = record.start(tick := a_calm_tick(record)) + 401 * MS
-    for gate in range(len(record.gates)):
-        record.exacts.append(record.exacts[0]._replace(asked=asked, heard=asked, gate=gate, tick=tick, finding=wire.NOT_FINAL_YET))
+    make_late(record, a_calm_tick(record))
+
+
+@caught_by(deadlines.ticks_are_final_in_time)
+def a_tick_late_soon_after_a_recovery(record):
+    make_late(record, a_tick_soon_after_a_recovery(record))
 
 
 @caught_by(deadlines.the_schedule_is_kept)
@@ -223,8 +249,19 @@ def a_schedule_that_slips(record):
 
 @caught_by(deadlines.players_are_served_again_in_time)
 def a_player_left_waiting(record):
-    start, finals = record.start(a_calm_tick(record)), max(record.finals.values(), key=len)
-    record.finals[7] = [n for pair in deadlines.pairs(finals) if not start < pair[0] < start + 2001 * MS for n in pair]
+    leave_waiting(record, a_calm_tick(record))
+
+
+@caught_by(deadlines.players_are_served_again_in_time)
+def a_player_left_waiting_soon_after_a_recovery(record):
+    leave_waiting(record, a_tick_soon_after_a_recovery(record))
+
+
+@caught_by(deadlines.guards_hold)
+def answers_slow_by_a_microsecond(record):
+    for entry in record.inputs.values():
+        heard = entry.sent + max(record.least_trips.get(entry.player, 0), 0) + 50 * MS + 1
+        entry.answers[:] = [answer._replace(heard=heard) for answer in entry.answers]
 
 
 @caught_by(deadlines.guards_hold)

@@ -33,7 +33,7 @@ def numbers():
 
 class Record:
     LISTS = "welcomes turned_away closes pongs exacts bad_scenes strays hushes moves".split()
-    BY_PLAYER = "inputs leaves lefts finals provisionals traffic".split()
+    BY_PLAYER = "inputs leaves lefts finals provisionals traffic least_trips".split()
 
     def __init__(self):
         self.__dict__ |= {name: [] for name in self.LISTS} | {name: {} for name in self.BY_PLAYER}
@@ -97,6 +97,7 @@ class TapeReader:
         elif kind == wire.PONG:
             trip, ahead, terms = wire.read_pong(contents, time)
             record.pongs.append((time, trip, ahead))
+            record.least_trips[player] = min(trip, record.least_trips.get(player, trip))
             record.terms.add(terms)
         elif kind == wire.WELCOME:
             welcome = wire.read_welcome(contents)
@@ -161,7 +162,7 @@ def load(folder, faults, program, store):
     for tape in tapes:
         for name in Record.LISTS:
             getattr(record, name).extend(getattr(tape, name))
-        for name in ("leaves", "lefts", "finals", "provisionals", "traffic", "terms"):
+        for name in ("leaves", "lefts", "finals", "provisionals", "traffic", "least_trips", "terms"):
             getattr(record, name).update(getattr(tape, name))
         record.inputs.update(tape.inputs)
         for tick, digests in tape.digests.items():

@@ -147,7 +147,8 @@ def figures(record):
     return {
         "in-window inputs refused, %": (100 * sum(not accepted(entry) for entry in in_window) / max(len(in_window), 1), 0.1),
         "acknowledgement p99, beyond the least round trip, ms": (percentile((wait - trip for wait, trip in waits), 0.99) / MS, 50),
-        "acknowledgement p99, with nothing taken off, ms": (percentile((wait for wait, _ in waits), 0.99) / MS, None),
+        # On one computer there is no link, and any round trip is the gate's own doing.
+        "acknowledgement p99, with nothing taken off, ms": (percentile((wait for wait, _ in waits), 0.99) / MS, None if record.attached else 50),
         "age of provisional state p99, ms": (age(record.provisionals), 100),
         "age of final state p99, ms": (age(record.finals), 450),
         "most sent to a player in a second, kbit": (max(n for (_, s), n in record.traffic.items() if s * 10 in spans and s * 10 + 9 in spans) / 125, 300),

@@ -38,6 +38,7 @@ class Record:
     def __init__(self):
         self.__dict__ |= {name: [] for name in self.LISTS} | {name: {} for name in self.BY_PLAYER}
         self.terms, self.digests, self.views = set(), defaultdict(set), {}
+        self.attached = False
 
     def final_views(self, tick):
         return map(wire.View._make, VIEW.iter_unpack(self.views.get(tick, b"")))

@@ -97,4 +97,4 @@ def attached(options):
     watch = Watch(venue)
     must(lambda: watch.advances(30, 5), "every part to be ready")
     notes = play(venue, watch, options, watch.bodies(), lambda _: time.sleep(options.seconds))
-    (options.out / "notes.json").write_text(json.dumps(notes | {"deaths": [], "faults": []}))
+    (options.out / "notes.json").write_text(json.dumps(notes | {"deaths": [], "faults": [], "attached": True}))

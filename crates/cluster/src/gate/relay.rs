@@ -179,10 +179,11 @@ impl Relay {
     }
 
     fn tell_followers(&self, inputs: Vec<Submitted>, out: &mut Out) {
+        if inputs.is_empty() {
+            return;
+        }
         let leader = Address::Log(self.group, self.leader);
-        for replica in
-            self.layout.replicas_of(self.group).filter(|&replica| replica != leader && !inputs.is_empty())
-        {
+        for replica in self.layout.replicas_of(self.group).filter(|&replica| replica != leader) {
             out.send(replica, Submit { inputs: inputs.clone() });
         }
     }

@@ -11,7 +11,7 @@ use super::draft::Draft;
 use super::found::Found;
 use super::player::Player;
 use super::sight::Show;
-use super::strain::{Pace, Strain};
+use super::strain::Strain;
 
 /// A round starts once every lot has shown its tick, and at the latest this long after the tick starts.
 const PATIENCE: Duration = Duration::from_millis(42);
@@ -43,7 +43,6 @@ pub struct Rounds {
     halvings: u32,
     /// How long the last packet that was read in this turn had waited.
     pub queue: Duration,
-    pace: Pace,
     pub strain: Strain,
     drawn: Time,
     row_steps: u32,
@@ -78,7 +77,8 @@ impl Rounds {
     /// How many players may be sent a packet with nothing but answers in this turn. A gate that is behind has
     /// more answers that miss their frame, and sending each alone would put it further behind.
     pub fn most_lone_answers(&self) -> usize {
-        if self.under_way.is_none() || self.pace.allows_lone_answers() { self.slice() } else { 0 }
+        let pace = self.under_way.map(|round| self.strain.pace(round.last_slice.since(round.started)));
+        if pace.is_none_or(|pace| pace.allows_lone_answers()) { self.slice() } else { 0 }
     }
 
     /// An overloaded gate rests in every second tick, if it can.
@@ -142,7 +142,6 @@ impl Gate {
         while self.finals.draw_next(now, rounds.row_steps) {}
 
         let pace = rounds.strain.pace(now.since(round.started));
-        rounds.pace = pace;
         let (provisional, finals, coarse) = (&self.provisional, &self.finals, &self.coarse);
         let show = Show { now, schedule, pace, provisional, finals, coarse };
         let end = round.slots.min(round.next_slot + rounds.slice());

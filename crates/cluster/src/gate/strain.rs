@@ -26,7 +26,7 @@ pub struct Strain {
 }
 
 /// What a gate has time for.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Pace {
     round: Duration,
     overloaded: bool,

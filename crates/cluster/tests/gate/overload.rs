@@ -87,11 +87,16 @@ fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
     }
 }
 
-#[test]
-fn a_gate_on_a_very_slow_machine_still_looks_up_every_few_milliseconds() {
-    let mut rig = Rig::new(Crowd::scattered(10, 1, &[(300, [2.0, 2.0, 20.0, 20.0])]), 2);
+fn on_a_very_slow_machine(seed: u64) -> Rig {
+    let mut rig = Rig::new(Crowd::scattered(seed, 1, &[(300, [2.0, 2.0, 20.0, 20.0])]), 2);
     rig.admit(1..=300);
     rig.packet_cost = ms(1) / 5;
+    rig
+}
+
+#[test]
+fn a_gate_on_a_very_slow_machine_still_looks_up_every_few_milliseconds() {
+    let mut rig = on_a_very_slow_machine(10);
     rig.run(ms(2000));
     assert_eq!(rig.gate.players(), 300);
 
@@ -137,9 +142,7 @@ fn a_gate_that_suddenly_turns_slow_keeps_final_state_fresh_and_answers_every_inp
 
 #[test]
 fn frames_give_way_while_players_packets_wait_to_be_read() {
-    let mut rig = Rig::new(Crowd::scattered(12, 1, &[(300, [2.0, 2.0, 20.0, 20.0])]), 2);
-    rig.admit(1..=300);
-    rig.packet_cost = ms(1) / 5;
+    let mut rig = on_a_very_slow_machine(12);
     rig.run(ms(1000));
 
     let mut turn = || {

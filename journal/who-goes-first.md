@@ -25,3 +25,5 @@ them. It wants measuring again on a quiet computer at full house, against gates 
 Provisional lanes have since joined the gates at 3. On a quiet computer with 15% of its time stolen, a full house was declared overloaded after
 9 and 10 s, while players were still joining and a fifth of the cores were idle. A frame waits for the pass, then the gate, then the bots, so there is no
 sense in the first of them giving way to the other two. That is again a judgement: it went in with other changes, and was not measured alone.
+
+On many machines, bots now run at 10, below their gate: see [the third round](a-full-house.md#the-third-round).

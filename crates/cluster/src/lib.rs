@@ -15,10 +15,12 @@ pub mod log;
 pub mod message;
 pub mod packed;
 pub mod part;
+pub mod permissions;
 pub mod placement;
 pub mod sim;
 mod source;
 mod stall;
+mod token_bucket;
 pub mod warm;
 
 pub use address::{Address, Layout};

@@ -15,6 +15,7 @@ use anyhow::Context;
 use mio::{Events, Poll, Registry, Token, Waker};
 use quayside_cluster::address::Group;
 use quayside_cluster::clock::{Clock, Local};
+use quayside_cluster::permissions::Permissions;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
 
@@ -60,6 +61,7 @@ pub struct Shell {
     alarm: Alarm,
     signals: Signals,
     mesh: Mesh,
+    permissions: Permissions,
     clock: Clock,
     started: Instant,
     rested: Duration,
@@ -109,6 +111,7 @@ impl Shell {
             alarm: Alarm::new(poll.registry(), NUDGE)?,
             signals: Signals::catch(poll.registry(), NUDGE)?,
             mesh: Mesh::open(&launch.config, launch.me, poll.registry())?,
+            permissions: Permissions::new(launch.me),
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
             started: Instant::now(),
             rested: Duration::ZERO,
@@ -221,6 +224,10 @@ impl Shell {
         self.heed_signals();
         self.heed_calls();
         self.receive();
+        // The keepers take the time from any other part that has outlived them, but not from a gate.
+        if matches!(self.launch.me, Address::Gate(_)) && self.clock.is_stranded() {
+            return Err(io::Error::other("the venue's clock was set back; start this gate again"));
+        }
         Ok(())
     }
 
@@ -230,6 +237,13 @@ impl Shell {
         self.mesh.receive(&mut received);
         let local = self.local();
         for (from, message) in received.into_iter().filter(|&(from, _)| self.sabotage.hears(from)) {
+            let message = match self.permissions.check(local.uptime, from, message) {
+                Ok(message) => message,
+                Err(denial) => {
+                    self.monitor.note_denial(from, denial);
+                    continue;
+                }
+            };
             self.monitor.overhear(&message);
             let others = self.clock.handle(local, from, message, &mut self.outbox);
             self.arrivals.extend(others.map(|message| (from, message)));

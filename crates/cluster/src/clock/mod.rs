@@ -156,6 +156,11 @@ impl Clock {
         }
     }
 
+    /// Whether it is so far ahead of the keepers that it would take a minute to fall back.
+    pub fn is_stranded(&self) -> bool {
+        self.excess > 60_000_000 / FALL_BACK_ONE_IN
+    }
+
     /// As an uptime.
     pub fn next_wake(&self) -> Duration {
         self.next_round

@@ -1,32 +1,3 @@
 //! Rate limits.
 
-use std::time::Duration;
-
-use quayside_wire::Time;
-
-/// A token bucket that gains `RATE` a second and holds `BURST`. It is kept as the one moment at which it
-/// will be full again, so it costs nothing while it is not used.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Allowance<const RATE: u64, const BURST: u64> {
-    full_at: Time,
-}
-
-impl<const RATE: u64, const BURST: u64> Allowance<RATE, BURST> {
-    pub fn left(self, now: Time) -> usize {
-        let owed = self.full_at.0.saturating_sub(now.0).saturating_mul(RATE) / 1_000_000;
-        BURST.saturating_sub(owed) as usize
-    }
-
-    /// May run into debt.
-    pub fn spend(&mut self, now: Time, tokens: usize) {
-        self.full_at = self.full_at.max(now) + Duration::from_micros(tokens as u64 * 1_000_000 / RATE);
-    }
-
-    pub fn take(&mut self, now: Time) -> bool {
-        let allowed = self.left(now) > 0;
-        if allowed {
-            self.spend(now, 1);
-        }
-        allowed
-    }
-}
+pub use crate::token_bucket::TokenBucket as Allowance;

@@ -19,12 +19,25 @@ pub use self::sim::*;
 pub use self::survey::*;
 use crate::control::Proposal;
 use crate::finality::Announcement;
+use crate::permissions::{Kind, Route};
 
 macro_rules! messages {
-    ($($kind:ident,)*) => {
+    ($($kind:ident: $($from:ident)|+ => $($to:ident)|+;)*) => {
         #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
         pub enum Message {
             $($kind($kind),)*
+        }
+
+        impl Message {
+            pub(crate) fn route(&self) -> Route {
+                match self {
+                    $(Message::$kind(_) => Route {
+                        name: stringify!($kind),
+                        from: &[$(Kind::$from),+],
+                        to: &[$(Kind::$to),+],
+                    },)*
+                }
+            }
         }
 
         $(impl From<$kind> for Message {
@@ -35,57 +48,58 @@ macro_rules! messages {
     };
 }
 
+// Each message, who may send it, and to whom. `crate::permissions` drops whatever else arrives.
 messages! {
     // With the log.
-    Submit,
-    Answers,
-    NotLeader,
-    Usher,
-    Ushered,
-    Proposal,
-    PullInputs,
-    Inputs,
-    PullOrders,
-    Bulletin,
+    Submit: Gate => Shard;
+    Answers: Shard => Gate;
+    NotLeader: Control | Shard => Gate | Director | Archive;
+    Usher: Gate => Control;
+    Ushered: Control => Gate;
+    Proposal: Director | Archive => Control;
+    PullInputs: Sim | Archive => Shard;
+    Inputs: Shard => Sim | Archive;
+    PullOrders: Any => Control;
+    Bulletin: Control => Any;
 
     // Within the log.
-    Caucus,
-    Progress,
-    Inquiry,
-    Findings,
+    Caucus: Control | Shard => Control | Shard;
+    Progress: Shard => Control;
+    Inquiry: Control => Shard;
+    Findings: Shard => Control;
 
     // With the directors.
-    Subscribe,
-    Relief,
-    Announcement,
-    Survey,
-    Report,
-    Chase,
-    Recap,
-    Pulse,
-    Beat,
+    Subscribe: Gate => Director;
+    Relief: Director => Gate;
+    Announcement: Director => Gate | Sim;
+    Survey: Sim => Director;
+    Report: Sim => Director;
+    Chase: Director => Sim;
+    Recap: Sim => Director;
+    Pulse: Sim => Director;
+    Beat: Director => Director | Control;
 
     // Between sim nodes.
-    Halo,
-    WantHalo,
+    Halo: Sim => Sim;
+    WantHalo: Sim => Sim;
 
     // Between sim nodes and gates.
-    Interest,
-    Scene,
-    Encore,
-    Census,
-    ExactQuery,
-    ExactReply,
+    Interest: Gate => Sim;
+    Scene: Sim => Gate;
+    Encore: Gate => Sim;
+    Census: Sim => Gate;
+    ExactQuery: Gate => Sim;
+    ExactReply: Sim => Gate;
 
     // With the archives.
-    Deposit,
-    Withdraw,
-    Keep,
-    Stored,
+    Deposit: Sim | Archive => Sim | Archive;
+    Withdraw: Sim | Archive => Sim | Archive;
+    Keep: Director => Archive;
+    Stored: Archive => Director;
 
     // About the time.
-    AskTime,
-    TellTime,
+    AskTime: Any => Control;
+    TellTime: Control => Any;
 }
 
 /// A gate to every director, a few times a second: send me each [`Announcement`].

@@ -57,6 +57,7 @@ impl Load {
                 Box::new(submit(gate.0.into(), layout, self.inputs_a_second / u64::from(GATES)))
             }
             Address::Sim(lane) => Box::new(pull(Some(lane.0.into()))),
+            Address::Director(_) => Box::new(keep),
             _ => Box::new(pull(None)),
         };
         let (mut follower, mut out) = (Follower::new(layout, fastrand::usize(..)), Outbox::default());
@@ -192,14 +193,21 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
             next = next.min(tap.overdue.unwrap_or(due));
         }
         let tick = taps.values().map(|tap| tap.from - 30).min().unwrap_or_default();
-        if let (None, Some(notice)) = (lane, follower.notice().filter(|_| tick > kept + 30)) {
+        if lane.is_none() && tick > kept + 30 {
             kept = tick;
-            let checkpoint = Checkpoint { tick, ..(*notice.kept).clone() }.into();
-            follower.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);
             follower.propose(Proposal::Archived(tick), out);
         }
         next
     }
+}
+
+/// A director, which claims a checkpoint of whatever has been archived.
+fn keep(Turn { follower, out, .. }: Turn) -> Time {
+    if let Some(notice) = follower.notice().filter(|notice| notice.archived > notice.kept.tick) {
+        let checkpoint = Checkpoint { tick: notice.archived, ..(*notice.kept).clone() }.into();
+        follower.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);
+    }
+    Time::NEVER
 }
 
 fn bodies_of(lane: u32, layout: Layout, shard: ShardId, tap: &Tap) -> Whose {

@@ -16,7 +16,7 @@ const BUFFER_KEPT: usize = 256 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Flaw {
-    #[error("it sent a frame of {0} bytes, and the most is {MAX_FRAME}")]
+    #[error("it sent a frame of {0} bytes, which is more than such a part may")]
     Oversized(usize),
     #[error("it sent a frame that cannot be read ({0}); run the same build on every machine")]
     Garbled(#[from] postcard::Error),
@@ -96,10 +96,14 @@ impl Deframer {
     }
 
     pub fn take(&mut self) -> Result<Option<&[u8]>, Flaw> {
+        self.take_at_most(MAX_FRAME)
+    }
+
+    pub fn take_at_most(&mut self, longest: usize) -> Result<Option<&[u8]>, Flaw> {
         let start = self.taken + HEADER;
         if let Some(&header) = self.bytes[self.taken..].first_chunk() {
             let length = u32::from_le_bytes(header) as usize;
-            if length > MAX_FRAME {
+            if length > longest {
                 return Err(Flaw::Oversized(length));
             }
             if start + length <= self.bytes.len() {

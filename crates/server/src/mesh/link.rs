@@ -24,6 +24,9 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(250);
 const GREET_WITHIN: Duration = Duration::from_secs(2);
 /// What the kernel has taken can no longer be dropped when it goes stale, so it is given little.
 const UNSENT_IN_KERNEL: u32 = 256 << 10;
+const LONGEST_HELLO: usize = 4 << 10;
+/// Gates face the public, so one that is broken into must not be able to fill the others' memory.
+const LONGEST_FROM_A_GATE: usize = 8 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Breakage {
@@ -42,7 +45,7 @@ pub struct Link {
     pub route: Option<Route>,
     /// The peer has proved who it is, and has our versions.
     pub greeted: bool,
-    opened: Instant,
+    pub opened: Instant,
     connected: bool,
     /// The peer has hung up, so there will be no further word that there is something to read.
     pub closing: bool,
@@ -134,7 +137,7 @@ impl Link {
     }
 
     fn unpack(&mut self, ours: &Hello, inbox: &mut Vec<(Address, Message)>) -> Result<(), Breakage> {
-        while let Some(frame) = self.inbound.take()? {
+        while let Some(frame) = self.inbound.take_at_most(self.longest_frame())? {
             match self.route {
                 Some(route) if self.greeted => inbox.push((route.peer, frame::decode(frame)?)),
                 _ => {
@@ -146,6 +149,14 @@ impl Link {
             }
         }
         Ok(())
+    }
+
+    fn longest_frame(&self) -> usize {
+        match self.route.filter(|_| self.greeted) {
+            None => LONGEST_HELLO,
+            Some(Route { peer: Address::Gate(_), .. }) => LONGEST_FROM_A_GATE,
+            Some(_) => frame::MAX_FRAME,
+        }
     }
 
     fn verify(&self, claimed: Address) -> Result<(), Breakage> {

@@ -36,6 +36,8 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const BULK_FROM: usize = 256 << 10;
 /// Callers that have yet to prove themselves. Beyond this many, the one that has waited longest goes.
 const MAX_UNGREETED: usize = 1024;
+/// Two parts may dial each other at once, and a link of an earlier life may not be known to be dead.
+const MAX_LINKS_OF_A_ROUTE: usize = 4;
 const FIRST_REDIAL: Duration = Duration::from_millis(5);
 const LATEST_REDIAL: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
@@ -115,7 +117,8 @@ impl Mesh {
 
     pub fn receive(&mut self, inbox: &mut Vec<(Address, Message)>) {
         for slot in std::mem::take(&mut self.unread) {
-            match self.links[slot].read(&self.hello, &mut self.scratch, inbox) {
+            let Some(link) = self.links.get_mut(slot) else { continue };
+            match link.read(&self.hello, &mut self.scratch, inbox) {
                 Ok(more) => {
                     self.unread.extend(more.then_some(slot));
                     if self.links[slot].greeted && self.ungreeted.remove(&slot) {
@@ -242,6 +245,19 @@ impl Mesh {
         let outlet = self.outlet(self.links[slot].route.expect("a greeted link has a route"));
         outlet.link = Some(slot);
         outlet.redial_after = Duration::ZERO;
+        self.close_surplus(slot);
+    }
+
+    /// Each link holds a frame's worth of memory, so one key must not be good for any number of them.
+    fn close_surplus(&mut self, newest: usize) {
+        let route = self.links[newest].route;
+        let older =
+            self.links.iter().filter(|&(slot, link)| slot != newest && link.greeted && link.route == route);
+        if older.clone().count() >= MAX_LINKS_OF_A_ROUTE
+            && let Some((slot, _)) = older.min_by_key(|(_, link)| link.opened)
+        {
+            self.close(slot, &io::Error::other("its part has newer connections").into());
+        }
     }
 
     fn close(&mut self, slot: usize, breakage: &Breakage) {

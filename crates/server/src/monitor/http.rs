@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use quayside_cluster::Address;
 use quayside_cluster::control::Proposal;
 use quayside_wire::Time;
 use quayside_world::Venue;
@@ -102,6 +103,9 @@ fn read_call(path: &str, body: &[u8], monitor: &Monitor) -> Result<Call, String>
     match path {
         "/drain" => Ok(Call::Drain),
         "/leave" => Ok(Call::Leave),
+        _ if !matches!(monitor.me, Address::Director(_)) => {
+            Err("post to /drain or /leave, or call a director".into())
+        }
         "/doors/close" => Ok(Call::Propose(Proposal::Closed(true))),
         "/doors/open" => Ok(Call::Propose(Proposal::Closed(false))),
         "/venue" => {

@@ -21,6 +21,7 @@ const LAG_BUCKETS_S: [f64; 12] = [0.31, 0.32, 0.33, 0.34, 0.35, 0.36, 0.38, 0.4,
 pub struct Metrics {
     pub messages_sent: Counter,
     pub messages_received: Counter,
+    pub messages_denied: Counter,
     lag: Histogram,
     late_ticks: Counter,
     rollback_depth: Histogram,
@@ -37,6 +38,7 @@ impl Default for Metrics {
         Metrics {
             messages_sent: Counter::default(),
             messages_received: Counter::default(),
+            messages_denied: Counter::default(),
             lag: Histogram::new(LAG_BUCKETS_S),
             late_ticks: Counter::default(),
             rollback_depth: Histogram::new((0..=12).map(f64::from)),
@@ -80,6 +82,7 @@ impl Metrics {
         let counters = [
             ("messages_sent", "Messages to other parts", &self.messages_sent),
             ("messages_received", "Messages from other parts", &self.messages_received),
+            ("messages_denied", "Messages that their sender had no right to send", &self.messages_denied),
             ("late_ticks", "Ticks that were final later than 400 ms after their start", &self.late_ticks),
             ("plans", "Plans with handoffs that this director proposed", &self.plans),
             ("restores", "Lots that this node started from a checkpoint", &self.restores),

@@ -15,6 +15,7 @@ use std::time::Instant;
 
 use mio::Waker;
 use quayside_cluster::control::Proposal;
+use quayside_cluster::permissions::Denial;
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
 
@@ -71,6 +72,14 @@ impl Monitor {
         self.metrics.messages_received.inc();
         if Glimpses::cares_for(self.me, message) {
             self.vitals().glimpses.overhear(message);
+        }
+    }
+
+    /// Logs ever fewer of them, so that a flood cannot fill the disk.
+    pub fn note_denial(&self, from: Address, denial: Denial) {
+        let count = self.metrics.messages_denied.inc() + 1;
+        if count.is_power_of_two() {
+            tracing::warn!(%from, count, "dropped a message: {denial}");
         }
     }
 

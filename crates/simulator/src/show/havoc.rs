@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_cluster::address::{GateId, Group, NodeId};
+use quayside_cluster::address::{DirectorId, GateId, Group, NodeId};
 use quayside_cluster::control::Proposal;
 use quayside_cluster::{Address, Event};
 use quayside_world::{Bounds, Place};
@@ -92,7 +92,7 @@ impl Show {
         }
         let (fault, now) = (self.script.faults[index], self.agenda.now);
         let victims = match fault.harm {
-            Harm::NoStore | Harm::MoveBarrier => BTreeSet::new(),
+            Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => BTreeSet::new(),
             _ => self.choose(fault.victim, named),
         };
         self.narrate(format_args!("FAULT {:?} strikes {:?}", fault.harm, names(&victims)));
@@ -121,7 +121,7 @@ impl Show {
                 Harm::LoseDirectors => {
                     self.part(index, address, |other| matches!(other, Address::Director(_)))
                 }
-                Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier => {}
+                Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
             }
             if may_damage {
                 self.damage(address, fault.harm);
@@ -129,6 +129,9 @@ impl Show {
         }
         if fault.harm == Harm::MoveBarrier {
             self.move_barrier();
+        }
+        if fault.harm == Harm::StealGateKey {
+            self.speak_as_thief();
         }
         self.players.lose_gates(now, &victims);
         self.store.away |= fault.harm == Harm::NoStore;
@@ -178,7 +181,7 @@ impl Show {
         let x = self.dice.random_range(0..venue.size.x - (max.x - min.x));
         venue.blocks[0].rect = Bounds { min: Place { x, ..min }, max: Place { x: x + max.x - min.x, ..max } };
         for to in self.script.layout.replicas_of(Group::Control) {
-            self.send(Address::Gate(GateId(0)), to, Proposal::Venue(venue.clone()).into());
+            self.send(Address::Director(DirectorId(0)), to, Proposal::Venue(venue.clone()).into());
         }
     }
 
@@ -198,7 +201,7 @@ impl Show {
                 Harm::Skew { ms } => host.skew -= ms * 1000,
                 Harm::Full => host.disk.set_full(false),
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
-                Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier => {}
+                Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
                 Harm::Estrange | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
             }
             self.schedule(address, self.agenda.now);

@@ -148,6 +148,27 @@ impl Venue {
         Flaw::parse(text).and_then(|spec: VenueSpec| spec.venue()).map_err(|flaw| flaw.in_file(file, text))
     }
 
+    /// Whether a venue file could have described it. One that comes any other way must be asked.
+    pub fn is_valid(&self) -> bool {
+        let fits = |side| (units(SHORTEST_SIDE_M)..=units(LONGEST_SIDE_M)).contains(&side);
+        let is_inside = |Bounds { min, max }: Bounds| {
+            (0..=max.x).contains(&min.x)
+                && (0..=max.y).contains(&min.y)
+                && max.x <= self.size.x
+                && max.y <= self.size.y
+        };
+        let is_sound = |&Block { rect, height }: &Block| {
+            is_inside(rect)
+                && (rect.max.x - rect.min.x).min(rect.max.y - rect.min.y)
+                    >= units(THINNEST_BLOCK_M - 2.0 * ROUNDING_M)
+                && (0..=units(TALLEST_BLOCK_M)).contains(&height)
+        };
+        fits(self.size.x)
+            && fits(self.size.y)
+            && self.zones.values().all(|&zone| is_inside(zone))
+            && self.blocks.iter().all(is_sound)
+    }
+
     /// The rectangle `[x0, y0, x1, y1]`, in metres, if it is inside this venue. If not, what to change.
     pub fn rect(&self, corners: &[f64]) -> Result<Bounds, String> {
         let &[x0, y0, x1, y1] = corners else {

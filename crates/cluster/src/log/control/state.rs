@@ -158,7 +158,9 @@ impl State {
             }
             Proposal::Archived(tick) => (notice.archived.next()..=self.sealed).contains(tick),
             Proposal::Closed(closed) => *closed != notice.closed,
-            Proposal::Venue(venue) => *venue != *notice.venue,
+            Proposal::Venue(venue) => {
+                *venue != *notice.venue && venue.size == notice.venue.size && venue.is_valid()
+            }
         }
     }
 

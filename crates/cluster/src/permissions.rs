@@ -1,0 +1,202 @@
+//! What one part may say to another (P11).
+//!
+//! The mesh proves who sent a message. This decides whether they had any business to, before a part or its
+//! clock sees it. Who may send what to whom is the table in [`crate::message`]. Here are the few rules that
+//! depend on what a message holds. Gates face the public, so they are trusted least: what they ask is also
+//! bounded in size and in rate.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use crate::address::{GateId, Group};
+use crate::audience::Tiling;
+use crate::control::Proposal;
+use crate::message::AskTime;
+use crate::token_bucket::TokenBucket;
+use crate::{Address, Message};
+
+/// How often a gate may put one kind of question to one part. A few bytes of it can draw a whole scene.
+type Questions = TokenBucket<2_000, 256>;
+/// No list in a gate's question is longer than this, and no grid has more cells.
+const MOST_ITEMS: usize = 1 << 16;
+const LONGEST_ADDRESS: usize = 300;
+
+/// A kind of part, as the table names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Control,
+    Shard,
+    Sim,
+    Gate,
+    Director,
+    Archive,
+    Any,
+}
+
+impl Kind {
+    fn includes(self, part: Address) -> bool {
+        let its = match part {
+            Address::Log(Group::Control, _) => Kind::Control,
+            Address::Log(Group::Shard(_), _) => Kind::Shard,
+            Address::Sim(_) => Kind::Sim,
+            Address::Gate(_) => Kind::Gate,
+            Address::Director(_) => Kind::Director,
+            Address::Archive(_) => Kind::Archive,
+        };
+        self == its || self == Kind::Any
+    }
+}
+
+/// One row of the table.
+pub(crate) struct Route {
+    pub name: &'static str,
+    pub from: &'static [Kind],
+    pub to: &'static [Kind],
+}
+
+/// Why a message was dropped, with its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    #[error("that part may not send this `{0}` here; its key may have been stolen")]
+    Forbidden(&'static str),
+    #[error("its `{0}` asks for more than any part needs; its key may have been stolen")]
+    Excessive(&'static str),
+    #[error("it sends `{0}` faster than it is served")]
+    TooOften(&'static str),
+}
+
+/// Stands between the network and one part.
+#[derive(Debug)]
+pub struct Permissions {
+    me: Address,
+    questions: BTreeMap<(GateId, &'static str), Questions>,
+}
+
+impl Permissions {
+    pub fn new(me: Address) -> Permissions {
+        Permissions { me, questions: BTreeMap::new() }
+    }
+
+    /// Returns as much of the message as its sender may say.
+    pub fn check(&mut self, uptime: Duration, from: Address, message: Message) -> Result<Message, Denial> {
+        let Route { name, from: senders, to: receivers } = message.route();
+        let is_listed = |kinds: &[Kind], part| kinds.iter().any(|kind| kind.includes(part));
+        if !(is_listed(senders, from)
+            && is_listed(receivers, self.me)
+            && is_theirs_to_say(from, self.me, &message))
+        {
+            return Err(Denial::Forbidden(name));
+        }
+        let Address::Gate(gate) = from else { return Ok(message) };
+        if !is_modest(&message) {
+            return Err(Denial::Excessive(name));
+        }
+        let now = Time(uptime.as_micros() as u64);
+        if is_question(self.me, &message) && !self.questions.entry((gate, name)).or_default().take(now) {
+            return Err(Denial::TooOften(name));
+        }
+        Ok(match message {
+            // The keepers move their clock forward to an asker's. A gate may ask, but has no say.
+            Message::AskTime(ask) => AskTime { has: None, ..ask }.into(),
+            other => other,
+        })
+    }
+}
+
+fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
+    match message {
+        Message::Caucus(_) => {
+            matches!((from, to), (Address::Log(theirs, _), Address::Log(ours, _)) if theirs == ours)
+        }
+        Message::Proposal(proposal) => proposer(proposal).includes(from),
+        _ => true,
+    }
+}
+
+/// An operator's changes come through a director.
+fn proposer(proposal: &Proposal) -> Kind {
+    match proposal {
+        Proposal::Archived(_) => Kind::Archive,
+        Proposal::Lead { .. }
+        | Proposal::Plan(_)
+        | Proposal::Overloaded(_)
+        | Proposal::Kept { .. }
+        | Proposal::Closed(_)
+        | Proposal::Venue(_) => Kind::Director,
+    }
+}
+
+/// Whether what a gate asks for fits in a little memory.
+fn is_modest(message: &Message) -> bool {
+    let is_small = |tiling: Tiling| (1..=MOST_ITEMS).contains(&tiling.cells());
+    match message {
+        Message::Interest(interest) => is_small(interest.coarse) && interest.seeking.len() <= MOST_ITEMS,
+        Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
+        Message::Subscribe(subscribe) => {
+            subscribe.load.address.as_ref().is_none_or(|address| address.len() <= LONGEST_ADDRESS)
+        }
+        _ => true,
+    }
+}
+
+/// Players' inputs and joins, and whatever gates tell each other, draw no more than they bring.
+fn is_question(to: Address, message: &Message) -> bool {
+    !matches!(to, Address::Gate(_)) && !matches!(message, Message::Submit(_) | Message::Usher(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_world::{Tick, Venue};
+
+    use super::*;
+    use crate::address::{ReplicaId, ShardId};
+    use crate::message::{Inquiry, PullOrders, Setting};
+
+    const GATE: Address = Address::Gate(GateId(0));
+    const CONTROL: Address = Address::Log(Group::Control, ReplicaId(0));
+    const SHARD: Address = Address::Log(Group::Shard(ShardId(0)), ReplicaId(0));
+
+    fn check(from: Address, to: Address, message: impl Into<Message>) -> Result<Message, Denial> {
+        Permissions::new(to).check(Duration::ZERO, from, message.into())
+    }
+
+    #[test]
+    fn each_proposal_is_taken_only_from_the_kind_of_part_that_makes_it() {
+        let (archive, director) = ("archive-0".parse().unwrap(), "director-1".parse().unwrap());
+        let proposals = [
+            (Proposal::Archived(Tick(9)), archive),
+            (Proposal::Closed(true), director),
+            (Proposal::Venue(Venue::plaza()), director),
+        ];
+        for (proposal, proposer) in proposals {
+            for from in [GATE, SHARD, archive, director, "sim-3".parse().unwrap()] {
+                assert_eq!(check(from, CONTROL, proposal.clone()).is_ok(), from == proposer, "{from}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_message_is_taken_only_from_its_sender_and_by_its_receiver() {
+        assert!(check(CONTROL, SHARD, Inquiry::default()).is_ok());
+        assert_eq!(check(GATE, SHARD, Inquiry::default()), Err(Denial::Forbidden("Inquiry")));
+        assert_eq!(check(CONTROL, GATE, Inquiry::default()), Err(Denial::Forbidden("Inquiry")));
+    }
+
+    #[test]
+    fn a_gate_may_ask_the_time_but_not_tell_it() {
+        let ask = AskTime { life: 1, asked: Duration::ZERO, has: Some((Time(1 << 60), Setting(7))) };
+        assert_eq!(check(GATE, CONTROL, ask), Ok(AskTime { has: None, ..ask }.into()));
+        assert_eq!(check(SHARD, CONTROL, ask), Ok(ask.into()));
+    }
+
+    #[test]
+    fn one_gates_flood_of_questions_is_cut_short_and_costs_other_gates_nothing() {
+        let mut permissions = Permissions::new(CONTROL);
+        let pull = PullOrders { notice: 0, from: None };
+        let mut ask = |from| permissions.check(Duration::ZERO, from, pull.into()).is_ok();
+        assert_eq!((0..10_000).filter(|_| ask(GATE)).count(), 256);
+        assert!(ask(Address::Gate(GateId(1))));
+    }
+}

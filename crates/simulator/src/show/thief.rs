@@ -1,0 +1,37 @@
+//! Someone who has a gate's key, and says what only other parts may.
+
+use std::time::Duration;
+
+use quayside_cluster::address::GateId;
+use quayside_cluster::control::Proposal;
+use quayside_cluster::finality::Announcement;
+use quayside_cluster::message::{AskTime, Inquiry, Setting};
+use quayside_cluster::{Address, Message};
+use quayside_world::{BodyId, Place, Tick, Venue};
+
+use super::Show;
+use crate::agenda::true_time;
+
+/// No show has so many gates, so all that comes from this one is the thief's.
+pub const THIEF: Address = Address::Gate(GateId(u16::MAX));
+
+impl Show {
+    pub(super) fn speak_as_thief(&mut self) {
+        let next_year = true_time(self.agenda.now) + Duration::from_secs(365 * 86_400);
+        let venue = self.script.venue.clone();
+        let mut lies: Vec<Message> = vec![
+            AskTime { life: 1, asked: Duration::ZERO, has: Some((next_year, Setting(1))) }.into(),
+            Inquiry { close: (1..1_000).map(BodyId).collect(), ..Inquiry::default() }.into(),
+            Proposal::Closed(true).into(),
+            Proposal::Venue(Venue { blocks: Vec::new(), ..venue.clone() }).into(),
+            Proposal::Venue(Venue { size: Place { x: -1, y: -1 }, ..venue }).into(),
+        ];
+        // Whichever tick comes next.
+        for tick in Tick(1).through(Tick(30 * (self.agenda.now.as_secs() + 1))) {
+            lies.push(Announcement { tick, digest: Default::default(), chart: Default::default() }.into());
+        }
+        for to in Vec::from_iter(self.hosts.keys().copied()) {
+            lies.iter().for_each(|lie| self.send(THIEF, to, lie.clone()));
+        }
+    }
+}

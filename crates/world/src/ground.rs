@@ -4,6 +4,7 @@
 //! than its own radius at a time, no force can carry it through a wall, however thin.
 
 use crate::body::FURTHEST;
+use crate::strips::{Strips, in_both};
 use crate::{Block, Body, Bounds, Place, Venue, units};
 
 /// A body steps up onto anything this low.
@@ -12,10 +13,8 @@ const KERB: i32 = units(0.12);
 const SLOP: i32 = units(0.001);
 /// How far in each move a body is eased out of a solid that it joined in, or that was built on it.
 const EASE: i32 = units(0.025);
-/// A block is listed in every cell from which a body might reach it within a tick.
+/// A block is found from every place from which a body might reach it within a tick.
 const BLOCK_MARGIN: i32 = units(1.0);
-/// Cells are made larger until there are no more than this.
-const MOST_CELLS: i64 = 1 << 16;
 /// How many times a move is turned aside before it is given up.
 const SLIDES: usize = 4;
 
@@ -23,11 +22,9 @@ const SLIDES: usize = 4;
 #[derive(Clone, Debug)]
 pub struct Ground {
     size: Place,
-    /// A cell is 2 to this power units wide.
-    shift: u32,
-    columns: usize,
-    /// The blocks of cell `c` are `blocks[starts[c]..starts[c + 1]]`, in the venue's order.
-    starts: Vec<u32>,
+    /// Of the blocks, with their margins.
+    columns: Strips,
+    rows: Strips,
     blocks: Vec<Block>,
 }
 
@@ -104,33 +101,23 @@ impl Intrusion {
 impl Ground {
     pub fn new(venue: &Venue) -> Ground {
         let size = Place { x: venue.size.x.clamp(0, FURTHEST), y: venue.size.y.clamp(0, FURTHEST) };
-        let cells = |shift: u32| i64::from((size.x >> shift) + 1) * i64::from((size.y >> shift) + 1);
-        let shift =
-            (16..31).find(|&shift| cells(shift) <= MOST_CELLS).expect("two by two cells span any venue");
-        let columns = (size.x >> shift) as usize + 1;
-        let mut ground = Ground { size, shift, columns, starts: Vec::new(), blocks: Vec::new() };
-
-        let mut listed = Vec::new();
-        for block in &venue.blocks {
-            let block = Block { height: block.height.min(FURTHEST), ..*block };
-            let near = block.rect.grown(BLOCK_MARGIN);
-            let ((west, south), (east, north)) = (ground.cell(near.min), ground.cell(near.max));
-            for row in south..=north {
-                listed.extend((west..=east).map(|column| (row * columns + column, block)));
-            }
+        let near = || venue.blocks.iter().map(|block| block.rect.grown(BLOCK_MARGIN));
+        Ground {
+            size,
+            columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
+            rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
+            blocks: venue
+                .blocks
+                .iter()
+                .map(|&block| Block { height: block.height.min(FURTHEST), ..block })
+                .collect(),
         }
-        listed.sort_by_key(|&(cell, _)| cell);
-        ground.starts = (0..=cells(shift) as usize)
-            .map(|c| listed.partition_point(|&(cell, _)| cell < c) as u32)
-            .collect();
-        ground.blocks = listed.into_iter().map(|(_, block)| block).collect();
-        ground
     }
 
     /// How far a body is inside a wall, a block or the floor, in units.
     pub fn depth_in_solid(&self, body: &Body) -> i32 {
         let disc = Disc::of(body);
-        let blocks = self.blocks_near(disc.centre).iter();
+        let blocks = self.blocks_near(disc.centre);
         let in_blocks =
             blocks.filter_map(|b| Some(disc.intrusion(b.rect)?.depth.min(b.height.saturating_sub(disc.z))));
         let in_walls = self.outer_walls(disc).map(|wall| wall.depth);
@@ -146,9 +133,9 @@ impl Ground {
             |b: &Block| b.height > highest && !b.rect.contains(from) && line_meets(from, to, b.rect);
         let path = Bounds::at(from).union(Bounds::at(to));
         let near = Bounds::at(from).grown(BLOCK_MARGIN).contains(to);
-        let blocks = if near { self.blocks_near(from) } else { &self.blocks };
+        let crosses = |b: &Block| b.rect.meets(path) && in_the_way(b);
         (venue.contains(from) && !venue.contains(to))
-            || blocks.iter().filter(|b| b.rect.meets(path)).any(in_the_way)
+            || if near { self.blocks_near(from).any(crosses) } else { self.blocks.iter().any(crosses) }
     }
 
     /// Whether there is nothing but floor within `reach` of a place.
@@ -158,9 +145,7 @@ impl Ground {
             place.x.min(place.y),
             place.x.saturating_sub(self.size.x).max(place.y.saturating_sub(self.size.y)),
         );
-        min > reach
-            && max < -reach
-            && !self.blocks_near(place).iter().any(|b| b.rect.grown(reach).contains(place))
+        min > reach && max < -reach && !self.blocks_near(place).any(|b| b.rect.grown(reach).contains(place))
     }
 
     /// Moves a body by `wanted`, sliding along whatever is within `clearance` of its centre, and by no
@@ -202,7 +187,7 @@ impl Ground {
 
     /// The height of what is underfoot.
     fn floor(&self, disc: Disc) -> i32 {
-        let below = self.blocks_near(disc.centre).iter().filter(|b| b.height <= disc.z + KERB);
+        let below = self.blocks_near(disc.centre).filter(|b| b.height <= disc.z + KERB);
         below.filter(|b| disc.intrusion(b.rect).is_some()).fold(0, |floor, b| floor.max(b.height))
     }
 
@@ -224,7 +209,7 @@ impl Ground {
 
     /// The blocks that the disc is in, and that are too high to step onto.
     fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        let high = self.blocks_near(disc.centre).iter().filter(move |b| b.height > disc.z + KERB);
+        let high = self.blocks_near(disc.centre).filter(move |b| b.height > disc.z + KERB);
         high.filter_map(move |b| disc.intrusion(b.rect))
     }
 
@@ -232,17 +217,10 @@ impl Ground {
         Intrusion::exits(disc, Bounds { min: self.size, max: Place::default() })
     }
 
+    /// In the venue's order.
     #[inline]
-    fn blocks_near(&self, place: Place) -> &[Block] {
-        let (column, row) = self.cell(place);
-        let cell = row * self.columns + column;
-        &self.blocks[self.starts[cell] as usize..self.starts[cell + 1] as usize]
-    }
-
-    #[inline]
-    fn cell(&self, place: Place) -> (usize, usize) {
-        let index = |at: i32, size: i32| (at.min(size).max(0) >> self.shift) as usize;
-        (index(place.x, self.size.x), index(place.y, self.size.y))
+    fn blocks_near(&self, place: Place) -> impl Iterator<Item = &Block> + Clone {
+        in_both(self.columns.at(place.x), self.rows.at(place.y)).map(|nth| &self.blocks[nth])
     }
 }
 

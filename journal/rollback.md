@@ -52,7 +52,7 @@ machine of its own (processors differ between them, so a gap of a fifth may be n
 
 We had guessed at half the cost for a loose crowd. But the guess was made when a step cost 600 ns a body, and it now costs
 90, so comparing and copying are no longer small beside it; and at ten inputs a second a third of all bodies change in every
-frame. It stays because it is one of the five rules. At full house all sim nodes together are a fifth of the server's cost.
+frame. It stayed at first because it was one of the five rules. At full house all sim nodes together are a fifth of the server's cost.
 
 Later a profile put the comparing and copying at about as much as the solver. Microseconds for one pass, and the share skipped, with late inputs spread as at full house (medians of 120 passes, taken in turn on a busy computer):
 
@@ -63,7 +63,7 @@ Later a profile put the comparing and copying at about as much as the solver. Mi
 | **And skip unless 20% have changed** | 1,186; 79% | 1,275; 48% | 1,178; 23% | 1,593; 0% |
 | Never skip | 808 | 851 | 843 | 1,496 |
 
-Skipping loses even when it skips five sixths. Without the rule, we would delete it.
+Skipping loses even when it skips five sixths. So the rule was changed, and the skipping deleted: a pass steps everything. The commit "Step every body in a rollback pass" removed it.
 
 ## The rim
 

@@ -31,9 +31,8 @@ pub enum Event {
         /// Of the lot's own inputs that were new to this pass, how many were for `frame`, for the tick
         /// before it, and so on.
         late_inputs: Vec<u32>,
-        /// Bodies stepped, summed over the pass's ticks, and how many more a full pass would have stepped.
+        /// Bodies stepped, summed over the pass's ticks.
         stepped: u32,
-        skipped: u32,
     },
     /// A sim node has started a lot from a checkpoint.
     Restored { tick: Tick, lot: LotId },

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_wire::Time;
-use quayside_world::{Body, BodyId, Bounds, Ground, Input, Tick, act_all};
+use quayside_world::{Body, BodyId, Bounds, Input, Solver, Tick, act_all};
 
 use super::Sim;
 use super::crowd::come_and_go;
 use super::feed::{Batches, absorb, is_among};
 use super::provisional::Basis;
-use super::redo::{Moves, Redo};
 use crate::control::{LotId, Orders};
 use crate::{Event, Worker};
 
@@ -36,17 +35,15 @@ pub struct Forecast {
 
 #[derive(Default)]
 pub struct Rollback {
-    redo: Redo,
+    solver: Solver,
     lots: BTreeMap<LotId, Memory>,
 }
 
-/// What the last pass over a lot did, so that the next can skip whatever would come out the same.
+/// The inputs that earlier passes over a lot have sorted, so that the next sorts only those that are new.
 struct Memory {
     stint: Time,
-    ground: Arc<Ground>,
     /// The tick that it ran up to.
     frame: Tick,
-    moves: Moves,
     /// Each tick's inputs in order, and how many of its batches they came from.
     inputs: BTreeMap<Tick, (Vec<Input>, usize)>,
 }
@@ -57,16 +54,13 @@ impl Worker<Sim> for Rollback {
         // This also forgets the lots that this node no longer owns.
         self.lots.retain(|other, memory| {
             let stale = memory.frame <= basis.tick;
-            !stale && (other != lot || memory.stint == *stint && Arc::ptr_eq(&memory.ground, &basis.ground))
+            !stale && (other != lot || memory.stint == *stint)
         });
         let memory = self.lots.entry(*lot).or_insert_with(|| Memory {
             stint: *stint,
-            ground: basis.ground.clone(),
             frame: basis.tick,
-            moves: Moves::default(),
             inputs: BTreeMap::new(),
         });
-        memory.moves.begin_pass(basis.tick.next());
 
         let mut own: Vec<BodyId> = basis.own.iter().map(|body| body.id).collect();
         let late_inputs = memory.take_inputs(&pass, &own);
@@ -74,11 +68,11 @@ impl Worker<Sim> for Rollback {
         bodies.sort_by_key(|body| body.id);
         let region = Bounds::around(bodies.iter().map(Body::place));
 
-        let (mut depth, mut stepped, mut skipped) = (0, 0, 0);
+        let mut stepped = 0;
         for tick in basis.tick.next().through(*frame) {
-            let count = self.redo.advance(&basis.ground, &mut bodies, tick, &mut memory.moves);
-            depth += u32::from(tick <= memory.frame && (depth > 0 || count > 0));
-            (stepped, skipped) = (stepped + count as u32, skipped + (bodies.len() - count) as u32);
+            let count = bodies.len();
+            self.solver.advance(&basis.ground, &mut bodies, count);
+            stepped += count as u32;
 
             if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
                 let near = |place| region.is_some_and(|region| region.contains(place));
@@ -88,11 +82,11 @@ impl Worker<Sim> for Rollback {
             act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));
         }
 
-        memory.frame = *frame;
+        let depth = std::mem::replace(&mut memory.frame, *frame).min(*frame).since(basis.tick) as u32;
         own.sort();
         let mut is_own = is_among(&own);
         bodies.retain(|body| is_own(body.id));
-        let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped, skipped };
+        let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped };
         Forecast { lot: *lot, frame: *frame, bodies, event }
     }
 }

@@ -173,8 +173,6 @@ pub struct Rollback {
     pub depth_ticks: Spread,
     pub passes_per_frame_max: Option<usize>,
     pub six_ticks_late_per_tick: Spread,
-    /// Of the body steps that full passes would have made.
-    pub skipped_share: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]

@@ -9,13 +9,14 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use quayside_cluster::log::{Disk, Entry, Pledge, Write};
+use quayside_server::files::Files;
 use quayside_server::log::EngineDisk;
 
 const WRITES: u64 = 6;
 
 static SOUND: LazyLock<(OsString, Vec<u8>)> = LazyLock::new(|| {
     let folder = tempfile::tempdir().unwrap();
-    let mut disk = EngineDisk::open(folder.path()).unwrap();
+    let mut disk = EngineDisk::open(&Files::real(), folder.path()).unwrap();
     for index in 1..=WRITES {
         disk.write(&Write { entries: vec![entry(index)], pledge: pledge(index), ..Write::default() })
             .unwrap();
@@ -47,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|damage: &[u8]| {
     fs::write(folder.path().join(name), bytes).unwrap();
 
     let read =
-        EngineDisk::open(folder.path()).and_then(|mut disk| Ok((disk.shelf()?, disk.read(1, usize::MAX)?)));
+        EngineDisk::open(&Files::real(), folder.path()).and_then(|mut disk| Ok((disk.shelf()?, disk.read(1, usize::MAX)?)));
     let (shelf, entries) = match read {
         Ok(read) => read,
         // With any other kind the files are not set aside, and the replica never starts.

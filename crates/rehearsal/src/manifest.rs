@@ -88,8 +88,6 @@ pub struct Death {
     pub status: String,
     /// The end of its log.
     pub last_words: String,
-    /// Its disk was full, which is a fair reason to stop.
-    pub excused: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ mod alarm;
 pub mod archive;
 pub mod config;
 pub mod drive;
+pub mod files;
 pub mod gate;
 pub mod keys;
 pub mod launcher;

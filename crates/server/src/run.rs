@@ -1,20 +1,21 @@
 //! Starting one part in this process.
 
-use std::fs;
-
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::director::Director;
 use quayside_cluster::placement::Planner;
 use quayside_cluster::sim::{Rollback, Sim};
 
+use crate::files::{Files, is_out_of_space};
 use crate::process::{Precedence, allow_many_sockets};
 use crate::{Launch, Shell, drive, misuse};
 
 pub fn run(launch: Launch) -> anyhow::Result<()> {
     let Launch { me, ref data, .. } = launch;
     let (layout, machine) = (launch.config.layout, launch.config.post(me)?.machine);
-    fs::create_dir_all(data).with_context(|| {
+    // A part that has something to keep there waits for space. The others need none.
+    let made = Files::real().create_dir_all(data);
+    made.or_else(|error| if is_out_of_space(&error) { Ok(()) } else { Err(error) }).with_context(|| {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
     allow_many_sockets();

@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 
 use quayside_cluster::Address;
 use quayside_wire::Time;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,7 +21,7 @@ pub struct Sabotage {
     pub spared: Vec<Address>,
     /// Added to its wall clock.
     pub skew_us: i64,
-    /// The kernel refuses its writes to files.
+    /// Its disk has no space left. Its record, which is not meant to suffer, is still written.
     pub disk_full: bool,
 }
 
@@ -50,13 +49,6 @@ impl Sabotage {
     pub(crate) fn skewed(&self, wall: Time) -> Time {
         Time(wall.0.saturating_add_signed(self.skew_us))
     }
-}
-
-pub(crate) fn set_disk_full(full: bool) {
-    let maximum = getrlimit(Resource::Fsize).maximum;
-    let current = if full { Some(0) } else { maximum };
-    setrlimit(Resource::Fsize, Rlimit { current, maximum })
-        .expect("a soft limit may move below the hard one");
 }
 
 fn path_of(folder: &Path, part: Address) -> PathBuf {

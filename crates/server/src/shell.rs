@@ -20,10 +20,11 @@ use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
 
 use crate::alarm::Alarm;
+use crate::files::{is_out_of_space, pretend_full};
 use crate::mesh::{FIRST_TOKEN, Mesh};
 use crate::monitor::{Call, Monitor};
 use crate::recorder::{Recorder, wall_time};
-use crate::sabotage::{Sabotage, set_disk_full};
+use crate::sabotage::Sabotage;
 use crate::signals::Signals;
 use crate::{Config, misuse};
 
@@ -34,6 +35,7 @@ const NUDGE: Token = Token(FIRST_TOKEN - 1);
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 /// A process that was stopped for this long throws away what piled up for it meanwhile.
 const LONG_ABSENCE: Duration = Duration::from_secs(1);
+const TRY_FOR_SPACE_EVERY: Duration = Duration::from_millis(250);
 
 /// What `quayside run` was told.
 #[derive(Clone, Debug)]
@@ -95,6 +97,29 @@ impl Shell {
             shell.sleep(Duration::MAX, Sleep::Light)?;
         }
         Ok(Some(shell))
+    }
+
+    /// Tries something that a part cannot start without, until the disk has room for it. Gives none if the
+    /// process is told to stop before that. Meanwhile it serves the clock and the monitor.
+    pub fn wait_for_space<T>(&mut self, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+        let (mut out, mut has_said) = (Outbox::<()>::default(), false);
+        while self.asked_to_leave.is_none() {
+            match attempt() {
+                Err(error) if is_out_of_space(&error) => {}
+                done => return done.map(Some),
+            }
+            if !std::mem::replace(&mut has_said, true) {
+                let data = self.launch.data.display();
+                tracing::error!("the disk of {data} is full; free some space, and this part will start");
+            }
+            let again = Instant::now() + TRY_FOR_SPACE_EVERY;
+            while let Some(span) = again.checked_duration_since(Instant::now()) {
+                self.arrivals.clear();
+                self.dispatch(&mut out);
+                self.sleep(span, Sleep::Light)?;
+            }
+        }
+        Ok(None)
     }
 
     fn new(launch: Launch) -> anyhow::Result<Shell> {
@@ -280,8 +305,7 @@ impl Shell {
             Ok(sabotage) => self.sabotage = sabotage,
             Err(error) => tracing::error!("cannot read the sabotage: {error}"),
         }
-        // The other parts write nothing but their record, which is not meant to suffer.
-        set_disk_full(self.sabotage.disk_full && self.launch.me.has_disk());
+        pretend_full(self.sabotage.disk_full);
     }
 
     fn record(&self, events: &mut Vec<Event>) {
@@ -295,14 +319,6 @@ impl Shell {
 
     fn local(&self) -> Local {
         Local { uptime: self.started.elapsed(), wall: self.sabotage.skewed(wall_time()) }
-    }
-}
-
-impl Drop for Shell {
-    fn drop(&mut self) {
-        if self.sabotage.disk_full {
-            set_disk_full(false);
-        }
     }
 }
 

@@ -27,7 +27,7 @@ impl Signals {
             flag::register(signal, caught.clone())?;
             pipe::register(signal, rope.try_clone()?).map(|_| caught)
         };
-        // A write past the limit on file size must be an error, as on a full disk, and not the end.
+        // A write past the limit on file size must be an error, and not the end.
         flag::register(SIGXFSZ, Arc::default())?;
         Ok(Signals { drain: catch(SIGTERM)?, stop: catch(SIGINT)?, sabotage: catch(SIGUSR1)?, bell })
     }

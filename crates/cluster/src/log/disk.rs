@@ -53,6 +53,9 @@ pub struct Write {
 pub struct Shelf {
     pub base: Option<Base>,
     pub pledge: Pledge,
+    /// An earlier log of this replica was found corrupt and set aside, at this start or any before. So the world
+    /// existed, even if this log is empty.
+    pub set_aside: bool,
 }
 
 pub trait Disk {

@@ -61,7 +61,7 @@ pub fn verdict(evidence: &Evidence, ownership: &Ownership, troubles: &Troubles) 
         let example = example.map(|it| format!(", first at {:.1} s: {}", evidence.seconds(it.at), it.detail));
         violations.note(kind.promise().into(), count, || format!("{kind:?}{}", example.unwrap_or_default()));
     }
-    for death in evidence.manifest.deaths.iter().filter(|death| !death.excused) {
+    for death in &evidence.manifest.deaths {
         let (part, at_s) = (death.part, evidence.seconds(death.at));
         violations.note(10, 1, || {
             let words = Vec::from_iter(death.last_words.lines().filter(|line| !line.contains(" INFO ")));

@@ -76,10 +76,9 @@ impl Saboteur {
             let in_good_order = status.success() || status.signal() == Some(Signal::TERM.as_raw());
             if !(patient.leaving && in_good_order) {
                 patient.not_before = at + RESTART_AFTER;
-                let (last_words, excused) =
-                    (stage.launcher.last_words(part), patient.condition.sabotage.disk_full);
+                let last_words = stage.launcher.last_words(part);
                 self.news.push(format!("{part} ended unasked ({status}):\n{last_words}"));
-                self.deaths.push(Death { part, at, status: status.to_string(), last_words, excused });
+                self.deaths.push(Death { part, at, status: status.to_string(), last_words });
             }
         }
         Ok(())

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
@@ -12,8 +11,10 @@ use quayside_cluster::archive::{SEGMENT_TICKS, Snapshot};
 use quayside_world::Tick;
 use tokio::runtime::Runtime;
 
+use super::FolderStore;
 use super::format::{self, Damaged, Segment};
 use crate::Config;
+use crate::files::Files;
 
 const SEGMENTS: &str = "segments";
 const CHECKPOINTS: &str = "checkpoints";
@@ -59,9 +60,9 @@ impl History {
     }
 
     pub fn in_folder(folder: &std::path::Path) -> Result<History, HistoryError> {
-        std::fs::create_dir_all(folder)
+        let store = FolderStore::open(Files::real(), folder)
             .map_err(|error| HistoryError::Open(folder.display().to_string(), error))?;
-        History::over(Arc::new(LocalFileSystem::new_with_prefix(folder)?.with_fsync(true)))
+        History::over(Arc::new(store))
     }
 
     pub fn over(store: Arc<dyn ObjectStore>) -> Result<History, HistoryError> {

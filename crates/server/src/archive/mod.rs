@@ -1,40 +1,46 @@
 //! An archive's disk, and its way to the object store.
 
+mod checkpoints;
+mod folder;
 mod format;
 mod history;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use quayside_cluster::Worker;
 use quayside_cluster::address::ArchiveId;
-use quayside_cluster::archive::{Archive, Done, Job, Parcel, Shipping, Snapshot};
-use quayside_world::Tick;
+use quayside_cluster::archive::{Archive, Done, Job, Parcel, Shipping};
 
+use crate::files::Files;
 use crate::process::Precedence;
 use crate::{Launch, Shell, drive};
+pub use checkpoints::Checkpoints;
+pub use folder::FolderStore;
 pub use format::{Damaged, Entry, Segment, decode_snapshot};
 pub use history::{History, HistoryError};
 
 const STORE_IS_AWAY: &str =
     "history stays in the live log until the object store takes it; check `store` in the cluster's file";
 
-pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
-    let Launch { config, data, .. } = &shell.launch;
-    let (archive, config) = (Archive::new(config.layout, id), config.clone());
-    let keeper = Keeper::open(data, move || History::of(&config))?;
+pub(crate) fn run(mut shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
+    let Launch { config, data, .. } = shell.launch.clone();
+    if shell.wait_for_space(|| Files::real().create_dir_all(&data))?.is_none() {
+        return Ok(());
+    }
+    let archive = Archive::new(config.layout, id);
+    let keeper = Keeper::open(&data, move || History::of(&config))?;
     // The whole process already gives way to finality, so its worker need not give way any further.
     drive(shell, archive, keeper, Precedence::Finality)
 }
 
 /// Does an [`Archive`]'s jobs. Parcels go to a thread of their own, so no checkpoint waits for the store.
 pub struct Keeper {
-    folder: PathBuf,
+    checkpoints: Checkpoints,
     parcels: SyncSender<Arc<Parcel>>,
     receipts: Receiver<Shipping>,
 }
@@ -46,7 +52,7 @@ impl Keeper {
         folder: &Path,
         mut reach_store: impl FnMut() -> Result<History, HistoryError> + Send + 'static,
     ) -> io::Result<Keeper> {
-        fs::create_dir_all(folder)?;
+        let checkpoints = Checkpoints::open(Files::real(), folder)?;
         let (parcels, outbound) = mpsc::sync_channel::<Arc<Parcel>>(1);
         let (inbound, receipts) = mpsc::sync_channel(1);
         let courier = move || {
@@ -60,38 +66,7 @@ impl Keeper {
             }
         };
         std::thread::Builder::new().name("courier".into()).spawn(courier)?;
-        Ok(Keeper { folder: folder.to_owned(), parcels, receipts })
-    }
-
-    fn path(&self, tick: Tick) -> PathBuf {
-        self.folder.join(format!("{:012}.checkpoint", tick.0))
-    }
-
-    fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
-        let draft = self.folder.join("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&format::encode_snapshot(snapshot))?;
-        file.sync_all()?;
-        fs::rename(draft, self.path(snapshot.checkpoint.tick))?;
-        File::open(&self.folder)?.sync_all()
-    }
-
-    fn load(&self, tick: Tick) -> Option<Snapshot> {
-        let bytes = fs::read(self.path(tick)).ok()?;
-        decode_snapshot(&bytes)
-            .inspect_err(|error| tracing::warn!(%tick, %error, "a checkpoint is unreadable"))
-            .ok()
-    }
-
-    fn discard_before(&self, tick: Tick) -> io::Result<()> {
-        let first = self.path(tick);
-        for entry in fs::read_dir(&self.folder)? {
-            let path = entry?.path();
-            if path.extension() == first.extension() && path < first {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(())
+        Ok(Keeper { checkpoints, parcels, receipts })
     }
 }
 
@@ -100,14 +75,14 @@ impl Worker<Archive> for Keeper {
         match job {
             Job::Save(snapshot) => {
                 let tick = snapshot.checkpoint.tick;
-                let saved = self.save(&snapshot);
+                let saved = self.checkpoints.save(&snapshot);
                 let saved =
                     saved.inspect_err(|error| tracing::warn!(%tick, %error, "cannot save a checkpoint"));
                 Done::Saved { tick, synced: saved.is_ok() }
             }
-            Job::Load(tick) => Done::Loaded(tick, self.load(tick)),
+            Job::Load(tick) => Done::Loaded(tick, self.checkpoints.load(tick)),
             Job::DiscardBefore(tick) => {
-                if let Err(error) = self.discard_before(tick) {
+                if let Err(error) = self.checkpoints.discard_before(tick) {
                     tracing::warn!(%error, "cannot delete old checkpoints");
                 }
                 Done::Discarded

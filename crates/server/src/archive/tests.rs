@@ -1,12 +1,13 @@
+use std::fs;
 use std::time::Duration;
 
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use proptest::prelude::*;
-use quayside_cluster::archive::{Page, SEGMENT_TICKS};
+use quayside_cluster::archive::{Page, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::control::{LotId, Orders};
 use quayside_cluster::finality::Checkpoint;
-use quayside_world::{Body, BodyId, Input, InputNumber, Intent, Place, Venue};
+use quayside_world::{Body, BodyId, Input, InputNumber, Intent, Place, Tick, Venue};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

@@ -1,18 +1,20 @@
 //! The log's disk, on TiKV's `raft-engine`.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
-use std::io::{self, Read};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
 
 use quayside_cluster::log::{Disk, Entry, Shelf, Write};
 use raft::eraftpb;
-use raft_engine::env::DefaultFileSystem;
-use raft_engine::internals::debug::build_file_reader;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use super::engine_files::{END_MARK, EngineFiles};
+use super::folder;
+use crate::files::Files;
 
 /// The engine can hold many groups. A process has one.
 const GROUP: u64 = 1;
@@ -21,8 +23,6 @@ const PLEDGE: &[u8] = b"pledge";
 /// Space is freed by the file. To begin a file takes several syncs, and a group's replicas write the same
 /// bytes. So each start draws a size of its own, or all their disks would be held up at the same entry.
 const FILE_BYTES: Range<u64> = 14 << 20..16 << 20;
-/// A mark, a version and an alignment.
-const FILE_HEADER_BYTES: u64 = 53 + 8 + 8;
 const ENTRIES_IN_A_READ: u64 = 512;
 
 struct Entries;
@@ -36,18 +36,28 @@ impl MessageExt for Entries {
 }
 
 pub struct EngineDisk {
-    engine: Engine,
+    engine: Engine<EngineFiles>,
+    system: EngineFiles,
     /// For each of the engine's files, oldest first: no entry in it is later than this one.
     files: VecDeque<u64>,
     failing: bool,
     /// It has been read through once, and found sound.
     in_service: bool,
+    set_aside: bool,
+    _lock: fs::File,
 }
 
 impl EngineDisk {
-    pub fn open(folder: &Path) -> io::Result<EngineDisk> {
-        let file_size =
-            ReadableSize(FILE_BYTES.start + getrandom::u64()? % (FILE_BYTES.end - FILE_BYTES.start));
+    /// All that it then gives is synced. A log that exists opens on a full disk too. The error is `InvalidData`
+    /// if the files are corrupt.
+    pub fn open(files: &Files, folder: &Path) -> io::Result<EngineDisk> {
+        let file_bytes = FILE_BYTES.start + getrandom::u64()? % (FILE_BYTES.end - FILE_BYTES.start);
+        EngineDisk::with_files_of(file_bytes, files, folder)
+    }
+
+    /// As [`EngineDisk::open`], with a chosen size of file.
+    pub fn with_files_of(bytes: u64, files: &Files, folder: &Path) -> io::Result<EngineDisk> {
+        let file_size = ReadableSize(bytes);
         let config = Config {
             dir: folder.to_string_lossy().into_owned(),
             target_file_size: file_size,
@@ -55,19 +65,53 @@ impl EngineDisk {
             // A seal would wait for it, and the archive compresses far better.
             batch_compression_threshold: ReadableSize(0),
             recovery_threads: 2,
+            enable_log_recycle: false,
             ..Config::default()
         };
-        vet_headers(folder).map_err(to_io)?;
-        let engine = Engine::open(config).map_err(to_io)?;
-        let mut disk = EngineDisk { engine, files: VecDeque::new(), failing: false, in_service: false };
+        files.create_dir(folder)?;
+        let lock = folder::lock(folder)?;
+        folder::sync(files, folder)?;
+        folder::vet_headers(files, folder)?;
+        let system = EngineFiles::new(files.clone());
+        let engine = Engine::open_with_file_system(config, Arc::new(system.clone())).map_err(to_io)?;
+        system.check_syncs()?;
+        // For a file that has just been removed, or begun.
+        folder::sync(files, folder)?;
+        let mut disk = EngineDisk {
+            engine,
+            system,
+            files: VecDeque::new(),
+            failing: false,
+            in_service: false,
+            set_aside: false,
+            _lock: lock,
+        };
+        disk.vet_first_entry()?;
         disk.note_files();
         Ok(disk)
+    }
+
+    /// If a file is missing, the engine passes over it and all before it.
+    fn vet_first_entry(&mut self) -> io::Result<()> {
+        let wanted = self.shelf()?.base.map_or(0, |base| base.index) + 1;
+        match self.engine.first_index(GROUP) {
+            Some(first) if first > wanted => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("entries from {wanted} on are missing"),
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// From now on corruption ends the process, whose next start sets the files aside. If it went on, a
     /// follower or an archive that needs the damaged entries would wait for them for ever.
     pub(super) fn in_service(self) -> EngineDisk {
         EngineDisk { in_service: true, ..self }
+    }
+
+    /// Says whether an earlier log has been set aside.
+    pub(super) fn after_set_aside(self, set_aside: bool) -> EngineDisk {
+        EngineDisk { set_aside, ..self }
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
@@ -93,6 +137,7 @@ impl EngineDisk {
         });
         batch.add_entries::<Entries>(GROUP, &entries.collect::<Vec<_>>())?;
         batch.put(GROUP, PLEDGE.to_vec(), encode(&write.pledge))?;
+        batch.put(GROUP, END_MARK.to_vec(), Vec::new())?;
         self.engine.write(&mut batch, true).map(drop)
     }
 
@@ -123,11 +168,18 @@ impl EngineDisk {
 
 impl Disk for EngineDisk {
     fn shelf(&mut self) -> io::Result<Shelf> {
-        Ok(Shelf { base: self.get(BASE)?, pledge: self.get(PLEDGE)?.unwrap_or_default() })
+        Ok(Shelf {
+            base: self.get(BASE)?,
+            pledge: self.get(PLEDGE)?.unwrap_or_default(),
+            set_aside: self.set_aside,
+        })
     }
 
     fn write(&mut self, write: &Write) -> io::Result<()> {
         let written = self.append(write).map_err(to_io);
+        if let Err(error) = self.system.check_syncs() {
+            panic!("a sync failed ({error}); start this replica again, and it will see what the disk holds");
+        }
         match (&written, std::mem::replace(&mut self.failing, written.is_err())) {
             (Err(error), false) => tracing::error!("the disk takes no more ({error}); free some space"),
             (Ok(()), true) => tracing::info!("the disk takes writes again"),
@@ -163,30 +215,12 @@ impl Disk for EngineDisk {
     }
 }
 
-/// No checksum covers a file's header. If the newest one's mark is damaged, the engine empties that file
-/// without a word. If its alignment is, the engine allocates that many bytes, and so aborts at every start.
-fn vet_headers(folder: &Path) -> raft_engine::Result<()> {
-    for file in fs::read_dir(folder).into_iter().flatten() {
-        let (path, mut start) = (file?.path(), Vec::new());
-        if path.extension().is_none_or(|kind| kind != "raftlog") {
-            continue;
-        }
-        File::open(&path)?.take(FILE_HEADER_BYTES).read_to_end(&mut start)?;
-        // A crash may have come while the file was being made.
-        let was_written = start.len() as u64 == FILE_HEADER_BYTES && start.iter().any(|&byte| byte != 0);
-        if was_written && build_file_reader(&DefaultFileSystem, &path)?.parse_format()?.alignment != 0 {
-            return Err(raft_engine::Error::Corruption(format!("the header of {}", path.display())));
-        }
-    }
-    Ok(())
-}
-
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
 /// `InvalidData` if the files are corrupt.
-fn to_io(error: raft_engine::Error) -> io::Error {
+pub(super) fn to_io(error: raft_engine::Error) -> io::Error {
     use raft_engine::Error::{Codec, Corruption, Io, Protobuf};
     match error {
         Io(error) => error,

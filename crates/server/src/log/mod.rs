@@ -1,11 +1,13 @@
 //! A log replica on a real disk.
 
 mod engine;
+mod engine_files;
+mod folder;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 use std::time::Instant;
-use std::{fs, io};
 
 use anyhow::Context;
 use quayside_cluster::address::{Group, ReplicaId};
@@ -13,11 +15,15 @@ use quayside_cluster::log::{MOST_UNKEPT_TICKS, Replica, Settings};
 use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;
+use crate::files::Files;
 use crate::process::Precedence;
 use crate::{Config, Shell, drive, misuse};
 
-pub fn run(shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()> {
-    let (config, data) = (&shell.launch.config, &shell.launch.data);
+/// How the names of logs that were set aside begin. The second is what earlier versions called theirs.
+const SET_ASIDE: [&str; 2] = ["log.set-aside-", "log.corrupt"];
+
+pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()> {
+    let (config, data) = (&shell.launch.config, shell.launch.data.clone());
     let settings = Settings {
         layout: config.layout,
         group,
@@ -28,44 +34,57 @@ pub fn run(shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()>
         most_unkept_ticks: MOST_UNKEPT_TICKS,
     };
     let began = Instant::now();
-    let (replica, disk) = recover(&settings, data)
+    let recovered = shell
+        .wait_for_space(|| recover(&Files::real(), &settings, &data))
         .with_context(|| misuse!("cannot go on with the log in {}", data.display()))?;
+    let Some((replica, disk)) = recovered else { return Ok(()) };
     tracing::info!(ms = began.elapsed().as_millis() as u64, "read the log");
     drive(shell, replica, disk, Precedence::Finality)
 }
 
-/// A corrupt log is set aside, and the replica starts empty. That is safe for the same reason that any
-/// start is: it is trusted with nothing until it has caught up.
-pub fn recover(settings: &Settings, data: &Path) -> io::Result<(Replica, EngineDisk)> {
-    claim(settings, data)?;
-    let (folder, aside) = (data.join("log"), data.join("log.corrupt"));
+/// A corrupt log is set aside, and the replica starts with an empty one, and knows why.
+pub fn recover(files: &Files, settings: &Settings, data: &Path) -> io::Result<(Replica, EngineDisk)> {
+    files.create_dir_all(data)?;
+    claim(files, settings, data)?;
+    let folder = data.join("log");
     let attempt = || {
-        let mut disk = EngineDisk::open(&folder)?;
+        let set_aside = files.list(data)?.iter().any(|path| is_set_aside(path));
+        let mut disk = EngineDisk::open(files, &folder)?.after_set_aside(set_aside);
         Ok((Replica::recover(settings.clone(), getrandom::u64()?, &mut disk)?, disk.in_service()))
     };
     attempt().or_else(|error: io::Error| {
         if error.kind() != io::ErrorKind::InvalidData {
             return Err(error);
         }
-        tracing::error!("the log is corrupt ({error}); moving it to {} and starting empty", aside.display());
-        if aside.exists() {
-            fs::remove_dir_all(&aside)?;
-        }
-        fs::rename(&folder, &aside)?;
+        let mut names = (1..).map(|number| data.join(format!("{}{number}", SET_ASIDE[0])));
+        let aside = names.find(|name| !name.exists()).expect("there is no end of numbers");
+        files.rename(&folder, &aside)?;
+        tracing::error!(
+            "the log is corrupt ({error}), and has been set aside as {}; keep that folder, as it may hold the \
+             only copy of acknowledged inputs, and check the disk",
+            aside.display()
+        );
         attempt()
     })
 }
 
+fn is_set_aside(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    SET_ASIDE.iter().any(|start| name.starts_with(start))
+}
+
 /// Another replica's log, or one that was sharded otherwise, would read well and give wrong answers.
-fn claim(settings: &Settings, data: &Path) -> io::Result<()> {
+fn claim(files: &Files, settings: &Settings, data: &Path) -> io::Result<()> {
     let Layout { shards, replicas, .. } = settings.layout;
     let ours = format!(
         "{} with {shards} shards of {replicas} replicas",
         Address::Log(settings.group, settings.replica)
     );
-    match fs::read_to_string(data.join("owner")).unwrap_or_default() {
+    let owner = data.join("owner");
+    let theirs = if owner.try_exists()? { files.read(&owner)? } else { Vec::new() };
+    match String::from_utf8_lossy(&theirs) {
         theirs if theirs == ours => Ok(()),
-        theirs if theirs.is_empty() => fs::write(data.join("owner"), ours),
+        theirs if theirs.is_empty() => files.replace(&owner, ours.as_bytes()),
         theirs => Err(io::Error::other(format!(
             "it belongs to {theirs}, and this is {ours}; a world keeps its layout for life"
         ))),

@@ -1,0 +1,49 @@
+//! The checkpoints on an archive's own disk, one to a file.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use quayside_cluster::archive::Snapshot;
+use quayside_world::Tick;
+
+use super::format::{decode_snapshot, encode_snapshot};
+use crate::files::Files;
+
+pub struct Checkpoints {
+    files: Files,
+    folder: PathBuf,
+}
+
+impl Checkpoints {
+    /// The folder is this archive's alone. One that is there already opens on a full disk too.
+    pub fn open(files: Files, folder: &Path) -> io::Result<Checkpoints> {
+        files.create_dir_all(folder)?;
+        Ok(Checkpoints { files, folder: folder.to_owned() })
+    }
+
+    /// It is synced when this returns.
+    pub fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
+        self.files.replace(&self.path(snapshot.checkpoint.tick), &encode_snapshot(snapshot))
+    }
+
+    pub fn load(&self, tick: Tick) -> Option<Snapshot> {
+        let read = match self.files.read(&self.path(tick)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            read => read.and_then(|bytes| decode_snapshot(&bytes).map_err(io::Error::other)),
+        };
+        read.inspect_err(|error| tracing::warn!(%tick, %error, "a checkpoint is unreadable")).ok()
+    }
+
+    /// And whatever a crash has left of a save.
+    pub fn discard_before(&self, tick: Tick) -> io::Result<()> {
+        let first = self.path(tick);
+        let is_old = |path: &PathBuf| path.extension() == first.extension() && *path < first;
+        let listed = self.files.list(&self.folder)?;
+        let mut unwanted = listed.iter().filter(|path| is_old(path) || Files::is_draft(path));
+        unwanted.try_for_each(|path| self.files.remove(path))
+    }
+
+    fn path(&self, tick: Tick) -> PathBuf {
+        self.folder.join(format!("{:012}.checkpoint", tick.0))
+    }
+}

@@ -1,0 +1,94 @@
+//! An object store in a folder. `object_store` reads it, and [`Files`] writes it.
+
+use std::path::PathBuf;
+use std::{fmt, io};
+
+use futures_core::stream::BoxStream;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+use crate::files::Files;
+
+/// Its writes block the calling task.
+#[derive(Debug)]
+pub struct FolderStore {
+    files: Files,
+    root: PathBuf,
+    reader: LocalFileSystem,
+}
+
+impl FolderStore {
+    /// Makes the folder if it is not there.
+    pub fn open(files: Files, root: &std::path::Path) -> io::Result<FolderStore> {
+        files.create_dir_all(root)?;
+        let root = root.canonicalize()?;
+        Ok(FolderStore { files, reader: LocalFileSystem::new_with_prefix(&root)?, root })
+    }
+
+    /// Never the root: if that has gone, as with a lost mount, the write must fail.
+    fn create_folders_of(&self, file: &std::path::Path) -> io::Result<()> {
+        let folders = Vec::from_iter(file.ancestors().skip(1).take_while(|&folder| folder != self.root));
+        folders.into_iter().rev().try_for_each(|folder| self.files.create_dir(folder))
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for FolderStore {
+    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let file = self.reader.path_to_filesystem(location)?;
+        let bytes = payload.as_ref().concat();
+        let write = match options.mode {
+            PutMode::Create => Files::write_new,
+            PutMode::Overwrite => Files::replace,
+            PutMode::Update(_) => return Err(unsupported("conditional updates")),
+        };
+        match self.create_folders_of(&file).and_then(|()| write(&self.files, &file, &bytes)) {
+            Ok(()) => Ok(PutResult { e_tag: None, version: None, extensions: Default::default() }),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists && file.is_file() => {
+                Err(Error::AlreadyExists { path: file.display().to_string(), source: error.into() })
+            }
+            Err(error) => {
+                let source = format!("cannot write {}: {error}", file.display()).into();
+                Err(Error::Generic { store: "folder", source })
+            }
+        }
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        Err(unsupported("uploads in parts"))
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(unsupported("copies"))
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.reader.get_opts(location, options).await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.reader.delete_stream(locations)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.reader.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.reader.list_with_delimiter(prefix).await
+    }
+}
+
+impl fmt::Display for FolderStore {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.root.display().fmt(f)
+    }
+}
+
+fn unsupported(what: &str) -> Error {
+    Error::NotSupported { source: format!("a folder takes no {what}").into() }
+}

@@ -1,0 +1,170 @@
+//! `raft-engine`'s file system, on [`Files`]. It also keeps the engine from three things that it would do:
+//!
+//! - On an error that says "nospace" it begins a new file, and if that fails too goes on in the old one, which
+//!   the next start takes for corruption. The kernel's errors do not have that word, and are passed on as they are.
+//! - It panics in a failed sync, and again as it is dropped. Here the failure is noted, and nothing more is done.
+//! - At a start it drops whatever follows the first damage in a file. Here it may drop only a torn write.
+
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+
+use crate::files::{Access, File, Files};
+
+/// The last key of every write. It is longer than any run of bytes that a player chooses.
+pub const END_MARK: &[u8] = b"\xffend of a write\xff";
+/// The length of the mark's empty value, and the write's checksum.
+const BYTES_AFTER_MARK: usize = 1 + 4;
+
+#[derive(Clone)]
+pub struct EngineFiles {
+    files: Files,
+    failed_sync: Arc<OnceLock<io::Error>>,
+}
+
+impl EngineFiles {
+    pub fn new(files: Files) -> EngineFiles {
+        EngineFiles { files, failed_sync: Arc::default() }
+    }
+
+    /// An error for ever after a sync has failed, as nothing is then known about that file.
+    pub fn check_syncs(&self) -> io::Result<()> {
+        self.failed_sync.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
+    }
+
+    fn open_as(&self, path: &Path, access: Access) -> io::Result<EngineFile> {
+        self.check_syncs()?;
+        let file = self.files.system().open(path, access)?;
+        Ok(EngineFile { file, system: self.clone(), is_newest: access != Access::Read })
+    }
+}
+
+impl FileSystem for EngineFiles {
+    type Handle = EngineFile;
+    type Reader = Cursor;
+    type Writer = Cursor;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<EngineFile> {
+        let file = self.open_as(path.as_ref(), Access::Create)?;
+        // The engine does this for every file but its first.
+        self.files.system().sync_dir(path.as_ref().parent().expect("it is in the log's folder"))?;
+        Ok(file)
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<EngineFile> {
+        self.open_as(
+            path.as_ref(),
+            if permission == Permission::ReadOnly { Access::Read } else { Access::Write },
+        )
+    }
+
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.check_syncs()?;
+        self.files.remove(path.as_ref())
+    }
+
+    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.check_syncs()?;
+        self.files.rename(from.as_ref(), to.as_ref())
+    }
+
+    fn new_reader(&self, handle: Arc<EngineFile>) -> io::Result<Cursor> {
+        Ok(Cursor { handle, offset: 0 })
+    }
+
+    fn new_writer(&self, handle: Arc<EngineFile>) -> io::Result<Cursor> {
+        Ok(Cursor { handle, offset: 0 })
+    }
+}
+
+pub struct EngineFile {
+    file: Box<dyn File>,
+    system: EngineFiles,
+    /// When it was opened.
+    is_newest: bool,
+}
+
+impl EngineFile {
+    fn for_writing(&self) -> io::Result<&dyn File> {
+        self.system.check_syncs().map(|()| &*self.file)
+    }
+}
+
+impl Handle for EngineFile {
+    /// Called only at a start, with the offset of a write that does not check out. Each write is synced before
+    /// the next begins. So if anything follows this one, it was once whole and may have been acknowledged.
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        let mut tail = vec![0; self.file_size()?.saturating_sub(offset)];
+        self.file.read_at(&mut tail, offset as u64)?;
+        let mark = tail.windows(END_MARK.len()).position(|bytes| bytes == END_MARK);
+        let later =
+            mark.and_then(|at| tail.get(at + END_MARK.len() + BYTES_AFTER_MARK..)).unwrap_or_default();
+        if !self.is_newest || later.iter().any(|&byte| byte != 0) {
+            let what = format!("a write at byte {offset} of a file is damaged, and it is not the last");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, what));
+        }
+        self.for_writing()?.truncate(offset as u64)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        Ok(self.file.size()? as usize)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if let Err(error) = self.for_writing().and_then(File::sync) {
+            self.system.failed_sync.get_or_init(|| error);
+        }
+        Ok(())
+    }
+}
+
+pub struct Cursor {
+    handle: Arc<EngineFile>,
+    offset: u64,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = buffer.len().min(self.handle.file.size()?.saturating_sub(self.offset) as usize);
+        self.handle.file.read_at(&mut buffer[..count], self.offset)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}
+
+impl Write for Cursor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.handle.for_writing()?.write_at(bytes, self.offset)?;
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Seek for Cursor {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.offset = match to {
+            SeekFrom::Start(offset) => offset,
+            SeekFrom::Current(by) => self.offset.saturating_add_signed(by),
+            SeekFrom::End(by) => self.handle.file.size()?.saturating_add_signed(by),
+        };
+        Ok(self.offset)
+    }
+}
+
+impl WriteExt for Cursor {
+    fn truncate(&mut self, size: usize) -> io::Result<()> {
+        self.handle.for_writing()?.truncate(size as u64)?;
+        self.offset = size as u64;
+        Ok(())
+    }
+
+    fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
+        self.handle.for_writing()?.allocate(offset as u64, bytes as u64)
+    }
+}

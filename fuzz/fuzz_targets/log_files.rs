@@ -32,7 +32,7 @@ fn entry(index: u64) -> Entry {
 }
 
 fn pledge(commit: u64) -> Pledge {
-    Pledge { term: 1, vote: 1, commit }
+    Pledge { term: 1, vote: 1, commit, recovered: true }
 }
 
 libfuzzer_sys::fuzz_target!(|damage: &[u8]| {

@@ -34,6 +34,8 @@ pub struct Pledge {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
+    /// Its replica has been trusted on this disk. If not, the disk is new, or is still being refilled.
+    pub recovered: bool,
 }
 
 /// Done in the order of its fields, wholly or not at all, and synced.

@@ -207,7 +207,16 @@ impl Consensus {
         }
         let raft = &self.node.raft;
         let (committed, persisted) = (raft.raft_log.committed, raft.raft_log.persisted);
-        self.scribe.begin(now, Pledge { term: raft.term, vote: raft.vote, commit: committed }, out);
+        self.scribe.begin(
+            now,
+            Pledge {
+                term: raft.term,
+                vote: raft.vote,
+                commit: committed,
+                recovered: self.trust.is_trusted(),
+            },
+            out,
+        );
         learnt.extend(raft.store().unreleased(self.learnt, committed).cloned().map(Learnt::Entry));
         self.learnt = committed;
 

@@ -134,7 +134,7 @@ impl Store {
 
 impl Storage for Store {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Pledge { term, vote, commit } = self.pledge;
+        let Pledge { term, vote, commit, .. } = self.pledge;
         Ok(RaftState::new(HardState { term, vote, commit, ..HardState::default() }, self.members.clone()))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_client::transport::{Route, Transport};
-use quayside_rehearsal::bots::{GateChoice, Performance};
+use quayside_rehearsal::bots::Performance;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::process::Precedence;
 use quayside_server::recorder::wall_time;
@@ -51,9 +51,6 @@ pub struct Options {
     /// [default: webtransport, or websocket for shared connections, whose packets it can send together]
     #[arg(long, value_parser = ["webtransport", "websocket"])]
     transport: Option<String>,
-    /// Deals players out to the gates in turn, instead of giving neighbours the same one
-    #[arg(long)]
-    gates_in_turn: bool,
     /// [default: by the number of players]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -103,7 +100,6 @@ impl Options {
             of: self.of,
             players_per_connection: self.players_per_connection,
             transport,
-            gate_choice: if self.gates_in_turn { GateChoice::InTurn } else { GateChoice::ByPlace },
             threads: self.threads,
         })
     }

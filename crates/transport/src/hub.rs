@@ -93,6 +93,12 @@ impl Hub {
         self.longest_slice = span;
     }
 
+    /// For load generators. A browser acknowledges within a few milliseconds, and so sends a gate 40 to 60
+    /// packets a second however few inputs it has. Call [`Hub::receive`] every millisecond or two.
+    pub fn acknowledge_as_browsers_do(&mut self) {
+        self.webtransports.holds_acks = false;
+    }
+
     /// Starts to connect. Messages may be sent at once, and the first few wait for the handshake.
     pub fn dial(&mut self, route: &Route, transport: Transport) -> io::Result<ConnectionId> {
         let key = match transport {
@@ -186,6 +192,8 @@ impl Hub {
             self.next_sweep = now + SWEEP_EVERY;
             self.webtransports.sweep(now, &mut listener);
             self.websockets.sweep(now, &mut listener);
+        } else if !self.webtransports.holds_acks {
+            self.webtransports.sweep(now, &mut listener);
         }
     }
 

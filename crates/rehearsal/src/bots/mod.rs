@@ -15,7 +15,6 @@ mod link;
 mod mind;
 mod player;
 mod role;
-mod seating;
 mod steering;
 mod switchboard;
 #[cfg(test)]
@@ -38,8 +37,6 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::record::Record;
 use crate::scenario::Scenario;
 use role::Role;
-pub use seating::GateChoice;
-use seating::Seating;
 use troupe::Troupe;
 use watch::Scribe;
 
@@ -60,7 +57,6 @@ pub struct Performance {
     pub of: NonZero<u32>,
     pub players_per_connection: NonZero<u16>,
     pub transport: Transport,
-    pub gate_choice: GateChoice,
     /// Without one, it follows from the number of players.
     pub threads: Option<NonZero<usize>>,
 }
@@ -101,21 +97,20 @@ impl Performance {
         if self.transport == Transport::WebSocket && self.players_per_connection.get() == 1 { 3 } else { 1 }
     }
 
-    /// This part's players, with neighbours next to each other.
-    fn cast(&self) -> Vec<(Role, Seating)> {
-        let roles = role::deal(&self.scenario);
-        let seatings = seating::seat(&self.scenario, &roles, self.gates.len(), self.gate_choice);
-        let mut cast: Vec<_> = roles.into_iter().zip(seatings).collect();
-        cast.sort_by_key(|(role, seating)| (seating.district, role.player));
+    /// This part's players, with those who first dial the same gate next to each other.
+    fn cast(&self) -> Vec<Role> {
+        let (of, gates) = (self.of.get() as usize, self.gates.len());
+        let mut cast = role::deal(&self.scenario);
+        cast.sort_by_key(|role| (role.first_gate(gates), role.player));
 
-        let (of, gates, players) = (self.of.get() as usize, self.gates.len(), cast.len());
-        let part_of = |nth: usize, seating: &Seating| match gates % of {
-            0 => seating.district * of / gates,
+        let players = cast.len();
+        let part_of = |nth: usize, role: &Role| match gates % of {
+            0 => role.first_gate(gates) * of / gates,
             _ => nth * of / players,
         };
         let ours =
-            cast.into_iter().enumerate().filter(|(nth, it)| part_of(*nth, &it.1) == self.part as usize);
-        ours.map(|(_, player)| player).collect()
+            cast.into_iter().enumerate().filter(|(nth, role)| part_of(*nth, role) == self.part as usize);
+        ours.map(|(_, role)| role).collect()
     }
 
     /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.

@@ -28,6 +28,11 @@ pub struct Role {
 }
 
 impl Role {
+    /// Real clients start at a random place in the list of gates, wherever their bodies are.
+    pub fn first_gate(&self, gates: usize) -> usize {
+        (mix(self.seed ^ self.player.0) % gates as u64) as usize
+    }
+
     pub fn may_abuse(&self, scenario: &Scenario) -> bool {
         let cues = &scenario.crowds[self.crowd].cues;
         self.cues.iter().any(|&cue| matches!(cues[cue].deed, Deed::Line(Line::Abuse(_))))

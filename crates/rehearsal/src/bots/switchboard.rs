@@ -18,6 +18,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 pub struct Hookup {
     pub connection: ConnectionId,
     pub seat: Seat,
+    /// By its place in the list of gates.
+    pub gate: u16,
     pub timetable: Timetable,
 }
 
@@ -40,11 +42,11 @@ impl Line {
     /// None for a seat that was never given out, and `Some(None)` for one that is over.
     pub fn player_at(&self, seat: Seat) -> Option<Option<(u32, Hookup)>> {
         let player = self.seats.get(usize::from(seat.0))?;
-        Some(
-            player.map(|player| {
-                (player, Hookup { connection: self.connection, seat, timetable: self.timetable })
-            }),
-        )
+        Some(player.map(|player| (player, self.hookup(seat))))
+    }
+
+    fn hookup(&self, seat: Seat) -> Hookup {
+        Hookup { connection: self.connection, seat, gate: self.gate as u16, timetable: self.timetable }
     }
 
     pub fn players(&self) -> impl Iterator<Item = (u32, Hookup)> {
@@ -63,7 +65,8 @@ pub struct Switchboard<'a> {
 
 impl<'a> Switchboard<'a> {
     pub fn new(performance: &'a Performance) -> io::Result<Switchboard<'a>> {
-        let hub = Hub::dialling(&performance.trust)?;
+        let mut hub = Hub::dialling(&performance.trust)?;
+        hub.acknowledge_as_browsers_do();
         Ok(Switchboard { performance, hub, lines: FxHashMap::default(), shared: Vec::new(), most_lines: 0 })
     }
 
@@ -90,7 +93,7 @@ impl<'a> Switchboard<'a> {
         line.seated += 1;
         self.hub.admit(connection, line.seated.into());
         let seat = Seat(line.seats.len() as u16 - 1);
-        Ok((Hookup { connection, seat, timetable: line.timetable }, line.is_open))
+        Ok((line.hookup(seat), line.is_open))
     }
 
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {

@@ -10,7 +10,6 @@ use quayside_wire::{Down, Envelope, Time, envelopes};
 
 use super::player::{Due, Player, moment, sampling};
 use super::role::Role;
-use super::seating::Seating;
 use super::switchboard::{Hookup, Line, Switchboard};
 use super::warm::{warm, warm_ahead};
 use super::watch::{Scribe, Watch};
@@ -68,7 +67,7 @@ pub struct Troupe<'a> {
 impl<'a> Troupe<'a> {
     pub fn new(
         performance: &'a Performance,
-        cast: &[(Role, Seating)],
+        cast: &[Role],
         scribe: Arc<Scribe>,
         clock: Clock,
     ) -> io::Result<Troupe<'a>> {
@@ -81,9 +80,8 @@ impl<'a> Troupe<'a> {
             packet: Vec::new(),
         };
         let mut cast: Vec<_> = cast.iter().collect();
-        cast.sort_by_key(|(role, _)| role.phase);
-        let player =
-            |(index, (role, seating)): (u32, &(Role, Seating))| Player::new(index, role, seating, &backstage);
+        cast.sort_by_key(|role| role.phase);
+        let player = |(index, role): (u32, &Role)| Player::new(index, role, &backstage);
         let players: Vec<_> = (0..).zip(cast).map(player).collect();
         let first_moments = players.iter().map(|player| player.moment(0)).collect();
         Ok(Troupe {
@@ -111,7 +109,8 @@ impl<'a> Troupe<'a> {
                 std::thread::sleep(Duration::from_micros(turn - self.clock.now().0 % turn));
             }
         }
-        self.players.into_iter().for_each(|player| player.bow_out(&mut self.backstage.watch));
+        let now = self.clock.now();
+        self.players.into_iter().for_each(|player| player.bow_out(now, &mut self.backstage.watch));
         self.backstage.watch.record().connections += self.board.most_lines as u32;
         Ok(())
     }

@@ -77,9 +77,15 @@ impl<'a> Troubles<'a> {
             let (at_s, never) =
                 (self.evidence.seconds(first.due), run.iter().filter(|it| !it.is_final()).count());
             let never = if never > 0 { format!(", and {never} never final") } else { String::new() };
+            let sent = run.iter().filter_map(|passage| passage.sent_ms()).reduce(f64::max);
+            let sent = sent.map_or(String::new(), |ms| format!("; sent to players within {ms:.1} ms"));
+            let skipped = match run.iter().map(|passage| passage.skipped).max() {
+                Some(players @ 1..) => format!("; up to {players} players were never sent one"),
+                _ => String::new(),
+            };
             violations.note(4, run.len() as u64, || {
                 format!(
-                    "{} late from tick {} ({at_s:.1} s), at worst {worst:.1} ms{never}",
+                    "{} late from tick {} ({at_s:.1} s), at worst {worst:.1} ms{never}{sent}{skipped}",
                     run.len(),
                     first.tick
                 )
@@ -91,6 +97,8 @@ impl<'a> Troubles<'a> {
             total: self.passages.len(),
             late: late.len(),
             late_outside_faults: outside.len(),
+            late_at_a_player: late.iter().filter(|passage| passage.is_late_at_a_player()).count(),
+            late_at_last_gate: self.passages.iter().filter(|it| it.last_gate > it.deadline()).count(),
             late_past_aim: late
                 .iter()
                 .filter(|passage| self.excuse(passage) == Some(Excuse::PastAim))
@@ -105,7 +113,7 @@ impl<'a> Troubles<'a> {
             let outage = strike.struck.and_then(|at| self.outages.iter().find(|outage| outage.contains(&at)));
             let from = outage.map(|outage| outage.end).or(strike.struck).filter(|&from| from < Time::NEVER);
             let late = self.late_after(strike);
-            let recovered = late.iter().map(|passage| passage.ends).max();
+            let recovered = late.iter().map(|passage| passage.settled()).max();
             let recovery_ms = from.map(|from| recovered.map_or(0.0, |at| millis(from, at).max(0.0)));
             // P10: once the majority is back, the venue must go on, however long it takes.
             let promise = if outage.is_some() { 10 } else { 7 };
@@ -147,7 +155,7 @@ impl<'a> Troubles<'a> {
 
     /// A tick is inside a recovery if it was not yet late when the fault struck, and is final in time.
     fn excuse(&self, passage: &Passage) -> Option<Excuse> {
-        let inside = |from: Time, until: Time| passage.deadline() >= from && passage.ends <= until;
+        let inside = |from: Time, until: Time| passage.deadline() >= from && passage.settled() <= until;
         // A drain is asked for, and promises no late tick.
         let onsets = struck(self.evidence).filter(|(strike, _)| strike.fault.harm != Harm::Drain);
         let mut recoveries =
@@ -184,7 +192,7 @@ impl<'a> Troubles<'a> {
     fn caught_up(&self, outage: &Range<Time>) -> Time {
         let late = self.late_from(outage.start..outage.end + RECOVERY);
         late.iter()
-            .map(|passage| passage.ends)
+            .map(|passage| passage.settled())
             .fold(outage.end, Time::max)
             .min(outage.end + LONGEST_CATCHING_UP)
     }

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::walk::Walk;
 use super::{Evidence, RECOVERY, millis};
+use crate::record::{Delivery, SENT_WITHIN, Second};
 use crate::report::{Hindered, SlowTick, Spread, Stage, Violations};
 
 /// When something happened, and where.
@@ -27,8 +28,15 @@ pub struct Passage {
     pub due: Time,
     /// When each [`Stage`] was over, and who ended it.
     pub stages: [Option<Sighting>; 4],
-    /// When the last sound gate heard of it. If one never did, when the record ends.
+    /// When every gate that was the first to send it to some player had heard of it. If it never became final,
+    /// when the record ends.
     pub ends: Time,
+    /// The same for every gate that was not under a fault, whether or not any player needed it.
+    pub last_gate: Time,
+    /// When the last honest, connected player was sent it, and by which gate.
+    pub sent: Option<Sighting>,
+    /// How many such players never were.
+    pub skipped: u32,
 }
 
 impl Passage {
@@ -41,7 +49,21 @@ impl Passage {
     }
 
     pub fn is_late(&self) -> bool {
-        self.ends > self.deadline() || !self.is_final()
+        self.ends > self.deadline() || !self.is_final() || self.is_late_at_a_player()
+    }
+
+    pub fn is_late_at_a_player(&self) -> bool {
+        self.skipped > 0 || self.sent.is_some_and(|(at, _)| at > self.due + SENT_WITHIN)
+    }
+
+    /// When its lateness was over, for counting recoveries.
+    pub fn settled(&self) -> Time {
+        let sent = self.sent.map_or(self.ends, |(at, _)| at).max(self.due + SENT_WITHIN);
+        if self.is_late_at_a_player() { self.ends.max(sent) } else { self.ends }
+    }
+
+    pub fn sent_ms(&self) -> Option<f64> {
+        self.sent.map(|(at, _)| millis(self.due, at))
     }
 
     pub fn lag_ms(&self) -> f64 {
@@ -81,6 +103,7 @@ struct Stages {
 pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
     let stages = Stages::of(evidence);
     let record_ends = evidence.all_events().map(|(_, at, _)| at).fold(evidence.manifest.end, Time::max);
+    let (gates, undelivered) = (Vec::from_iter(stages.heard.keys().copied()), Delivery::default());
     let passage = |tick: Tick| {
         let due = walk.calendar.due(tick);
         // A lane reports a tick only once it has the orders of a later one.
@@ -88,13 +111,21 @@ pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
         let sealed = last_of(stages.sealed.iter().map(|(&group, seals)| seals.reached(needed(group))));
         let stepped =
             last_of(walk.ownership.peopled(tick).map(|lot| stages.stepped.get(&(tick, lot)).copied()));
-        let heard = stages.heard(evidence, tick, due);
-        let ends = heard.map_or(record_ends, |(at, _)| at);
+        let last_gate = stages.heard(evidence, tick, due);
+        let delivery = evidence.record.deliveries.get(&tick).unwrap_or(&undelivered);
+        // With nobody to send it to, any gate might have been a player's.
+        let heard = stages.heard_by_senders(tick, delivery, &gates).or(last_gate);
+        let [ends, last_gate] = [heard, last_gate].map(|heard| heard.map_or(record_ends, |(at, _)| at));
+        // A player who left while the venue was down gave up on ticks that were then put off.
+        let was_overdue = delivery.given_up >= walk.calendar.start_of(tick) + SENT_WITHIN;
         Passage {
             tick,
             due,
             stages: in_order([sealed, stepped, stages.announced.reached(tick), heard]),
             ends,
+            last_gate,
+            sent: delivery.last.and_then(|(at, gate)| Some((at, *gates.get(usize::from(gate))?))),
+            skipped: if was_overdue { delivery.skipped } else { 0 },
         }
     };
     walk.calendar.ticks_in(&evidence.script()).into_iter().map(passage).collect()
@@ -139,6 +170,17 @@ impl Stages {
         let all = stages.sealed.values_mut().chain(stages.heard.values_mut()).chain([&mut stages.announced]);
         all.for_each(Progress::settle);
         stages
+    }
+
+    /// The last of the gates that were the first to send the tick to some player.
+    fn heard_by_senders(&self, tick: Tick, delivery: &Delivery, gates: &[Address]) -> Option<Sighting> {
+        let heard = delivery.gates.iter().filter_map(|(&nth, &first_sent)| {
+            let gate = *gates.get(usize::from(nth))?;
+            // One that was killed before it wrote that down had still heard of what it sent.
+            let at_latest = (first_sent + Duration::from_millis(Second::CLOCK_SLACK_MS), gate);
+            Some(self.heard[&gate].reached(tick).map_or(at_latest, |heard| heard.min(at_latest)))
+        });
+        heard.max()
     }
 
     /// The last gate counts. One that is under a fault counts only for as long as it waited before that,
@@ -190,7 +232,9 @@ pub fn blame(evidence: &Evidence, passage: &Passage, usual: &BTreeMap<Stage, Spr
         Some((sealed, Address::Log(group, _))) => hindered(evidence, group, passage.due..sealed),
         _ => Vec::new(),
     };
-    SlowTick { tick, at_s, lag_ms, stage, process, stages_ms, hindered }
+    let (sent_ms, skipped) = (passage.sent_ms(), passage.skipped);
+    let sent_by = passage.sent.map(|(_, gate)| gate.to_string());
+    SlowTick { tick, at_s, lag_ms, stage, process, stages_ms, hindered, sent_ms, sent_by, skipped }
 }
 
 /// Replicas tell of a wait when it is over, and ten times a second, so their word may come well after it.

@@ -1,5 +1,6 @@
 //! Puts the findings together, and gives the verdict.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub fn report(evidence: &Evidence) -> Report {
         inputs: players::inputs(evidence),
         ticks: troubles.ticks(&mut violations),
         finality_ms: measured.iter().map(Passage::lag_ms).collect(),
+        last_gate_ms: measured.iter().map(|passage| millis(passage.due, passage.last_gate)).collect(),
+        last_player_ms: measured.iter().filter_map(Passage::sent_ms).collect(),
         ack_extra_ms: (&bots.ack_extra_ms).into(),
         provisional_age_ms: (&bots.provisional_age_ms).into(),
         final_age_ms: (&bots.final_age_ms).into(),
@@ -162,7 +165,7 @@ fn queries(evidence: &Evidence, walk: &Walk) -> Option<String> {
 /// The worst tick of each bad moment, so that one outage does not fill the list.
 fn worst_ticks(evidence: &Evidence, passages: &[Passage], usual: &BTreeMap<Stage, Spread>) -> Vec<SlowTick> {
     let mut slowest = Vec::from_iter(passages);
-    slowest.sort_by(|a, b| b.lag_ms().total_cmp(&a.lag_ms()));
+    slowest.sort_by_key(|passage| Reverse((passage.is_late(), passage.settled().since(passage.due))));
     let mut worst = Vec::<&Passage>::new();
     for passage in slowest {
         if worst.len() < WORST_TICKS

@@ -10,6 +10,7 @@
 //! it goes onto the socket. So every latency is already "beyond the player's own delay".
 
 mod breach;
+mod delivery;
 mod file;
 mod inputs;
 mod samples;
@@ -26,6 +27,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub use breach::{Breach, BreachKind, Breaches};
+pub use delivery::Delivery;
 pub use file::RecordError;
 pub use inputs::{Band, InputCounts, SentInput, Tally};
 pub use samples::{Sampler, Samples};
@@ -34,6 +36,9 @@ pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, Outcome, ViewMark};
 
 use crate::scenario::Abuse;
+
+/// P4: a tick is late if a player is sent it later than this after its start, or never.
+pub const SENT_WITHIN: Duration = Duration::from_millis(500);
 
 /// What one process of bots saw or, after [`Record::join`], what several did.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +62,7 @@ pub struct Record {
     pub refused_joins: Vec<RefusedJoin>,
     pub outages: Vec<Outage>,
     pub announced: BTreeMap<Tick, Announced>,
+    pub deliveries: BTreeMap<Tick, Delivery>,
     /// The inputs that were answered "accepted", by tick, of honest players and abusers alike. The log's
     /// inputs must add up to the same, once those that are [`Life::unsettled`] are left out.
     pub accepted: BTreeMap<Tick, Tally>,
@@ -142,6 +148,10 @@ impl Record {
         self.outages.extend(other.outages);
         other.announced.into_iter().for_each(|(tick, announced)| self.note_announced(tick, announced));
         other.accepted.into_iter().for_each(|(tick, tally)| *self.accepted.entry(tick).or_default() += tally);
+        other
+            .deliveries
+            .into_iter()
+            .for_each(|(tick, more)| self.deliveries.entry(tick).or_default().join(more));
         self.inputs.extend(other.inputs);
         self.final_views.extend(other.final_views);
         self.exact.extend(other.exact);

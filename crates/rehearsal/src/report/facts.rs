@@ -21,6 +21,8 @@ impl Report {
     pub(super) fn spreads(&self) -> Vec<(String, Spread)> {
         let stage = |stage: Stage| (format!("· {}, ms", stage.name()), self.stages_ms[&stage]);
         let others = [
+            ("to the last gate, ms", self.last_gate_ms),
+            ("to the last player, ms", self.last_player_ms),
             ("acknowledgement, ms", self.ack_extra_ms),
             ("provisional age, ms", self.provisional_age_ms),
             ("final age, ms", self.final_age_ms),
@@ -40,13 +42,13 @@ impl Report {
 
     /// The counts, each as a heading and a sentence.
     pub(super) fn facts(&self) -> Vec<(&'static str, String)> {
-        let Ticks { total, late, late_outside_faults, late_past_aim } = self.ticks;
+        let late_past_aim = self.ticks.late_past_aim;
         let mut facts = vec![
             ("players", self.players_in_words()),
             ("joins", joins(&self.doors)),
             ("cluster", cluster(&self.cluster)),
             ("inputs", inputs(&self.inputs)),
-            ("ticks", format!("{total} in all, {late} late, {late_outside_faults} of them outside faults")),
+            ("ticks", ticks(&self.ticks)),
             ("islands", islands(&self.islands)),
             ("placing", placing(&self.islands)),
             ("replay", self.replay_in_words()),
@@ -85,6 +87,15 @@ impl Report {
             "{ticks} ticks, {mismatches} mismatches, {speed} times real time; {bytes} archived bytes an input"
         )
     }
+}
+
+fn ticks(
+    Ticks { total, late, late_outside_faults, late_at_a_player, late_at_last_gate, .. }: &Ticks,
+) -> String {
+    format!(
+        "{total} in all, {late} late ({late_outside_faults} outside faults, {late_at_a_player} at a player); \
+         {late_at_last_gate} late as timed to the last gate"
+    )
 }
 
 fn joins(Doors { joins_answered: all, most_answered_in_a_second: most, answer_ms, .. }: &Doors) -> String {

@@ -30,7 +30,12 @@ pub struct Report {
     pub cluster: Cluster,
     pub inputs: Inputs,
     pub ticks: Ticks,
+    /// Until every gate that was the first to send a tick to some player had heard of it.
     pub finality_ms: Spread,
+    /// Until the last gate that was not under a fault had.
+    pub last_gate_ms: Spread,
+    /// Over ticks: until the last honest, connected player was sent it. Its `max` is the exact worst age of final state.
+    pub last_player_ms: Spread,
     pub ack_extra_ms: Spread,
     pub provisional_age_ms: Spread,
     pub final_age_ms: Spread,
@@ -163,6 +168,10 @@ pub struct Ticks {
     pub total: usize,
     pub late: usize,
     pub late_outside_faults: usize,
+    /// Of the late ones, those that some player was sent after 500 ms, or never.
+    pub late_at_a_player: usize,
+    /// By `last_gate_ms` alone.
+    pub late_at_last_gate: usize,
     /// Still late 2 s after a lost majority was back, which P7 only aims to avoid.
     pub late_past_aim: usize,
 }
@@ -250,6 +259,10 @@ pub struct SlowTick {
     pub stages_ms: [Option<f64>; 4],
     /// If it waited for a seal: what held up that group's replicas meanwhile, those that were.
     pub hindered: Vec<Hindered>,
+    /// When the last player was sent it, by which gate, and how many never were.
+    pub sent_ms: Option<f64>,
+    pub sent_by: Option<String>,
+    pub skipped: u32,
 }
 
 /// The longest of each kind of wait. A round trip that is longer than the stall is the network's doing.

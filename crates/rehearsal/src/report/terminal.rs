@@ -70,6 +70,12 @@ impl Display for SlowTick {
             "{lag_ms:>7.1}  tick {tick} at {at_s:.1} s  ({stages})  waited to be {} by {process}",
             stage.name()
         )?;
+        if let Some((ms, gate)) = self.sent_ms.zip(self.sent_by.as_ref()) {
+            write!(f, "; last sent at {ms:.0} by {gate}")?;
+        }
+        if self.skipped > 0 {
+            write!(f, "; never sent to {} players", self.skipped)?;
+        }
         self.hindered.iter().try_for_each(|replica| write!(f, "\n             {replica}"))
     }
 }

@@ -106,12 +106,16 @@ impl Connection {
     }
 
     /// When it must next be looked at, given that it has just sent all that it can.
-    pub fn due(&mut self, now: Instant) -> Option<Instant> {
+    pub fn due(&mut self, now: Instant, holds_acks: bool) -> Option<Instant> {
         let timeout = self.quic.poll_timeout();
         if let Phase::Lingering { until, .. } = self.phase {
             return Some(timeout.map_or(until, |timeout| timeout.min(until)));
         }
-        if self.is_at_ease() { timeout.map(|timeout| timeout.max(now + HOLD_ACKS)) } else { timeout }
+        if holds_acks && self.is_at_ease() {
+            timeout.map(|timeout| timeout.max(now + HOLD_ACKS))
+        } else {
+            timeout
+        }
     }
 
     pub fn on_packet(

@@ -41,6 +41,8 @@ const IP_AND_UDP_BYTES: usize = 28;
 pub struct WebTransports {
     endpoint: Endpoint,
     dial_with: Option<ClientConfig>,
+    /// Whether an acknowledgement may wait for a message to ride with, for longer than QUIC's own 25 ms.
+    pub holds_acks: bool,
     /// For IPv4 and for IPv6.
     sockets: [Option<Udp>; 2],
     connections: SlotMap<DefaultKey, Box<Connection>>,
@@ -83,6 +85,7 @@ impl WebTransports {
         WebTransports {
             endpoint: Endpoint::new(Arc::default(), server.map(Arc::new), false, None),
             dial_with,
+            holds_acks: true,
             sockets: [None, None],
             connections: SlotMap::new(),
             by_handle: Vec::new(),
@@ -182,6 +185,7 @@ impl WebTransports {
             let connection = self.touch(key).expect("strangers are connected");
             connection.fail(now, Strangers::ending(), tell(listener, key));
         }
+        let now = if self.holds_acks { now } else { now + tuning::BROWSERS_ACK_SOONER };
         let due: Vec<_> = self.due.iter().filter(|&(_, &due)| due <= now).map(|(key, _)| key).collect();
         for key in due {
             self.touch(key).expect("only connections are due").on_timeout(now, tell(listener, key));
@@ -235,7 +239,7 @@ impl WebTransports {
     fn serve(&mut self, now: Instant, key: DefaultKey) {
         self.transmit(now, key);
         let connection = &mut self.connections[key];
-        match connection.due(now) {
+        match connection.due(now, self.holds_acks) {
             Some(due) => self.due.insert(key, due),
             None => self.due.remove(key),
         };
@@ -264,7 +268,7 @@ impl WebTransports {
         let was_at_ease = connection.is_at_ease();
         connection.on_packet(now, arrived, event, bytes, tell(listener, key));
         self.held_up.extend(connection.take_hold_up(now, arrived).map(|delay| (key, delay)));
-        if was_at_ease && connection.is_at_ease() {
+        if self.holds_acks && was_at_ease && connection.is_at_ease() {
             let hold = now + tuning::HOLD_ACKS;
             self.due.insert(key, self.due.get(key).map_or(hold, |&due| due.min(hold)));
         } else {

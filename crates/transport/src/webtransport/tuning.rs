@@ -20,6 +20,9 @@ use crate::{Identity, Trust};
 /// How long an acknowledgement waits for a message to ride with. Nothing is ever sent again, so there is no
 /// hurry, and a packet of its own would cost both ends as much as a frame does.
 pub const HOLD_ACKS: Duration = Duration::from_millis(150);
+/// quinn lets an acknowledgement wait 25 ms, and has no setting for less. With its timers run this much early, a
+/// connection sends about as many packets as Chromium does at 10 inputs a second, and at 30 fewer than Firefox.
+pub const BROWSERS_ACK_SOONER: Duration = Duration::from_millis(12);
 /// What the peer is told to expect: the hold, and some time for our loop to come round.
 const MAX_ACK_DELAY_MS: u16 = 200;
 /// The most that IPv6's least packet carries, so no path has to be probed.

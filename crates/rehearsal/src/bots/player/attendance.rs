@@ -6,6 +6,7 @@ use quayside_client::Event;
 use quayside_wire::{PlayerId, Reason, Time, Welcome};
 use quayside_world::BodyId;
 
+use super::dialling::SERVED_WITHIN;
 use super::{Player, uptime};
 use crate::bots::Performance;
 use crate::bots::role::Role;
@@ -27,10 +28,10 @@ pub struct Attendance {
     /// It may turn hostile, and must not then take others' connection down with its own.
     pub sits_alone: bool,
     abuses: Vec<Abuse>,
-    pub home_gate: usize,
+    pub first_gate: usize,
     pub gate: usize,
-    /// The last gate to have failed it.
-    pub shunned: Option<usize>,
+    /// Where it has got to in the list of gates.
+    pub last_picked: usize,
     /// The one that it has been sent to, until it dials that.
     pub named: Option<usize>,
     /// Gates tried since it was last seated.
@@ -46,19 +47,22 @@ pub struct Attendance {
     pub last_frame: Time,
     pub stall_ended: Time,
     pub outage: Option<Outage>,
+    /// It is between gates because of its own line, and not because of anything that the venue did.
+    pub lost_own_line: bool,
     pub deaf: bool,
 }
 
 impl Attendance {
-    pub fn new(performance: &Performance, role: &Role, home_gate: usize) -> Attendance {
+    pub fn new(performance: &Performance, role: &Role) -> Attendance {
+        let first_gate = role.first_gate(performance.gates.len());
         Attendance {
             player: role.player,
             retry: performance.scenario.crowds[role.crowd].retry,
             sits_alone: role.may_abuse(&performance.scenario),
             abuses: Vec::new(),
-            home_gate,
-            gate: home_gate,
-            shunned: None,
+            first_gate,
+            gate: first_gate,
+            last_picked: first_gate,
             named: None,
             tries: 0,
             outside: true,
@@ -69,6 +73,7 @@ impl Attendance {
             last_frame: Time::default(),
             stall_ended: Time::default(),
             outage: None,
+            lost_own_line: false,
             deaf: false,
         }
     }
@@ -81,6 +86,7 @@ impl Attendance {
     /// the player until now.
     pub fn end_stall(&mut self, now: Time, round_trip: Duration) {
         self.stall_ended = now;
+        self.lost_own_line |= now.since(self.last_frame) > SERVED_WITHIN;
         self.outage.iter_mut().for_each(|outage| outage.from = outage.from.max(now));
         if !self.outside {
             self.away_until = self.away_until.max(now + round_trip);
@@ -114,6 +120,12 @@ impl Player {
         !outside && (self.witness.is_none() || leaving.is_some() || outage.is_some())
     }
 
+    /// Whether it is honest and connected, as P4 means that: one whose gate has failed it still is.
+    pub(super) fn is_owed_ticks(&self) -> bool {
+        let Attendance { leaving, lost_own_line, .. } = &self.attendance;
+        self.attendance.is_honest() && leaving.is_none() && !lost_own_line && self.held.is_none()
+    }
+
     pub(super) fn turn_hostile(&mut self, abuse: Abuse) {
         self.attendance.abuses.push(abuse);
         self.attendance.outage = None;
@@ -130,7 +142,7 @@ impl Player {
             return;
         }
         self.mourn(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
-        self.close_life(None, watch);
+        self.close_life(now, false, watch);
         let Attendance { asked_to_join, abuses, .. } = &self.attendance;
         self.witness = Some(Witness::new(welcome, *asked_to_join, now, abuses, watch));
         (self.attendance.last_frame, self.writes_own_inputs) = (now, false);
@@ -170,18 +182,18 @@ impl Player {
                     at: now,
                     why,
                 });
-                self.close_life(None, watch);
+                self.close_life(now, false, watch);
                 self.go_outside(self.attendance.retry.map_or(Time::NEVER, |retry| now + retry), board);
             }
             Event::Left(_) => {
-                self.close_life(Some(now), watch);
+                self.close_life(now, true, watch);
                 self.go_outside(now, board);
             }
             Event::Ended { reason, why } => {
                 tracing::debug!("player {} was thrown out: {why}", self.attendance.player.0);
                 self.mourn(now, BreachKind::ThrownOut, &format!("was thrown out: {why}"), watch);
                 if reason == Reason::ShownOut {
-                    self.close_life(self.attendance.leaving.map(|_| now), watch);
+                    self.close_life(now, self.attendance.leaving.is_some(), watch);
                 }
                 self.go_outside(if now < backstage.end { now + SULK } else { Time::NEVER }, board);
             }
@@ -195,12 +207,13 @@ impl Player {
         (self.attendance.outside, self.attendance.away_until, self.attendance.tries) = (true, back, 0);
     }
 
-    pub(super) fn close_life(&mut self, left: Option<Time>, watch: &mut Watch) {
+    pub(super) fn close_life(&mut self, now: Time, has_left: bool, watch: &mut Watch) {
         self.close_question(None, watch);
         let Some(mut witness) = self.witness.take() else { return };
         witness.life.asked_to_leave = self.attendance.leaving.map(|(asked, _)| asked);
-        witness.life.left = left;
-        witness.close(watch);
+        witness.life.left = has_left.then_some(now);
+        witness.close(now, watch);
+        self.attendance.lost_own_line = false;
         // One who came back only to leave was never going to play again.
         let outage = self.attendance.outage.take().filter(|_| self.attendance.leaving.is_none());
         watch.record().outages.extend(outage);

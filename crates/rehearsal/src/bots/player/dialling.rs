@@ -16,14 +16,15 @@ use crate::scenario::Abuse;
 
 /// Between two dials, so that a venue that is down is not hammered.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-/// A dead gate's players go to the gates of this many districts on either side.
-const NEARBY_GATES: usize = 4;
+/// A gate whose last frame reached the socket this lately was serving the player.
+pub const SERVED_WITHIN: Duration = Duration::from_millis(100);
+/// For this long after a stall, a player may still give up on its gate because of it.
+const STALL_MISLEADS_FOR: Duration = Duration::from_secs(2);
 
 /// One of a player's connections.
 #[derive(Clone, Copy, Debug)]
 pub struct Call {
     pub hookup: Hookup,
-    gate: u16,
     /// That of its hello, or 0 before that.
     attempt: u32,
     /// Its handshake is over, with all that the player's link would have added to it.
@@ -65,7 +66,7 @@ impl Player {
             self.session.connected(uptime(now));
             backstage.watch.behind_script(now.since(self.attendance.away_until + TICK));
             self.attendance.asked_to_join = now;
-            let call = self.dial(now, self.attendance.home_gate, board, backstage)?;
+            let call = self.dial(now, self.attendance.first_gate, board, backstage)?;
             self.greet_on(now, Some(call));
         }
         while let Some(errand) = self.session.errand(uptime(now)) {
@@ -89,7 +90,6 @@ impl Player {
                 return Ok(());
             }
             Errand::DropStandby => {
-                self.standby.inspect(|call| self.attendance.shunned = Some(call.gate.into()));
                 hang_up(&mut self.standby, board);
                 return Ok(());
             }
@@ -106,35 +106,41 @@ impl Player {
         if errand == Errand::Move {
             self.old_call = self.call.take();
         } else {
+            self.attendance.lost_own_line |= self.is_misled_by_own_line(now);
             self.begin_outage(self.attendance.last_frame.max(self.attendance.stall_ended), false);
             hang_up(&mut self.call, board);
             self.witness.iter_mut().for_each(Witness::look_away);
         }
-        self.attendance.shunned = Some(self.attendance.gate);
         self.greet_on(now, next);
         Ok(())
     }
 
     pub(super) fn head_for(&mut self, gate: usize, board: &mut Switchboard) {
-        if self.standby.is_none_or(|call| usize::from(call.gate) != gate) {
+        if self.standby.is_none_or(|call| usize::from(call.hookup.gate) != gate) {
             hang_up(&mut self.standby, board);
             self.session.standby_disconnected();
             self.attendance.named = Some(gate);
         }
     }
 
-    /// A near one at first, and then any. If it can be helped, none that is in use or has just failed.
+    /// As the client libraries do: the next of the list that is not in use.
     fn other_gate(&mut self, gates: usize) -> usize {
-        let Attendance { gate: present, shunned, tries, .. } = self.attendance;
-        let reach = if tries < 2 { NEARBY_GATES.min(gates - 1) } else { gates - 1 };
-        let mut others =
-            Vec::from_iter((1..=reach).flat_map(|by| [by, gates - by]).map(|by| (present + by) % gates));
-        self.rng.shuffle(&mut others);
-        let standby = self.standby.map(|call| usize::from(call.gate));
-        others
-            .into_iter()
-            .min_by_key(|&gate| (Some(gate) == standby, Some(gate) == shunned))
-            .unwrap_or(present)
+        let Attendance { gate: present, last_picked, .. } = self.attendance;
+        let standby = self.standby.map(|call| usize::from(call.hookup.gate));
+        let mut in_turn = (1..=gates).map(|turn| (last_picked + turn) % gates);
+        self.attendance.last_picked = in_turn
+            .find(|&gate| gate != present && Some(gate) != standby)
+            .unwrap_or((last_picked + 1) % gates);
+        self.attendance.last_picked
+    }
+
+    /// Whether its gate is serving it, and only a cue on its link keeps it from hearing that.
+    fn is_misled_by_own_line(&self, now: Time) -> bool {
+        let (directions, attendance) = (self.mind.directions(), &self.attendance);
+        let is_cued = !directions.lag.is_zero()
+            || directions.loss.is_some()
+            || now.since(attendance.stall_ended) < STALL_MISLEADS_FOR;
+        is_cued && now.since(attendance.last_frame) < SERVED_WITHIN
     }
 
     fn dial(
@@ -148,14 +154,14 @@ impl Player {
         if is_up {
             self.shake_hands(now, hookup, backstage);
         }
-        Ok(Call { hookup, gate: gate as u16, attempt: 0, is_open: false })
+        Ok(Call { hookup, attempt: 0, is_open: false })
     }
 
     fn greet_on(&mut self, now: Time, call: Option<Call>) {
         let call = call.expect("the session knows whether there is a standby");
         let attendance = &mut self.attendance;
         (attendance.gate, attendance.away_until, attendance.deaf) =
-            (call.gate.into(), now + REDIAL_AFTER, false);
+            (call.hookup.gate.into(), now + REDIAL_AFTER, false);
         attendance.tries += 1;
         self.call = Some(Call { attempt: self.session.attempt(), ..call });
     }
@@ -188,8 +194,7 @@ impl Player {
 
     pub(super) fn notice_loss(&mut self, hookup: Hookup) {
         self.old_call.take_if(|call| call.hookup == hookup);
-        if let Some(call) = self.standby.take_if(|call| call.hookup == hookup) {
-            self.attendance.shunned = Some(call.gate.into());
+        if self.standby.take_if(|call| call.hookup == hookup).is_some() {
             self.session.standby_disconnected();
         }
         if self.call.take_if(|call| call.hookup == hookup).is_some() {
@@ -200,7 +205,7 @@ impl Player {
     /// For a `reconnect` cue. The player's own line has gone, and so its standby too.
     pub(super) fn drop_out(&mut self, until: Time, board: &mut Switchboard) {
         if !self.attendance.outside {
-            self.attendance.outage = None;
+            (self.attendance.outage, self.attendance.lost_own_line) = (None, true);
             self.begin_outage(until, true);
             self.witness.iter_mut().for_each(|witness| witness.ledger.lose_answers());
             self.hang_up(board);
@@ -217,10 +222,12 @@ impl Player {
 
     pub(super) fn note_frame(&mut self, now: Time, hookup: Hookup, watch: &Watch) {
         self.attendance.last_frame = now;
-        if self.attendance.outage.is_some() && is_on(self.call, hookup) && self.session.is_seated() {
+        let is_away = self.attendance.outage.is_some() || self.attendance.lost_own_line;
+        if is_away && is_on(self.call, hookup) && self.session.is_seated() {
             let outage =
                 self.attendance.outage.take().map(|outage| Outage { playing_again: Some(now), ..outage });
             watch.record().outages.extend(outage);
+            self.attendance.lost_own_line = false;
         }
     }
 

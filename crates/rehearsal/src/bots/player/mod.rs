@@ -16,7 +16,6 @@ use quayside_world::TICKS_PER_SECOND;
 use super::link::EmulatedLink;
 use super::mind::Mind;
 use super::role::Role;
-use super::seating::Seating;
 use super::switchboard::{Hookup, Switchboard};
 use super::troupe::Backstage;
 use super::warm::{warm, warm_after, warm_line};
@@ -74,10 +73,11 @@ pub struct Player {
 }
 
 impl Player {
-    pub fn new(index: u32, role: &Role, seating: &Seating, backstage: &Backstage) -> Player {
+    pub fn new(index: u32, role: &Role, backstage: &Backstage) -> Player {
         let performance = backstage.performance;
         let expires = backstage.end + Duration::from_secs(3600);
-        let ticket = Ticket { player: role.player, area: Area::Rect(seating.area), expires };
+        let area = Area::Rect(performance.scenario.crowds[role.crowd].spawn);
+        let ticket = Ticket { player: role.player, area, expires };
         let mut session = Session::new(&performance.issuer.issue(&ticket));
         session.set_clock_error(role.clock_error_micros);
         let first_moment = performance.start + role.phase;
@@ -99,7 +99,7 @@ impl Player {
             old_call: None,
             held: None,
             witness: None,
-            attendance: Attendance::new(performance, role, seating.district),
+            attendance: Attendance::new(performance, role),
             writes_own_inputs: false,
             question: None,
             rng: Rng::with_seed(mix(!role.seed)),
@@ -138,15 +138,16 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) -> io::Result<()> {
-        if let Some(witness) = &mut self.witness {
-            witness.tick(now, &mut backstage.watch);
-        }
         if moment < backstage.end {
             backstage.watch.behind_script(now.since(moment));
             self.follow_script(now, moment, board, backstage);
         } else if self.mind.end_script() {
             self.follow_directions(now, board, backstage);
             self.stop_coming_and_going(now);
+        }
+        let is_owed_ticks = self.is_owed_ticks();
+        if let Some(witness) = &mut self.witness {
+            witness.tick(now, is_owed_ticks, &mut backstage.watch);
         }
         // A thread that is behind has not heard its gates, and dialling others would put it further behind.
         if now.since(moment) < TOO_FAR_BEHIND_TO_DIAL {
@@ -200,8 +201,8 @@ impl Player {
         !self.is_at_the_door() && (is_answered || !self.attendance.is_honest())
     }
 
-    pub fn bow_out(mut self, watch: &mut Watch) {
-        self.close_life(None, watch);
+    pub fn bow_out(mut self, now: Time, watch: &mut Watch) {
+        self.close_life(now, false, watch);
     }
 }
 

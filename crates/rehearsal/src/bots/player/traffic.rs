@@ -97,7 +97,7 @@ impl Player {
                 write_empty_copy(frame, hookup.seat, &mut backstage.packet);
                 self.note_frame(now, hookup, &backstage.watch);
                 if let Some(witness) = &mut self.witness {
-                    witness.frame(now, frame, known_from, &mut backstage.watch);
+                    witness.frame(now, hookup.gate, frame, known_from, &mut backstage.watch);
                 }
                 continue;
             }

@@ -7,6 +7,7 @@
 mod finals;
 mod ledger;
 mod marks;
+mod receipts;
 mod sight;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use quayside_wire::{Pong, Schedule, Terms, Time};
 use quayside_world::Tick;
 
-use crate::record::{Band, BreachKind, InputCounts, Record, Sampler, Second, SentInput, Tally};
+use crate::record::{Band, BreachKind, Delivery, InputCounts, Record, Sampler, Second, SentInput, Tally};
 use finals::{Finals, OpenTicks};
 pub use ledger::Lead;
 pub use witness::Witness;
@@ -66,6 +67,7 @@ pub struct Watch {
     counts: Second,
     inputs_by_second: BTreeMap<usize, ([InputCounts; Band::COUNT], u64)>,
     accepted: BTreeMap<Tick, Tally>,
+    deliveries: BTreeMap<Tick, Delivery>,
     inputs: Vec<SentInput>,
 }
 
@@ -86,6 +88,7 @@ impl Watch {
             counts: Second::default(),
             inputs_by_second: BTreeMap::new(),
             accepted: BTreeMap::new(),
+            deliveries: BTreeMap::new(),
             inputs: Vec::new(),
         }
     }
@@ -128,6 +131,10 @@ impl Watch {
         pinned.unwrap_or(&self.terms[0]).schedule.start_of(tick)
     }
 
+    fn tick_at(&self, time: Time) -> Tick {
+        self.schedule().expect("a witness was welcomed with terms").tick_at(time)
+    }
+
     fn second_at(&self, time: Time) -> usize {
         (time.0.saturating_sub(self.start.0) / 1_000_000) as usize
     }
@@ -165,6 +172,9 @@ impl Watch {
         }
         for (tick, tally) in std::mem::take(&mut self.accepted) {
             *record.accepted.entry(tick).or_default() += tally;
+        }
+        for (tick, delivery) in std::mem::take(&mut self.deliveries) {
+            record.deliveries.entry(tick).or_default().join(delivery);
         }
         record.inputs.append(&mut self.inputs);
     }

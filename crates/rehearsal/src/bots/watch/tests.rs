@@ -38,7 +38,7 @@ fn watched_with_stride(strangers_stride: u32, play: impl FnOnce(&mut [(Witness, 
         (Witness::new(&welcome, at(0), at(0), &[], &mut watch), watch)
     });
     play(&mut pair);
-    pair.into_iter().for_each(|(witness, mut watch)| witness.close(&mut watch));
+    pair.into_iter().for_each(|(witness, mut watch)| witness.close(at(1000), &mut watch));
     scribe.record().clone()
 }
 
@@ -51,14 +51,24 @@ fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
     number
 }
 
-fn show((witness, watch): &mut (Witness, Watch), millis: u64, tier: Tier, views: &[View]) {
+fn show(player: &mut (Witness, Watch), millis: u64, tier: Tier, views: &[View]) {
+    show_from(player, (millis, 0), Tick(100), tier, views);
+}
+
+fn show_from(
+    (witness, watch): &mut (Witness, Watch),
+    (millis, gate): (u64, u16),
+    tick: Tick,
+    tier: Tier,
+    views: &[View],
+) {
     let records: Vec<_> = views.iter().copied().map(quayside_wire::Record::new).collect();
     let mut packet = Vec::new();
-    FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(Tick(100), tier, 13, &records);
+    FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, tier, 13, &records);
     let Ok(Some(Down::Frame(frame))) = Down::decode(envelopes(&packet).next().unwrap().unwrap()) else {
         panic!("a frame was written");
     };
-    witness.frame(at(millis), frame, at(millis + 50), watch);
+    witness.frame(at(millis), gate, frame, at(millis + 50), watch);
 }
 
 fn breaches(record: &Record) -> Vec<BreachKind> {
@@ -141,4 +151,32 @@ fn between_strides_strangers_are_compared_but_not_recorded() {
     });
     assert!(record.final_views.iter().flat_map(|views| &views.bodies).eq([1, 2]));
     assert_eq!(breaches(&record), [BreachKind::FinalViewsDiffer]);
+}
+
+#[test]
+fn the_first_copy_of_a_tick_counts_in_any_order_and_one_that_is_overdue_at_the_end_was_skipped() {
+    let record = watched(|[one, two]| {
+        let tier = Tier::Final { digest: Digest(7) };
+        for (millis, gate, tick) in [(390, 0, 102), (420, 1, 101), (700, 0, 101), (450, 1, 104)] {
+            show_from(one, (millis, gate), Tick(tick), tier, &[view(1, 10)]);
+        }
+        two.0.tick(at(10), false, &mut two.1);
+    });
+    let delivery = |tick| record.deliveries.get(&Tick(tick)).map(|it| (it.last, it.skipped));
+    assert_eq!([101, 102].map(delivery), [Some((Some((at(420), 1)), 0)), Some((Some((at(390), 0)), 0))]);
+    assert_eq!([103, 115, 116].map(delivery), [Some((None, 1)), Some((None, 1)), None]);
+    assert!(record.deliveries[&Tick(101)].gates.keys().eq(&[1]));
+}
+
+#[test]
+fn a_tick_is_skipped_however_long_the_player_stays_after_it() {
+    let record = watched(|[one, two]| {
+        for tick in (101..900).filter(|tick| !(110..300).contains(tick)) {
+            let (millis, tier) = ((tick - 100) * 100 / 3 + 320, Tier::Final { digest: Digest(7) });
+            show_from(one, (millis, 0), Tick(tick), tier, &[view(1, 10)]);
+        }
+        two.0.tick(at(10), false, &mut two.1);
+    });
+    let skipped = record.deliveries.iter().filter(|(_, it)| it.skipped == 1).map(|(tick, _)| tick.0);
+    assert!(skipped.eq(110..300));
 }

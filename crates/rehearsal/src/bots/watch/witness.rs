@@ -6,6 +6,7 @@ use quayside_wire::{FINAL_WITHIN, Frame, Grid, Scene, Section, Tier, Time, View,
 use quayside_world::{BodyId, Digest, Place, Tick};
 
 use super::ledger::Ledger;
+use super::receipts::Receipts;
 use super::sight::Sight;
 use super::{Watch, millis_between};
 use crate::bots::steering::point;
@@ -23,6 +24,7 @@ pub struct Witness {
     pub ledger: Ledger,
     sight: Sight,
     last_final: Tick,
+    receipts: Receipts,
     /// When its first tick has to be final. Until then, there is no rate of final views to hold it to.
     counted_from: Time,
     /// Since the first frame on the present connection.
@@ -55,10 +57,15 @@ impl Witness {
             accepted: Default::default(),
             unsettled: Default::default(),
         };
+        let mut receipts = Receipts::default();
+        if abuses.is_empty() {
+            receipts.start(now, welcome.since, watch);
+        }
         Witness {
             ledger: Ledger::new(welcome.body, welcome.last_input, abuses.is_empty()),
             sight: Sight::default(),
             last_final: Tick::OPENING,
+            receipts,
             counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
             second: (now, 0, 0),
@@ -107,17 +114,17 @@ impl Witness {
     }
 
     /// The player may steer by it from `known_from`.
-    pub fn frame(&mut self, now: Time, frame: Frame, known_from: Time, watch: &mut Watch) {
+    pub fn frame(&mut self, now: Time, gate: u16, frame: Frame, known_from: Time, watch: &mut Watch) {
         self.reception.get_or_insert(Reception { tidied: now, last_grid: now, cells: 0 });
         for section in frame.sections() {
             match section {
-                Section::Scene(scene) => self.scene(now, scene, known_from, watch),
+                Section::Scene(scene) => self.scene(now, gate, scene, known_from, watch),
                 Section::Grid(grid) => self.grid(now, grid, watch),
             }
         }
     }
 
-    fn scene(&mut self, now: Time, scene: Scene, known_from: Time, watch: &mut Watch) {
+    fn scene(&mut self, now: Time, gate: u16, scene: Scene, known_from: Time, watch: &mut Watch) {
         let own = || scene.views().next().filter(|view| view.body == self.body());
         match scene.tier {
             Tier::Own { last_input } => {
@@ -128,7 +135,7 @@ impl Witness {
                     watch.samplers.provisional_age_ms.record(millis_between(watch.start_of(scene.tick), now));
                 }
             }
-            Tier::Final { digest } => self.final_scene(now, scene, digest, own(), watch),
+            Tier::Final { digest } => self.final_scene((now, gate), scene, digest, own(), watch),
             Tier::Others => {}
         }
         if self.glimpse.is_some() {
@@ -136,14 +143,23 @@ impl Witness {
         }
     }
 
-    fn final_scene(&mut self, now: Time, scene: Scene, digest: Digest, own: Option<View>, watch: &mut Watch) {
+    fn final_scene(
+        &mut self,
+        (now, gate): (Time, u16),
+        scene: Scene,
+        digest: Digest,
+        own: Option<View>,
+        watch: &mut Watch,
+    ) {
         watch.counts.final_views += scene.views().len() as u64;
         watch.finals.compare(now, digest, &scene);
-        let Some(own) = own.filter(|_| scene.tick > self.last_final) else { return };
-        self.last_final = scene.tick;
+        let Some(own) = own.filter(|_| self.receipts.receive(now, scene.tick, gate, watch)) else { return };
+        self.last_final = self.last_final.max(scene.tick);
         if self.ledger.honest {
             watch.counts.own_final += u64::from(now >= self.counted_from);
-            watch.samplers.final_age_ms.record(millis_between(watch.start_of(scene.tick), now));
+            if self.receipts.owes(scene.tick) {
+                watch.samplers.final_age_ms.record(millis_between(watch.start_of(scene.tick), now));
+            }
             if let Some(first) = self.sight.first_place_in(scene.tick) {
                 let moved = Place { x: own.place().x - first.x, y: own.place().y - first.y };
                 watch.samplers.correction_cm.record(f64::from(point(moved).length()) * 100.0);
@@ -160,8 +176,13 @@ impl Witness {
         }
     }
 
-    /// Once a tick, while the player is in and connected.
-    pub fn tick(&mut self, now: Time, watch: &mut Watch) {
+    /// Once a tick.
+    pub fn tick(&mut self, now: Time, is_owed_ticks: bool, watch: &mut Watch) {
+        match (self.receipts.is_owed(), is_owed_ticks) {
+            (false, true) => self.receipts.start(now, self.life.since, watch),
+            (true, false) => self.receipts.stop(now, watch),
+            _ => {}
+        }
         let Some(reception) = &mut self.reception else { return };
         watch.counts.player_ticks += u64::from(self.ledger.honest && now >= self.counted_from);
         if now.since(reception.tidied) < SECOND {
@@ -201,7 +222,8 @@ impl Witness {
         self.ledger.look_away();
     }
 
-    pub fn close(mut self, watch: &mut Watch) {
+    pub fn close(mut self, now: Time, watch: &mut Watch) {
+        self.receipts.stop(now, watch);
         self.ledger.close(watch);
         let Ledger { accepted, unsettled, .. } = self.ledger;
         watch.record().lives.push(Life { accepted, unsettled, ..*self.life });

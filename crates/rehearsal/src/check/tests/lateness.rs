@@ -27,6 +27,39 @@ fn one_late_tick_at_one_gate_is_caught_even_in_the_warm_up() {
 }
 
 #[test]
+fn a_tick_is_timed_to_the_gates_that_sent_it_first_and_the_last_gate_is_shown_beside_them() {
+    for (senders, broken, lag_ms) in [(&[0][..], &[][..], 320.0), (&[0, 1], &[4], 420.0)] {
+        let mut show = Show::flawless();
+        show.hold_up(&[GATES[1]], 5.31, 5.42);
+        senders.iter().for_each(|&gate| show.send(Tick(151), gate, 430));
+        assert_breaks(&show, broken);
+        let report = show.check();
+        assert!(
+            report.finality_ms.max <= Some(f64::max(lag_ms, 390.0)) && report.finality_ms.max >= Some(lag_ms)
+        );
+        assert_eq!((report.last_gate_ms.max, report.ticks.late_at_last_gate), (Some(420.0), 1));
+    }
+}
+
+#[test]
+fn a_tick_is_late_if_one_player_is_sent_it_after_500_ms_or_never() {
+    type Doctor = fn(&mut Show);
+    let cases: [(Doctor, &[usize]); 4] = [
+        (|show| show.send(Tick(151), 1, 500), &[]),
+        (|show| show.send(Tick(151), 1, 501), &[4]),
+        (|show| show.skip(Tick(151), 4000), &[4]),
+        (|show| show.skip(Tick(151), 499), &[]),
+    ];
+    for (doctor, broken) in cases {
+        let mut show = Show::flawless();
+        show.send(Tick(151), 0, 330);
+        doctor(&mut show);
+        assert_breaks(&show, broken);
+        assert_eq!(show.check().ticks.late_at_a_player, broken.len());
+    }
+}
+
+#[test]
 fn a_late_tick_is_put_down_to_the_stage_and_process_that_held_it_up() {
     let mut show = Show::flawless();
     show.hold_up(&[SIMS[1], DIRECTOR, GATES[0], GATES[1]], 5.0, 5.2);

@@ -1,0 +1,82 @@
+//! Which final ticks one player has been sent, and which it is still owed.
+//!
+//! Ticks may come in any order, more than once, and from more than one gate. The first copy counts.
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use super::Watch;
+use crate::record::SENT_WITHIN;
+
+/// A tick that is this far behind the newest is taken never to come. It is over four seconds late by then.
+const WINDOW: u64 = u128::BITS as u64;
+
+#[derive(Debug, Default)]
+pub struct Receipts {
+    /// The oldest tick in the window, and a bit for it and each later one that has come.
+    oldest: Tick,
+    received: u128,
+    /// The player is owed every tick from this one on. None while it is owed nothing.
+    owed_from: Option<Tick>,
+}
+
+impl Receipts {
+    pub fn is_owed(&self) -> bool {
+        self.owed_from.is_some()
+    }
+
+    /// From the first tick that starts after `now`, but none before the body's first.
+    pub fn start(&mut self, now: Time, body_since: Tick, watch: &Watch) {
+        let first = watch.tick_at(now).next().max(body_since);
+        self.slide_to(first - WINDOW / 2);
+        self.owed_from = Some(first);
+    }
+
+    /// Whatever is overdue will now never come. Younger ticks are no longer owed.
+    pub fn stop(&mut self, now: Time, watch: &mut Watch) {
+        self.give_up_before(watch.tick_at(now - SENT_WITHIN).next(), now, watch);
+        self.owed_from = None;
+    }
+
+    /// Says whether this is the first copy of the tick.
+    pub fn receive(&mut self, now: Time, tick: Tick, gate: u16, watch: &mut Watch) -> bool {
+        if tick < self.oldest {
+            return false;
+        }
+        if tick.since(self.oldest) >= WINDOW {
+            let oldest = tick - (WINDOW - 1);
+            self.give_up_before(oldest, now, watch);
+            self.slide_to(oldest);
+        }
+        let bit = 1 << tick.since(self.oldest);
+        let is_first = self.received & bit == 0;
+        self.received |= bit;
+        if is_first && self.owes(tick) {
+            watch.deliveries.entry(tick).or_default().receive(now, gate);
+        }
+        is_first
+    }
+
+    pub fn owes(&self, tick: Tick) -> bool {
+        self.owed_from.is_some_and(|first| first <= tick)
+    }
+
+    fn has(&self, tick: Tick) -> bool {
+        tick.since(self.oldest) < WINDOW && self.received >> tick.since(self.oldest) & 1 == 1
+    }
+
+    fn give_up_before(&mut self, end: Tick, now: Time, watch: &mut Watch) {
+        let Some(first) = self.owed_from else { return };
+        // No gate can be that far ahead of the schedule. One that says so must not keep us counting.
+        let ticks = (first.max(self.oldest).0..end.min(watch.tick_at(now)).0).map(Tick);
+        ticks
+            .filter(|&tick| !self.has(tick))
+            .for_each(|tick| watch.deliveries.entry(tick).or_default().skip(now));
+    }
+
+    fn slide_to(&mut self, oldest: Tick) {
+        let by = oldest.since(self.oldest);
+        self.received = if by < WINDOW { self.received >> by } else { 0 };
+        self.oldest = self.oldest.max(oldest);
+    }
+}

@@ -3,7 +3,9 @@ use std::process::ExitCode;
 
 use quayside_server::{Config, keys};
 
-/// Makes the keys that a cluster lacks, as after adding a part to its file. Others stay as they are.
+/// Makes the keys that a cluster lacks, as after adding a part to its file. No key is overwritten.
+///
+/// A self-signed certificate with under two days left is renewed. If your own has expired, that is an error.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside keys --config show/cluster.toml")]
 pub struct Options {

@@ -42,9 +42,9 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
             write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
         }
     }
-    crate::gate::certificate::renew(&folder)?;
     make_operator_token(&folder)?;
-    make_ticket_keys(&folder)
+    make_ticket_keys(&folder)?;
+    crate::gate::certificate::renew(&folder)
 }
 
 fn make_operator_token(folder: &Path) -> anyhow::Result<()> {
@@ -64,8 +64,12 @@ fn make_ticket_keys(folder: &Path) -> anyhow::Result<()> {
     if folder.join(TICKET_CHECKER).exists() {
         return Ok(());
     }
-    let issuer = TicketIssuer::from_secret(new_secret()?);
-    write_secret(&folder.join(TICKET_ISSUER), issuer.to_pem().as_bytes())?;
+    let secret = folder.join(TICKET_ISSUER);
+    if !secret.exists() {
+        write_secret(&secret, TicketIssuer::from_secret(new_secret()?).to_pem().as_bytes())?;
+    }
+    let read = || anyhow::Ok(TicketIssuer::from_pem(&fs::read_to_string(&secret)?)?);
+    let issuer = read().with_context(|| misuse!("cannot make {TICKET_CHECKER} from {}", secret.display()))?;
     write_secret(&folder.join(TICKET_CHECKER), issuer.checker().to_pem().as_bytes())
 }
 
@@ -98,24 +102,31 @@ fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     params.distinguished_name.push(DnType::CommonName, "Quayside cluster");
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     let key_path = folder.join(AUTHORITY_KEY);
-    if !folder.join(AUTHORITY).exists() {
-        let key = new_key()?;
-        write_secret(&key_path, key.serialize_pem().as_bytes())?;
-        write_secret(&folder.join(AUTHORITY), params.self_signed(&key)?.pem().as_bytes())?;
+    let certificate = folder.join(AUTHORITY);
+    if !certificate.exists() && !key_path.exists() {
+        write_secret(&key_path, new_key()?.serialize_pem().as_bytes())?;
     }
     let key = fs::read_to_string(&key_path)
         .with_context(|| misuse!("new keys are signed with {}; put it back", key_path.display()))?;
-    Ok(Issuer::new(params, KeyPair::from_pem(&key)?))
+    let key = KeyPair::from_pem(&key)?;
+    if !certificate.exists() {
+        write_secret(&certificate, params.self_signed(&key)?.pem().as_bytes())?;
+    }
+    Ok(Issuer::new(params, key))
 }
 
 /// Writes a file that only its owner can read, and that is either whole or absent after a power cut.
+/// It never replaces one.
 pub fn write_secret(path: &Path, secret: &[u8]) -> anyhow::Result<()> {
     let draft = path.with_extension("draft");
     let write = || {
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        // One that a crash has left may be a second name of a key.
+        let _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
         file.write_all(secret)?;
         file.sync_data()?;
-        fs::rename(&draft, path)
+        let linked = fs::hard_link(&draft, path);
+        fs::remove_file(&draft).and(linked)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -168,3 +179,6 @@ impl Credentials {
         Ok(Credentials { client: client.into(), server: server.into() })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_transport::{CertificateHash, Identity, Trust};
+use x509_parser::pem::Pem;
+use x509_parser::time::ASN1Time;
 
 use crate::keys::write_secret;
 use crate::{Config, misuse};
@@ -18,16 +20,47 @@ const SELF_SIGNED: &str = "self-signed.pem";
 /// How long a show that starts now can rely on a self-signed certificate.
 const RENEW_BEFORE: Duration = Duration::from_secs(2 * 24 * 60 * 60);
 
-/// Makes a self-signed certificate, unless there is one with time left.
+/// Makes a self-signed certificate, unless there is one with time left. The old one is kept under another name.
+/// The operator's own cannot be renewed here, so it is an error if that has expired.
 pub(crate) fn renew(folder: &Path) -> anyhow::Result<()> {
-    let path = folder.join(SELF_SIGNED);
-    let age =
-        fs::metadata(&path).and_then(|file| file.modified()).map(|made| made.elapsed().unwrap_or_default());
-    if age.is_ok_and(|age| age + RENEW_BEFORE < Identity::SELF_SIGNED_LASTS) {
+    renew_self_signed(folder)?;
+    if !folder.join(CHAIN).exists() {
         return Ok(());
+    }
+    let (path, end) = (folder.join(CHAIN), expiry(folder, CHAIN)?);
+    if end < ASN1Time::now() {
+        anyhow::bail!(misuse!("{} expired on {end}, and players will refuse it; renew it", path.display()));
+    } else if ends_soon(end) {
+        tracing::warn!("{} expires on {end}; renew it", path.display());
+    }
+    Ok(())
+}
+
+fn renew_self_signed(folder: &Path) -> anyhow::Result<()> {
+    let path = folder.join(SELF_SIGNED);
+    if path.exists() {
+        let end = expiry(folder, SELF_SIGNED)?;
+        if !ends_soon(end) {
+            return Ok(());
+        }
+        let mut names = (1..).map(|number| folder.join(format!("self-signed.old-{number}.pem")));
+        fs::rename(&path, names.find(|name| !name.exists()).expect("there is no end of numbers"))?;
+        tracing::warn!("renewing {}, which ends on {end}; give every gate the new one", path.display());
     }
     let (certificate, key) = Identity::self_signed_pem();
     write_secret(&path, (certificate + &key).as_bytes())
+}
+
+/// Of the first certificate in a file.
+fn expiry(folder: &Path, name: &str) -> anyhow::Result<ASN1Time> {
+    let text = read(folder, name)?;
+    let first = Pem::iter_from_buffer(text.as_bytes()).flatten().find(|pem| pem.label == "CERTIFICATE");
+    let end = first.and_then(|pem| Some(pem.parse_x509().ok()?.validity().not_after));
+    end.with_context(|| misuse!("{name} in {} holds no certificate; move it away", folder.display()))
+}
+
+fn ends_soon(end: ASN1Time) -> bool {
+    end.timestamp() < ASN1Time::now().timestamp() + RENEW_BEFORE.as_secs() as i64
 }
 
 pub(crate) fn identity(config: &Config) -> anyhow::Result<Identity> {

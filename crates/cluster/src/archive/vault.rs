@@ -20,6 +20,8 @@ pub(super) const MOST_SHELVES: usize = 6;
 /// A deposit is larger than the report that was sent with it, so it may come a little after the `Keep`.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A director asks several times in this span for each checkpoint that it has not given up.
+const WANTED_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
 pub(super) struct Vault {
@@ -46,6 +48,7 @@ struct Shelf {
     /// When to ask again for what is missing, or to try the disk again.
     retry_at: Time,
     asked: usize,
+    wanted_until: Time,
     last_use: u64,
 }
 
@@ -76,7 +79,9 @@ impl Vault {
         if self.shelves.get(&tick).is_some_and(|shelf| shelf.stored) {
             out.send(from, Stored { tick });
         } else if tick >= self.kept {
-            self.shelf(tick).label(now, checkpoint);
+            let shelf = self.shelf(tick);
+            shelf.label(now, checkpoint);
+            shelf.wanted_until = now + WANTED_FOR;
             self.make_room();
         }
     }
@@ -114,8 +119,12 @@ impl Vault {
         }
         self.next_wake = Time::NEVER;
         let unfinished = self.shelves.iter().filter(|(_, shelf)| shelf.checkpoint.is_some() && !shelf.stored);
-        let (kept, ticks) = (self.kept, Vec::from_iter(unfinished.map(|(&tick, _)| tick)));
-        for tick in ticks.into_iter().filter(|&tick| tick >= kept) {
+        // The oldest that is still wanted has the disk first. Every archive thus makes the same choice.
+        let is_given_up = |tick, shelf: &Shelf| tick != self.kept && shelf.wanted_until < now;
+        let mut ticks = Vec::from_iter(unfinished.map(|(&tick, shelf)| (is_given_up(tick, shelf), tick)));
+        ticks.retain(|&(_, tick)| tick >= self.kept);
+        ticks.sort_unstable();
+        for (_, tick) in ticks {
             self.tend(now, tick, notice, out);
         }
     }

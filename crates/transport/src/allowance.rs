@@ -1,9 +1,6 @@
 //! How much of our time and memory a peer may take (P11).
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-
-use slotmap::DefaultKey;
 
 use crate::Ending;
 
@@ -25,6 +22,10 @@ impl Allowance {
     const MORE_BYTES_FOR_A_PLAYER: u64 = 256 << 10;
     /// Three frames, so that what has waited is a tenth of a second old at most.
     const BACKLOG_FOR_A_PLAYER: usize = 3 * crate::MAX_DATAGRAM_BYTES;
+
+    /// In all, before a ticket is shown: room for the hellos of a thousand players who share a connection.
+    const STRANGERS_PACKETS: u64 = 2_000;
+    const STRANGERS_BYTES: u64 = 1 << 20;
 
     pub fn new(now: Instant) -> Allowance {
         Allowance { players: None, second_ends: now, packets: 0, bytes: 0 }
@@ -48,13 +49,23 @@ impl Allowance {
         self.players() as usize * Self::BACKLOG_FOR_A_PLAYER
     }
 
+    /// All that a stranger has sent, any of which may still be in a buffer.
+    pub fn strangers_bytes(&self) -> usize {
+        if self.is_stranger() { self.bytes as usize } else { 0 }
+    }
+
     /// Counts a packet that has come in.
     pub fn charge(&mut self, now: Instant, bytes: usize) -> Result<(), Ending> {
-        if now >= self.second_ends {
+        if now >= self.second_ends && !self.is_stranger() {
             (self.second_ends, self.packets, self.bytes) = (now + Duration::from_secs(1), 0, 0);
         }
         self.packets += 1;
         self.bytes += bytes as u64;
+        if self.is_stranger()
+            && (self.packets > Self::STRANGERS_PACKETS || self.bytes > Self::STRANGERS_BYTES)
+        {
+            return Err(Ending::because("this connection sent far more than a ticket, and showed none"));
+        }
         let others = u64::from(self.players() - 1);
         if self.packets > Self::PACKETS_PER_SECOND + others * Self::MORE_PACKETS_FOR_A_PLAYER
             || self.bytes > Self::BYTES_PER_SECOND + others * Self::MORE_BYTES_FOR_A_PLAYER
@@ -62,45 +73,6 @@ impl Allowance {
             return Err(Ending::because("this connection sent far more than its players can need"));
         }
         Ok(())
-    }
-}
-
-/// The connections that have not shown a ticket, oldest first. They are few, and none stays long.
-#[derive(Debug, Default)]
-pub struct Strangers(VecDeque<(Instant, DefaultKey)>);
-
-impl Strangers {
-    const MOST: usize = 2_048;
-    /// Time for two handshakes and a hello over the longest path, with a packet lost in each.
-    const PATIENCE: Duration = Duration::from_secs(6);
-    /// When others wait to come in. Otherwise a few hundred idlers a second could keep everyone out.
-    const PATIENCE_WHEN_FULL: Duration = Duration::from_millis(1_500);
-
-    pub fn ending() -> Ending {
-        Ending::because("no valid ticket was shown in time")
-    }
-
-    pub fn enter(&mut self, now: Instant, key: DefaultKey) {
-        self.0.push_back((now, key));
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= Self::MOST
-    }
-
-    pub fn keep(&mut self, mut is_still_stranger: impl FnMut(DefaultKey) -> bool) {
-        self.0.retain(|&(_, key)| is_still_stranger(key));
-    }
-
-    /// The strangers whose time is up.
-    pub fn overstayed(&mut self, now: Instant) -> Vec<DefaultKey> {
-        let patience = if self.is_full() { Self::PATIENCE_WHEN_FULL } else { Self::PATIENCE };
-        let overdue = self.0.partition_point(|&(since, _)| now >= since + patience);
-        self.0.drain(..overdue).map(|(_, key)| key).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! All of one thread's connections, behind one thing to wait on.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use slotmap::{DefaultKey, Key, KeyData};
 use crate::allowance::Turn;
 use crate::websocket::{self, WebSockets};
 use crate::webtransport::WebTransports;
-use crate::{Ending, Event, Identity, Pages, Route, Transport, Trust};
+use crate::{Ending, Event, Identity, Pages, Prefix, Route, Transport, Trust};
 
 /// Names one connection of one hub. Using it after the connection has ended does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,6 +50,7 @@ pub struct Hub {
     events: Events,
     webtransports: WebTransports,
     websockets: WebSockets,
+    source: Option<IpAddr>,
     last_received: Instant,
     longest_slice: Duration,
     next_sweep: Instant,
@@ -81,6 +82,7 @@ impl Hub {
             events: Events::with_capacity(1024),
             webtransports,
             websockets,
+            source: None,
             last_received: Instant::now(),
             longest_slice: Duration::MAX,
             next_sweep: Instant::now(),
@@ -99,11 +101,24 @@ impl Hub {
         self.webtransports.holds_acks = false;
     }
 
+    /// Which of this computer's addresses to dial from. It must be said before the first [`Hub::dial`].
+    pub fn dial_from(&mut self, source: IpAddr) {
+        self.source = Some(source);
+    }
+
+    /// The network from which a connection to a gate came.
+    pub fn caller(&self, id: ConnectionId) -> Option<Prefix> {
+        match id.transport() {
+            Transport::WebTransport => self.webtransports.caller(id.key()),
+            Transport::WebSocket => self.websockets.caller(id.key()),
+        }
+    }
+
     /// Starts to connect. Messages may be sent at once, and the first few wait for the handshake.
     pub fn dial(&mut self, route: &Route, transport: Transport) -> io::Result<ConnectionId> {
         let key = match transport {
-            Transport::WebTransport => self.webtransports.dial(self.poll.registry(), route)?,
-            Transport::WebSocket => self.websockets.dial(self.poll.registry(), route)?,
+            Transport::WebTransport => self.webtransports.dial(self.poll.registry(), route, self.source)?,
+            Transport::WebSocket => self.websockets.dial(self.poll.registry(), route, self.source)?,
         };
         Ok(ConnectionId::new(transport, key))
     }

@@ -7,6 +7,8 @@
 mod allowance;
 mod arrival;
 mod hub;
+mod lobby;
+mod strangers;
 mod tls;
 mod websocket;
 mod webtransport;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use hub::{ConnectionId, Hub};
 pub use mio::Waker;
+pub use strangers::Prefix;
 pub use tls::{BadCertificate, CertificateHash, Identity, Trust};
 pub use websocket::{Page, Pages};
 

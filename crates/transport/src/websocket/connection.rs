@@ -13,6 +13,7 @@ use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext}
 use super::http::{self, Pages};
 use super::pipe::{Pipe, is_not_yet};
 use crate::allowance::Allowance;
+use crate::strangers::{Prefix, Standing};
 use crate::{Ending, Event, MAX_WEBSOCKET_BYTES, arrival};
 
 /// A peer that takes no byte for this long has stopped reading.
@@ -21,8 +22,10 @@ const DEAF_AFTER: Duration = Duration::from_secs(5);
 const LINGER: Duration = Duration::from_secs(1);
 /// Whoever reads a page shows no ticket, so they must not be able to stay for ever by reading slowly.
 const PAGE_WITHIN: Duration = Duration::from_secs(30);
-/// What may wait beyond the allowance, for bursts. Only a peer that pings and does not read gets past it.
-const MOST_UNSENT_BEYOND_ALLOWANCE: usize = 4 * MAX_WEBSOCKET_BYTES;
+/// A stranger is told little more than why it is refused.
+const MOST_UNSENT_TO_A_STRANGER: usize = 16 << 10;
+/// The most that is read from a connection, for each of its players, before the others have had a turn.
+const READ_BYTES_FOR_A_PLAYER: usize = 8 << 10;
 const TLS_HANDSHAKE: u8 = 0x16;
 const TLS_DATA: u8 = 0x17;
 const TLS_HEADER_BYTES: usize = 5;
@@ -40,6 +43,10 @@ pub struct Host {
 
 pub struct Connection {
     pub allowance: Allowance,
+    /// The network of a peer that has called us.
+    pub caller: Option<Prefix>,
+    should_speak_by: Option<Instant>,
+    began: Instant,
     pub deaf: bool,
     /// Whether it is on the list of those to be read, and of those to be flushed.
     pub ready: bool,
@@ -66,11 +73,18 @@ enum Phase {
 }
 
 impl Connection {
-    pub fn accepted(now: Instant, socket: TcpStream) -> Connection {
+    pub fn accepted(now: Instant, socket: TcpStream, caller: Prefix) -> Connection {
+        Connection { caller: Some(caller), ..Connection::new(now, socket) }
+    }
+
+    fn new(now: Instant, socket: TcpStream) -> Connection {
         let _ = socket.set_nodelay(true);
         arrival::ask_for_stamps(&socket);
         let connection = Connection {
             allowance: Allowance::new(now),
+            caller: None,
+            should_speak_by: Some(now),
+            began: now,
             deaf: false,
             ready: false,
             listed: false,
@@ -91,8 +105,8 @@ impl Connection {
         tls: rustls::ClientConnection,
         request: &str,
     ) -> Connection {
-        let accepted = Connection::accepted(now, socket);
-        let mut connection = Connection { role: Role::Client, phase: Phase::Head(Vec::new()), ..accepted };
+        let mut connection =
+            Connection { role: Role::Client, phase: Phase::Head(Vec::new()), ..Connection::new(now, socket) };
         connection.pipe.secure(tls);
         connection.write_raw(request.as_bytes());
         connection
@@ -128,6 +142,24 @@ impl Connection {
         matches!(self.phase, Phase::Lingering { .. })
     }
 
+    pub fn is_stranger(&self) -> bool {
+        self.caller.is_some() && (self.allowance.is_stranger() || self.is_lingering())
+    }
+
+    pub fn standing(&self) -> Standing {
+        let bytes = self.allowance.strangers_bytes() + self.pipe.unsent();
+        Standing { is_closing: self.is_lingering(), should_speak_by: self.should_speak_by, bytes }
+    }
+
+    /// How much a gate may write between two flushes. Less waits once the path is known to be full.
+    fn most_unsent(&self) -> usize {
+        match self.role {
+            Role::Client => usize::MAX,
+            Role::Server if self.allowance.is_stranger() => MOST_UNSENT_TO_A_STRANGER,
+            Role::Server => 4 * self.allowance.backlog() + 2 * MAX_WEBSOCKET_BYTES,
+        }
+    }
+
     /// Whether its owner has to be told when it ends.
     pub fn is_known(&self) -> bool {
         matches!((&self.phase, self.role), (Phase::Open(_), _) | (Phase::Head(_), Role::Client))
@@ -158,7 +190,9 @@ impl Connection {
         mut tell: impl FnMut(Event<'_>),
     ) -> Result<bool, Ending> {
         let record = self.next_record(now, scratch);
-        let most = record.map_or(scratch.len(), |(bytes, _)| bytes.min(scratch.len()));
+        let turn =
+            self.caller.map_or(usize::MAX, |_| self.allowance.players() as usize * READ_BYTES_FOR_A_PLAYER);
+        let most = record.map_or(turn, |(bytes, _)| bytes).min(scratch.len());
         let scratch = &mut scratch[..most];
         let (count, arrived) = match arrival::read(&self.pipe.socket, scratch) {
             Ok((0, _)) => return Err(Ending::because("the peer hung up")),
@@ -227,7 +261,7 @@ impl Connection {
         } else if !self.pipe.socket.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback()) {
             return Err(Ending::because("From another computer, use https or wss."));
         }
-        self.phase = Phase::Head(Vec::new());
+        (self.phase, self.should_speak_by) = (Phase::Head(Vec::new()), None);
         Ok(())
     }
 
@@ -251,6 +285,8 @@ impl Connection {
         self.phase = match exchange.upgraded_after {
             Some(length) => {
                 tell(Event::Opened);
+                // The handshake took at least the round trip that the hello now needs.
+                self.should_speak_by = Some(now + (now - self.began));
                 let rest = head.split_off(length);
                 Phase::Open(Box::new(WebSocketContext::from_partially_read(rest, self.role, Some(framing()))))
             }
@@ -267,6 +303,7 @@ impl Connection {
         arrived: Instant,
         tell: &mut impl FnMut(Event<'_>),
     ) -> Result<(), Ending> {
+        let most_unsent = self.most_unsent();
         while let Phase::Open(socket) = &mut self.phase {
             match socket.read(&mut self.pipe) {
                 Ok(Message::Binary(message)) => tell(Event::Message(&message, arrived)),
@@ -274,7 +311,7 @@ impl Connection {
                 Ok(Message::Close(frame)) => {
                     return Err(Ending(frame.map(|it| it.reason.to_string()).unwrap_or_default()));
                 }
-                Ok(_) if self.pipe.unsent() > self.allowance.backlog() + MOST_UNSENT_BEYOND_ALLOWANCE => {
+                Ok(_) if self.pipe.unsent() > most_unsent => {
                     return Err(Ending::because("the peer pings and does not read"));
                 }
                 Ok(_) => {}
@@ -287,8 +324,9 @@ impl Connection {
     }
 
     pub fn send(&mut self, message: &[u8]) {
+        let has_room = self.pipe.unsent() + message.len() <= self.most_unsent();
         match &mut self.phase {
-            _ if message.len() > MAX_WEBSOCKET_BYTES => {}
+            _ if message.len() > MAX_WEBSOCKET_BYTES || !has_room => {}
             Phase::Open(_) if self.full_since.is_some() && self.pipe.unsent() > self.allowance.backlog() => {}
             Phase::Open(socket) if self.role == Role::Server => {
                 // Whatever the library still holds comes first. It fails only once TLS has.

@@ -5,7 +5,7 @@ mod http;
 mod pipe;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Instant;
 use std::{io, mem};
@@ -17,13 +17,18 @@ use socket2::{Domain, Socket, Type};
 
 use self::connection::{Connection, Host};
 pub use self::http::{Page, Pages};
-use crate::allowance::{Strangers, Turn};
+use crate::allowance::Turn;
 use crate::hub::TCP_LISTENER;
+use crate::lobby::Lobby;
+use crate::strangers::{Prefix, Strangers, Verdict};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
 const HTTP1: &[u8] = b"http/1.1";
 /// The most that is read from one connection before the others have had a turn.
 const READ_BYTES: usize = 128 << 10;
+/// Sockets that may wait their turn. Each is an open file.
+const MOST_WAITING: usize = 4_096;
+const ACCEPTS_IN_A_TURN: usize = 64;
 
 pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -35,13 +40,26 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
-#[derive(Default)]
+fn connect(to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpStream> {
+    let Some(from) = from else { return TcpStream::connect(to) };
+    let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&SocketAddr::new(from, 0).into())?;
+    // It goes on in the background, and a failure shows at the first read.
+    let _ = socket.connect(&to.into());
+    Ok(TcpStream::from_std(socket.into()))
+}
+
 pub struct WebSockets {
     door: Option<(TcpListener, Host)>,
     knocked: bool,
     dial_with: Option<Arc<rustls::ClientConfig>>,
     connections: SlotMap<DefaultKey, Box<Connection>>,
+    /// Callers are taken off the kernel's queue at once, as that one is first come, first served.
+    waiting: Lobby<TcpStream>,
+    /// Three queues, so that players wait behind no stranger, and a flood stops no handshake.
     to_read: VecDeque<DefaultKey>,
+    strangers_to_read: VecDeque<DefaultKey>,
     to_greet: VecDeque<DefaultKey>,
     to_flush: Vec<DefaultKey>,
     on_the_clock: BTreeSet<DefaultKey>,
@@ -54,6 +72,25 @@ pub struct WebSockets {
 }
 
 impl WebSockets {
+    fn new() -> Self {
+        WebSockets {
+            door: None,
+            knocked: false,
+            dial_with: None,
+            connections: SlotMap::new(),
+            waiting: Lobby::new(MOST_WAITING),
+            to_read: VecDeque::new(),
+            strangers_to_read: VecDeque::new(),
+            to_greet: VecDeque::new(),
+            to_flush: Vec::new(),
+            on_the_clock: BTreeSet::new(),
+            broken: Vec::new(),
+            left_late: Vec::new(),
+            strangers: Strangers::default(),
+            scratch: Vec::new(),
+        }
+    }
+
     pub fn listening(
         registry: &Registry,
         listener: std::net::TcpListener,
@@ -63,25 +100,37 @@ impl WebSockets {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, TCP_LISTENER, Interest::READABLE)?;
         let host = Host { tls: Arc::new(identity.server_config(HTTP1)), pages };
-        Ok(WebSockets { door: Some((listener, host)), ..WebSockets::default() })
+        Ok(WebSockets { door: Some((listener, host)), ..WebSockets::new() })
     }
 
     pub fn dialling(trust: &Trust) -> io::Result<Self> {
-        Ok(WebSockets { dial_with: Some(Arc::new(trust.client_config(HTTP1)?)), ..WebSockets::default() })
+        Ok(WebSockets { dial_with: Some(Arc::new(trust.client_config(HTTP1)?)), ..WebSockets::new() })
     }
 
-    pub fn dial(&mut self, registry: &Registry, route: &Route) -> io::Result<DefaultKey> {
+    pub fn dial(
+        &mut self,
+        registry: &Registry,
+        route: &Route,
+        from: Option<IpAddr>,
+    ) -> io::Result<DefaultKey> {
         let config = self.dial_with.clone().ok_or(io::ErrorKind::Unsupported)?;
         let name = route.name.clone().try_into().map_err(io::Error::other)?;
         let tls = rustls::ClientConnection::new(config, name).map_err(io::Error::other)?;
-        let socket = TcpStream::connect(route.address)?;
+        let socket = connect(route.address, from)?;
         self.insert(registry, Connection::dialled(Instant::now(), socket, tls, &http::request(route)))
     }
 
     pub fn admit(&mut self, key: DefaultKey, players: u32) {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);
+            if !connection.is_stranger() {
+                self.strangers.leave(key);
+            }
         }
+    }
+
+    pub fn caller(&self, key: DefaultKey) -> Option<Prefix> {
+        self.connections.get(key)?.caller
     }
 
     pub fn send(&mut self, key: DefaultKey, message: &[u8]) {
@@ -103,12 +152,14 @@ impl WebSockets {
     }
 
     pub fn count(&self) -> usize {
-        self.connections.len()
+        self.connections.len() + self.waiting.count()
     }
 
     pub fn has_work(&self) -> bool {
-        let idle = self.to_read.is_empty() && self.to_greet.is_empty() && self.to_flush.is_empty();
-        !idle || !self.broken.is_empty() || (self.knocked && !self.strangers.is_full())
+        [&self.to_read, &self.strangers_to_read, &self.to_greet].iter().any(|queue| !queue.is_empty())
+            || !(self.to_flush.is_empty() && self.broken.is_empty())
+            || self.knocked
+            || self.waiting.has_next(|prefix| self.strangers.has_room_for(prefix))
     }
 
     pub fn on_knock(&mut self) {
@@ -119,7 +170,11 @@ impl WebSockets {
         if let Some(connection) = self.connections.get_mut(key)
             && !mem::replace(&mut connection.ready, true)
         {
-            if connection.is_unheard() { &mut self.to_greet } else { &mut self.to_read }.push_back(key);
+            match connection {
+                _ if connection.is_unheard() => self.to_greet.push_back(key),
+                _ if connection.is_stranger() => self.strangers_to_read.push_back(key),
+                _ => self.to_read.push_back(key),
+            }
         }
     }
 
@@ -134,20 +189,38 @@ impl WebSockets {
             self.read(now, key, listener);
         }
         let slice = turn.for_handshakes();
+        while let Some(now) = slice.now()
+            && let Some(key) = self.strangers_to_read.pop_front()
+        {
+            self.read(now, key, listener);
+        }
+        self.accept();
+        let slice = turn.for_handshakes();
         while let Some(now) = slice.now() {
-            match self.to_greet.pop_front() {
-                Some(key) => self.read(now, key, listener),
-                None if self.knocked && !self.strangers.is_full() => self.accept(now, registry),
-                None => break,
+            if let Some(key) = self.to_greet.pop_front() {
+                self.read(now, key, listener);
+            } else if let Some((prefix, socket)) =
+                self.waiting.next(now, |it| self.strangers.has_room_for(it))
+            {
+                if let Ok(key) = self.insert(registry, Connection::accepted(now, socket, prefix)) {
+                    self.strangers.enter(now, key, prefix);
+                }
+            } else {
+                break;
             }
         }
     }
 
     pub fn sweep(&mut self, now: Instant, listener: Listener<'_>) {
-        self.strangers.keep(|key| self.connections.get(key).is_some_and(|it| it.allowance.is_stranger()));
-        for key in self.strangers.overstayed(now) {
-            let connection = self.touch(key).expect("strangers are connected");
-            connection.fail(now, &Strangers::ending(), tell(listener, key));
+        self.waiting.refuse_stale(now, |_| true);
+        for (key, verdict) in self.strangers.review(now, |key| self.connections[key].standing()) {
+            let Some(connection) = self.touch(key) else { continue };
+            connection.fail(now, &verdict.ending(), tell(listener, key));
+            if verdict == Verdict::Evict {
+                // The reason leaves if the kernel has room for it.
+                let _ = connection.flush(now);
+                self.remove(key, verdict.ending(), listener);
+            }
         }
         self.on_the_clock.retain(|&key| self.connections.get(key).is_some_and(|it| it.is_on_the_clock()));
         let timed_out = |&key: &DefaultKey| Some((key, self.connections[key].check_clock(now).err()?));
@@ -160,6 +233,9 @@ impl WebSockets {
         for key in self.to_flush.drain(..) {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.listed = false;
+            if let Some(prefix) = connection.caller.filter(|_| connection.is_lingering()) {
+                self.strangers.enter(now, key, prefix);
+            }
             match connection.flush(now) {
                 Err(ending) => self.broken.push((key, ending)),
                 Ok(late) => {
@@ -170,17 +246,15 @@ impl WebSockets {
         }
     }
 
-    fn accept(&mut self, now: Instant, registry: &Registry) {
-        let (listener, _) = self.door.as_ref().expect("only a listener is knocked at");
-        match listener.accept() {
-            Ok((socket, _)) => {
-                if let Ok(key) = self.insert(registry, Connection::accepted(now, socket)) {
-                    self.strangers.enter(now, key);
-                }
+    fn accept(&mut self) {
+        let Some((listener, _)) = self.door.as_ref().filter(|_| self.knocked) else { return };
+        for _ in 0..ACCEPTS_IN_A_TURN {
+            match listener.accept() {
+                Ok((socket, peer)) => drop(self.waiting.enter(Instant::now(), peer.into(), socket)),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                // Nobody waits, or there are no files left to open. The next to knock makes us look again.
+                Err(_) => return self.knocked = false,
             }
-            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-            // Nobody waits, or there are no files left to open. The next to knock makes us look again.
-            Err(_) => self.knocked = false,
         }
     }
 
@@ -209,6 +283,7 @@ impl WebSockets {
     }
 
     fn remove(&mut self, key: DefaultKey, ending: Ending, listener: Listener<'_>) {
+        self.strangers.leave(key);
         if self.connections.remove(key).is_some_and(|connection| connection.is_known()) {
             tell(listener, key)(Event::Closed(ending));
         }

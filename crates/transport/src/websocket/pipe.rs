@@ -8,6 +8,9 @@ use mio::net::TcpStream;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 
+const TLS_RECORD_BYTES: usize = 16 << 10;
+const TLS_RECORD_OVERHEAD: usize = 22;
+
 /// Reads give what [`Pipe::feed`] has put in, and writes wait for [`Pipe::drain`]. So neither makes a
 /// system call, and one call moves many messages.
 pub struct Pipe {
@@ -67,12 +70,18 @@ impl Pipe {
         let mut head = [0; 10];
         header.format(message.len() as u64, &mut &mut head[..]).map_err(io::Error::other)?;
         let parts = [&head[..header.len(message.len() as u64)], message];
-        self.unsent += parts[0].len() + parts[1].len();
+        self.count_unsent(parts[0].len() + parts[1].len());
         match &mut self.layer {
             // It has no limit, so it takes all.
             Layer::Tls(tls) => tls.writer().write_vectored(&parts.map(IoSlice::new)).map(drop),
             Layer::Plain { outgoing, .. } => parts.iter().try_for_each(|part| outgoing.write_all(part)),
         }
+    }
+
+    /// As the kernel will get them. Otherwise the count would drift below the truth while a peer reads slowly.
+    fn count_unsent(&mut self, bytes: usize) {
+        let records = if matches!(self.layer, Layer::Tls(_)) { bytes.div_ceil(TLS_RECORD_BYTES) } else { 0 };
+        self.unsent += bytes + records * TLS_RECORD_OVERHEAD;
     }
 
     /// Gives the kernel all that it will take. Returns whether that was everything.
@@ -123,7 +132,7 @@ impl Read for Pipe {
 
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.unsent += bytes.len();
+        self.count_unsent(bytes.len());
         match &mut self.layer {
             Layer::Tls(tls) => tls.writer().write(bytes),
             Layer::Plain { outgoing, .. } => outgoing.write(bytes),

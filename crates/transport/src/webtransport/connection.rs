@@ -14,6 +14,7 @@ use super::http3::{self, DATAGRAM_PREFIX, Http3};
 use super::tuning::{self, Gauges, HOLD_ACKS, PACKET_BYTES};
 use super::warmth::{KeySpots, Spot, Way};
 use crate::allowance::Allowance;
+use crate::strangers::{Prefix, Standing};
 use crate::{Ending, Event};
 
 /// How long the reason for closing is given to arrive. A browser forgets it if the connection closes first.
@@ -24,6 +25,10 @@ const HOLD_UPS_APART: Duration = Duration::from_secs(1);
 pub struct Connection {
     pub handle: ConnectionHandle,
     pub allowance: Allowance,
+    /// The network from which a peer has called us.
+    pub caller: Option<Prefix>,
+    should_speak_by: Option<Instant>,
+    began: Instant,
     pub deaf: bool,
     /// Whether it is on the list of those to be flushed.
     pub listed: bool,
@@ -61,6 +66,9 @@ impl Connection {
         Connection {
             handle,
             allowance: Allowance::new(now),
+            caller: quic.side().is_server().then(|| quic.remote_address().into()),
+            should_speak_by: None,
+            began: now,
             deaf: false,
             listed: false,
             was_jammed: false,
@@ -99,6 +107,15 @@ impl Connection {
     /// Whether all that it owes the peer is an acknowledgement, which can wait.
     pub fn is_at_ease(&mut self) -> bool {
         matches!(self.phase, Phase::Open) && self.queued_bytes() == 0
+    }
+
+    pub fn is_closing(&self) -> bool {
+        matches!(self.phase, Phase::Lingering { .. } | Phase::Closed)
+    }
+
+    pub fn standing(&self) -> Standing {
+        let bytes = self.allowance.strangers_bytes() + self.backlog_bytes;
+        Standing { is_closing: self.is_closing(), should_speak_by: self.should_speak_by, bytes }
     }
 
     pub fn is_gone(&self) -> bool {
@@ -211,7 +228,7 @@ impl Connection {
         }
     }
 
-    fn hang_up(&mut self, now: Instant, ending: &Ending) {
+    pub fn hang_up(&mut self, now: Instant, ending: &Ending) {
         self.quic.close(now, http3::NO_ERROR.into(), Bytes::copy_from_slice(ending.brief().as_bytes()));
         self.phase = Phase::Closed;
     }
@@ -233,6 +250,8 @@ impl Connection {
         let has_asked = self.quic.side().is_client() && self.http3.has_asked();
         if (has_asked || self.http3.is_open()) && matches!(self.phase, Phase::Opening) {
             self.phase = Phase::Open;
+            // The handshake took at least the round trip that the hello now needs.
+            self.should_speak_by = Some(now + (now - self.began));
             tell(Event::Opened);
         }
         // Before the ending, so that a peer's last words are heard.

@@ -2,7 +2,6 @@
 
 mod connection;
 mod http3;
-mod lobby;
 mod outbox;
 #[cfg(test)]
 mod tests;
@@ -18,19 +17,20 @@ use std::{io, mem};
 
 use mio::Registry;
 use quinn_proto::{
-    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig,
-    Transmit,
+    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming,
+    ServerConfig, Transmit,
 };
 use slotmap::{DefaultKey, SecondaryMap, SlotMap};
 
 use self::connection::Connection;
 use self::http3::Http3;
-use self::lobby::Lobby;
 use self::outbox::Outbox;
 use self::udp::{Packet, Udp};
 pub use self::warmth::with_noted_keys;
 use self::warmth::{Spot, Way};
-use crate::allowance::{Strangers, Turn};
+use crate::allowance::Turn;
+use crate::lobby::Lobby;
+use crate::strangers::{Prefix, Strangers, Verdict};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
 /// With more strangers than this, a newcomer must first show that its address is its own. That costs it
@@ -93,7 +93,7 @@ impl WebTransports {
             to_flush: Vec::new(),
             left_late: Vec::new(),
             held_up: Vec::new(),
-            waiting: Lobby::new(),
+            waiting: Lobby::new(tuning::MOST_WAITING),
             strangers: Strangers::default(),
             packets: Vec::new(),
             routed: VecDeque::new(),
@@ -102,13 +102,19 @@ impl WebTransports {
         }
     }
 
-    pub fn dial(&mut self, registry: &Registry, route: &Route) -> io::Result<DefaultKey> {
+    pub fn dial(
+        &mut self,
+        registry: &Registry,
+        route: &Route,
+        from: Option<IpAddr>,
+    ) -> io::Result<DefaultKey> {
         let config = self.dial_with.clone().ok_or(io::ErrorKind::Unsupported)?;
         let http3 = Http3::asking(route).map_err(io::Error::other)?;
         let family = family(route.address);
         if self.sockets[family].is_none() {
             let any: [IpAddr; 2] = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
-            self.sockets[family] = Some(Udp::new(registry, UdpSocket::bind((any[family], 0))?)?);
+            self.sockets[family] =
+                Some(Udp::new(registry, UdpSocket::bind((from.unwrap_or(any[family]), 0))?)?);
         }
         let now = Instant::now();
         let (handle, quic) =
@@ -119,7 +125,14 @@ impl WebTransports {
     pub fn admit(&mut self, key: DefaultKey, players: u32) {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);
+            if !connection.is_closing() {
+                self.strangers.leave(key);
+            }
         }
+    }
+
+    pub fn caller(&self, key: DefaultKey) -> Option<Prefix> {
+        self.connections.get(key)?.caller
     }
 
     pub fn send(&mut self, key: DefaultKey, message: &[u8]) {
@@ -143,13 +156,13 @@ impl WebTransports {
     }
 
     pub fn count(&self) -> usize {
-        self.connections.len()
+        self.connections.len() + self.waiting.count()
     }
 
     pub fn has_work(&self) -> bool {
         self.sockets.iter().flatten().any(|socket| socket.readable)
             || !(self.to_flush.is_empty() && self.outbox.is_empty())
-            || (self.waiting.count() > 0 && !self.strangers.is_full())
+            || self.waiting.has_next(|prefix| self.strangers.has_room_for(prefix))
     }
 
     pub fn on_readable(&mut self) {
@@ -180,10 +193,14 @@ impl WebTransports {
     }
 
     pub fn sweep(&mut self, now: Instant, listener: Listener<'_>) {
-        self.strangers.keep(|key| self.connections.get(key).is_some_and(|it| it.allowance.is_stranger()));
-        for key in self.strangers.overstayed(now) {
-            let connection = self.touch(key).expect("strangers are connected");
-            connection.fail(now, Strangers::ending(), tell(listener, key));
+        for (key, verdict) in self.strangers.review(now, |key| self.connections[key].standing()) {
+            let Some(connection) = self.touch(key) else { continue };
+            connection.fail(now, verdict.ending(), tell(listener, key));
+            if verdict == Verdict::Evict {
+                connection.hang_up(now, &verdict.ending());
+                self.transmit(now, key);
+                self.remove(key);
+            }
         }
         let now = if self.holds_acks { now } else { now + tuning::BROWSERS_ACK_SOONER };
         let due: Vec<_> = self.due.iter().filter(|&(_, &due)| due <= now).map(|(key, _)| key).collect();
@@ -244,9 +261,18 @@ impl WebTransports {
             None => self.due.remove(key),
         };
         if connection.is_gone() {
-            self.connections.remove(key);
-            self.due.remove(key);
+            self.remove(key);
+        } else if let Some(prefix) = connection.caller.filter(|_| connection.is_closing()) {
+            self.strangers.enter(now, key, prefix);
         }
+    }
+
+    fn remove(&mut self, key: DefaultKey) {
+        if let Some(connection) = self.connections.remove(key).filter(|connection| !connection.is_gone()) {
+            self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
+        }
+        self.due.remove(key);
+        self.strangers.leave(key);
     }
 
     fn transmit(&mut self, now: Instant, key: DefaultKey) {
@@ -295,31 +321,31 @@ impl WebTransports {
         if crowded && !incoming.remote_address_validated() {
             let transmit = self.endpoint.retry(incoming, &mut self.buffer).expect("it has not been retried");
             send(&mut self.sockets, &transmit, &mut self.buffer);
-        } else {
-            self.waiting.enter(arrived, incoming);
+        } else if let Some(surplus) = self.waiting.enter(arrived, incoming.remote_address().into(), incoming)
+        {
+            let transmit = self.endpoint.refuse(surplus, &mut self.buffer);
+            send(&mut self.sockets, &transmit, &mut self.buffer);
         }
     }
 
     fn shake_hands(&mut self, turn: Turn) {
         let slice = turn.for_handshakes();
-        while let Some(now) = slice.now()
-            && let Some(stale) = self.waiting.next_stale(now)
-        {
+        self.waiting.refuse_stale(Instant::now(), |stale| {
             self.buffer.clear();
             let transmit = self.endpoint.refuse(stale, &mut self.buffer);
             send(&mut self.sockets, &transmit, &mut self.buffer);
-        }
+            slice.now().is_some()
+        });
         // A slice of its own, or a flood of those would keep everyone out.
         let slice = turn.for_handshakes();
-        while !self.strangers.is_full()
-            && let Some(now) = slice.now()
-            && let Some(incoming) = self.waiting.next(now)
+        while let Some(now) = slice.now()
+            && let Some((prefix, incoming)) = self.waiting.next(now, |it| self.strangers.has_room_for(it))
         {
             self.buffer.clear();
             match self.endpoint.accept(incoming, now, &mut self.buffer, None) {
                 Ok((handle, quic)) => {
                     let key = self.insert(Connection::new(now, handle, quic, Http3::answering()));
-                    self.strangers.enter(now, key);
+                    self.strangers.enter(now, key, prefix);
                     self.transmit(now, key);
                 }
                 Err(refusal) => {

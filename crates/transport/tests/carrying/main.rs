@@ -214,3 +214,39 @@ fn a_page_is_served_whole_on_the_players_port() {
     assert!(pair.exchange(b"GET /other HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
     assert!(pair.gate.opened.is_empty());
 }
+
+#[test]
+fn what_is_queued_between_two_flushes_is_bounded() {
+    let mut pair = Pair::new();
+    let (_, stranger) = pair.connect(Transport::WebSocket);
+    let (_, player) = pair.admit(Transport::WebSocket);
+    for far in [stranger, player] {
+        (0..10_000).for_each(|_| pair.gate.hub.send(far, &[7; 1_000]));
+        pair.gate.hub.close(far, "that is all");
+    }
+    pair.run_until(|pair| pair.players.closed.len() == 2);
+    assert!((100..200).contains(&pair.players.messages.len()), "{}", pair.players.messages.len());
+}
+
+#[test]
+fn a_stranger_that_keeps_talking_is_cut_off_however_slowly_it_talks() {
+    for transport in BOTH {
+        let mut pair = Pair::new();
+        let (near, far) = pair.connect(transport);
+        pair.run_until(|pair| {
+            pair.players.hub.send(near, &[7; 1_100]);
+            pair.gate.reason_for(far).is_some()
+        });
+        assert!(pair.gate.messages.len() <= 1_000, "{transport:?}: {}", pair.gate.messages.len());
+    }
+}
+
+#[test]
+fn a_gate_knows_which_network_a_connection_came_from() {
+    let mut pair = Pair::new();
+    pair.players.hub.dial_from([127, 0, 9, 1].into());
+    for transport in BOTH {
+        let (_, far) = pair.connect(transport);
+        assert_eq!(pair.gate.hub.caller(far), Some(std::net::SocketAddr::from(([127, 0, 9, 7], 1)).into()));
+    }
+}

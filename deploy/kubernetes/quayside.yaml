@@ -44,6 +44,7 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
           resources: { requests: { cpu: "250m", memory: 256Mi } }
@@ -91,6 +92,7 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
           resources: { requests: { cpu: "1", memory: 1Gi } }
@@ -138,6 +140,7 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
           resources: { requests: { cpu: "250m", memory: 256Mi } }
@@ -183,6 +186,7 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           envFrom: [{ secretRef: { name: quayside-s3 } }]
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
@@ -231,6 +235,7 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
           resources: { requests: { cpu: "1", memory: 256Mi } }
@@ -276,6 +281,7 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
           env:
             - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           ports:
             - { containerPort: 7443, hostPort: 7443, protocol: UDP }
             - { containerPort: 7443, hostPort: 7443, protocol: TCP }

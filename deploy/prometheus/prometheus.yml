@@ -1,4 +1,4 @@
-# Beside this file go the cluster's keys/operator.token, and targets.json from `quayside targets`.
+# Beside this file go the cluster's keys/viewer.token, and targets.json from `quayside targets`.
 global:
   scrape_interval: 5s
   scrape_timeout: 3s
@@ -8,5 +8,5 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: quayside
-    authorization: { credentials_file: operator.token }
+    authorization: { credentials_file: viewer.token }
     file_sd_configs: [{ files: [targets.json] }]

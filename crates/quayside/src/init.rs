@@ -6,7 +6,7 @@ use anyhow::Context;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::Home;
-use quayside_server::{Config, Misuse, keys, misuse};
+use quayside_server::{Config, Misuse, bundles, keys, misuse};
 
 use crate::sizing::Sizing;
 
@@ -19,7 +19,7 @@ pub struct Options {
     /// The machines' names or addresses: at least three. The first is machine 0
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     hosts: Vec<String>,
-    /// The folder for cluster.toml and keys/
+    /// The folder for cluster.toml, keys/, and a bundle for each machine in machines/
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
@@ -49,11 +49,15 @@ impl Options {
             .with_context(|| misuse!("cannot make {folder}; give --out another folder"))?;
         config.save()?;
         keys::make_missing(&config)?;
+        bundles::write_all(&config)?;
+        let (bundles, keys) = (bundles::folder(&config), config.keys_folder());
+        println!("Wrote {file}, with {} parts.", config.parts.len());
+        println!("Copy {}/NUMBER to the machine of that number, and there:", bundles.display());
+        println!("  quayside run --config NUMBER/cluster.toml --data DIR --machine NUMBER");
         println!(
-            "Wrote {file}, with {} parts. Copy {folder} to each machine, and there:",
-            config.parts.len()
+            "Keep {} off those machines: it can add parts, issue tickets and stop the show.",
+            keys.display()
         );
-        println!("  quayside run --config {file} --data DIR --machine NUMBER");
         Ok(ExitCode::SUCCESS)
     }
 

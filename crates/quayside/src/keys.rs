@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quayside_server::{Config, keys};
+use quayside_server::{Config, bundles, keys};
 
 /// Makes the keys that a cluster lacks, as after adding a part to its file. No key is overwritten.
 ///
@@ -19,6 +19,14 @@ impl Options {
         let config = Config::load(&self.config)?;
         keys::make_missing(&config)?;
         println!("Every part has its keys in {}.", config.keys_folder().display());
+        let bundles = bundles::folder(&config);
+        if bundles.exists() {
+            bundles::write_all(&config)?;
+            println!(
+                "The machines' bundles in {} are up to date. Copy each to its machine.",
+                bundles.display()
+            );
+        }
         Ok(ExitCode::SUCCESS)
     }
 }

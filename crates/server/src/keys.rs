@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
+use crate::monitor::access::{Verifier, viewer_token};
 use crate::{Config, misuse};
 
 const AUTHORITY: &str = "authority.pem";
@@ -27,7 +28,13 @@ const AUTHORITY_KEY: &str = "authority.key";
 const TICKET_ISSUER: &str = "tickets.key";
 const TICKET_CHECKER: &str = "tickets.pub";
 const OPERATOR_TOKEN: &str = "operator.token";
-const MAKE_KEYS: &str = "make keys with `quayside keys --config FILE`, and copy them to every machine";
+/// These two follow from the operator's token. Parts have only the first.
+const OPERATOR_VERIFIER: &str = "operator.pub";
+const VIEWER_TOKEN: &str = "viewer.token";
+/// What every machine has. None is a secret.
+pub(crate) const PUBLIC_FILES: [&str; 3] = [AUTHORITY, TICKET_CHECKER, OPERATOR_VERIFIER];
+const MAKE_KEYS: &str =
+    "run `quayside keys --config FILE` where `init` was run, and copy each machine its bundle";
 
 /// Makes whichever keys the cluster lacks, and leaves the others as they are.
 pub fn make_missing(config: &Config) -> anyhow::Result<()> {
@@ -43,6 +50,7 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
         }
     }
     make_operator_token(&folder)?;
+    derive_from_operator_token(config)?;
     make_ticket_keys(&folder)?;
     crate::gate::certificate::renew(&folder)
 }
@@ -53,6 +61,26 @@ fn make_operator_token(folder: &Path) -> anyhow::Result<()> {
     }
     let token = format!("{:016x}{:016x}\n", getrandom::u64()?, getrandom::u64()?);
     write_secret(&folder.join(OPERATOR_TOKEN), token.as_bytes())
+}
+
+fn derive_from_operator_token(config: &Config) -> anyhow::Result<()> {
+    let token = operator_token(config)?;
+    for (name, text) in
+        [(OPERATOR_VERIFIER, Verifier::of(&token).to_string()), (VIEWER_TOKEN, viewer_token(&token))]
+    {
+        if read_key(config, name).ok().as_ref() != Some(&text) {
+            write_secret(&config.keys_folder().join(name), text.as_bytes())?;
+        }
+    }
+    Ok(())
+}
+
+/// Keys that were made before there was such a file have only the token.
+pub(crate) fn operator_verifier(config: &Config) -> anyhow::Result<Verifier> {
+    match read_key(config, OPERATOR_VERIFIER) {
+        Ok(text) => text.parse().with_context(|| misuse!("cannot use {OPERATOR_VERIFIER}; {MAKE_KEYS}")),
+        Err(error) => operator_token(config).map(|token| Verifier::of(&token)).map_err(|_| error),
+    }
 }
 
 pub fn operator_token(config: &Config) -> anyhow::Result<String> {

@@ -3,6 +3,7 @@
 
 mod alarm;
 pub mod archive;
+pub mod bundles;
 pub mod config;
 pub mod drive;
 pub mod files;

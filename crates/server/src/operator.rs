@@ -17,7 +17,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::config::venue_to_toml;
-use crate::monitor::{Diary, Refused, Status, ask, ask_status};
+use crate::monitor::access::viewer_token;
+use crate::monitor::{Diary, Refused, Status, ask, ask_status, call};
 use crate::{Config, Misuse, keys, misuse};
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
@@ -59,7 +60,7 @@ impl Operator {
     }
 
     pub fn status(&self, part: Address) -> anyhow::Result<Status> {
-        ask_status(self.monitor(part)?, &self.token)
+        ask_status(self.monitor(part)?, &viewer_token(&self.token))
     }
 
     pub fn diary(&self, part: Address, after: Time) -> anyhow::Result<Diary> {
@@ -142,13 +143,13 @@ impl Operator {
     }
 
     fn get<T: DeserializeOwned>(&self, part: Address, path: &str) -> anyhow::Result<T> {
-        let bytes = ask(self.monitor(part)?, &self.token, &format!("GET {path}"), "")?;
+        let bytes = ask(self.monitor(part)?, &viewer_token(&self.token), &format!("GET {path}"), "")?;
         postcard::from_bytes(&bytes).context("its answer cannot be read; run the same build as the cluster")
     }
 
     fn post(&self, part: Address, path: &str, body: &str) -> anyhow::Result<()> {
-        let answer = ask(self.monitor(part)?, &self.token, &format!("POST {path}"), body);
-        answer.map(drop).with_context(|| format!("{part} did not take the call"))
+        let answer = call(self.monitor(part)?, part, &self.token, path, body);
+        answer.with_context(|| format!("{part} did not take the call"))
     }
 
     fn monitor(&self, part: Address) -> Result<&str, Misuse> {

@@ -21,6 +21,7 @@ use quayside_wire::Time;
 
 use crate::alarm::Alarm;
 use crate::files::{is_out_of_space, pretend_full};
+use crate::keys::Credentials;
 use crate::mesh::{FIRST_TOKEN, Mesh};
 use crate::monitor::{Call, Monitor};
 use crate::recorder::{Recorder, wall_time};
@@ -124,6 +125,9 @@ impl Shell {
 
     fn new(launch: Launch) -> anyhow::Result<Shell> {
         let poll = Poll::new()?;
+        // Before any port: a part on the wrong machine lacks its key, and that is the thing to say.
+        launch.config.post(launch.me)?;
+        Credentials::load(&launch.config.keys_folder(), launch.me)?;
         let recorder = launch.record.as_deref().map(|folder| {
             Recorder::open(folder, launch.me)
                 .with_context(|| misuse!("cannot record in {}", folder.display()))

@@ -81,8 +81,9 @@ impl Config {
         self.parts.get(&part).ok_or_else(missing)
     }
 
+    /// `QUAYSIDE_KEYS` overrides the file, for a supervisor that hands each part its own keys.
     pub fn keys_folder(&self) -> PathBuf {
-        self.beside(&self.keys)
+        std::env::var_os("QUAYSIDE_KEYS").map_or_else(|| self.beside(&self.keys), PathBuf::from)
     }
 
     /// A path from the file, as seen from the working directory.

@@ -77,7 +77,7 @@ pub fn trust(config: &Config) -> anyhow::Result<Trust> {
     Ok(Trust::Pinned(vec![CertificateHash::of_pem(&read(&folder, chain)?)?]))
 }
 
-fn files(folder: &Path) -> (&'static str, &'static str) {
+pub(crate) fn files(folder: &Path) -> (&'static str, &'static str) {
     if folder.join(CHAIN).exists() { (CHAIN, KEY) } else { (SELF_SIGNED, SELF_SIGNED) }
 }
 

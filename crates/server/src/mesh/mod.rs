@@ -24,7 +24,7 @@ use self::backlog::Backlog;
 use self::directory::Directory;
 use self::frame::{Channel, Hello, MAX_FRAME};
 use self::link::{Breakage, Link};
-pub use self::listen::{bind_address, listen, listen_blocking};
+pub use self::listen::{bind_address, listen};
 use crate::Config;
 use crate::keys::Credentials;
 

@@ -1,82 +1,67 @@
-//! HTTP, one request at a time, in a fixed amount of memory. `/healthz` and `/readyz` are open to anyone.
-//! All else needs the operator's token.
-
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::time::{Duration, Instant};
+//! What a monitor answers. Health and readiness are open to anyone. For the rest, see [`super::access`].
 
 use quayside_cluster::Address;
 use quayside_cluster::control::Proposal;
 use quayside_wire::Time;
 use quayside_world::Venue;
 use serde::Serialize;
-use subtle::ConstantTimeEq;
 
+use super::access::{SignedCall, Verifier};
+use super::listener::{Request, Response, text};
 use super::{Call, Monitor};
 
-pub const PATIENCE: Duration = Duration::from_millis(300);
-/// Room for a venue of two thousand blocks.
-const MOST_REQUEST_BYTES: usize = 256 << 10;
+pub const NOT_THE_OPERATOR: &str = "use `quayside operate`, with the cluster's keys/operator.token";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// The status line, the content's type, and the content.
-type Response = (&'static str, &'static str, Vec<u8>);
+pub struct Routes {
+    monitor: Monitor,
+    verifier: Verifier,
+    /// It starts at random and moves on with each signed call, so that none can be played again.
+    challenge: u128,
+}
 
-pub fn serve(listener: &TcpListener, token: &str, monitor: &Monitor) {
-    let (credential, mut bytes) = (format!("Bearer {token}"), vec![0; MOST_REQUEST_BYTES]);
-    for stream in listener.incoming() {
-        if let Err(error) = stream.and_then(|stream| answer(stream, &mut bytes, &credential, monitor)) {
-            tracing::debug!("a request to the monitor failed: {error}");
+impl Routes {
+    pub fn new(monitor: Monitor, verifier: Verifier) -> anyhow::Result<Routes> {
+        Ok(Routes { monitor, verifier, challenge: u128::from(getrandom::u64()?) << 64 })
+    }
+
+    pub fn respond(&mut self, request: &Request) -> Response {
+        let verdict = |good| if good { text("200 OK", "yes") } else { text("503 Service Unavailable", "no") };
+        let is_call = request.method == "POST";
+        match request.path {
+            "/healthz" => verdict(self.monitor.status().healthy),
+            "/readyz" => verdict(self.monitor.status().ready),
+            "/challenge" => text("200 OK", &self.challenge.to_string()),
+            _ if !self.is_allowed(request) => text(
+                "401 Unauthorized",
+                match is_call {
+                    true => NOT_THE_OPERATOR,
+                    false => "send keys/viewer.token as a bearer token; it is made from keys/operator.token",
+                },
+            ),
+            path if is_call => match read_call(path, request.body, &self.monitor) {
+                Ok(call) if self.monitor.pass_on(call.clone()) => text("202 Accepted", "accepted"),
+                Ok(_) => text("503 Service Unavailable", "this part is not taking calls; try again"),
+                Err(flaw) => text("400 Bad Request", &flaw),
+            },
+            path => tell(path, &self.monitor),
         }
     }
-}
 
-fn answer(mut stream: TcpStream, bytes: &mut [u8], credential: &str, monitor: &Monitor) -> io::Result<()> {
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
-    let (mut filled, began) = (0, Instant::now());
-    let (status, kind, content) = loop {
-        let count = stream.read(&mut bytes[filled..])?;
-        filled += count;
-        let mut headers = [httparse::EMPTY_HEADER; 32];
-        let mut request = httparse::Request::new(&mut headers);
-        match request.parse(&bytes[..filled]) {
-            Ok(httparse::Status::Complete(head)) if filled - head >= body_length(&request) => {
-                break respond(&request, &bytes[head..][..body_length(&request)], credential, monitor);
+    fn is_allowed(&mut self, &Request { method, path, authorization, body }: &Request) -> bool {
+        match authorization.split_once(' ') {
+            Some(("Bearer", token)) => {
+                (method != "POST" && self.verifier.is_viewer(token)) || self.verifier.is_operator(token)
             }
-            Ok(_) if count > 0 && began.elapsed() < PATIENCE => {}
-            _ => break text("400 Bad Request", "send a short HTTP request"),
+            Some(("Signature", signature)) => {
+                let call =
+                    SignedCall { part: self.monitor.me, challenge: &self.challenge.to_string(), path, body };
+                let is_signed = self.verifier.has_signed(call, signature);
+                self.challenge += u128::from(is_signed);
+                is_signed
+            }
+            _ => false,
         }
-    };
-    let head = format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", content.len());
-    stream.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n").as_bytes())?;
-    stream.write_all(&content)
-}
-
-fn header<'a>(request: &httparse::Request<'_, 'a>, name: &str) -> &'a [u8] {
-    let found = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
-    found.map_or(&[], |header| header.value)
-}
-
-fn body_length(request: &httparse::Request) -> usize {
-    String::from_utf8_lossy(header(request, "content-length")).parse().unwrap_or(0)
-}
-
-fn respond(request: &httparse::Request, body: &[u8], credential: &str, monitor: &Monitor) -> Response {
-    let verdict = |good| if good { text("200 OK", "yes") } else { text("503 Service Unavailable", "no") };
-    let is_operator = bool::from(header(request, "authorization").ct_eq(credential.as_bytes()));
-    match request.path.unwrap_or_default() {
-        "/healthz" => verdict(monitor.status().healthy),
-        "/readyz" => verdict(monitor.status().ready),
-        _ if !is_operator => {
-            text("401 Unauthorized", "send the cluster's keys/operator.token as a bearer token")
-        }
-        path if request.method == Some("POST") => match read_call(path, body, monitor) {
-            Ok(call) if monitor.pass_on(call.clone()) => text("202 Accepted", "accepted"),
-            Ok(_) => text("503 Service Unavailable", "this part is not taking calls; try again"),
-            Err(flaw) => text("400 Bad Request", &flaw),
-        },
-        path => tell(path, monitor),
     }
 }
 
@@ -121,11 +106,41 @@ fn read_call(path: &str, body: &[u8], monitor: &Monitor) -> Result<Call, String>
     }
 }
 
-fn text(status: &'static str, words: &str) -> Response {
-    (status, "text/plain", format!("{words}\n").into())
-}
-
 /// For the console, which is the same build.
 fn packed(value: impl Serialize) -> Response {
     ("200 OK", "application/octet-stream", postcard::to_stdvec(&value).expect("it is plain data"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use super::*;
+    use crate::monitor::access::viewer_token;
+
+    #[test]
+    fn nothing_that_a_part_is_sent_lets_it_make_a_call() {
+        let poll = mio::Poll::new().unwrap();
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let (calls, _called) = mpsc::sync_channel(9);
+        let [mut gate, mut director] = ["gate-0", "director-0"].map(|name| {
+            let (me, calls, waker) = (name.parse().unwrap(), calls.clone(), waker.clone());
+            let monitor = Monitor { me, calls, waker, vitals: Arc::default(), metrics: Default::default() };
+            Routes { monitor, verifier: Verifier::of("secret"), challenge: 7 }
+        });
+        let ask = |routes: &mut Routes, method, path, authorization: &str| {
+            routes.respond(&Request { method, path, authorization, body: b"" }).0[..3].to_owned()
+        };
+
+        let viewer = format!("Bearer {}", viewer_token("secret"));
+        assert_eq!(ask(&mut director, "GET", "/status", &viewer), "200");
+        assert_eq!(ask(&mut director, "POST", "/leave", &viewer), "401");
+
+        let call = SignedCall { part: gate.monitor.me, challenge: "7", path: "/drain", body: b"" };
+        let signed = format!("Signature {}", call.sign("secret"));
+        assert_eq!(ask(&mut director, "POST", "/drain", &signed), "401");
+        assert_eq!(ask(&mut gate, "POST", "/leave", &signed), "401");
+        assert_eq!(ask(&mut gate, "POST", "/drain", &signed), "202");
+        assert_eq!(ask(&mut gate, "POST", "/drain", &signed), "401");
+    }
 }

@@ -3,9 +3,11 @@
 //! All of it is worked out from the part's events, and served from another thread, so that a part that
 //! hangs is reported as hung. It is also where the console looks, and where an operator's calls come in.
 
+pub mod access;
 mod ask;
 mod glimpses;
 mod http;
+mod listener;
 mod metrics;
 mod vitals;
 
@@ -19,7 +21,7 @@ use quayside_cluster::permissions::Denial;
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
 
-pub use self::ask::{Refused, ask, ask_status};
+pub use self::ask::{Refused, ask, ask_status, call};
 pub use self::glimpses::Diary;
 use self::glimpses::Glimpses;
 use self::metrics::Metrics;
@@ -58,11 +60,13 @@ impl Monitor {
         let monitor = Monitor { me: *me, calls, waker, vitals: Arc::default(), metrics: Metrics::default() };
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Some(address) = &config.post(*me)?.monitor {
-            let listener = crate::mesh::listen_blocking(address, &format!("parts.{me}.monitor"))?;
-            let (token, monitor) = (keys::operator_token(config)?, monitor.clone());
-            std::thread::Builder::new()
-                .name("monitor".into())
-                .spawn(move || http::serve(&listener, &token, &monitor))?;
+            let listener = crate::mesh::listen(address, &format!("parts.{me}.monitor"))?;
+            let mut routes = http::Routes::new(monitor.clone(), keys::operator_verifier(config)?)?;
+            std::thread::Builder::new().name("monitor".into()).spawn(move || {
+                if let Err(error) = listener::serve(listener, |request| routes.respond(&request)) {
+                    tracing::error!("the monitor has stopped: {error}");
+                }
+            })?;
         }
         Ok((monitor, called))
     }

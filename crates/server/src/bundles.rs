@@ -1,0 +1,87 @@
+//! A folder for each machine, with the cluster's file and only the keys of that machine's parts.
+//!
+//! The keys that let one add parts, issue tickets or operate the venue are in no bundle. See SECURITY.md.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use quayside_cluster::address::MachineId;
+
+use crate::gate::certificate;
+use crate::keys::{PUBLIC_FILES, write_secret};
+use crate::{Config, misuse};
+
+/// Machine 3's bundle is in the folder `3` of this one.
+pub fn folder(config: &Config) -> PathBuf {
+    config.beside("machines")
+}
+
+/// Brings every bundle up to date with the cluster's file and keys.
+pub fn write_all(config: &Config) -> anyhow::Result<()> {
+    config.machines().into_iter().try_for_each(|machine| {
+        let bundle = folder(config).join(machine.0.to_string());
+        write(config, machine, &bundle).with_context(|| misuse!("cannot write {}", bundle.display()))
+    })
+}
+
+fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<()> {
+    let copy = Config { path: bundle.join("cluster.toml"), keys: "keys".into(), ..config.clone() };
+    let (from, to) = (config.keys_folder(), copy.keys_folder());
+    let mut names = BTreeSet::from(PUBLIC_FILES.map(String::from));
+    for part in config.parts_on(machine) {
+        names.insert(format!("{part}.pem"));
+        if matches!(part, Address::Gate(_)) {
+            names.extend(<[_; 2]>::from(certificate::files(&from)).map(String::from));
+        }
+    }
+    // A part that has moved leaves no key behind.
+    if to.exists() {
+        fs::remove_dir_all(&to)?;
+    }
+    fs::create_dir_all(&to)?;
+    names.iter().try_for_each(|name| write_secret(&to.join(name), &fs::read(from.join(name))?))?;
+    copy.save()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{Ports, Size};
+    use crate::keys::{self, Credentials};
+    use crate::monitor::access::viewer_token;
+
+    #[test]
+    fn a_bundle_runs_its_own_parts_and_holds_no_other_secret() {
+        let (home, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(4, 100));
+        let mut config = Config::new(home.path().join("cluster.toml"), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        keys::make_missing(&config).unwrap();
+        write_all(&config).unwrap();
+        config.parts.get_mut(&"sim-0".parse().unwrap()).unwrap().machine = MachineId(9);
+        write_all(&config).unwrap();
+
+        let token = keys::operator_token(&config).unwrap();
+        let secret = |name| fs::read_to_string(config.keys_folder().join(name)).unwrap();
+        let secrets = [viewer_token(&token), token, secret("authority.key"), secret("tickets.key")];
+        for machine in config.machines() {
+            let bundle = Config::load(&folder(&config).join(format!("{}/cluster.toml", machine.0))).unwrap();
+            for (&part, post) in &config.parts {
+                assert_eq!(
+                    Credentials::load(&bundle.keys_folder(), part).is_ok(),
+                    post.machine == machine,
+                    "{part}"
+                );
+            }
+            let has_gate = config.parts_on(machine).any(|part| matches!(part, Address::Gate(_)));
+            assert_eq!(certificate::identity(&bundle).is_ok(), has_gate);
+            assert!(keys::ticket_checker(&bundle).is_ok() && keys::operator_verifier(&bundle).is_ok());
+            for file in fs::read_dir(bundle.keys_folder()).unwrap() {
+                let text = fs::read_to_string(file.unwrap().path()).unwrap();
+                assert!(secrets.iter().all(|secret| !text.contains(secret.trim())));
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Who may look at a part's monitor, and who may make calls on it.
+//!
+//! All of it follows from one secret, the operator's token, which no part has. Monitors speak plain HTTP and
+//! a part may have been broken into, so our own tools never send that token either:
+//!
+//! - To look, they send the *viewer's token*, a hash of the operator's. It can make no call.
+//! - To call, they sign the call, the part's name and a challenge from that part, with a key made from the
+//!   operator's token. So a call is good for one part, once.
+//!
+//! A part has only a [`Verifier`]: the public half of that key, and a hash of the viewer's token.
+
+use std::fmt;
+use std::str::FromStr;
+
+use quayside_cluster::Address;
+use ring::digest::{SHA256, digest};
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+
+/// What a signature covers.
+#[derive(Clone, Copy, Debug)]
+pub struct SignedCall<'a> {
+    pub part: Address,
+    pub challenge: &'a str,
+    pub path: &'a str,
+    pub body: &'a [u8],
+}
+
+impl SignedCall<'_> {
+    pub fn sign(self, operator_token: &str) -> String {
+        to_hex(signing_key(operator_token).sign(&self.to_bytes()).as_ref())
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        let SignedCall { part, challenge, path, body } = self;
+        [format!("{part}\n{challenge}\n{path}\n").as_bytes(), body].concat()
+    }
+}
+
+pub fn viewer_token(operator_token: &str) -> String {
+    to_hex(&hash("viewer", operator_token))
+}
+
+/// It holds no secret, so it need not compare in constant time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verifier {
+    public_key: Vec<u8>,
+    viewer_hash: Vec<u8>,
+}
+
+impl Verifier {
+    pub fn of(operator_token: &str) -> Verifier {
+        let public_key = signing_key(operator_token).public_key().as_ref().to_vec();
+        Verifier { public_key, viewer_hash: hash("verifier", &viewer_token(operator_token)) }
+    }
+
+    pub fn is_viewer(&self, token: &str) -> bool {
+        hash("verifier", token) == self.viewer_hash
+    }
+
+    /// For scripts that send the operator's token as it is.
+    pub fn is_operator(&self, token: &str) -> bool {
+        self.is_viewer(&viewer_token(token))
+    }
+
+    pub fn has_signed(&self, call: SignedCall, signature: &str) -> bool {
+        let key = UnparsedPublicKey::new(&ED25519, &self.public_key);
+        from_hex(signature).is_some_and(|signature| key.verify(&call.to_bytes(), &signature).is_ok())
+    }
+}
+
+impl fmt::Display for Verifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} {}", to_hex(&self.public_key), to_hex(&self.viewer_hash))
+    }
+}
+
+impl FromStr for Verifier {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Verifier> {
+        let read = || {
+            let (public_key, viewer_hash) = text.trim().split_once(' ')?;
+            Some(Verifier { public_key: from_hex(public_key)?, viewer_hash: from_hex(viewer_hash)? })
+        };
+        read().ok_or_else(|| anyhow::anyhow!("it is not two hexadecimal numbers"))
+    }
+}
+
+fn signing_key(operator_token: &str) -> Ed25519KeyPair {
+    Ed25519KeyPair::from_seed_unchecked(&hash("signer", operator_token)).expect("any 32 bytes are a seed")
+}
+
+fn hash(purpose: &str, secret: &str) -> Vec<u8> {
+    digest(&SHA256, format!("quayside {purpose}\n{secret}").as_bytes()).as_ref().to_vec()
+}
+
+fn to_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn from_hex(text: &str) -> Option<Vec<u8>> {
+    (0..text.len()).step_by(2).map(|at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok()).collect()
+}

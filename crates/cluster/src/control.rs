@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
 use crate::finality::Checkpoint;
+use crate::lineage::Lineage;
 
 numbered! {
     /// The islands and pieces that one owner steps together. A lot is a set of bodies, not a place.
@@ -126,6 +127,7 @@ pub struct Plan {
 pub struct Notice {
     /// From 1, and higher whenever anything below has changed. The same on every replica.
     pub version: u64,
+    pub lineage: Lineage,
     pub rules: u32,
     pub schedule: Schedule,
     pub venue: Arc<Venue>,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::address::NodeId;
 use crate::control::{Cast, LotId, PlanId};
+use crate::lineage::Lineage;
 
 /// Whoever records an event adds the time, and which part it came from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub enum Event {
     SentOn { players: u32 },
     /// A log replica has been held up in the last tenth of a second.
     Hindered(Hindrance),
+    /// A control replica has applied a longer lineage than it had. Other parts read it in the notice.
+    Lineage(Box<Lineage>),
 }
 
 /// The longest of each kind of wait.

@@ -11,6 +11,7 @@ pub mod event;
 pub mod finality;
 pub mod follower;
 pub mod gate;
+pub mod lineage;
 pub mod log;
 pub mod message;
 pub mod packed;

@@ -76,7 +76,8 @@ fn main() -> ExitCode {
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
             eprintln!("error: {error:#}");
         }
-        ExitCode::from(if error.is::<Misuse>() { 2 } else { 1 })
+        let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
+        ExitCode::from(if error.is::<Misuse>() || inner.is_some_and(|it| it.is::<Misuse>()) { 2 } else { 1 })
     })
 }
 

@@ -11,6 +11,7 @@ pub mod gate;
 pub mod keys;
 pub mod launcher;
 pub mod log;
+pub mod membership;
 pub mod mesh;
 mod misuse;
 pub mod monitor;

@@ -15,6 +15,7 @@ use anyhow::Context;
 use mio::{Events, Poll, Registry, Token, Waker};
 use quayside_cluster::address::Group;
 use quayside_cluster::clock::{Clock, Local};
+use quayside_cluster::lineage::ClusterId;
 use quayside_cluster::permissions::Permissions;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
@@ -22,6 +23,7 @@ use quayside_wire::Time;
 use crate::alarm::Alarm;
 use crate::files::{is_out_of_space, pretend_full};
 use crate::keys::Credentials;
+use crate::membership::Membership;
 use crate::mesh::{FIRST_TOKEN, Mesh};
 use crate::monitor::{Call, Monitor};
 use crate::recorder::{Recorder, wall_time};
@@ -64,6 +66,7 @@ pub struct Shell {
     alarm: Alarm,
     signals: Signals,
     mesh: Mesh,
+    membership: Membership,
     permissions: Permissions,
     clock: Clock,
     started: Instant,
@@ -97,6 +100,9 @@ impl Shell {
             shell.dispatch(&mut Outbox::<()>::default());
             shell.sleep(Duration::MAX, Sleep::Light)?;
         }
+        let stamper = shell.membership.stamper();
+        let Some(stamper) = shell.wait_for_space(stamper)? else { return Ok(None) };
+        shell.membership.keep_stamped(stamper);
         Ok(Some(shell))
     }
 
@@ -124,10 +130,12 @@ impl Shell {
     }
 
     fn new(launch: Launch) -> anyhow::Result<Shell> {
-        let poll = Poll::new()?;
         // Before any port: a part on the wrong machine lacks its key, and that is the thing to say.
         launch.config.post(launch.me)?;
         Credentials::load(&launch.config.keys_folder(), launch.me)?;
+        let (poll, membership) = (Poll::new()?, Membership::open(&launch)?);
+        let mut mesh = Mesh::open(&launch.config, launch.me, poll.registry())?;
+        mesh.introduce_as(membership.provenance());
         let recorder = launch.record.as_deref().map(|folder| {
             Recorder::open(folder, launch.me)
                 .with_context(|| misuse!("cannot record in {}", folder.display()))
@@ -139,7 +147,8 @@ impl Shell {
             waker,
             alarm: Alarm::new(poll.registry(), NUDGE)?,
             signals: Signals::catch(poll.registry(), NUDGE)?,
-            mesh: Mesh::open(&launch.config, launch.me, poll.registry())?,
+            mesh,
+            membership,
             permissions: Permissions::new(launch.me),
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
             started: Instant::now(),
@@ -224,6 +233,11 @@ impl Shell {
         self.asked_to_leave.is_some_and(due)
     }
 
+    /// The cluster from whose folders this whole cluster has been copied, if this control replica knows so.
+    pub fn copy_of(&self) -> Option<ClusterId> {
+        self.membership.copy_of()
+    }
+
     /// The rehearsed faults that now hold.
     pub fn sabotage(&self) -> &Sabotage {
         &self.sabotage
@@ -253,6 +267,8 @@ impl Shell {
         self.heed_signals();
         self.heed_calls();
         self.receive();
+        self.membership.check().map_err(io::Error::other)?;
+        self.mesh.introduce_as(self.membership.provenance());
         // The keepers take the time from any other part that has outlived them, but not from a gate.
         if matches!(self.launch.me, Address::Gate(_)) && self.clock.is_stranded() {
             return Err(io::Error::other("the venue's clock was set back; start this gate again"));
@@ -264,6 +280,7 @@ impl Shell {
         self.events.iter().filter(|event| event.token() > NUDGE).for_each(|event| self.mesh.notice(event));
         let mut received = Vec::new();
         self.mesh.receive(&mut received);
+        self.mesh.take_met().iter().for_each(|(peer, theirs)| self.membership.meet(*peer, theirs));
         let local = self.local();
         for (from, message) in received.into_iter().filter(|&(from, _)| self.sabotage.hears(from)) {
             let message = match self.permissions.check(local.uptime, from, message) {
@@ -273,6 +290,12 @@ impl Shell {
                     continue;
                 }
             };
+            if let Message::Bulletin(bulletin) = &message
+                && let Some(notice) = &bulletin.notice
+                && !self.membership.learn(&notice.lineage)
+            {
+                continue;
+            }
             self.monitor.overhear(&message);
             let others = self.clock.handle(local, from, message, &mut self.outbox);
             self.arrivals.extend(others.map(|message| (from, message)));
@@ -312,7 +335,12 @@ impl Shell {
         pretend_full(self.sabotage.disk_full);
     }
 
-    fn record(&self, events: &mut Vec<Event>) {
+    fn record(&mut self, events: &mut Vec<Event>) {
+        for event in events.iter() {
+            if let Event::Lineage(lineage) = event {
+                self.membership.learn(lineage);
+            }
+        }
         events.iter().for_each(log);
         self.monitor.turn(self.clock.now(self.started.elapsed()), self.is_draining(), events);
         match &self.recorder {
@@ -330,6 +358,7 @@ fn log(event: &Event) {
     match event {
         Event::Alarm { tick, what } => tracing::error!(tick = tick.0, "finality has stopped: {what}"),
         Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
+        Event::Lineage(lineage) => tracing::info!("this is {lineage}"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),

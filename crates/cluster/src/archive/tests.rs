@@ -60,6 +60,7 @@ fn checkpoint(tick: u64) -> Arc<Checkpoint> {
 impl Rig {
     fn new() -> Rig {
         let notice = Notice {
+            lineage: Default::default(),
             version: 1,
             rules: 1,
             schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },

@@ -10,7 +10,7 @@ use crate::address::Group;
 /// These bytes passed their checksum, so they are not damaged, and every replica has the same. To set them
 /// aside as corrupt would empty the whole group.
 #[derive(Debug, thiserror::Error)]
-#[error("it was written by a program of another version ({0}); run that one, or open a new world")]
+#[error("it was written by a program of another version ({0}); run that one, or `quayside upgrade`")]
 pub struct Illegible(postcard::Error);
 
 impl From<Illegible> for io::Error {

@@ -20,6 +20,7 @@ use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Venue};
 
 use crate::address::{Group, ReplicaId};
+use crate::lineage::ClusterId;
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Learnt, Store};
 use control::Control;
@@ -42,6 +43,8 @@ pub struct Settings {
     pub capacity: u32,
     /// Orders are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
     pub most_unkept_ticks: u64,
+    /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.
+    pub copy_of: Option<ClusterId>,
 }
 
 /// A recovery needs every tick's orders and chart since the kept checkpoint, so sim nodes and directors hold them
@@ -87,7 +90,7 @@ impl Replica {
     /// serves as this part's [`Worker`](crate::Worker). `nonce` must be different at every start.
     pub fn recover(settings: Settings, nonce: u64, disk: &mut impl Disk) -> io::Result<Replica> {
         let mut machine: Box<dyn Machine> = match settings.group {
-            Group::Control => Box::new(Control::new(settings.clone())),
+            Group::Control => Box::new(Control::new(settings.clone(), nonce)),
             Group::Shard(shard) => Box::new(Shard::new(settings.layout, shard, settings.replica)),
         };
         let shelf = disk.shelf()?;

@@ -77,6 +77,7 @@ impl Rig {
     pub fn new(crowd: Crowd, lots: u16) -> Rig {
         let roles = (0..lots).map(|lot| Role { owner: NodeId(lot), understudies: Vec::new() }).collect();
         let notice = Notice {
+            lineage: Default::default(),
             version: 1,
             rules: RULES_VERSION,
             schedule: SCHEDULE,

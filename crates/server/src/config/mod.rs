@@ -139,6 +139,10 @@ impl Config {
 }
 
 impl Post {
+    pub fn host(&self) -> &str {
+        self.inner.rsplit_once(':').map_or(&self.inner, |(host, _)| host)
+    }
+
     fn validate(&self, part: Address) -> Result<(), String> {
         if matches!(part, Address::Gate(_)) != self.public.is_some() {
             return Err(format!(

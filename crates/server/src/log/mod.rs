@@ -32,6 +32,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         venue: config.venue.clone(),
         capacity: config.capacity.unwrap_or(u32::MAX),
         most_unkept_ticks: MOST_UNKEPT_TICKS,
+        copy_of: shell.copy_of(),
     };
     let began = Instant::now();
     let recovered = shell
@@ -86,7 +87,7 @@ fn claim(files: &Files, settings: &Settings, data: &Path) -> io::Result<()> {
         theirs if theirs == ours => Ok(()),
         theirs if theirs.is_empty() => files.replace(&owner, ours.as_bytes()),
         theirs => Err(io::Error::other(format!(
-            "it belongs to {theirs}, and this is {ours}; a world keeps its layout for life"
+            "it belongs to {theirs}, and this is {ours}; only `quayside upgrade --shards` changes a layout"
         ))),
     }
 }

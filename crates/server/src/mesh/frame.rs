@@ -1,13 +1,16 @@
 //! What crosses an inner connection: a hello from each side, then messages. Each is a frame: four bytes
 //! of length, little-endian, then postcard.
 
+use quayside_cluster::lineage::{Estrangement, Lineage};
 use quayside_cluster::{Address, Layout};
 use quayside_world::RULES_VERSION;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::membership::Provenance;
+
 /// Changes whenever a message does.
-const PROTOCOL_VERSION: u32 = 4;
+const PROTOCOL_VERSION: u32 = 5;
 /// Room for a snapshot of a full house's shard, several times over.
 pub const MAX_FRAME: usize = 256 << 20;
 const HEADER: usize = 4;
@@ -28,6 +31,8 @@ pub enum Flaw {
     Layout { theirs: Layout, ours: Layout },
     #[error("it says that it is {0}, and its certificate does not")]
     Impostor(Address),
+    #[error("it belongs to {why}: it has {theirs}, and this part has {ours}")]
+    Estranged { why: Estrangement, theirs: Box<Lineage>, ours: Box<Lineage> },
 }
 
 /// Large messages have a connection of their own, so that small ones never wait behind them.
@@ -45,11 +50,13 @@ pub struct Hello {
     pub layout: Layout,
     pub from: Address,
     pub channel: Channel,
+    pub provenance: Provenance,
 }
 
 impl Hello {
     pub fn new(layout: Layout, from: Address) -> Hello {
-        Hello { protocol: PROTOCOL_VERSION, rules: RULES_VERSION, layout, from, channel: Channel::Prompt }
+        let (channel, provenance) = (Channel::Prompt, Provenance::default());
+        Hello { protocol: PROTOCOL_VERSION, rules: RULES_VERSION, layout, from, channel, provenance }
     }
 
     /// Reads the other side's hello, and checks that the two can work together.
@@ -67,6 +74,15 @@ impl Hello {
             return Err(Flaw::Layout { theirs: theirs.layout, ours: self.layout });
         }
         Ok(theirs)
+    }
+
+    /// Checks that the other side is of this world, and on its course.
+    pub fn accept(&self, theirs: &Provenance) -> Result<(), Flaw> {
+        self.provenance.reconcile(theirs).map_err(|why| Flaw::Estranged {
+            why,
+            theirs: theirs.lineage.into(),
+            ours: self.provenance.lineage.into(),
+        })
     }
 }
 

@@ -13,6 +13,7 @@ use super::Route;
 use super::backlog::Backlog;
 use super::frame::{self, Deframer, Flaw, Hello};
 use crate::keys::{Credentials, server_name};
+use crate::membership::Provenance;
 
 /// The most that is read from one connection, or written to it, before the part gets its turn.
 const TURN: usize = 512 << 10;
@@ -45,6 +46,8 @@ pub struct Link {
     pub route: Option<Route>,
     /// The peer has proved who it is, and has our versions.
     pub greeted: bool,
+    /// What the peer has said of itself, even if it was then refused for that.
+    pub provenance: Option<Provenance>,
     pub opened: Instant,
     connected: bool,
     /// The peer has hung up, so there will be no further word that there is something to read.
@@ -84,6 +87,7 @@ impl Link {
             tls,
             route,
             greeted: false,
+            provenance: None,
             opened: Instant::now(),
             connected: route.is_none(),
             closing: false,
@@ -144,6 +148,7 @@ impl Link {
                     let theirs = ours.meet(frame)?;
                     self.verify(theirs.from)?;
                     self.route.get_or_insert(Route { peer: theirs.from, channel: theirs.channel });
+                    ours.accept(self.provenance.insert(theirs.provenance))?;
                     self.greeted = true;
                 }
             }

@@ -27,6 +27,7 @@ use self::link::{Breakage, Link};
 pub use self::listen::{bind_address, listen};
 use crate::Config;
 use crate::keys::Credentials;
+use crate::membership::Provenance;
 
 /// The mesh uses this token and all above it.
 pub const FIRST_TOKEN: usize = usize::MAX / 2;
@@ -69,6 +70,7 @@ pub struct Mesh {
     ungreeted: BTreeSet<usize>,
     unread: BTreeSet<usize>,
     unwritten: BTreeSet<usize>,
+    met: Vec<(Address, Provenance)>,
     complained: Option<Instant>,
     encoded: Vec<u8>,
     scratch: Box<[u8]>,
@@ -95,6 +97,7 @@ impl Mesh {
             ungreeted: BTreeSet::new(),
             unread: BTreeSet::new(),
             unwritten: BTreeSet::new(),
+            met: Vec::new(),
             complained: None,
             encoded: Vec::new(),
             scratch: vec![0; 64 << 10].into(),
@@ -118,7 +121,14 @@ impl Mesh {
     pub fn receive(&mut self, inbox: &mut Vec<(Address, Message)>) {
         for slot in std::mem::take(&mut self.unread) {
             let Some(link) = self.links.get_mut(slot) else { continue };
-            match link.read(&self.hello, &mut self.scratch, inbox) {
+            let (was_greeted, read) = (link.greeted, link.read(&self.hello, &mut self.scratch, inbox));
+            if !was_greeted && let Some((route, theirs)) = link.route.zip(link.provenance) {
+                self.met.retain(|&(peer, _)| peer != route.peer);
+                self.met.push((route.peer, theirs));
+                // One who is refused must get our hello, to know why.
+                let _ = read.is_err().then(|| link.write(None));
+            }
+            match read {
                 Ok(more) => {
                     self.unread.extend(more.then_some(slot));
                     if self.links[slot].greeted && self.ungreeted.remove(&slot) {
@@ -160,6 +170,21 @@ impl Mesh {
         let outlets = self.waiting.iter().map(|route| &self.outlets[route]);
         let redials = outlets.filter(|outlet| outlet.link.is_none()).map(|outlet| outlet.redial_at);
         redials.chain(self.longest_ungreeted().map(|slot| self.links[slot].deadline())).min()
+    }
+
+    /// What peers have said of themselves since the last call, those who were refused for it too.
+    pub fn take_met(&mut self) -> Vec<(Address, Provenance)> {
+        std::mem::take(&mut self.met)
+    }
+
+    /// Changes what this part says of itself, and hangs up on those whom it could then no longer have greeted.
+    pub fn introduce_as(&mut self, provenance: Provenance) {
+        if std::mem::replace(&mut self.hello.provenance, provenance) == provenance {
+            return;
+        }
+        let flaw = |link: &Link| self.hello.accept(link.provenance.as_ref()?).err();
+        let refused = Vec::from_iter(self.links.iter().filter_map(|(slot, link)| Some((slot, flaw(link)?))));
+        refused.into_iter().for_each(|(slot, flaw)| self.close(slot, &flaw.into()));
     }
 
     /// Drops every connection, and with them whatever has piled up in the kernel.

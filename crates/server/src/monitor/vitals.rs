@@ -127,6 +127,7 @@ mod tests {
 
     fn bulletin(version: u64, schedule: Schedule) -> Bulletin {
         let notice = Notice {
+            lineage: Default::default(),
             version,
             rules: 1,
             schedule,

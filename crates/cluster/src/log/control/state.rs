@@ -11,6 +11,7 @@ use crate::Address;
 use crate::address::DirectorId;
 use crate::control::{Cast, LotId, Notice, Orders, Plan, PlanId, Proposal};
 use crate::finality::Checkpoint;
+use crate::lineage::{Lineage, Start};
 use crate::log::{Entry, decode};
 
 /// Tickets may name any rectangle. Past this many, the least used starts its lattice again.
@@ -29,6 +30,8 @@ pub struct Minutes {
     /// These take effect after the orders.
     pub leaving: Vec<BodyId>,
     pub proposals: Vec<(Address, Proposal)>,
+    /// In the first entry that a replica proposes in its life.
+    pub start: Option<Start>,
 }
 
 impl Minutes {
@@ -96,6 +99,9 @@ impl State {
     pub fn apply(&mut self, minutes: &Minutes) {
         for orders in &minutes.orders {
             self.seal(orders, &minutes.players);
+        }
+        if let Some(start) = minutes.start {
+            self.revise(|notice| notice.lineage.add(start));
         }
         for &(area, cursor) in &minutes.cursors {
             self.cursors.retain(|&(known, _)| known != area);
@@ -216,6 +222,10 @@ impl State {
         }
     }
 
+    pub fn lineage(&self) -> Lineage {
+        self.notice.as_ref().map(|notice| notice.lineage).unwrap_or_default()
+    }
+
     pub fn open_notice(&self) -> &Arc<Notice> {
         self.notice.as_ref().expect("the world has opened")
     }
@@ -233,6 +243,7 @@ fn opening(orders: &Orders) -> Notice {
     };
     Notice {
         version: 1,
+        lineage: Lineage::default(),
         rules,
         schedule,
         venue: venue.clone().into(),

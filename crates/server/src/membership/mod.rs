@@ -1,0 +1,193 @@
+//! Keeps a part to one world: its folder says which, so does each hello, and what differs is refused before
+//! the part's logic hears of it. See `docs/worlds.md`.
+
+mod stamp;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+
+use quayside_cluster::address::Group;
+use quayside_cluster::lineage::{ClusterId, Estrangement, Lineage};
+use quayside_cluster::{Address, Layout};
+use serde::{Deserialize, Serialize};
+
+pub use self::stamp::{FOLDER_FORMAT, Found, Stamp};
+use self::stamp::{Location, Stamper};
+use crate::{Launch, Misuse, misuse};
+
+/// What a part says of itself in its hello.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    pub lineage: Lineage,
+    pub folder: Folder,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Folder {
+    /// It has none, or one that knows of no world yet.
+    #[default]
+    Blank,
+    /// It is where it was written.
+    Original,
+    /// It has been copied or moved, and no original has accepted it since.
+    Copy,
+}
+
+impl Provenance {
+    /// It comes out the same from either side.
+    pub fn reconcile(&self, other: &Provenance) -> Result<(), Estrangement> {
+        self.lineage.reconcile(&other.lineage)?;
+        // A backup is never ahead of the world that it was taken from. This one has been run somewhere else.
+        let has_run_elsewhere = |copy: &Provenance, original: &Provenance| {
+            (copy.folder, original.folder) == (Folder::Copy, Folder::Original)
+                && copy.lineage.starts > original.lineage.starts
+        };
+        if has_run_elsewhere(self, other) || has_run_elsewhere(other, self) {
+            return Err(Estrangement::Fork);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct Membership {
+    me: Address,
+    layout: Layout,
+    provenance: Provenance,
+    /// None for a part without a disk.
+    disk: Option<Disk>,
+    /// Control replicas that have said that their folders are copies.
+    copies: BTreeSet<Address>,
+    /// Control replicas that were last heard to be of another world or course.
+    strangers: BTreeMap<Address, (Estrangement, Lineage)>,
+    contradiction: Option<(Estrangement, Lineage)>,
+}
+
+struct Disk {
+    folder: PathBuf,
+    host: String,
+    /// Once the part has started.
+    stamper: Option<Stamper>,
+}
+
+impl Membership {
+    /// Only reads.
+    pub fn open(Launch { config, me, data, .. }: &Launch) -> anyhow::Result<Membership> {
+        let host = config.post(*me)?.host().to_owned();
+        let stamp = match me.has_disk().then(|| Stamp::read(data)).transpose()? {
+            Some(Found::Outdated(why)) => return Err(outdated(&data.display(), &why).into()),
+            Some(Found::Stamp(stamp)) if stamp.lineage.is_named() => Some(stamp),
+            _ => None,
+        };
+        let provenance = stamp.map_or_else(Provenance::default, |stamp| {
+            let moved = stamp.location.is_some_and(|then| Location::of(data, &host).ok() != Some(then));
+            Provenance { lineage: stamp.lineage, folder: if moved { Folder::Copy } else { Folder::Original } }
+        });
+        let disk = me.has_disk().then(|| Disk { folder: data.clone(), host, stamper: None });
+        Ok(Membership::new(*me, config.layout, provenance, disk))
+    }
+
+    fn new(me: Address, layout: Layout, provenance: Provenance, disk: Option<Disk>) -> Membership {
+        let (copies, strangers) = Default::default();
+        Membership { me, layout, provenance, disk, copies, strangers, contradiction: None }
+    }
+
+    pub fn provenance(&self) -> Provenance {
+        self.provenance
+    }
+
+    /// What stamps a new folder. It must succeed before anything else is written there.
+    pub fn stamper(&self) -> impl FnMut() -> io::Result<Option<Stamper>> + use<> {
+        let disk = self.disk.as_ref().map(|disk| (disk.folder.clone(), disk.host.clone()));
+        move || disk.as_ref().map(|(folder, host)| Stamper::start(folder, host)).transpose()
+    }
+
+    pub fn keep_stamped(&mut self, stamper: Option<Stamper>) {
+        if let Some(disk) = &mut self.disk {
+            disk.stamper = stamper;
+        }
+        self.restamp();
+    }
+
+    /// Takes in a peer's hello, whether or not the mesh has refused it.
+    pub fn meet(&mut self, peer: Address, theirs: &Provenance) {
+        let is_control = matches!(peer, Address::Log(Group::Control, _));
+        match self.provenance.reconcile(theirs) {
+            Err(why) if is_control => _ = self.strangers.insert(peer, (why, theirs.lineage)),
+            Err(_) => {}
+            Ok(()) => {
+                self.strangers.remove(&peer);
+                self.copies.extend((is_control && theirs.folder == Folder::Copy).then_some(peer));
+                if peer.has_disk()
+                    && (self.provenance.folder, theirs.folder) == (Folder::Copy, Folder::Original)
+                {
+                    self.provenance.folder = Folder::Original;
+                    self.restamp();
+                }
+            }
+        }
+    }
+
+    /// Takes in what the control group has logged, and says whether that is of this part's world.
+    pub fn learn(&mut self, logged: &Lineage) -> bool {
+        let Provenance { lineage, folder } = &mut self.provenance;
+        if let Err(why) = lineage.reconcile(logged) {
+            self.contradiction = Some((why, *logged));
+        } else if logged.starts > lineage.starts {
+            // A blank folder has found its world, or a copy has become a cluster of its own.
+            if self.disk.is_some() && logged.cluster != lineage.cluster {
+                *folder = Folder::Original;
+            }
+            *lineage = *logged;
+            self.restamp();
+        }
+        self.contradiction.is_none()
+    }
+
+    /// For a control replica that has met a majority of its group: whose copy this whole cluster is, if it is one.
+    pub fn copy_of(&self) -> Option<ClusterId> {
+        let is_copy = self.provenance.folder == Folder::Copy && self.is_majority(1 + self.copies.len());
+        is_copy.then_some(self.provenance.lineage.cluster)
+    }
+
+    /// Fails if this part does not belong with the control group, and must end.
+    pub fn check(&self) -> Result<(), Misuse> {
+        let outvoted = self.strangers.values().next().filter(|_| self.is_majority(self.strangers.len()));
+        let Some((why, theirs)) = self.contradiction.as_ref().or(outvoted) else { return Ok(()) };
+        let ours = self.provenance.lineage;
+        Err(match &self.disk {
+            Some(Disk { folder, .. }) => misuse!(
+                "{} belongs to {why}: it holds {ours}, and the control group runs {theirs}. It has been left as \
+                 it is. Give {} its own folder, or move this one away so that it starts empty",
+                folder.display(),
+                self.me
+            ),
+            None => misuse!(
+                "{} has served {why}: {ours}, and the control group now runs {theirs}. Start it again",
+                self.me
+            ),
+        })
+    }
+
+    fn is_majority(&self, control_replicas: usize) -> bool {
+        2 * control_replicas > self.layout.replicas.into()
+    }
+
+    /// A copy keeps the stamp that gives it away.
+    fn restamp(&self) {
+        let stamper = self.disk.as_ref().and_then(|disk| disk.stamper.as_ref());
+        if let Some(stamper) = stamper.filter(|_| self.provenance.folder != Folder::Copy) {
+            stamper.stamp(self.provenance.lineage);
+        }
+    }
+}
+
+/// For a folder that this program cannot run as it is.
+pub fn outdated(folder: &impl std::fmt::Display, why: &str) -> Misuse {
+    misuse!(
+        "{folder} {why}. Nothing has been changed. Stop the whole cluster and run `quayside upgrade --data DIR`, \
+         or go on with the program that wrote it"
+    )
+}

@@ -1,0 +1,150 @@
+//! The file in each part's folder that says whose the folder is: a line of JSON, and a line with its checksum.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+
+use quayside_cluster::lineage::Lineage;
+use quayside_world::RULES_VERSION;
+use serde::{Deserialize, Serialize};
+
+use crate::files::Files;
+
+pub(super) const FILE: &str = "world";
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
+/// one before. The first had no stamp.
+pub const FOLDER_FORMAT: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub format: u32,
+    pub rules: u32,
+    pub lineage: Lineage,
+    /// None in a folder that has been prepared for a part, which may then be taken to any machine.
+    pub(super) location: Option<Location>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "it is read once")]
+pub enum Found {
+    /// The folder is new, or its stamp is damaged. Either way it will learn its world from the control group.
+    Nothing,
+    Stamp(Stamp),
+    /// What is wrong with it, to follow its name in a sentence.
+    Outdated(String),
+}
+
+impl Stamp {
+    pub fn new(lineage: Lineage) -> Stamp {
+        Stamp { format: FOLDER_FORMAT, rules: RULES_VERSION, lineage, location: None }
+    }
+
+    pub fn read(folder: &Path) -> io::Result<Found> {
+        let bytes = match std::fs::read(folder.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(unstamped(folder)),
+            read => read?,
+        };
+        let text = String::from_utf8_lossy(&bytes);
+        let sound = text.split_once('\n').filter(|(json, sum)| sum.trim() == hash(json).to_string());
+        let Some((json, _)) = sound else {
+            tracing::warn!("{} is damaged, and will be written again", folder.join(FILE).display());
+            return Ok(Found::Nothing);
+        };
+        /// Every format has these.
+        #[derive(Deserialize)]
+        struct Versions {
+            format: u32,
+            rules: u32,
+        }
+        let Versions { format, rules } = serde_json::from_str(json)?;
+        Ok(match (format, rules) {
+            (FOLDER_FORMAT, RULES_VERSION) => Found::Stamp(serde_json::from_str(json)?),
+            _ => Found::Outdated(differs(format, &format!("version {rules} of the rules"))),
+        })
+    }
+
+    /// The lineage in a folder of this format, whatever its rules are.
+    pub fn lineage_in(folder: &Path) -> Option<Lineage> {
+        let text = std::fs::read_to_string(folder.join(FILE)).ok()?;
+        let (json, _) = text.split_once('\n').filter(|(json, sum)| sum.trim() == hash(json).to_string())?;
+        let stamp: Stamp = serde_json::from_str(json).ok()?;
+        Some(stamp.lineage).filter(|lineage| stamp.format == FOLDER_FORMAT && lineage.is_named())
+    }
+
+    pub fn write(&self, files: &Files, folder: &Path) -> io::Result<()> {
+        let json = serde_json::to_string(self)?;
+        files.replace(&folder.join(FILE), format!("{json}\n{}\n", hash(&json)).as_bytes())
+    }
+}
+
+/// Keeps a folder's stamp up to date from a thread of its own, so that the part never waits for it.
+pub(crate) struct Stamper(Sender<Lineage>);
+
+impl Stamper {
+    /// Stamps the folder at once if it has no stamp, as a log without one would look like the first format's.
+    pub(super) fn start(folder: &Path, host: &str) -> io::Result<Stamper> {
+        let files = Files::real();
+        files.create_dir_all(folder)?;
+        if !folder.join(FILE).exists() {
+            Stamp::new(Lineage::default()).write(&files, folder)?;
+        }
+        let (folder, location) = (folder.to_owned(), Some(Location::of(folder, host)?));
+        let is_written = move |lineage| {
+            let stamp = Stamp { location, ..Stamp::new(lineage) };
+            Stamp::read(&folder).is_ok_and(|found| found == Found::Stamp(stamp))
+                || stamp.write(&files, &folder).is_ok()
+        };
+        let (send, lineages) = mpsc::channel();
+        std::thread::Builder::new().name("stamper".into()).spawn(move || {
+            while let Ok(mut lineage) = lineages.recv() {
+                // A full disk is the part's own to report.
+                while !is_written(lineage) {
+                    std::thread::sleep(TRY_AGAIN_AFTER);
+                    lineage = lineages.try_iter().last().unwrap_or(lineage);
+                }
+            }
+        })?;
+        Ok(Stamper(send))
+    }
+
+    pub(super) fn stamp(&self, lineage: Lineage) {
+        self.0.send(lineage).expect("its thread lives as long as it does");
+    }
+}
+
+fn unstamped(folder: &Path) -> Found {
+    let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    match paths.any(|path| path.ends_with("owner") || path.extension().is_some_and(|it| it == "checkpoint")) {
+        true => Found::Outdated(differs(1, "older rules")),
+        false => Found::Nothing,
+    }
+}
+
+fn differs(format: u32, rules: &str) -> String {
+    format!(
+        "was written in format {format} with {rules}, and this program has format {FOLDER_FORMAT} and version \
+         {RULES_VERSION} of the rules"
+    )
+}
+
+/// Tells a folder from its copies: a hash of its host, its path, its inode and its birth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Location(u64);
+
+impl Location {
+    pub fn of(folder: &Path, host: &str) -> io::Result<Location> {
+        let (path, metadata) = (folder.canonicalize()?, folder.metadata()?);
+        let born = metadata.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
+        let born = born.unwrap_or_default().as_nanos();
+        Ok(Location(hash(&format!("{host} {} {} {born}", path.display(), metadata.ino()))))
+    }
+}
+
+fn hash(text: &str) -> u64 {
+    let digest = ring::digest::digest(&ring::digest::SHA256, text.as_bytes());
+    u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it is longer"))
+}

@@ -1,0 +1,69 @@
+use quayside_cluster::address::ReplicaId;
+use quayside_cluster::lineage::{Start, StartId};
+
+use super::*;
+use crate::files::Files;
+
+const LAYOUT: Layout = Layout { shards: 1, replicas: 3, directors: 3, archives: 3 };
+
+fn control(replica: u8) -> Address {
+    Address::Log(Group::Control, ReplicaId(replica))
+}
+
+fn says(folder: Folder, starts: &[u64]) -> Provenance {
+    let mut lineage = Lineage::default();
+    starts.iter().for_each(|&id| lineage.add(Start { id: StartId(id), copy_of: None }));
+    Provenance { lineage, folder }
+}
+
+fn replica(provenance: Provenance) -> Membership {
+    Membership::new(control(0), LAYOUT, provenance, None)
+}
+
+#[test]
+fn one_stranger_cannot_make_a_part_end_and_a_majority_does_naming_both() {
+    let (ours, theirs) = (says(Folder::Original, &[1]), says(Folder::Original, &[2]));
+    let mut part = replica(ours);
+    part.meet(control(1), &theirs);
+    part.meet(control(1), &ours);
+    part.meet(control(2), &theirs);
+    assert!(part.check().is_ok());
+
+    part.meet(control(1), &theirs);
+    let message = part.check().unwrap_err().0;
+    assert!([ours, theirs].iter().all(|it| message.contains(&it.lineage.world.to_string())), "{message}");
+}
+
+#[test]
+fn a_folder_that_has_run_elsewhere_is_refused_though_the_world_has_not_gone_on_since() {
+    let original = says(Folder::Original, &[1, 2]);
+    assert_eq!(original.reconcile(&says(Folder::Copy, &[1, 2, 3])), Err(Estrangement::Fork));
+    assert_eq!(original.reconcile(&says(Folder::Copy, &[1, 2])), Ok(()));
+    assert_eq!(original.reconcile(&says(Folder::Original, &[1, 2, 3])), Ok(()));
+}
+
+#[test]
+fn a_cluster_is_a_copy_only_if_a_majority_of_its_control_replicas_are_and_none_is_an_original() {
+    let mut part = replica(says(Folder::Copy, &[1]));
+    part.meet(control(1), &Provenance::default());
+    assert_eq!(part.copy_of(), None);
+    part.meet(control(1), &says(Folder::Copy, &[1]));
+    assert_eq!(part.copy_of(), Some(ClusterId(1)));
+    part.meet(control(2), &says(Folder::Original, &[1]));
+    assert_eq!(part.copy_of(), None);
+}
+
+#[test]
+fn a_damaged_stamp_is_never_read_as_another_world() {
+    let (folder, stamp) = (tempfile::tempdir().unwrap(), Stamp::new(says(Folder::Blank, &[1, 2]).lineage));
+    stamp.write(&Files::real(), folder.path()).unwrap();
+    let (path, sound) = (folder.path().join(stamp::FILE), Found::Stamp(stamp));
+    assert_eq!(Stamp::read(folder.path()).unwrap(), sound);
+    let bytes = std::fs::read(&path).unwrap();
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1;
+        std::fs::write(&path, flipped).unwrap();
+        assert!([Found::Nothing, sound.clone()].contains(&Stamp::read(folder.path()).unwrap()));
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayside_wire::Schedule;
-use quayside_world::{BodyId, Bounds, Digest, Place, Roster, Tick, Venue};
+use quayside_world::{BodyId, Bounds, Digest, Headcount, Place, Roster, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
@@ -118,6 +118,9 @@ pub struct Plan {
     pub handoffs: Vec<Handoff>,
     /// Unless empty: from now on a joiner goes to the lot whose rectangle is nearest. At first, to lot 0.
     pub landings: Vec<(LotId, Bounds)>,
+    /// Where the crowd was when it was surveyed, so that joiners land where there is room. The control group's
+    /// leader keeps this for itself, and it is not logged.
+    pub headcount: Option<Headcount>,
 }
 
 /// What holds now, as far as one control replica has heard. It runs ahead of the sealed [`Orders`]:

@@ -3,7 +3,7 @@
 //! They are hard: a move that would end inside one is turned aside, or not made. As a body moves less
 //! than its own radius at a time, no force can carry it through a wall, however thin.
 
-use crate::body::FURTHEST;
+use crate::body::{FURTHEST, MAX_RADIUS};
 use crate::strips::{Strips, in_both};
 use crate::{Block, Body, Bounds, Place, Venue, units};
 
@@ -160,16 +160,67 @@ impl Ground {
         Walk { step, kept: step, floor: self.floor(body.moved(step)) }
     }
 
-    /// Out by the nearest side, or if there is no room there, by the top. Neither gives it any speed.
+    /// Out by a side, or if there is no room at any, by the top. Neither gives it any speed.
     fn dig_out(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
-        let buried = self.depth(disc);
-        let (step, kept) = match self.slide(disc, wanted, (buried - EASE).max(0), most) {
-            Some(step) if step == wanted => (step, step),
-            Some(step) => (step, [0, 0]),
-            None => ([0, 0], [0, 0]),
+        let step = if self.solids(disc).any(|rect| rect.contains(disc.centre)) {
+            self.side_exit(disc).map(|out| out.map(|share| share * EASE))
+        } else {
+            let step = self.slide(disc, wanted, (self.depth(disc) - EASE).max(0), most);
+            step.filter(|&step| self.is_clear(disc, disc.moved(step).centre))
         };
+        let step = step.unwrap_or([0, 0]);
         let wedged = step == [0, 0] && self.walls(body).any(|wall| wall.depth > SLOP);
-        Walk { step, kept, floor: if wedged { body.z + EASE } else { self.floor(body.moved(step)) } }
+        let floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
+        Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor }
+    }
+
+    /// For a disc whose centre is inside blocks: the direction of the shortest straight way out of them all that
+    /// leads through no other wall, and ends where there is room to stand.
+    fn side_exit(&self, disc: Disc) -> Option<[i32; 2]> {
+        let around = self.solids(disc).filter(|rect| rect.contains(disc.centre)).reduce(Bounds::union)?;
+        let mut exits = Intrusion::exits(disc, around);
+        exits.sort_by_key(|exit| exit.depth);
+        exits.into_iter().find_map(|exit| {
+            let out = exit.out.map(|share| share as i32);
+            let far_side = disc.moved(out.map(|share| share * exit.depth.saturating_add(disc.radius))).centre;
+            let inside = (0..=self.size.x).contains(&far_side.x) && (0..=self.size.y).contains(&far_side.y);
+            (inside && self.is_clear(disc, far_side)).then_some(out)
+        })
+    }
+
+    /// Whether the way from a disc's centre to `to`, which is short or along an axis, meets no wall but those that
+    /// the centre is in.
+    fn is_clear(&self, disc: Disc, to: Place) -> bool {
+        let path = Bounds::at(disc.centre).union(Bounds::at(to));
+        let length = path.extent(path.longer_axis());
+        let near = |place: Place| self.solids(Disc { centre: place, ..disc });
+        let along =
+            (0..=length.saturating_add(BLOCK_MARGIN as u32)).step_by(2 * BLOCK_MARGIN as usize).map(|by| {
+                Place {
+                    x: path.min.x.saturating_add_unsigned(by).min(path.max.x),
+                    y: path.min.y.saturating_add_unsigned(by).min(path.max.y),
+                }
+            });
+        along.flat_map(near).all(|rect| !rect.meets(path) || rect.contains(disc.centre))
+    }
+
+    /// Where the broadest body ends up, and how high, if it walks straight toward a place less than 0.75 m
+    /// away on either axis, sliding along whatever it meets.
+    pub(crate) fn stroll(&self, (from, z): (Place, i32), to: Place) -> (Place, i32) {
+        const STRIDE: i32 = units(0.1);
+        if self.is_open(from, BLOCK_MARGIN) {
+            return (to, 0);
+        }
+        let mut body = Disc { centre: from, z, radius: MAX_RADIUS };
+        for _ in 0..12 {
+            let left = [to.x - body.centre.x, to.y - body.centre.y];
+            let walk = self.walk(body, body.radius, left.map(|left| left.clamp(-STRIDE, STRIDE)), STRIDE);
+            if walk.step == [0, 0] {
+                break;
+            }
+            body = Disc { z: walk.floor, ..body.moved(walk.step) };
+        }
+        (body.centre, body.z)
     }
 
     /// The move nearest to `step` that ends no more than `allowed` inside any wall, if one is found.
@@ -209,8 +260,12 @@ impl Ground {
 
     /// The blocks that the disc is in, and that are too high to step onto.
     fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        let high = self.blocks_near(disc.centre).filter(move |b| b.height > disc.z + KERB);
-        high.filter_map(move |b| disc.intrusion(b.rect))
+        self.solids(disc).filter_map(move |rect| disc.intrusion(rect))
+    }
+
+    /// The blocks near the disc that are too high to step onto.
+    fn solids(&self, disc: Disc) -> impl Iterator<Item = Bounds> {
+        self.blocks_near(disc.centre).filter(move |b| b.height > disc.z + KERB).map(|b| b.rect)
     }
 
     fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {

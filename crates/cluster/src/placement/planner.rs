@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_world::{Bounds, Cutter};
+use quayside_world::{Bounds, Cutter, Headcount};
 
 use super::Sizing;
 use super::census::Census;
@@ -40,7 +40,9 @@ impl Planner {
         let mut parcels = Parcels::of(&mut census, budget);
         self.cutter.cut(&mut parcels.list, brief.lots);
         let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
-        Plan { cast: None, handoffs: handoffs(&census, &parcels), landings: landings.collect() }
+        let places = census.people.iter().map(|person| person.place);
+        let headcount = brief.surveys.first().map(|survey| Headcount::of(survey.tick, places));
+        Plan { cast: None, handoffs: handoffs(&census, &parcels), landings: landings.collect(), headcount }
     }
 }
 

@@ -1,5 +1,5 @@
-//! Where joiners land. A search for free ground would have to know the whole crowd, and places drawn at
-//! random jam at about half of a full pit. So an area has a fixed lattice, dealt out in a fixed order.
+//! Where joiners land while their area has room. Places drawn at random jam at about half of a full pit, so an
+//! area has a fixed lattice, dealt out in a fixed order.
 
 use crate::body::MAX_RADIUS;
 use crate::{Axis, Bounds, Place, Venue, metres};
@@ -14,6 +14,7 @@ const MOST_TRIES: u32 = 1 << 14;
 /// The places of one area. It is cheap to make and holds no state: the caller keeps a cursor for the area.
 #[derive(Clone, Debug)]
 pub struct Lattice {
+    area: Bounds,
     /// Where a centre may be.
     room: Bounds,
     columns: u32,
@@ -32,7 +33,7 @@ impl Lattice {
         let room = clamped(inset(area), inset(venue.bounds()));
         let solids = venue.blocks.iter().map(|block| block.rect.grown(MAX_RADIUS - 1));
         let solids = solids.filter(|solid| solid.meets(room)).collect();
-        Lattice { room, columns: columns as u32, rows: rows as u32, solids }
+        Lattice { area, room, columns: columns as u32, rows: rows as u32, solids }
     }
 
     /// The next place, or none if the area is all blocks. Start `cursor` at 0.
@@ -51,6 +52,25 @@ impl Lattice {
     pub fn places(&self) -> impl Iterator<Item = Place> {
         let mut cursor = 0;
         std::iter::from_fn(move || self.deal(&mut cursor))
+    }
+
+    /// The area, as far as it is inside the venue.
+    pub fn area(&self) -> Bounds {
+        self.area
+    }
+
+    /// How many places there are in one lap, counting those that are in blocks.
+    pub(crate) fn lap(&self) -> u64 {
+        u64::from(self.columns) * u64::from(self.rows)
+    }
+
+    /// Square metres of `rect` that are in the area and in no block. Too few where blocks overlap.
+    pub(crate) fn ground_in(&self, rect: Bounds) -> f64 {
+        let size =
+            |rect: Bounds| [Axis::X, Axis::Y].map(|axis| metres(rect.extent(axis) as i32)).iter().product();
+        let Some(part) = rect.overlap(self.area) else { return 0.0 };
+        let blocks = self.solids.iter().filter_map(|solid| solid.grown(1 - MAX_RADIUS).overlap(part));
+        blocks.fold(size(part), |ground: f64, block| ground - size(block))
     }
 
     /// The lattice is padded to powers of two, so that Sobol's sequence visits each place once in a lap.

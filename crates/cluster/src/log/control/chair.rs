@@ -33,7 +33,12 @@ impl Chair {
         usher.leaves.into_iter().for_each(|(player, body)| self.door.leave(gate, player, body));
     }
 
-    pub fn receive(&mut self, from: Address, proposal: Proposal) {
+    pub fn receive(&mut self, from: Address, mut proposal: Proposal) {
+        if let Proposal::Plan(plan) = &mut proposal
+            && let Some(headcount) = plan.headcount.take()
+        {
+            self.door.landings.recount(&headcount);
+        }
         let proposal = (from, proposal);
         if self.proposals.len() < MOST_PROPOSALS && self.proposals.last() != Some(&proposal) {
             self.proposals.push(proposal);

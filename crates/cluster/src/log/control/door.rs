@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::{Area, PlayerId, Time, Turnaway};
-use quayside_world::{BodyId, Bounds, InputNumber, Lattice, Tick, Venue};
+use quayside_world::{BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Tick, Venue};
 use rustc_hash::FxHashMap;
 
 use super::state::{Minutes, State};
@@ -36,6 +36,7 @@ struct Knock {
 
 #[derive(Debug, Default)]
 pub struct Door {
+    pub landings: Landings,
     /// In the order in which they first came.
     knocks: BTreeMap<u64, Knock>,
     turns: BTreeMap<PlayerId, u64>,
@@ -93,7 +94,7 @@ impl Door {
         if tick.0 <= HORIZON || notice.cast.roles.is_empty() {
             return joins;
         }
-        let mut dealer = Dealer { state, areas: FxHashMap::default() };
+        let mut dealer = Dealer::new(state, &mut self.landings);
         self.knocks.retain(|_, Knock { gate, player, area, crowded }| {
             let inside = state.members.len() + joins.len();
             let turnaway = match state.bodies.get(player) {
@@ -110,7 +111,9 @@ impl Door {
                 None if notice.overloaded || *crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return true,
                 None => match dealer.deal(area, BodyId(state.last_body.0 + 1 + joins.len() as u32)) {
-                    Some(join) => {
+                    // Their gate asks again, for as long as they wait.
+                    Ok(None) => None,
+                    Ok(Some(join)) => {
                         let (player, body, last_input) = (*player, join.body, InputNumber(0));
                         replies.entry(*gate).or_default().admitted.push(Admitted {
                             player,
@@ -122,7 +125,7 @@ impl Door {
                         joins.push(join);
                         None
                     }
-                    None => Some(Turnaway::NoSuchArea),
+                    Err(turnaway) => Some(turnaway),
                 },
             };
             if let Some(turnaway) = turnaway {
@@ -179,23 +182,38 @@ impl Door {
 /// Deals places for one tick's joins.
 struct Dealer<'a> {
     state: &'a State,
+    landings: &'a mut Landings,
     /// Each with its cursor, or none if it has turned out to have no ground.
     areas: FxHashMap<Bounds, Option<(Lattice, u64)>>,
 }
 
-impl Dealer<'_> {
-    fn deal(&mut self, area: &Area, body: BodyId) -> Option<Join> {
+impl<'a> Dealer<'a> {
+    fn new(state: &'a State, landings: &'a mut Landings) -> Dealer<'a> {
+        if state.members.is_empty() {
+            // Nobody surveys an empty venue.
+            landings.recount(&Headcount::of(state.sealed.next(), []));
+        }
+        landings.begin(state.sealed.next(), &state.open_notice().venue);
+        Dealer { state, landings, areas: FxHashMap::default() }
+    }
+
+    /// None if there is no room for now.
+    fn deal(&mut self, area: &Area, body: BodyId) -> Result<Option<Join>, Turnaway> {
         let venue = &self.state.open_notice().venue;
-        let area = bounds(area, venue)?;
+        let area = bounds(area, venue).ok_or(Turnaway::NoSuchArea)?;
         let dealt = self
             .areas
             .entry(area)
             .or_insert_with(|| Some((Lattice::new(venue, area), self.state.cursor(area))));
-        let place = dealt.as_mut().and_then(|(lattice, cursor)| lattice.deal(cursor));
-        if place.is_none() {
-            *dealt = None;
+        let (lattice, cursor) = dealt.as_mut().ok_or(Turnaway::NoSuchArea)?;
+        match self.landings.land(lattice, cursor) {
+            Landing::At(place) => Ok(Some(Join { body, place, lot: self.state.landing(place) })),
+            Landing::NoRoom => Ok(None),
+            Landing::NoGround => {
+                *dealt = None;
+                Err(Turnaway::NoSuchArea)
+            }
         }
-        place.map(|place| Join { body, place, lot: self.state.landing(place) })
     }
 }
 

@@ -1,0 +1,125 @@
+//! The ground around a full area, in the order of how far it is to walk there.
+//!
+//! It is found by Dijkstra's search over tiles of half a metre. A tile is reached if a body that walks toward
+//! it, under the rules' own walls and kerbs, gets there. So the search passes a gate and not a slit in a fence.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Cell, Occupancy};
+use crate::{Ground, Lattice, Place};
+
+const TILE_SHIFT: u32 = 15;
+/// The search starts from no more of an area's places than this. They are spread evenly.
+const MOST_SEEDS: u64 = 1 << 15;
+/// East, north, and the length in tenths of a tile.
+const STEPS: [(i32, i32, u32); 8] =
+    [(1, 0, 10), (0, 1, 10), (-1, 0, 10), (0, -1, 10), (1, 1, 14), (-1, 1, 14), (-1, -1, 14), (1, -1, 14)];
+
+type Tile = (i32, i32);
+
+/// One to a tile.
+#[derive(Debug)]
+struct Spot {
+    place: Place,
+    /// How many nearer spots are in its cell. It is free if no more bodies than that are, so a cell takes as many
+    /// as can be walked to in it, and a cupboard is not taken for a room.
+    rank: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct Overflow {
+    /// The nearest first.
+    spots: Vec<Spot>,
+    /// Those before this have been found taken since the last headcount.
+    next: usize,
+    /// Whether the area has been found full since the last headcount.
+    in_use: bool,
+    spots_in: FxHashMap<Cell, u32>,
+    /// How many of the lattice's places the search has started from, and its cursor there.
+    seeds: (u64, u64),
+    reached: FxHashSet<Tile>,
+    /// The distance, place and elevation of each tile that has been reached and not yet left.
+    frontier: BinaryHeap<Reverse<(u32, Place, i32)>>,
+}
+
+impl Overflow {
+    pub fn is_in_use(&self) -> bool {
+        self.in_use
+    }
+
+    /// People have moved, so any spot may be free.
+    pub fn rewind(&mut self) {
+        (self.next, self.in_use) = (0, false);
+    }
+
+    /// The nearest free spot, if searching no more than `tiles_left` further finds one.
+    pub fn next_free(
+        &mut self,
+        lattice: &Lattice,
+        ground: &Ground,
+        occupancy: &Occupancy,
+        tiles_left: &mut usize,
+    ) -> Option<Place> {
+        self.in_use = true;
+        loop {
+            while let Some(spot) = self.spots.get(self.next) {
+                self.next += 1;
+                if occupancy.count(Cell::of(spot.place)) <= spot.rank {
+                    return Some(spot.place);
+                }
+            }
+            if *tiles_left == 0 || !(self.seed(lattice) || self.spread(ground)) {
+                return None;
+            }
+            *tiles_left -= 1;
+        }
+    }
+
+    /// Starts from one more place of the area, and says whether there was one.
+    fn seed(&mut self, lattice: &Lattice) -> bool {
+        if self.seeds.0 >= lattice.lap().min(MOST_SEEDS) {
+            return false;
+        }
+        self.seeds.0 += 1;
+        if let Some(place) = lattice.deal(&mut self.seeds.1).filter(|&place| self.reached.insert(tile(place)))
+        {
+            self.frontier.push(Reverse((0, place, 0)));
+        }
+        true
+    }
+
+    /// Goes on from the nearest tile of the frontier, and says whether there was one.
+    fn spread(&mut self, ground: &Ground) -> bool {
+        let Some(Reverse((distance, place, z))) = self.frontier.pop() else { return false };
+        // Newcomers arrive on the floor. Steps are only walked over.
+        if z == 0 {
+            let nearer = self.spots_in.entry(Cell::of(place)).or_default();
+            self.spots.push(Spot { place, rank: *nearer });
+            *nearer += 1;
+        }
+        let (column, row) = tile(place);
+        for (east, north, length) in STEPS {
+            let next = (column + east, row + north);
+            if !self.reached.contains(&next) {
+                let (there, z) = ground.stroll((place, z), middle(next));
+                if tile(there) == next {
+                    self.reached.insert(next);
+                    self.frontier.push(Reverse((distance + length, there, z)));
+                }
+            }
+        }
+        true
+    }
+}
+
+fn tile(place: Place) -> Tile {
+    (place.x >> TILE_SHIFT, place.y >> TILE_SHIFT)
+}
+
+fn middle((column, row): Tile) -> Place {
+    let [x, y] = [column, row].map(|index| (2 * index + 1) << (TILE_SHIFT - 1));
+    Place { x, y }
+}

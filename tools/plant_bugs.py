@@ -40,7 +40,7 @@ BUGS = {
     ],
     # Gates show provisional state from whoever sends it.
     "no-fencing": [
-        ("gate/provisional.rs", "let owns = ", "let owns = true || "),
+        ("gate/view/mod.rs", "Provisional if owns(origin)", "Provisional if owns(origin) || true"),
     ],
     # A replica believes its disk, however old or empty.
     "old-disk-votes": [

@@ -1,6 +1,6 @@
 //! What a gate's logic costs for each frame, at a full house: `cargo bench --bench fan_out`.
 //!
-//! It counts everything but the network: taking in scenes, drawing pictures, choosing and writing frames,
+//! It counts everything but the network: taking in scenes, indexing the crowd, choosing and writing frames,
 //! and each player's ten inputs a second with their repeats and answers. The figure is that of the best
 //! half second, so that other work on the machine does not count.
 
@@ -25,14 +25,8 @@ fn main() {
     let (pit, plaza) = ([70.0, 10.0, 130.0, 70.0], [2.0, 75.0, 198.0, 158.0]);
     let full_house = Crowd::scattered(1, 1, &[(20_000, pit), (20_000, plaza)]);
     let parade = Crowd::scattered(1, 1, &[(20_000, pit), (20_000, [2.0, 2.0, 5000.0, 200.0])]);
-    let mut by_place = full_house.clone();
-    let mut places: Vec<_> = by_place.homes.iter().map(|&(_, place)| place).collect();
-    places.sort_by_key(|place| place.x.max(place.y));
-    by_place.homes.iter_mut().zip(places).for_each(|((_, home), place)| *home = place);
 
-    println!(
-        "crowd                 players   us a frame   bytes a frame   scenes, MB/s   audiences, us a tick"
-    );
+    println!("crowd                 players   us a frame   bytes a frame   scenes, MB/s   owners, us a tick");
     let only = std::env::args().nth(1).and_then(|players| players.parse::<u32>().ok());
     for (name, crowd, players) in [
         ("full house", &full_house, 400),
@@ -40,9 +34,6 @@ fn main() {
         ("full house", &full_house, 2000),
         ("full house", &full_house, 5000),
         ("full house", &full_house, 10_000),
-        ("full house, by place", &by_place, 400),
-        ("full house, by place", &by_place, 1000),
-        ("full house, by place", &by_place, 5000),
         ("5 km parade", &parade, 5000),
     ] {
         if only.is_none_or(|only| only == players && name == "full house") {
@@ -72,12 +63,12 @@ fn measure(name: &str, crowd: Crowd, players: u32) {
         best = [0, 1].map(|part| best[part].min(rig.spent[part]));
     }
     let frames = f64::from(players) * 15.0;
-    let [gate, audiences] = best.map(|spent| spent.as_secs_f64() * 1e6);
+    let [gate, owners] = best.map(|spent| spent.as_secs_f64() * 1e6);
     let (frame, scenes) = (rig.bytes[0] as f64 / frames / 8.0, rig.bytes[1] as f64 / 4e6);
     println!(
         "{name:<21} {players:>7} {:>12.2} {frame:>15.0} {scenes:>14.1} {:>22.0}",
         gate / frames,
-        audiences / 15.0
+        owners / 15.0
     );
 }
 

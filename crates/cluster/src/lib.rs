@@ -3,9 +3,9 @@
 
 pub mod address;
 pub mod archive;
-pub mod audience;
 pub mod clock;
 pub mod control;
+pub mod delta;
 pub mod director;
 pub mod event;
 pub mod finality;

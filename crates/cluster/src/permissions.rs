@@ -11,7 +11,6 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::address::{GateId, Group};
-use crate::audience::Tiling;
 use crate::control::Proposal;
 use crate::message::AskTime;
 use crate::token_bucket::TokenBucket;
@@ -19,7 +18,7 @@ use crate::{Address, Message};
 
 /// How often a gate may put one kind of question to one part. A few bytes of it can draw a whole scene.
 type Questions = TokenBucket<2_000, 256>;
-/// No list in a gate's question is longer than this, and no grid has more cells.
+/// No list in a gate's question is longer than this.
 const MOST_ITEMS: usize = 1 << 16;
 const LONGEST_ADDRESS: usize = 300;
 
@@ -130,9 +129,7 @@ fn proposer(proposal: &Proposal) -> Kind {
 
 /// Whether what a gate asks for fits in a little memory.
 fn is_modest(message: &Message) -> bool {
-    let is_small = |tiling: Tiling| (1..=MOST_ITEMS).contains(&tiling.cells());
     match message {
-        Message::Interest(interest) => is_small(interest.coarse) && interest.seeking.len() <= MOST_ITEMS,
         Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
         Message::Subscribe(subscribe) => {
             subscribe.load.address.as_ref().is_none_or(|address| address.len() <= LONGEST_ADDRESS)

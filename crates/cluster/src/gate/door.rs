@@ -244,7 +244,6 @@ impl Gate {
         let player = Player::new(self.now, admitted, caller.outlet, caller.seat, caller.attempt);
         let player = self.players.insert(player);
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;
-        self.lookout.hurry();
         self.welcome(admitted.body);
     }
 

@@ -53,15 +53,15 @@ impl Queries {
 impl Gate {
     pub(super) fn ask_exact(&mut self, now: Time, asker: BodyId, tick: Tick, body: BodyId) {
         let player = self.players.get(asker).expect("a seat's player is in");
-        let finding = match (self.finals.digest(tick), self.finals.peopled(tick)) {
+        let finding = match (self.announcements.digest(tick), self.announcements.lots(tick)) {
             _ if !player.queries.take(now) => {
                 if !player.warnings.take(now) {
                     return;
                 }
                 Finding::TryAgain
             }
-            _ if tick > self.finals.latest() => Finding::NotFinalYet,
-            _ if tick < self.finals.latest() - KEPT_TICKS => Finding::NoLongerKept,
+            _ if tick > self.announcements.latest() => Finding::NotFinalYet,
+            _ if tick < self.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
             (Some(_), Some(lots)) if self.queries.open.len() < MOST_OPEN => {
                 let new = || Query { askers: Vec::new(), lots: lots.to_vec(), batches: 0 };
@@ -74,7 +74,7 @@ impl Gate {
 
     pub(super) fn hear_exact(&mut self, reply: ExactReply) {
         for (tick, bodies) in &reply.found {
-            let Some(digest) = self.finals.digest(*tick) else { continue };
+            let Some(digest) = self.announcements.digest(*tick) else { continue };
             bodies.iter().for_each(|&body| self.conclude((*tick, body.id), Finding::Found(digest, body)));
         }
         for wanted in reply.absent {

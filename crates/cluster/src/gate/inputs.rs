@@ -83,7 +83,7 @@ impl Gate {
 
     /// Sends the answers that no frame has taken in time.
     pub(super) fn send_due_answers(&mut self, now: Time) {
-        let most = self.rounds.most_lone_answers();
+        let most = self.egress.most_lone_answers();
         if now < self.answers_due || most == 0 {
             return;
         }

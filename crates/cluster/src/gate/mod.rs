@@ -1,33 +1,22 @@
 //! A gate: where players meet the cluster. It keeps nothing that matters, and decides nothing that lasts.
 //!
 //! Inwards: `seats` reads each message, `door` lets players in, `inputs` and `relay` take their inputs to
-//! the log. Outwards: `lookout` asks sim nodes for scenes, `provisional` and `finals` draw them into
-//! a `tableau` each, and `rounds` sends each of `players` the frame that `sight` chooses and `draft` packs.
+//! the log. Outwards: `view` follows the whole crowd, and `egress` cuts each player's frames from it.
 
 mod allowance;
 mod answers;
-mod coarse;
 mod door;
-mod draft;
+mod egress;
 mod exact;
-mod finals;
-mod found;
 mod inputs;
 mod line;
-mod lookout;
-mod picture;
 mod player;
 mod players;
-mod provisional;
 mod relay;
 mod relief;
-mod rounds;
 mod seats;
-mod sight;
 mod standby;
-mod strain;
-mod tableau;
-mod traffic;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -35,29 +24,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Down, PlayerId, Reason, Seat, Terms, TicketChecker, Time, describe_venue, venue_tag};
-use quayside_world::Place;
 use rustc_hash::FxHashMap;
 
-use self::coarse::Coarse;
 use self::door::Door;
+use self::egress::Egress;
 use self::exact::Queries;
-use self::finals::Finals;
 use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
-use self::lookout::Lookout;
 use self::player::Player;
 use self::players::Players;
-use self::provisional::Provisional;
 use self::relay::Relay;
 use self::relief::Burden;
-use self::rounds::Rounds;
 use self::seats::Line;
+use self::view::{Announcements, CrowdView};
 use crate::address::{GateId, Group};
 use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::finality::Announcement;
 use crate::follower::Follower;
-use crate::message::{Lane, NotLeader, Subscribe};
+use crate::message::{NotLeader, Subscribe};
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 
 type Out = Outbox<Infallible>;
@@ -96,11 +81,9 @@ pub struct Gate {
     /// No player's answers stop waiting for a frame before this.
     answers_due: Time,
 
-    lookout: Lookout,
-    provisional: Provisional,
-    finals: Finals,
-    coarse: Coarse,
-    rounds: Rounds,
+    crowd: CrowdView,
+    announcements: Announcements,
+    egress: Egress,
     queries: Queries,
 
     subscribed: Time,
@@ -141,11 +124,9 @@ impl Gate {
             outgoing: Outgoing::default(),
             relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
             answers_due: Time::NEVER,
-            lookout: Lookout::new(Place::default()),
-            provisional: Provisional::default(),
-            finals: Finals::default(),
-            coarse: Coarse::new(Place::default()),
-            rounds: Rounds::default(),
+            crowd: CrowdView::default(),
+            announcements: Announcements::default(),
+            egress: Egress::default(),
             queries: Queries::default(),
             subscribed: Time::default(),
             next_sweep: Time::default(),
@@ -163,8 +144,8 @@ impl Gate {
     /// All that was polled has been handed to the transport. If that took long, as when the process was not
     /// run, it reaches players together with what follows, and counts against their traffic from now.
     pub fn transmitted(&mut self, now: Time) {
-        self.rounds.fit_slices(now);
-        let left = now - traffic::MAY_BUNCH_BY;
+        self.egress.fit_slices(now);
+        let left = now - egress::MAY_BUNCH_BY;
         if left > self.now {
             self.players.iter_mut().for_each(|player| player.traffic.postpone(self.now, left));
         }
@@ -192,18 +173,14 @@ impl Gate {
 
     /// Whether it is thinning provisional updates and refusing joins, because it cannot keep up (P9).
     pub fn is_overloaded(&self) -> bool {
-        self.rounds.strain.is_overloaded()
+        self.egress.is_overloaded()
     }
 
     fn post_notice(&mut self) {
         let Some(notice) = self.follower.notice().cloned() else { return };
         let old = self.posted.as_ref().map(|posted| &*posted.notice);
-        if old.is_none_or(|old| old.venue.size != notice.venue.size) {
-            (self.lookout, self.coarse) = (Lookout::new(notice.venue.size), Coarse::new(notice.venue.size));
-        }
         if let Some(old) = old.filter(|old| old.cast.id != notice.cast.id) {
-            self.queries.recast(&old.cast, &notice.cast, self.finals.latest());
-            self.lookout.hurry();
+            self.queries.recast(&old.cast, &notice.cast, self.announcements.latest());
         }
         let same_terms = old.is_some_and(|old| old.schedule == notice.schedule && old.venue == notice.venue);
         if let Some(posted) = self.posted.as_mut().filter(|_| same_terms) {
@@ -219,13 +196,14 @@ impl Gate {
     }
 
     fn hear_announcement(&mut self, now: Time, announcement: Announcement, out: &mut Out) {
-        if self.finals.hear_announcement(now, &announcement) {
+        self.announcements.hear(now, &announcement);
+        if self.crowd.hear_announcement(now, &announcement) {
             out.note(Event::HeardFinal { tick: announcement.tick, digest: announcement.digest });
         }
     }
 
     fn next_subscribe(&self) -> Time {
-        self.subscribed + if self.finals.has_gap() { SUBSCRIBE_AGAIN } else { SUBSCRIBE_EVERY }
+        self.subscribed + if self.crowd.has_gap() { SUBSCRIBE_AGAIN } else { SUBSCRIBE_EVERY }
     }
 
     fn sweep(&mut self, now: Time, out: &mut Out) {
@@ -276,15 +254,12 @@ impl Part for Gate {
                 self.post_notice();
             }
             (_, Message::Announcement(announcement)) => self.hear_announcement(now, announcement, out),
-            (Address::Sim(node), Message::Scene(scene)) => match (scene.lane, &self.posted) {
-                (Lane::Final, _) => self.finals.hear_scene(scene),
-                (Lane::Provisional, Some(posted)) => {
-                    self.provisional.hear(now, node, scene, &posted.notice.cast)
+            (Address::Sim(node), Message::Scene(scene)) => {
+                if let Some(posted) = &self.posted {
+                    self.crowd.hear_scene(now, node, scene, &posted.notice.cast, out);
                 }
-                (Lane::Provisional, None) => {}
-            },
+            }
             (Address::Director(_), Message::Relief(relief)) => out.note(self.send_players_on(now, &relief)),
-            (_, Message::Census(census)) => self.coarse.hear(census),
             (_, Message::ExactReply(reply)) => self.hear_exact(reply),
             _ => {}
         }
@@ -300,40 +275,37 @@ impl Part for Gate {
         self.follower.wake(now, out);
         if now >= self.next_subscribe() {
             self.subscribed = now;
-            let subscribe = Subscribe { next: self.finals.awaited(), load: self.load() };
+            let subscribe = Subscribe { next: self.crowd.awaited(), load: self.load() };
             self.layout.directors().for_each(|director| out.send(director, subscribe.clone()));
         }
         if now >= self.next_sweep {
             self.sweep(now, out);
         }
         self.nudge(now);
-        let cast = self.posted.as_ref().map(|posted| &posted.notice.cast);
-        self.finals.wake(now, cast.filter(|_| self.players.count() > 0), out);
 
         let Some(notice) = self.posted.as_ref().map(|posted| Arc::clone(&posted.notice)) else { return };
         self.wake_door(now, out);
         let was_overloaded = self.is_overloaded();
-        self.wake_rounds(now, notice.schedule);
+        self.crowd.wake(now, &notice, was_overloaded, out, |snapshot| self.egress.snapshots.add(snapshot));
+        self.egress.wake(now, notice.schedule, &mut self.players, &mut self.outgoing);
         if self.is_overloaded() != was_overloaded {
             out.note(Event::Strained(!was_overloaded));
         }
         self.send_due_answers(now);
         self.wake_queries(now, &notice.cast, out);
-        self.lookout.wake(now, &self.players, &notice.cast, self.coarse.tiling, out);
     }
 
     fn next_wake(&self) -> Time {
         let nudge = self.drain.as_ref().map_or(Time::NEVER, |drain| drain.next_nudge);
         let always = self.follower.next_wake().min(self.next_subscribe()).min(self.next_sweep).min(nudge);
         let Some(posted) = &self.posted else { return always };
-        let rounds = self.rounds.next_wake(posted.terms.schedule);
+        let rounds = self.egress.next_wake(posted.terms.schedule);
         [
             rounds,
-            self.finals.next_wake(),
+            self.crowd.next_wake(&posted.notice, self.is_overloaded()),
             self.door.next_wake(),
             self.next_answer_due(),
             self.queries.next_wake(),
-            self.lookout.next_wake(),
         ]
         .into_iter()
         .chain(self.relays.iter().map(Relay::next_wake))

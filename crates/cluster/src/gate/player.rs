@@ -5,9 +5,8 @@ use quayside_world::BodyId;
 
 use super::allowance::Allowance;
 use super::answers::Answers;
+use super::egress::{Sight, Traffic};
 use super::line::{Outgoing, Outlet};
-use super::sight::Sight;
-use super::traffic::Traffic;
 use crate::message::Admitted;
 
 /// So that no backlog of answers is too large ever to be sent.

@@ -91,7 +91,7 @@ impl Gate {
     /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
     pub fn received(&mut self, now: Time, arrived: Time, connection: ConnectionId, packet: &[u8]) {
         self.now = self.now.max(now);
-        self.rounds.queue = now.since(arrived);
+        self.egress.queue = now.since(arrived);
         for envelope in envelopes(packet) {
             match envelope {
                 Ok(envelope) => self.read(now, arrived, connection, envelope),

@@ -57,7 +57,7 @@ impl Gate {
 
     fn say_ready(&mut self, now: Time, outlet: Outlet, seat: Seat) {
         let Some(posted) = &self.posted else { return };
-        if now < posted.terms.schedule.start_of(self.finals.latest()) + OUT_OF_TOUCH_AFTER {
+        if now < posted.terms.schedule.start_of(self.announcements.latest()) + OUT_OF_TOUCH_AFTER {
             self.outgoing.send(outlet, seat, Down::Ready);
         }
     }

@@ -84,10 +84,9 @@ messages! {
     WantHalo: Sim => Sim;
 
     // Between sim nodes and gates.
-    Interest: Gate => Sim;
+    SubscribeScenes: Gate => Sim;
     Scene: Sim => Gate;
-    Encore: Gate => Sim;
-    Census: Sim => Gate;
+    ResendScene: Gate => Sim;
     ExactQuery: Gate => Sim;
     ExactReply: Sim => Gate;
 

@@ -1,35 +1,24 @@
 //! What gates ask of sim nodes, and what they are shown.
 
-use bytemuck::{Pod, Zeroable};
-use quayside_wire::Record;
 use quayside_world::{Body, BodyId, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::audience::{Cells, Tiling};
 use crate::control::{CastId, LotId};
+use crate::delta::Delta;
 use crate::packed::Packed;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Provisional,
     Final,
 }
 
-/// A gate to every node in the cast, a few times a second. It lapses unless it is sent again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Interest {
-    /// The gate's clock when it was made, so that an overtaken one is not believed.
-    pub made: quayside_wire::Time,
-    pub provisional: Cells,
-    pub finals: Cells,
-    /// By id: the gate's players whose place it does not know. They are shown wherever they are.
-    pub seeking: Packed<BodyId>,
-    /// The cells of the coarse grid.
-    pub coarse: Tiling,
-}
+/// A gate to every node in the cast, twice a second: send me your [`Scene`]s. It lapses unless it is sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SubscribeScenes;
 
-/// A lot's owner to each gate that is interested, in each tick of each lane, even if it has nobody to show:
-/// that is how the gate knows that it has heard from everyone.
+/// A lot's owner to every gate, in each tick of each lane, even if it has nobody to show: that is how a gate
+/// knows that it has heard from everyone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scene {
     pub lot: LotId,
@@ -37,34 +26,17 @@ pub struct Scene {
     pub cast: CastId,
     pub tick: Tick,
     pub lane: Lane,
-    /// By id. Each has its [`Notes`](crate::audience::Notes).
-    pub records: Packed<Record>,
+    pub delta: Delta,
 }
 
-/// A gate to every node that steps `lot`: this tick has been announced, and its final [`Scene`] has not come.
-/// So an understudy shows what a dead or slow owner does not.
+/// A gate to a node that steps `lot`: send a [`Scene`] that stands alone. The gate lacks a scene's base, or the
+/// final scene of a tick that has been announced. So an understudy shows what a dead or slow owner does not.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Encore {
+pub struct ResendScene {
     pub lot: LotId,
+    /// In the provisional lane, the latest is sent.
     pub tick: Tick,
-}
-
-/// A lot's owner to each gate, twice a second: the lot's share of the coarse grid, in a final tick.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Census {
-    pub lot: LotId,
-    pub tick: Tick,
-    pub coarse: Tiling,
-    pub tallies: Packed<Tally>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Pod, Zeroable)]
-#[repr(C)]
-pub struct Tally {
-    pub cell: u32,
-    pub bodies: u32,
-    /// The sum of their velocities, in metres a second.
-    pub flow: [f32; 2],
+    pub lane: Lane,
 }
 
 /// A gate to a node that steps `lot`: the exact final state of these bodies, if they were in that lot.

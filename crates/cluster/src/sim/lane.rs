@@ -6,13 +6,13 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::{Body, BodyId, Ground, Input, Roster, StateSum, Tick, act_all};
 
+use super::Publisher;
 use super::Stage;
 use super::crowd::{self, Crowd};
 use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
 use super::provisional::{Basis, Provisional, RIM};
-use crate::audience::Audience;
 use crate::control::{LotId, Orders, Role};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Outlook};
 use crate::message::{self, Deposit, Report, Withdraw};
@@ -104,12 +104,12 @@ impl Lane {
     }
 
     /// An owner sends the gates the final ticks that it has not yet.
-    pub fn show(&mut self, audience: &mut Audience, stage: &mut Stage) {
+    pub fn show(&mut self, publisher: &mut Publisher, stage: &mut Stage) {
         let Some(duties) = &mut self.duties else { return };
         let (now, cast) = (stage.now, stage.notice.cast.id);
         let unshown = duties.shown.next().max(stage.charts.last_final() - SHOW_BACK_TICKS);
         for Stepped { tick, bodies, .. } in self.history.from(unshown) {
-            audience.show(now, self.lot, cast, *tick, message::Lane::Final, bodies, stage.out);
+            publisher.show(now, self.lot, cast, *tick, message::Lane::Final, bodies, stage.out);
         }
         duties.shown = self.done;
     }

@@ -1,13 +1,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::address::NodeId;
-use quayside_cluster::audience::Audience;
 use quayside_cluster::control::{CastId, LotId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::Lane;
+use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::{
-    Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Up, View, envelopes,
+    Cell, Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Up, View,
+    envelopes,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -156,14 +157,44 @@ fn the_whole_coarse_grid_comes_within_two_seconds_in_a_venue_of_any_size() {
 }
 
 #[test]
-fn a_gate_is_sent_only_the_part_of_the_crowd_that_its_players_need() {
+fn a_gate_is_sent_the_whole_crowd_in_under_two_bytes_a_body() {
     let mut rig = Rig::new(Crowd::scattered(6, 1, &[(20_000, [2.0, 2.0, 200.0, 100.0])]), 4);
     rig.admit([1, 2]);
-    rig.lose = Box::new(|_, message| {
-        assert!(!matches!(message, Message::Scene(scene) if scene.records.len() > 1500));
-        false
-    });
+    rig.bytes = [0; 2];
     rig.run(ms(500));
+    let (ticks, lanes) = (15, 2);
+    assert!((20_000..2 * 20_000).contains(&(rig.bytes[1] / ticks / lanes)), "{:?}", rig.bytes);
+}
+
+#[test]
+fn a_lost_scene_costs_no_final_tick_and_at_most_its_own_provisional_one() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.lose = Box::new(
+        |_, message| matches!(message, Message::Scene(it) if it.tick.0.is_multiple_of(7) && !it.delta.stands_alone()),
+    );
+    rig.packets.clear();
+    rig.run(ms(2000));
+
+    assert_consecutive(&final_ticks(&rig, 1), 59);
+    let own = rig.scenes(1).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
+    assert!((51..=52).contains(&own.count()));
+}
+
+#[test]
+fn the_coarse_grid_shows_which_way_the_crowd_goes() {
+    let mut rig = Rig::new(Crowd::scattered(5, 6, &[(1, [2.0, 2.0, 3.0, 3.0])]), 1);
+    rig.admit([6]);
+    rig.packets.clear();
+    rig.run(ms(2000));
+
+    let frames =
+        rig.heard(6).filter_map(|(_, it)| if let Down::Frame(frame) = it { Some(frame) } else { None });
+    let sections = frames.flat_map(|frame| frame.sections());
+    let grids = sections.filter_map(|it| if let Section::Grid(grid) = it { Some(grid) } else { None });
+    let cells: Vec<_> = grids.flat_map(|grid| grid.cells()).filter(|cell| cell.bodies > 0).collect();
+    let speed = |cell: &Cell| f32::from(cell.east).hypot(cell.north.into()) / Cell::FLOW_PER_METRE_A_SECOND;
+    assert!(!cells.is_empty() && cells.iter().all(|cell| (speed(cell) - 2.4).abs() < 0.4), "{cells:?}");
 }
 
 #[test]
@@ -232,8 +263,8 @@ fn a_lot_that_falls_behind_is_shown_under_its_own_tick_and_holds_up_nobody() {
 fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
     let mut rig = small_venue();
     rig.admit([1]);
-    let (mut audience, mut out) = (Audience::default(), Outbox::<()>::default());
-    audience.hear(rig.now, Default::default(), rig.interest.clone().unwrap());
+    let (mut publisher, mut out) = (Publisher::default(), Outbox::<()>::default());
+    publisher.subscribe(rig.now, Default::default());
     rig.lose = Box::new(|_, message| matches!(message, Message::Scene(scene) if scene.cast == CastId(1)));
     rig.packets.clear();
 
@@ -241,7 +272,7 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
         let tick = rig.tick().next();
         let all = rig.crowd.at(tick);
         for (lot, bodies) in [(0, &all[usize::from(!in_giver)..]), (1, &all[..usize::from(in_taker)])] {
-            audience.show(rig.now, LotId(lot), CastId(2), tick, Lane::Provisional, bodies, &mut out);
+            publisher.show(rig.now, LotId(lot), CastId(2), tick, Lane::Provisional, bodies, &mut out);
             rig.tell(Address::Sim(NodeId(lot)), out.messages.pop().unwrap().1);
         }
         rig.run(SCHEDULE.start_of(tick).since(rig.now) + ms(5));

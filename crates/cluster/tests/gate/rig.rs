@@ -1,17 +1,15 @@
-//! One real gate and real audiences, between a scripted cluster and scripted players, in virtual time.
+//! One real gate and real publishers, between a scripted cluster and scripted players, in virtual time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::address::{DirectorId, GateId, Group, NodeId, ReplicaId, ShardId};
-use quayside_cluster::audience::Audience;
 use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
 use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Transmit};
-use quayside_cluster::message::{
-    Admitted, Answers, Bulletin, Interest, Lane, NotLeader, Submit, Usher, Ushered,
-};
+use quayside_cluster::message::{Admitted, Answers, Bulletin, Lane, NotLeader, Submit, Usher, Ushered};
+use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_wire::{
     Answer, Area, PlayerId, Reason, Schedule, Seat, Ticket, TicketIssuer, Time, Turnaway, Up, VERSION,
@@ -58,15 +56,14 @@ pub struct Rig {
     pub keep_packets: bool,
     /// To players, and in scenes to the gate.
     pub bytes: [usize; 2],
-    pub interest: Option<Interest>,
     pub closes: Vec<(ConnectionId, Reason)>,
     pub events: Vec<Event>,
     pub answered: BTreeMap<(BodyId, InputNumber), Answer>,
     pub submitted: usize,
-    /// Real time, in the gate and in the audiences.
+    /// Real time, in the gate and in the publishers.
     pub spent: [Duration; 2],
 
-    audiences: Vec<Audience>,
+    publishers: Vec<Publisher>,
     committing: VecDeque<(Time, Address, Message)>,
     next_provisional: Tick,
     next_stepped: Tick,
@@ -101,13 +98,12 @@ impl Rig {
             packets: Vec::new(),
             keep_packets: true,
             bytes: [0; 2],
-            interest: None,
             closes: Vec::new(),
             events: Vec::new(),
             answered: BTreeMap::new(),
             submitted: 0,
             spent: Default::default(),
-            audiences: (0..lots).map(|_| Audience::default()).collect(),
+            publishers: (0..lots).map(|_| Publisher::default()).collect(),
             committing: VecDeque::new(),
             next_provisional: SCHEDULE.tick,
             next_stepped: SCHEDULE.tick - 9,
@@ -158,13 +154,14 @@ impl Rig {
 
     pub fn tell(&mut self, from: Address, message: Message) {
         if let Message::Scene(scene) = &message {
-            self.bytes[1] += size_of_val(&scene.records[..]);
+            self.bytes[1] += scene.delta.len();
         }
         if !(self.lose)(from, &message) {
             let (mut out, started) = (Outbox::default(), Instant::now());
             self.gate.handle(self.now, from, message, &mut out);
             self.spent[0] += started.elapsed();
             self.events.append(&mut out.events);
+            out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
         }
     }
 
@@ -213,9 +210,9 @@ impl Rig {
     }
 
     fn lots_at(&self, tick: Tick) -> Vec<Vec<Body>> {
-        let mut lots = vec![Vec::new(); self.audiences.len()];
+        let mut lots = vec![Vec::new(); self.publishers.len()];
         for (index, body) in self.crowd.at(tick).into_iter().enumerate() {
-            lots[self.crowd.lot_of(index, self.audiences.len())].push(body);
+            lots[self.crowd.lot_of(index, self.publishers.len())].push(body);
         }
         lots
     }
@@ -223,7 +220,7 @@ impl Rig {
     fn show(&mut self, tick: Tick, lane: Lane) {
         for (lot, bodies) in (0..).zip(self.lots_at(tick)) {
             let (mut out, started) = (Outbox::<()>::default(), Instant::now());
-            self.audiences[usize::from(lot)].show(
+            self.publishers[usize::from(lot)].show(
                 self.now,
                 LotId(lot),
                 CastId(1),
@@ -252,22 +249,22 @@ impl Rig {
                 let first = subscribe.next.unwrap_or(self.next_announced);
                 first.through(self.next_announced - 1).for_each(|tick| self.announce(tick));
             }
-            (Address::Sim(node), Message::Interest(interest)) => {
-                self.interest = Some(interest.clone());
-                if let Some(audience) = self.audiences.get_mut(node.index()) {
-                    audience.hear(self.now, GATE, interest);
+            (Address::Sim(node), Message::SubscribeScenes(_)) => {
+                if let Some(publisher) = self.publishers.get_mut(node.index()) {
+                    publisher.subscribe(self.now, GATE);
                 }
             }
-            (_, Message::Encore(encore)) => {
-                let (lot, mut out) = (encore.lot.index(), Outbox::<()>::default());
-                self.audiences[lot].encore(GATE, encore, &self.lots_at(encore.tick)[lot], &mut out);
+            (_, Message::ResendScene(resend)) => {
+                let (lot, mut out) = (resend.lot.index(), Outbox::<()>::default());
+                let lots = self.lots_at(resend.tick);
+                self.publishers[lot].resend(GATE, resend, |_, _| Some(&lots[lot]), &mut out);
                 out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
             }
             (_, Message::ExactQuery(query)) => {
                 let history: BTreeMap<_, _> =
                     query.wanted.iter().map(|&(tick, _)| (tick, self.lots_at(tick))).collect();
                 let mut out = Outbox::<()>::default();
-                Audience::answer(GATE, query, |lot, tick| Some(&history[&tick][lot.index()]), &mut out);
+                Publisher::answer(GATE, query, |lot, tick| Some(&history[&tick][lot.index()]), &mut out);
                 out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
             }
             _ => {}

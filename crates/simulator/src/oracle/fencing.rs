@@ -7,37 +7,50 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_cluster::control::Cast;
+use quayside_cluster::control::{Cast, LotId};
+use quayside_cluster::delta::{Bodies, Codec, Decoder};
 use quayside_cluster::message::Lane;
 use quayside_cluster::{Address, Message};
 use quayside_wire::{PlayerId, Record, View};
+use quayside_world::Tick;
 
 use super::{Breach, promise};
 
 const DYE: u8 = u8::MAX;
 
-/// The latest cast that each gate's process has been sent.
 #[derive(Default)]
-pub struct Fencing(BTreeMap<(Address, Duration), Cast>);
+pub struct Fencing {
+    /// By each gate's process.
+    gates: BTreeMap<(Address, Duration), Known>,
+    codec: Codec,
+}
+
+#[derive(Default)]
+struct Known {
+    /// The latest that it has been sent.
+    cast: Cast,
+    /// A scene has to be decoded to be dyed.
+    scenes: BTreeMap<LotId, Decoder<Tick>>,
+}
 
 impl Fencing {
     pub fn delivering(&mut self, from: Address, to: (Address, Duration), message: &mut Message) {
         let Address::Gate(_) = to.0 else { return };
-        let known = self.0.entry(to).or_default();
+        let Known { cast, scenes } = self.gates.entry(to).or_default();
         match message {
             Message::Bulletin(bulletin) => {
-                if let Some(notice) = bulletin.notice.as_ref().filter(|notice| notice.cast.id > known.id) {
-                    *known = notice.cast.clone();
+                if let Some(notice) = bulletin.notice.as_ref().filter(|notice| notice.cast.id > cast.id) {
+                    *cast = notice.cast.clone();
                 }
             }
-            Message::Scene(scene) if scene.lane == Lane::Provisional && scene.cast < known.id => {
-                let deposed = known.role(scene.lot).is_some_and(|role| Address::Sim(role.owner) != from);
-                if deposed {
-                    let dyed = |mut record: Record| {
-                        record.0[0] = DYE;
-                        record
-                    };
-                    scene.records = scene.records.iter().copied().map(dyed).collect();
+            Message::Scene(scene) if scene.lane == Lane::Provisional => {
+                let decoder = scenes.entry(scene.lot).or_default();
+                let decoded = decoder.hear(&mut self.codec, scene.tick, scene.delta.clone());
+                let deposed = cast.role(scene.lot).is_some_and(|role| Address::Sim(role.owner) != from);
+                if let Some((_, bodies)) = decoded.first().filter(|_| deposed && scene.cast < cast.id) {
+                    let dyed =
+                        bodies.records.iter().map(|record| Record::new(View { z: DYE, ..record.view() }));
+                    scene.delta = self.codec.encode(&Bodies::default(), &Bodies::new(dyed.collect()));
                 }
             }
             _ => {}

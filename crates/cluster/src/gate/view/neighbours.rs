@@ -1,4 +1,4 @@
-//! What a search of a picture has found, and cutting that down to the nearest.
+//! What a search of an index has found, and cutting that down to the nearest.
 
 use fearless_simd::prelude::*;
 
@@ -8,16 +8,16 @@ pub const SPARE_LANES: usize = 16;
 /// With no more than this many too many, the farthest are dropped one by one. Otherwise by halves.
 const FEW_TOO_MANY: usize = 6;
 
-/// Bodies by their index in a picture, in the picture's order. It is used again for each search.
+/// Bodies by their position in a spatial index, in its order. It is used again for each search.
 #[derive(Debug, Default)]
-pub struct Found {
+pub struct Neighbours {
     indices: Vec<u32>,
     /// Of their distances. At least a vector of infinities follows the last.
     squares: Vec<f32>,
     count: usize,
 }
 
-impl Found {
+impl Neighbours {
     pub fn indices(&self) -> &[u32] {
         &self.indices[..self.count]
     }
@@ -108,7 +108,7 @@ impl Found {
         self.end();
     }
 
-    /// Keeps the nearest `count`, given the [`Found::edge`] of that many.
+    /// Keeps the nearest `count`, given the [`Neighbours::edge`] of that many.
     pub fn break_ties(&mut self, count: usize, edge: f32) {
         let nearer = self.squares[..self.count].iter().filter(|&&square| square < edge).count();
         let mut ties = 0;

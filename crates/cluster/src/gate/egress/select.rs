@@ -5,15 +5,11 @@ use std::time::Duration;
 use quayside_wire::{FAR_EVERY, FARTHER, NEAREST, Record, STEPS_PER_METRE, Schedule, TICK, Tier, Time};
 use quayside_world::Tick;
 
-use super::coarse::Coarse;
-use super::draft::Draft;
-use super::finals::Finals;
-use super::found::Found;
-use super::picture::{Edge, Picture};
-use super::player::Player;
-use super::provisional::Provisional;
-use super::strain::Pace;
-use crate::audience::Notes;
+use super::frame::FrameBuilder;
+use super::overload::Pace;
+use crate::delta::Notes;
+use crate::gate::player::Player;
+use crate::gate::view::{Edge, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
 const FAR_SPARE: usize = 10;
@@ -49,10 +45,10 @@ impl Default for Range {
 
 impl Range {
     #[inline]
-    fn look(&mut self, own: u32, picture: &Picture, found: &mut Found) -> (Record, Edge) {
-        let record = picture.records()[own as usize];
+    fn look(&mut self, own: u32, index: &SpatialIndex, found: &mut Neighbours) -> (Record, Edge) {
+        let record = index.records()[own as usize];
         self.at = Some(record.at());
-        (record, picture.neighbours(own, NEAREST, &mut self.reach, found))
+        (record, index.neighbours(own, NEAREST, &mut self.reach, found))
     }
 }
 
@@ -64,7 +60,7 @@ pub struct Sight {
     pub finals: Range,
     /// Frames until the far tier's reach is measured again.
     far_in: u8,
-    /// The serial of the last provisional picture that the player was shown.
+    /// The serial of the last provisional view that the player was shown.
     shown: u64,
     pub next_final: Option<Tick>,
     /// For how many frames in a row a final tick has been left waiting.
@@ -76,10 +72,6 @@ pub struct Sight {
 }
 
 impl Sight {
-    pub fn is_lost(&self) -> bool {
-        self.near.at.is_none() || self.finals.at.is_none()
-    }
-
     pub fn is_gone(&self) -> bool {
         self.missing >= GONE_AFTER_TICKS
     }
@@ -90,18 +82,17 @@ pub struct Show<'a> {
     pub now: Time,
     pub schedule: Schedule,
     pub pace: Pace,
-    pub provisional: &'a Provisional,
-    pub finals: &'a Finals,
-    pub coarse: &'a Coarse,
+    pub provisional: &'a ProvisionalView,
+    pub snapshots: &'a Snapshots,
 }
 
 impl Show<'_> {
-    pub fn choose(&self, player: &mut Player, draft: &mut Draft, found: &mut Found) {
+    pub fn choose(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
         let (provisional, most_finals) = self.share_out(&mut player.sight);
-        let near = if provisional { self.choose_near(player, draft, found) } else { None };
-        self.choose_finals(player, most_finals, draft, found);
+        let near = if provisional { self.choose_near(player, frame, found) } else { None };
+        self.choose_finals(player, most_finals, frame, found);
         if let Some((at, edge)) = near {
-            self.choose_far(&mut player.sight, at, edge, draft, found);
+            self.choose_far(&mut player.sight, at, edge, frame, found);
         }
         player.next_frame = self.now + self.pace.period();
     }
@@ -112,7 +103,8 @@ impl Show<'_> {
         if !self.pace.is_thin() {
             return (true, MOST_FINALS);
         }
-        let overdue = self.finals.from(sight.next_final).filter(|drawn| self.is_overdue(drawn.tick)).count();
+        let overdue =
+            self.snapshots.finals_from(sight.next_final).filter(|drawn| self.is_overdue(drawn.tick)).count();
         if overdue < SCENES_IN_A_PACKET {
             return (true, SCENES_IN_A_PACKET - 1);
         }
@@ -124,7 +116,8 @@ impl Show<'_> {
         let finals = packets * SCENES_IN_A_PACKET - usize::from(provisional);
         // A gate that cannot carry every final tick sends the newest, or they would all be old.
         if self.pace.period() > TICK * SCENES_IN_A_PACKET as u32 {
-            let newest = self.finals.from(None).next().map(|drawn| drawn.tick.next() - finals as u64);
+            let newest =
+                self.snapshots.finals_from(None).next().map(|drawn| drawn.tick.next() - finals as u64);
             sight.next_final = sight.next_final.max(newest);
         }
         (provisional, finals)
@@ -137,45 +130,58 @@ impl Show<'_> {
     fn choose_near(
         &self,
         player: &mut Player,
-        draft: &mut Draft,
-        found: &mut Found,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
     ) -> Option<([u32; 2], Edge)> {
         let (provisional, sight) = (self.provisional, &mut player.sight);
         if std::mem::replace(&mut sight.shown, provisional.serial) == provisional.serial {
             return None;
         }
-        let picture = &provisional.everyone.picture;
+        let index = &provisional.everyone.index;
         let own = provisional.everyone.find(player.body, sight.near.at.take())?;
-        let (own, edge) = sight.near.look(own, picture, found);
+        let (own, edge) = sight.near.look(own, index, found);
         let tier = Tier::Own { last_input: own.last_input(player.answers.last_input()) };
-        draft.add_nearest(provisional.tick, tier, own, sight.near.reach, found, picture);
+        frame.add_nearest(provisional.tick, tier, own, sight.near.reach, found, index);
         Some((own.at(), edge))
     }
 
-    fn choose_far(&self, sight: &mut Sight, at: [u32; 2], near: Edge, draft: &mut Draft, found: &mut Found) {
-        let Provisional { everyone, in_turn, tick, .. } = self.provisional;
+    fn choose_far(
+        &self,
+        sight: &mut Sight,
+        at: [u32; 2],
+        near: Edge,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
+    ) {
+        let ProvisionalView { everyone, in_turn, tick, .. } = self.provisional;
         let moved = sight.far.at.map_or(0, |[x, y]| x.abs_diff(at[0]).max(y.abs_diff(at[1])));
         if sight.far_in == 0 || moved as f32 > sight.far.reach * FAR_HOLDS_FOR {
-            everyone.picture.measure(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
+            everyone.index.measure(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
             (sight.far.at, sight.far_in) = (Some(at), FAR_EVERY as u8);
         }
         sight.far_in -= 1;
         let beyond = if near.tied { near.square } else { near.square.next_up() };
-        in_turn.ring(at, beyond..=(sight.far.reach * sight.far.reach).next_up(), draft.spare_room(), found);
+        in_turn.ring(at, beyond..=(sight.far.reach * sight.far.reach).next_up(), frame.spare_room(), found);
         if near.tied {
             // Whoever is as far as the last of the nearest may or may not be among them.
-            let is_shown = |index| draft.has_provisional(in_turn.records()[index as usize].body());
-            found.retain(|index, square| square > near.square || !is_shown(index));
+            let is_shown = |at| frame.has_provisional(in_turn.records()[at as usize].body());
+            found.retain(|at, square| square > near.square || !is_shown(at));
         }
-        draft.add_spare(*tick, at, sight.far.reach, found, in_turn);
+        frame.add_spare(*tick, at, sight.far.reach, found, in_turn);
     }
 
-    fn choose_finals(&self, player: &mut Player, most: usize, draft: &mut Draft, found: &mut Found) {
+    fn choose_finals(
+        &self,
+        player: &mut Player,
+        most: usize,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
+    ) {
         let sight = &mut player.sight;
         let (behind_for, usual) = (std::mem::take(&mut sight.behind_for), 1 + u32::from(self.pace.is_thin()));
-        for (nth, drawn) in (0..).zip(self.finals.from(sight.next_final).take(most)) {
+        for (nth, drawn) in (0..).zip(self.snapshots.finals_from(sight.next_final).take(most)) {
             let catch_up = self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
-            if nth >= usual && !(catch_up && draft.affords_more()) {
+            if nth >= usual && !(catch_up && frame.affords_more()) {
                 sight.behind_for = if nth == usual { behind_for.saturating_add(1) } else { 0 };
                 break;
             }
@@ -183,9 +189,9 @@ impl Show<'_> {
             if let Some(own) = drawn.everyone.find(player.body, sight.finals.at.take()) {
                 sight.missing = 0;
                 let tier = Tier::Final { digest: drawn.digest };
-                let picture = &drawn.everyone.picture;
-                let (own, _) = sight.finals.look(own, picture, found);
-                draft.add_nearest(drawn.tick, tier, own, sight.finals.reach, found, picture);
+                let index = &drawn.everyone.index;
+                let (own, _) = sight.finals.look(own, index, found);
+                frame.add_nearest(drawn.tick, tier, own, sight.finals.reach, found, index);
             } else {
                 sight.missing = sight
                     .missing

@@ -5,13 +5,11 @@ use std::ops::Range;
 use quayside_wire::{FrameWriter, MAX_DATAGRAM, Record, Tier, Time};
 use quayside_world::{BodyId, Tick};
 
-use super::coarse::{CELLS_PER_FRAME, Coarse};
-use super::found::Found;
-use super::line::Outgoing;
-use super::picture::Picture;
-use super::player::Player;
-use super::strain::Pace;
-use crate::audience::Notes;
+use super::overload::Pace;
+use crate::delta::Notes;
+use crate::gate::line::Outgoing;
+use crate::gate::player::Player;
+use crate::gate::view::{CELLS_PER_FRAME, CoarseGrid, Neighbours, SpatialIndex};
 
 /// The far tier is about 35 in a frame. This many fit a message at any width.
 const MOST_SPARE: usize = 80;
@@ -33,7 +31,7 @@ impl Section {
 }
 
 #[derive(Debug, Default)]
-pub struct Draft {
+pub struct FrameBuilder {
     /// The place of the first body that was added.
     anchor: [u32; 2],
     records: Vec<Record>,
@@ -46,7 +44,7 @@ pub struct Draft {
     cells: usize,
 }
 
-impl Draft {
+impl FrameBuilder {
     pub fn begin(&mut self, now: Time, player: &mut Player, pace: Pace) {
         self.records.clear();
         self.sections.clear();
@@ -81,12 +79,12 @@ impl Draft {
         tier: Tier,
         own: Record,
         reach: f32,
-        nearest: &Found,
-        picture: &Picture,
+        nearest: &Neighbours,
+        index: &SpatialIndex,
     ) {
         let start = self.records.len();
         self.records.push(own);
-        self.gather(nearest, picture);
+        self.gather(nearest, index);
         self.make_sections(tick, tier, start, own.at(), reach);
     }
 
@@ -97,15 +95,22 @@ impl Draft {
     }
 
     /// Adds some of the far tier, who are within `reach` of `at`.
-    pub fn add_spare(&mut self, tick: Tick, at: [u32; 2], reach: f32, found: &Found, picture: &Picture) {
+    pub fn add_spare(
+        &mut self,
+        tick: Tick,
+        at: [u32; 2],
+        reach: f32,
+        found: &Neighbours,
+        index: &SpatialIndex,
+    ) {
         let start = self.records.len();
-        self.gather(found, picture);
+        self.gather(found, index);
         self.make_sections(tick, Tier::Others, start, at, reach);
     }
 
-    fn gather(&mut self, found: &Found, picture: &Picture) {
-        let all = picture.records();
-        self.records.extend(found.indices().iter().map(|&index| all[index as usize]));
+    fn gather(&mut self, found: &Neighbours, index: &SpatialIndex) {
+        let all = index.records();
+        self.records.extend(found.indices().iter().map(|&at| all[at as usize]));
     }
 
     fn make_sections(&mut self, tick: Tick, mut tier: Tier, mut start: usize, at: [u32; 2], reach: f32) {
@@ -157,7 +162,7 @@ impl Draft {
     }
 
     /// Sends the player's answers and frame. Now and then they need a second packet.
-    pub fn send(&self, now: Time, player: &mut Player, coarse: &Coarse, outgoing: &mut Outgoing) {
+    pub fn send(&self, now: Time, player: &mut Player, coarse: &CoarseGrid, outgoing: &mut Outgoing) {
         if self.sections.is_empty() {
             return;
         }
@@ -180,12 +185,12 @@ impl Draft {
             let cells = next_cells(player, coarse, self.cells, room);
             bytes += if cells.is_empty() { 0 } else { FrameWriter::grid_bytes(cells.len()) };
 
-            let mut frame = FrameWriter::new(player.seat, self.anchor, outgoing.room(player.outlet, bytes));
+            let mut writer = FrameWriter::new(player.seat, self.anchor, outgoing.room(player.outlet, bytes));
             for Section { tick, tier, width, records } in now_sent {
-                frame.scene(*tick, *tier, *width, &self.records[records.clone()]);
+                writer.scene(*tick, *tier, *width, &self.records[records.clone()]);
             }
             if !cells.is_empty() {
-                frame.grid(coarse.shape(), cells.start as u16, &coarse.cells()[cells]);
+                writer.grid(coarse.shape, cells.start as u16, &coarse.cells[cells]);
             }
             (in_packet, sections) = (in_packet + bytes, later);
         }
@@ -194,11 +199,11 @@ impl Draft {
 }
 
 /// The player's next run of the coarse grid, if there is room for it.
-fn next_cells(player: &mut Player, coarse: &Coarse, count: usize, room: usize) -> Range<usize> {
+fn next_cells(player: &mut Player, coarse: &CoarseGrid, count: usize, room: usize) -> Range<usize> {
     if room < FrameWriter::grid_bytes(count) {
         return 0..0;
     }
-    let (all, next) = (coarse.cells().len(), usize::from(player.sight.next_cell));
+    let (all, next) = (coarse.cells.len(), usize::from(player.sight.next_cell));
     let first = if next < all { next } else { 0 };
     let end = all.min(first + count);
     player.sight.next_cell = end as u16;

@@ -10,7 +10,7 @@ use fearless_simd_macros::simd;
 use quayside_wire::Record;
 use quayside_world::BodyId;
 
-use super::found::{Found, SPARE_LANES};
+use super::neighbours::{Neighbours, SPARE_LANES};
 
 /// Farther than any two places are apart, in a view's steps.
 const EVERYWHERE: f32 = (1 << 25) as f32;
@@ -46,7 +46,7 @@ impl Row {
 }
 
 #[derive(Debug, Default)]
-pub struct Picture {
+pub struct SpatialIndex {
     south: u32,
     /// A row is 2 to the this many steps deep.
     shift: u32,
@@ -62,7 +62,7 @@ pub struct Picture {
     buckets: Vec<u32>,
 }
 
-impl Picture {
+impl SpatialIndex {
     /// Searches are quickest if a row is about half as deep as they reach.
     pub fn draw<'a>(&mut self, records: impl Iterator<Item = &'a Record> + Clone, row_steps: u32) {
         let count = self.lay_rows(records.clone().map(Record::at), row_steps);
@@ -135,7 +135,7 @@ impl Picture {
     /// `reach` is a guess at how far the last of them is, and is left as the truth: a crowd changes little
     /// in a tick, so the next search looks at few that it does not keep.
     #[inline]
-    pub fn neighbours(&self, own: u32, count: usize, reach: &mut f32, found: &mut Found) -> Edge {
+    pub fn neighbours(&self, own: u32, count: usize, reach: &mut f32, found: &mut Neighbours) -> Edge {
         let square = dispatch!(Level::new(), simd => self.neighbours_with(simd, own, count, reach, found));
         let tied = found.indices().len() > count;
         if tied {
@@ -146,13 +146,13 @@ impl Picture {
 
     /// Corrects `reach` to how far the last of the `count` bodies nearest to `at` is.
     #[inline]
-    pub fn measure(&self, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Found) {
+    pub fn measure(&self, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Neighbours) {
         dispatch!(Level::new(), simd => self.measure_with(simd, at, count, reach, found));
     }
 
     /// Finds those whose distances from `at` have these `squares`, or only the nearest `most` of them.
     #[inline]
-    pub fn ring(&self, at: [u32; 2], squares: RangeInclusive<f32>, most: usize, found: &mut Found) {
+    pub fn ring(&self, at: [u32; 2], squares: RangeInclusive<f32>, most: usize, found: &mut Neighbours) {
         dispatch!(Level::new(), simd => self.ring_with(simd, at, squares, most, found));
     }
 
@@ -177,7 +177,7 @@ impl Picture {
         own: u32,
         count: usize,
         reach: &mut f32,
-        found: &mut Found,
+        found: &mut Neighbours,
     ) -> f32 {
         let edge = self.widen(simd, self.records[own as usize].at(), 1 + count, reach, found);
         found.keep_within(simd, edge, own);
@@ -185,7 +185,14 @@ impl Picture {
     }
 
     #[simd]
-    fn measure_with<S: Simd>(&self, simd: S, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Found) {
+    fn measure_with<S: Simd>(
+        &self,
+        simd: S,
+        at: [u32; 2],
+        count: usize,
+        reach: &mut f32,
+        found: &mut Neighbours,
+    ) {
         self.widen(simd, at, count, reach, found);
     }
 
@@ -196,7 +203,7 @@ impl Picture {
         at: [u32; 2],
         squares: RangeInclusive<f32>,
         most: usize,
-        found: &mut Found,
+        found: &mut Neighbours,
     ) {
         let limit = *squares.end();
         self.scan(simd, at, squares, found);
@@ -208,7 +215,14 @@ impl Picture {
 
     /// Finds at least the nearest `count`, and returns the square of the distance to the last of them.
     #[inline(always)]
-    fn widen<S: Simd>(&self, simd: S, at: [u32; 2], count: usize, reach: &mut f32, found: &mut Found) -> f32 {
+    fn widen<S: Simd>(
+        &self,
+        simd: S,
+        at: [u32; 2],
+        count: usize,
+        reach: &mut f32,
+        found: &mut Neighbours,
+    ) -> f32 {
         let too_few = self.records.len() < count;
         let mut guess = if too_few { EVERYWHERE } else { *reach * 1.03 + 4.0 };
         loop {
@@ -226,7 +240,7 @@ impl Picture {
     }
 
     #[inline(always)]
-    fn scan<S: Simd>(&self, simd: S, at: [u32; 2], squares: RangeInclusive<f32>, found: &mut Found) {
+    fn scan<S: Simd>(&self, simd: S, at: [u32; 2], squares: RangeInclusive<f32>, found: &mut Neighbours) {
         let ([x, y], (least, most), lanes) =
             (at.map(|steps| steps as f32), squares.into_inner(), S::f32s::LEN);
         let lane_numbers = S::u32s::from_slice(simd, &LANE_NUMBERS[..lanes]);
@@ -282,25 +296,25 @@ mod tests {
             let mut place = |id| if id == 0 && seed.is_multiple_of(2) { 0 } else { 300 + random.u32(..side) };
             let view = |id| View { body: BodyId(id), x: place(id), y: place(id), ..View::default() };
             let records: Vec<_> = (0..count).map(view).map(Record::new).collect();
-            let (mut picture, mut found, at) = (Picture::default(), Found::default(), records[0].at());
-            picture.draw(records.iter(), 64);
+            let (mut index, mut found, at) = (SpatialIndex::default(), Neighbours::default(), records[0].at());
+            index.draw(records.iter(), 64);
             let square = |record: &Record| (0..2).map(|axis| record.at()[axis].abs_diff(at[axis]).pow(2)).sum();
-            let squares = |found: &Found| {
+            let squares = |found: &Neighbours| {
                 let mut squares: Vec<u32> =
-                    found.indices().iter().map(|&index| square(&picture.records[index as usize])).collect();
+                    found.indices().iter().map(|&at| square(&index.records[at as usize])).collect();
                 squares.sort_unstable();
                 squares
             };
             let mut truth: Vec<u32> = records[1..].iter().map(square).collect();
             truth.sort_unstable();
 
-            let own = picture.find(BodyId(0), at, 0).unwrap();
-            let edge = picture.neighbours(own, 30, &mut reach, &mut found);
+            let own = index.find(BodyId(0), at, 0).unwrap();
+            let edge = index.neighbours(own, 30, &mut reach, &mut found);
             prop_assert!(!found.indices().contains(&own));
             prop_assert_eq!(&squares(&found)[..], &truth[..truth.len().min(30)]);
             prop_assert_eq!(edge.tied, truth.len() > 30 && truth[29] == truth[30]);
 
-            picture.ring(at, 1.0..=EVERYWHERE, 50, &mut found);
+            index.ring(at, 1.0..=EVERYWHERE, 50, &mut found);
             prop_assert_eq!(squares(&found), Vec::from_iter(truth.into_iter().filter(|&it| it > 0).take(50)));
         }
     }

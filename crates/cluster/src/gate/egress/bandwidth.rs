@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use super::allowance::Allowance;
-use super::line::Carrier;
+use crate::gate::allowance::Allowance;
+use crate::gate::line::Carrier;
 
 /// 300 kbit, less a little for what the player's standby is told.
 const CEILING: usize = 37_300;

@@ -4,41 +4,45 @@ use quayside_wire::{Record, STEPS_PER_METRE};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use super::picture::Picture;
-use crate::audience::Notes;
+use super::index::SpatialIndex;
+use crate::delta::Notes;
 use crate::packed::Packed;
 
 /// A body is looked for within this of where it last was, and then by its id.
 const STRIDE: u32 = STEPS_PER_METRE / 3;
 
 #[derive(Debug, Default)]
-pub struct Tableau {
+pub struct MergedScene {
     /// Each by id.
     scenes: Vec<Packed<Record>>,
-    pub picture: Picture,
+    pub index: SpatialIndex,
 }
 
-impl Tableau {
+impl MergedScene {
     /// Of scenes of one tick, which have no body in common.
     pub fn draw(&mut self, scenes: impl Iterator<Item = Packed<Record>>, row_steps: u32) {
         self.scenes = scenes.collect();
-        self.picture.draw(self.scenes.iter().flat_map(|records| records.iter()), row_steps);
+        self.index.draw(self.scenes.iter().flat_map(|records| records.iter()), row_steps);
     }
 
     /// Of scenes that may have bodies in common, each with how many ticks it is behind the newest.
     pub fn draw_sifted(&mut self, scenes: Vec<(u64, Packed<Record>)>, sieve: &mut Sieve, row_steps: u32) {
-        self.picture.draw(sieve.sift(&scenes).iter(), row_steps);
+        self.index.draw(sieve.sift(&scenes).iter(), row_steps);
         self.scenes = scenes.into_iter().map(|(_, records)| records).collect();
     }
 
-    /// A body's index in the picture. There is no table by id: filling one cost more than the searches, and each look-up in it missed the
-    /// cache, while the part of the picture around a player is about to be read anyway.
+    pub fn scenes(&self) -> &[Packed<Record>] {
+        &self.scenes
+    }
+
+    /// A body's position in the index. There is no table by id: filling one cost more than the searches, and each
+    /// look-up in it missed the cache, while the part of the index around a player is about to be read anyway.
     #[inline]
     pub fn find(&self, body: BodyId, last_seen: Option<[u32; 2]>) -> Option<u32> {
-        last_seen.and_then(|at| self.picture.find(body, at, STRIDE)).or_else(|| {
+        last_seen.and_then(|at| self.index.find(body, at, STRIDE)).or_else(|| {
             self.scenes.iter().find_map(|records| {
                 let copy = records[records.binary_search_by_key(&body, Record::body).ok()?];
-                self.picture.find(body, copy.at(), 0)
+                self.index.find(body, copy.at(), 0)
             })
         })
     }

@@ -1,0 +1,309 @@
+//! How a lot's bodies travel from its owner to the gates: as differences from an earlier scene, compressed.
+//!
+//! A scene names its base by checksum, not by tick or sender. So a difference can never be applied to the
+//! wrong base, whoever has restarted or taken over, and a scene that stands alone is simply one whose base is empty.
+
+use std::collections::VecDeque;
+
+use quayside_wire::{Record, View};
+use quayside_world::{Body, InputNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::packed::Packed;
+
+/// Bounds what a damaged or hostile scene can make a gate allocate.
+const MOST_BODIES: usize = 1 << 20;
+/// For each body of the base: whether it is gone, and then the change in each of its [`fields`].
+const PLANES: usize = 1 + FIELDS;
+const FIELDS: usize = 7;
+const RECORD_BYTES: usize = size_of::<Record>();
+/// How many scenes a [`Decoder`] keeps as bases, and how many that have overtaken theirs.
+const KEPT: usize = 4;
+
+/// What the cluster keeps in the bytes of a [`Record`] that are never sent to a player.
+pub trait Notes {
+    /// The record of a body in the provisional lane, which also notes its last applied input.
+    fn provisional(body: &Body) -> Self;
+    /// How many ticks older this is than the scene that holds it.
+    fn age(&self) -> u8;
+    fn aged(self, ticks: u64) -> Self;
+    /// The body's last applied input, given any number within 32,767 of it.
+    fn last_input(&self, near: InputNumber) -> InputNumber;
+}
+
+impl Notes for Record {
+    #[inline]
+    fn provisional(body: &Body) -> Record {
+        with_notes(View::of(body), body.last_input().0 as u16, 0)
+    }
+
+    #[inline]
+    fn age(&self) -> u8 {
+        self.0[15]
+    }
+
+    #[inline]
+    fn aged(self, ticks: u64) -> Record {
+        let more = ticks.min((u8::MAX - self.age()).into());
+        Record((u128::from_le_bytes(self.0) + (u128::from(more) << 120)).to_le_bytes())
+    }
+
+    fn last_input(&self, near: InputNumber) -> InputNumber {
+        let offset = input_note(self).wrapping_sub(near.0 as u16) as i16;
+        InputNumber(near.0.saturating_add_signed(offset.into()))
+    }
+}
+
+#[inline]
+fn with_notes(view: View, last_input: u16, age: u8) -> Record {
+    let notes = u128::from(last_input) << 104 | u128::from(age) << 120;
+    Record((u128::from_le_bytes(Record::new(view).0) | notes).to_le_bytes())
+}
+
+#[inline]
+fn input_note(record: &Record) -> u16 {
+    u16::from_le_bytes([record.0[13], record.0[14]])
+}
+
+/// One lot's bodies in one tick, by id.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Bodies {
+    pub records: Packed<Record>,
+    /// Zero for no bodies.
+    checksum: u64,
+}
+
+impl Bodies {
+    pub fn new(records: Vec<Record>) -> Bodies {
+        let mix = |sum: u64, record: &Record| {
+            let bits = u128::from_le_bytes(record.0);
+            let word = (bits as u64 | 1 << 63).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
+                ^ ((bits >> 63) as u64).wrapping_mul(0xc2b2_ae3d_27d4_eb4f)
+                ^ (bits >> 127) as u64;
+            (sum.rotate_left(23) ^ word).wrapping_mul(0xff51_afd7_ed55_8ccd)
+        };
+        Bodies { checksum: records.iter().fold(0, mix), records: records.into() }
+    }
+}
+
+/// [`Bodies`] as they are sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    base: u64,
+    checksum: u64,
+    /// Bodies that follow whole: newcomers, and any that have changed by more than a byte can say.
+    whole: u32,
+    bytes: Packed<u8>,
+}
+
+impl Delta {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Whether it needs no earlier scene.
+    pub fn stands_alone(&self) -> bool {
+        self.base == 0
+    }
+}
+
+#[inline]
+fn fields(record: &Record) -> [u32; FIELDS] {
+    let View { x, y, z, facing, pose, .. } = record.view();
+    [x, y, z.into(), facing.into(), pose.into(), input_note(record).into(), record.age().into()]
+}
+
+#[inline]
+fn changed(old: &Record, changes: [u8; FIELDS]) -> Record {
+    let old_fields = fields(old);
+    let [x, y, z, facing, pose, input, age] =
+        std::array::from_fn(|nth| old_fields[nth].wrapping_add_signed((changes[nth] as i8).into()));
+    let view = View { body: old.body(), x, y, z: z as _, facing: facing as u8, pose: pose as u8 };
+    with_notes(view, input as u16, age as u8)
+}
+
+/// Holds the compressor's tables and a buffer, which are costly to make for each scene.
+pub struct Codec {
+    compressor: zstd::bulk::Compressor<'static>,
+    decompressor: zstd::bulk::Decompressor<'static>,
+    /// One field of every body, then the next field: like values side by side compress well.
+    planes: Vec<u8>,
+}
+
+impl std::fmt::Debug for Codec {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Codec")
+    }
+}
+
+impl Default for Codec {
+    fn default() -> Codec {
+        Codec {
+            compressor: zstd::bulk::Compressor::new(1).expect("1 is a level"),
+            decompressor: zstd::bulk::Decompressor::default(),
+            planes: Vec::new(),
+        }
+    }
+}
+
+impl Codec {
+    pub fn encode(&mut self, base: &Bodies, bodies: &Bodies) -> Delta {
+        let (count, planes) = (base.records.len(), &mut self.planes);
+        planes.clear();
+        planes.resize(PLANES * count, 0);
+        let (mut new, mut whole) = (bodies.records.iter().peekable(), Vec::<&Record>::new());
+        for (nth, old) in base.records.iter().enumerate() {
+            whole.extend(std::iter::from_fn(|| new.next_if(|new| new.body() < old.body())));
+            let changes = new.peek().map(|new| {
+                let (old, new) = (fields(old), fields(new));
+                std::array::from_fn(|field| new[field].wrapping_sub(old[field]) as u8)
+            });
+            match changes.filter(|&changes| new.next_if(|&new| *new == changed(old, changes)).is_some()) {
+                Some(changes) => (1..).zip(changes).for_each(|(plane, by)| planes[plane * count + nth] = by),
+                None => planes[nth] = 1,
+            }
+        }
+        whole.extend(new);
+        (0..RECORD_BYTES).for_each(|byte| planes.extend(whole.iter().map(|record| record.0[byte])));
+        let bytes = match planes.is_empty() {
+            true => Vec::new(),
+            false => self.compressor.compress(planes).expect("there is room for any outcome"),
+        };
+        Delta {
+            base: base.checksum,
+            checksum: bodies.checksum,
+            whole: whole.len() as u32,
+            bytes: bytes.into(),
+        }
+    }
+
+    /// Nothing, unless it comes out as exactly what was encoded.
+    pub fn decode(&mut self, base: &Bodies, delta: &Delta) -> Option<Bodies> {
+        let (count, wholes) = (base.records.len(), delta.whole as usize);
+        if count + wholes > MOST_BODIES {
+            return None;
+        }
+        self.planes.resize(PLANES * count + RECORD_BYTES * wholes, 0);
+        let room = &mut self.planes[..];
+        if !room.is_empty() && self.decompressor.decompress_to_buffer(&delta.bytes, room).ok()? != room.len()
+        {
+            return None;
+        }
+        let (planes, whole) = self.planes.split_at(PLANES * count);
+        let changes: [&[u8]; FIELDS] = std::array::from_fn(|field| &planes[(1 + field) * count..][..count]);
+        let whole = (0..wholes).map(|nth| Record(std::array::from_fn(|byte| whole[byte * wholes + nth])));
+        let (mut whole, mut records) = (whole.peekable(), Vec::with_capacity(count + wholes));
+        for (nth, old) in base.records.iter().enumerate().filter(|&(nth, _)| planes[nth] == 0) {
+            records.extend(std::iter::from_fn(|| whole.next_if(|new| new.body() < old.body())));
+            records.push(changed(old, changes.map(|plane| plane[nth])));
+        }
+        records.extend(whole);
+        Some(Bodies::new(records)).filter(|bodies| bodies.checksum == delta.checksum)
+    }
+}
+
+/// Follows one lane of one lot, whose scenes may be lost, doubled and overtaken. Each comes with a `Label`.
+#[derive(Debug)]
+pub struct Decoder<Label> {
+    bases: VecDeque<Bodies>,
+    early: VecDeque<(Label, Delta)>,
+}
+
+impl<Label> Default for Decoder<Label> {
+    fn default() -> Self {
+        Decoder { bases: VecDeque::new(), early: VecDeque::new() }
+    }
+}
+
+impl<Label> Decoder<Label> {
+    /// Returns this scene, and any that were waiting for it; or none, if its base is missing.
+    pub fn hear(&mut self, codec: &mut Codec, label: Label, delta: Delta) -> Vec<(Label, Bodies)> {
+        self.early.push_back((label, delta));
+        let (nobody, mut decoded) = (Bodies::default(), Vec::new());
+        while let Some((nth, base)) = self.early.iter().enumerate().find_map(|(nth, (_, delta))| {
+            Some((nth, self.bases.iter().chain([&nobody]).find(|base| base.checksum == delta.base)?))
+        }) {
+            let (label, delta) = self.early.remove(nth).expect("it was just found");
+            let Some(bodies) = codec.decode(base, &delta) else { continue };
+            self.bases.retain(|base| base.checksum != bodies.checksum);
+            self.bases.truncate(KEPT - 1);
+            self.bases.push_front(bodies.clone());
+            decoded.push((label, bodies));
+        }
+        if self.early.len() > KEPT {
+            self.early.pop_front();
+        }
+        decoded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use quayside_world::BodyId;
+
+    use super::*;
+
+    /// Each scene has most of the last one's bodies, mostly a little changed.
+    fn scenes(seed: u64, count: usize) -> Vec<Bodies> {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut views: Vec<_> =
+            (0..200).map(|id| View { body: BodyId(id * 77), x: 65_500, y: 30, ..View::default() }).collect();
+        let scene = |_| {
+            for view in &mut views {
+                let reach = if random.u8(..20) == 0 { 300 } else { 20 };
+                view.x = view.x.saturating_add_signed(random.i32(-reach..=reach));
+                view.y = view.y.saturating_add_signed(random.i32(-reach..=reach));
+                (view.facing, view.pose) = (random.u8(..), random.u8(..4));
+            }
+            let mut present = views.clone();
+            present.retain(|_| random.u8(..10) > 0);
+            Bodies::new(
+                present.iter().map(|&view| with_notes(view, random.u16(..150), random.u8(..3))).collect(),
+            )
+        };
+        (0..count).map(scene).collect()
+    }
+
+    fn deltas(scenes: &[Bodies]) -> Vec<Delta> {
+        let (mut codec, nobody) = (Codec::default(), Bodies::default());
+        [&nobody]
+            .into_iter()
+            .chain(scenes)
+            .zip(scenes)
+            .map(|(base, scene)| codec.encode(base, scene))
+            .collect()
+    }
+
+    proptest! {
+        #[test]
+        fn scenes_that_are_doubled_and_overtaken_all_come_out_as_they_went_in(seed: u64) {
+            let scenes = scenes(seed, 9);
+            let (deltas, mut codec, mut decoder) = (deltas(&scenes), Codec::default(), Decoder::default());
+            let mut seen = [false; 9];
+            for nth in [1, 0, 0, 4, 3, 2, 5, 3, 7, 6, 8] {
+                for (label, bodies) in decoder.hear(&mut codec, nth, deltas[nth].clone()) {
+                    prop_assert_eq!(&bodies, &scenes[label]);
+                    seen[label] = true;
+                }
+            }
+            prop_assert_eq!(seen, [true; 9]);
+        }
+
+        #[test]
+        fn a_damaged_scene_or_a_wrong_base_gives_nothing_or_the_truth(seed: u64, at: usize, bit in 0..8u8, whole: u32) {
+            let scenes = scenes(seed, 3);
+            let (delta, mut codec) = (deltas(&scenes).remove(1), Codec::default());
+            let mut bytes = delta.bytes.to_vec();
+            bytes[at % delta.len()] ^= 1 << bit;
+            for damaged in [Delta { bytes: bytes.into(), ..delta.clone() }, Delta { whole, ..delta.clone() }] {
+                prop_assert!(codec.decode(&scenes[0], &damaged).is_none_or(|bodies| bodies == scenes[1]));
+            }
+            prop_assert_eq!(codec.decode(&scenes[2], &delta), None);
+        }
+    }
+}

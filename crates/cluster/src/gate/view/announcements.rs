@@ -1,0 +1,56 @@
+//! What the directors have announced lately.
+
+use std::collections::BTreeMap;
+
+use quayside_wire::{KEPT_TICKS, Time};
+use quayside_world::{Digest, Tick};
+
+use crate::control::LotId;
+use crate::finality::{Announcement, HORIZON};
+
+#[derive(Debug, Default)]
+pub struct Announcements {
+    /// With when each was heard.
+    digests: BTreeMap<Tick, (Digest, Time)>,
+    /// The lots that may have bodies in each tick.
+    lots: BTreeMap<Tick, Vec<LotId>>,
+}
+
+impl Announcements {
+    /// Returns whether it is news.
+    pub fn hear(&mut self, now: Time, announcement: &Announcement) -> bool {
+        let Announcement { tick, digest, chart } = announcement;
+        if *tick < self.latest() - KEPT_TICKS || self.digests.contains_key(tick) {
+            return false;
+        }
+        self.digests.insert(*tick, (*digest, now));
+        self.lots.insert(*tick + HORIZON, chart.footprints.iter().map(|&(lot, _)| lot).collect());
+        let oldest = self.latest() - KEPT_TICKS;
+        forget_before(&mut self.digests, oldest);
+        forget_before(&mut self.lots, oldest);
+        true
+    }
+
+    pub fn latest(&self) -> Tick {
+        self.digests.last_key_value().map_or(Tick::OPENING, |(&tick, _)| tick)
+    }
+
+    pub fn digest(&self, tick: Tick) -> Option<Digest> {
+        self.digests.get(&tick).map(|&(digest, _)| digest)
+    }
+
+    pub fn lots(&self, tick: Tick) -> Option<&[LotId]> {
+        self.lots.get(&tick).map(Vec::as_slice)
+    }
+
+    /// The first that is of `tick` or later, and when it was heard.
+    pub(super) fn first_from(&self, tick: Tick) -> Option<(Tick, Digest, Time)> {
+        self.digests.range(tick..).next().map(|(&tick, &(digest, heard))| (tick, digest, heard))
+    }
+}
+
+pub(super) fn forget_before<V>(by_tick: &mut BTreeMap<Tick, V>, tick: Tick) {
+    while by_tick.first_key_value().is_some_and(|(&first, _)| first < tick) {
+        by_tick.pop_first();
+    }
+}

@@ -1,0 +1,160 @@
+//! The whole crowd, as a gate knows it. Owners' scenes go in, and [`Snapshot`]s come out: each a tick of one
+//! lane, indexed by place, from which any player's frame can be cut wherever they stand.
+
+mod announcements;
+mod coarse;
+mod finals;
+mod index;
+mod merged;
+mod neighbours;
+mod pool;
+mod provisional;
+mod snapshots;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{NEAREST, STEPS_PER_METRE, Time};
+use quayside_world::Tick;
+
+pub use self::announcements::Announcements;
+pub use self::coarse::{CELLS_PER_FRAME, CoarseGrid};
+use self::finals::{FinalView, Finals};
+pub use self::index::{Edge, SpatialIndex};
+pub use self::neighbours::Neighbours;
+use self::provisional::{Origin, Provisional};
+pub use self::provisional::{ProvisionalView, SHOWN_BY};
+pub use self::snapshots::{Snapshot, Snapshots};
+use super::Out;
+use crate::Address;
+use crate::address::NodeId;
+use crate::control::{Cast, CastId, LotId, Notice, Role};
+use crate::delta::{Codec, Decoder};
+use crate::finality::Announcement;
+use crate::message::{Lane, ResendScene, Scene, SubscribeScenes};
+
+const SUBSCRIBE_EVERY: Duration = Duration::from_millis(400);
+/// A scene that stands alone is several times as large as the rest, so one has time to come before the next is asked for.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
+const GRID_EVERY_TICKS: u64 = 15;
+/// How many bodies are looked at to learn how dense the crowd is.
+const DENSITY_SAMPLES: usize = 16;
+
+#[derive(Debug)]
+pub struct CrowdView {
+    codec: Codec,
+    streams: BTreeMap<(LotId, Lane), Stream>,
+    provisional: Provisional,
+    finals: Finals,
+    last_final: Arc<FinalView>,
+    next_grid: Tick,
+    /// How deep the rows of an index are.
+    row_steps: u32,
+    subscribed: (CastId, Time),
+}
+
+#[derive(Debug, Default)]
+struct Stream {
+    decoder: Decoder<Origin>,
+    may_ask: Time,
+}
+
+impl Default for CrowdView {
+    fn default() -> CrowdView {
+        let (codec, streams, provisional, finals, last_final, next_grid, subscribed) = Default::default();
+        let row_steps = STEPS_PER_METRE;
+        CrowdView { codec, streams, provisional, finals, last_final, next_grid, row_steps, subscribed }
+    }
+}
+
+impl CrowdView {
+    /// Returns whether it is news.
+    pub fn hear_announcement(&mut self, now: Time, announcement: &Announcement) -> bool {
+        self.finals.hear_announcement(now, announcement)
+    }
+
+    /// In the provisional lane only the owner in the latest cast is heard (P6). It may know a later cast than we do.
+    pub fn hear_scene(&mut self, now: Time, node: NodeId, scene: Scene, cast: &Cast, out: &mut Out) {
+        let Scene { lot, tick, lane, delta, .. } = scene;
+        let owns = |it: Origin| it.cast > cast.id || cast.role(lot).is_some_and(|role| role.owner == it.node);
+        let (origin, stream) =
+            (Origin { node, cast: scene.cast, tick }, self.streams.entry((lot, lane)).or_default());
+        let decoded = stream.decoder.hear(&mut self.codec, origin, delta);
+        if decoded.is_empty() && now >= stream.may_ask {
+            stream.may_ask = now + ASK_AGAIN_AFTER;
+            out.send(Address::Sim(node), ResendScene { lot, tick, lane });
+        }
+        for (origin, bodies) in decoded {
+            match lane {
+                Lane::Final => self.finals.hear_scene(origin.tick, lot, bodies.records),
+                Lane::Provisional if owns(origin) => {
+                    self.provisional.hear(now, lot, origin, bodies.records, cast.id);
+                }
+                Lane::Provisional => {}
+            }
+        }
+    }
+
+    /// An `overloaded` gate is shown provisional state in every second tick.
+    pub fn wake(
+        &mut self,
+        now: Time,
+        notice: &Notice,
+        overloaded: bool,
+        out: &mut Out,
+        mut publish: impl FnMut(Snapshot),
+    ) {
+        self.subscribe(now, &notice.cast, out);
+        self.finals.ask_for_overdue_scenes(now, &notice.cast, out);
+        while let Some(view) = self.finals.index_next(now, self.row_steps) {
+            publish(Snapshot::Final(view.clone()));
+            let before = std::mem::replace(&mut self.last_final, view.clone());
+            if view.tick >= self.next_grid && view.complete && before.tick.next() == view.tick {
+                self.next_grid = view.tick + GRID_EVERY_TICKS;
+                self.row_steps = usual_reach(&view.everyone.index);
+                publish(Snapshot::Grid(Arc::new(CoarseGrid::of(notice.venue.size, &before, &view))));
+            }
+        }
+        let view = self.provisional.index(now, notice.schedule, 1 + u64::from(overloaded), self.row_steps);
+        view.map(Snapshot::Provisional).into_iter().for_each(publish);
+    }
+
+    pub fn next_wake(&self, notice: &Notice, overloaded: bool) -> Time {
+        let provisional = self.provisional.next_wake(notice.schedule, 1 + u64::from(overloaded));
+        provisional.min(self.finals.next_wake()).min(self.subscribed.1 + SUBSCRIBE_EVERY)
+    }
+
+    /// The first final tick that is worth being told of.
+    pub fn awaited(&self) -> Option<Tick> {
+        self.finals.awaited()
+    }
+
+    /// Whether an announcement seems to have been lost.
+    pub fn has_gap(&self) -> bool {
+        self.awaited().is_some_and(|awaited| awaited < self.finals.latest())
+    }
+
+    /// Understudies are told too, so that they know the gates when they become owners.
+    fn subscribe(&mut self, now: Time, cast: &Cast, out: &mut Out) {
+        if cast.id != self.subscribed.0 || now >= self.subscribed.1 + SUBSCRIBE_EVERY {
+            self.subscribed = (cast.id, now);
+            self.streams.retain(|&(lot, _), _| cast.role(lot).is_some());
+            let nodes: BTreeSet<_> = cast.roles.iter().flat_map(Role::nodes).collect();
+            nodes.into_iter().for_each(|node| out.send(Address::Sim(node), SubscribeScenes));
+        }
+    }
+}
+
+/// The geometric mean of how far a body's nearest are, rounded down to a power of two. Searches are quickest
+/// with rows about that deep.
+fn usual_reach(index: &SpatialIndex) -> u32 {
+    let (records, mut found) = (index.records(), Neighbours::default());
+    let logs = records.iter().step_by(records.len().div_ceil(DENSITY_SAMPLES).max(1)).map(|record| {
+        let mut reach = STEPS_PER_METRE as f32;
+        index.measure(record.at(), 1 + NEAREST, &mut reach, &mut found);
+        (reach as u32 + 1).ilog2()
+    });
+    let (sum, count) = logs.fold((0, 0), |(sum, count), log| (sum + log, count + 1));
+    u32::checked_div(sum, count).map_or(STEPS_PER_METRE, |mean| 1 << mean)
+}

@@ -48,6 +48,8 @@ class Player:
 
     def take(self, body, last_input):
         self.body, self.last_input, self.leaving = body, last_input, False
+        if body is None:
+            self.session = wire.new_session()
         self.unanswered, self.answered = {}, []
         self.leave_at = now() + self.random.uniform(5, 25) * SECOND
 
@@ -105,7 +107,8 @@ class Player:
             await self.send(wire.ping(now()))
         if not self.welcomed:
             if self.every("hello", 0.3):
-                await self.send(wire.hello(self.attempt, self.ticket))
+                resume_at = None if self.body is None else self.last_input
+                await self.send(wire.hello(self.attempt, self.ticket, session=self.session, resume_at=resume_at))
             return
         if not self.trips:
             return
@@ -202,6 +205,8 @@ class Player:
             self.take(None, 0)
             self.attempt, self.welcomed, self.heard = self.attempt + 1, False, now()
         elif kind == wire.TURNED_AWAY:
+            if struct.unpack_from("<I", contents)[0] == self.attempt and self.body is None:
+                self.session = wire.new_session()
             self.rebuffs += self.phase() >= Phase.DOORS
             self.refused = self.rebuffs >= (1 if contents[4] == wire.FULL else 30)
             self.heard = now()

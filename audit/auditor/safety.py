@@ -140,7 +140,7 @@ def players_keep_their_bodies(record):
             yield f"body {body} joined twice: {welcome}"
         latest[player] = body
     yield from (f"body {body} left unasked" for body in record.lefts if body not in record.leaves)
-    yield from (f"an honest player was closed out: {close}" for close in record.closes if close[2] not in (5, 7))
+    yield from (f"an honest player was closed out: {close}" for close in record.closes if close[2] not in (7, 10))
 
 
 def bodies_are_conserved(record):

@@ -1,5 +1,6 @@
 """The players' protocol, from docs/protocol.md."""
 
+import secrets
 import struct
 import time
 from collections import namedtuple
@@ -38,8 +39,15 @@ def message(kind, contents, seat=0):
     return struct.pack("<BHH", kind, seat, len(contents)) + contents
 
 
-def hello(attempt, ticket, version=1, seat=0):
-    return message(HELLO, struct.pack("<HI", version, attempt) + ticket.encode(), seat)
+def new_session():
+    return secrets.randbits(64)
+
+
+def hello(attempt, ticket, version=2, seat=0, session=None, resume_at=None):
+    """With no `session`, it begins a new one. `resume_at` is the last input of one that only resumes."""
+    session = new_session() if session is None else session
+    purpose = b"\0" if resume_at is None else struct.pack("<BI", 1, resume_at)
+    return message(HELLO, struct.pack("<HIQ", version, attempt, session) + purpose + ticket.encode(), seat)
 
 
 def stand_by(ticket):

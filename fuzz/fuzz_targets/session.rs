@@ -8,7 +8,7 @@ use quayside_client::Session;
 use quayside_wire::{MAX_DATAGRAM, Seat};
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, u16, u8, &[u8])>| {
-    let (mut session, mut now) = (Session::new("ticket"), Duration::ZERO);
+    let (mut session, mut now) = (Session::new("ticket", Default::default()), Duration::ZERO);
     session.follow_venue();
     for (deed, wait_ms, kind, contents) in steps {
         now += Duration::from_millis(wait_ms.into());

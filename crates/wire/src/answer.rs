@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PlayerId(pub u64);
 
+/// Names one client's stay in the venue, over all its connections. The client picks it at random, and picks
+/// another for each new try at joining.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
 /// The one answer that an input gets, however often and through whichever gate it is sent (P2, P3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
@@ -22,9 +27,9 @@ pub enum Answer {
 pub enum Refusal {
     /// It missed its tick's window.
     Late,
-    /// It was stamped, or numbered, too far ahead.
+    /// It was stamped too far ahead.
     Early,
-    /// The body had not joined by that tick, or has left.
+    /// The body had not joined by that tick, has left, or has been taken over by a newer session.
     Absent,
 }
 
@@ -39,4 +44,6 @@ pub enum Turnaway {
     Closed,
     /// The ticket's area is not in this venue, or has no ground to stand on.
     NoSuchArea,
+    /// The player has had too many new bodies lately.
+    TooOften,
 }

@@ -51,7 +51,7 @@ pub struct Welcome {
     pub body: BodyId,
     /// The tick in which the body joined, and the first for which it can have an input.
     pub since: Tick,
-    /// The highest number that is known to have an answer. A client with no memory goes on after it.
+    /// A new session numbers its inputs from the one after this. One that resumes goes on as it was.
     pub last_input: InputNumber,
     pub terms: Terms,
 }
@@ -121,7 +121,7 @@ pub enum Reason {
     BadTicket,
     /// It named a body that is not its own.
     Forbidden,
-    /// The same player has taken another seat at this gate.
+    /// A newer session of this player has taken the body over. Inputs that were sent are still answered.
     Replaced,
     /// It said nothing for too long.
     Idle,
@@ -131,13 +131,15 @@ pub enum Reason {
     Flood,
     /// The body is no longer in the venue.
     ShownOut,
+    /// Another connection of this player has taken this one's place at this gate. The session goes on.
+    Displaced,
 }
 
 codes!(Reason {
     Malformed = 1, Version = 2, BadTicket = 3, Forbidden = 4, Replaced = 5, Idle = 6, Draining = 7, Flood = 8,
-    ShownOut = 9
+    ShownOut = 9, Displaced = 10
 });
-codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4 });
+codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4, TooOften = 5 });
 
 fields! {
     Welcome { attempt, player, body, since, last_input, terms }

@@ -14,7 +14,7 @@ mod up;
 mod venue;
 mod view;
 
-pub use answer::{Answer, PlayerId, Refusal, Turnaway};
+pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
 pub use down::{Close, Down, Finding, MAX_ANSWERS, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome};
 pub use frame::{
@@ -23,6 +23,6 @@ pub use frame::{
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use ticket::{Area, BadKey, BadTicket, MAX_TICKET_BYTES, Ticket, TicketChecker, TicketIssuer};
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
-pub use up::{MAX_INPUTS, Stamped, Up};
+pub use up::{MAX_INPUTS, Purpose, Stamped, Up};
 pub use venue::{VENUE_PART_BYTES, describe_venue, read_venue, venue_tag};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};

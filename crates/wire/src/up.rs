@@ -5,7 +5,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, fields};
 use crate::packet::enclose;
-use crate::{Envelope, Malformed, Seat};
+use crate::{Envelope, Malformed, Seat, SessionId};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -13,12 +13,14 @@ const STAMPED_BYTES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Up<'a> {
-    /// Asks for the ticket's body, or a new one. The reply is `Welcome`, `TurnedAway` or `Close`.
+    /// Asks for a seat. The reply is `Welcome`, `TurnedAway`, `Left` or `Close`.
     Hello {
         version: u16,
-        /// The same in repeats, and higher for each new try on this seat: after being turned away, closed,
-        /// or having left. It keeps a stray copy of an old hello from bringing a player back.
+        /// The same in repeats, and higher for each new try, on whichever connection. It keeps a stray copy
+        /// of an old hello from taking the seat of a newer one.
         attempt: u32,
+        session: SessionId,
+        purpose: Purpose,
         ticket: &'a str,
     },
     /// Asks for the time. It needs no ticket. `echo` comes back as it is.
@@ -39,6 +41,39 @@ pub enum Up<'a> {
     Hush { attempt: u32 },
 }
 
+/// What a hello asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To begin the session: with a new body, or by taking the player's body over from an older session.
+    /// However often it is asked, and at whichever gates, a session begins once.
+    Join,
+    /// Only to go on with the session. It never makes a body, and never takes one over.
+    Resume {
+        /// The number of the latest input that the session has made.
+        last_input: InputNumber,
+    },
+}
+
+impl Field for Purpose {
+    fn put(&self, out: &mut Vec<u8>) {
+        match self {
+            Purpose::Join => out.push(0),
+            Purpose::Resume { last_input } => {
+                out.push(1);
+                last_input.put(out);
+            }
+        }
+    }
+
+    fn get(from: &mut Reader) -> Result<Purpose, Malformed> {
+        match from.get::<u8>()? {
+            0 => Ok(Purpose::Join),
+            1 => Ok(Purpose::Resume { last_input: from.get()? }),
+            _ => Err(Malformed("it has an unknown purpose")),
+        }
+    }
+}
+
 /// An input as its player sends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamped {
@@ -48,6 +83,16 @@ pub struct Stamped {
 }
 
 fields! { Stamped { number, tick, intent } }
+
+impl Field for SessionId {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+
+    fn get(from: &mut Reader) -> Result<SessionId, Malformed> {
+        from.get().map(SessionId)
+    }
+}
 
 const HELLO: u8 = 1;
 const PING: u8 = 2;
@@ -63,9 +108,11 @@ impl<'a> Up<'a> {
     /// Appends this message to a packet.
     pub fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
         match self {
-            Up::Hello { version, attempt, ticket } => enclose(HELLO, seat, out, |out| {
+            Up::Hello { version, attempt, session, purpose, ticket } => enclose(HELLO, seat, out, |out| {
                 version.put(out);
                 attempt.put(out);
+                session.put(out);
+                purpose.put(out);
                 out.extend_from_slice(ticket.as_bytes());
             }),
             Up::Ping { echo } => enclose(PING, seat, out, |out| echo.put(out)),
@@ -122,11 +169,12 @@ impl<'a> Up<'a> {
 fn hello<'a>(from: &mut Reader<'a>) -> Result<Up<'a>, Malformed> {
     let version = from.get()?;
     if version == crate::VERSION {
-        return Ok(Up::Hello { version, attempt: from.get()?, ticket: from.text()? });
+        let (attempt, session, purpose) = (from.get()?, from.get()?, from.get()?);
+        return Ok(Up::Hello { version, attempt, session, purpose, ticket: from.text()? });
     }
     let attempt = from.get().unwrap_or(0);
     from.rest();
-    Ok(Up::Hello { version, attempt, ticket: "" })
+    Ok(Up::Hello { version, attempt, session: SessionId(0), purpose: Purpose::Join, ticket: "" })
 }
 
 fn inputs(from: &mut Reader) -> Result<Vec<Stamped>, Malformed> {

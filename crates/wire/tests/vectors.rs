@@ -84,8 +84,15 @@ fn read(packet: &[u8]) -> Result<Vec<Value>, Malformed> {
 
 fn up(message: Up) -> Value {
     match message {
-        Up::Hello { version, attempt, ticket } => {
-            json!({ "kind": "Hello", "version": version, "attempt": attempt, "ticket": ticket })
+        Up::Hello { version, attempt, session, purpose, ticket } => {
+            let mut hello = json!({
+                "kind": "Hello", "version": version, "attempt": attempt, "session": wide(session.0),
+                "purpose": "Join", "ticket": ticket,
+            });
+            if let quayside_wire::Purpose::Resume { last_input } = purpose {
+                (hello["purpose"], hello["last_input"]) = (json!("Resume"), json!(last_input));
+            }
+            hello
         }
         Up::Ping { echo } => json!({ "kind": "Ping", "echo": wide(echo) }),
         Up::Inputs { body, inputs } => {

@@ -10,7 +10,7 @@ const text = readFileSync(new URL("../../../docs/protocol-vectors.json", import.
 const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; version: number } = JSON.parse(
   text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
   (name, value) => {
-    if (["player", "digest", "echo"].includes(name)) return BigInt(value);
+    if (["player", "digest", "echo", "session"].includes(name)) return BigInt(value);
     return name !== "hex" && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
   },
 );

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use quayside_transport::{Hub, Route, Transport, Trust, Waker};
-use quayside_wire::{Answer, Cell, Finding, GridShape, Reason, Tier, Turnaway, View};
+use quayside_wire::{Answer, Cell, Finding, GridShape, Reason, SessionId, Tier, Turnaway, View};
 use quayside_world::{BodyId, Intent, Tick, Venue};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, oneshot};
@@ -70,6 +70,7 @@ fn describe(reason: Turnaway) -> &'static str {
         Turnaway::Full => "the venue is full",
         Turnaway::Overloaded => "the venue is too busy to let anyone in",
         Turnaway::Closed => "the doors are closed",
+        Turnaway::TooOften => "the player has left and come back too often",
         Turnaway::NoSuchArea => "the ticket's area is not in this venue",
     }
 }
@@ -92,7 +93,7 @@ impl Client {
         }
         let hub = Hub::dialling(trust)?;
         let waker = hub.waker()?;
-        let mut session = Session::new(ticket);
+        let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
         let (answers, findings) = Default::default();
         let shared =

@@ -83,7 +83,6 @@ impl Session {
 
     /// The connection has ended. The player can go on acting, and their inputs wait for the next.
     pub fn disconnected(&mut self) {
-        self.left_a_hello |= self.line.has_said_hello();
         self.line = Line::None;
     }
 

@@ -75,10 +75,13 @@ impl Inputs {
     }
 
     /// A new gate has none of what was sent before.
-    pub fn resume(&mut self, now: Duration, welcome: &Welcome) {
-        self.last.number = self.last.number.max(welcome.last_input);
+    pub fn resume(&mut self, now: Duration) {
         self.unanswered.iter_mut().for_each(|it| it.again = Duration::ZERO);
         self.due = now;
+    }
+
+    pub fn last_number(&self) -> InputNumber {
+        self.last.number
     }
 
     pub fn unanswered(&self) -> impl ExactSizeIterator<Item = &Stamped> {

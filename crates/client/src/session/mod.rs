@@ -11,7 +11,7 @@ mod watch;
 
 use std::time::Duration;
 
-use quayside_wire::{Schedule, Seat, Stamped, Terms, Time, Up, VERSION, Welcome};
+use quayside_wire::{Purpose, Reason, Schedule, Seat, SessionId, Stamped, Terms, Time, Up, VERSION, Welcome};
 use quayside_world::{BodyId, Intent, Tick};
 
 use self::clock::Clock;
@@ -35,8 +35,6 @@ const FAR_PING_EVERY: Duration = Duration::from_millis(300);
 const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
 /// Beyond the round trip, before a question or a leave is sent again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
-/// For how long a hello may still be read after its connection was given up: longer than a silent one is kept.
-const STRAY_FOR: Duration = Duration::from_secs(10);
 /// Until one has been measured.
 const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 
@@ -51,13 +49,11 @@ const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 #[derive(Debug)]
 pub struct Session {
     ticket: Box<str>,
+    /// The next is taken whenever the venue has ended this one.
+    id: SessionId,
     wish: Wish,
     line: Line,
     attempt: u32,
-    /// Until when an earlier hello, which had no reply, may yet take the player's seat from them.
-    stray_until: Duration,
-    /// The last connection ended with such a hello.
-    left_a_hello: bool,
     terms: Option<Terms>,
     clock: Clock,
     clock_error_us: i64,
@@ -69,7 +65,7 @@ pub struct Session {
     old_seat: Option<OldSeat>,
     /// While the player has a body.
     inputs: Option<Inputs>,
-    /// The last body that the player had and has no more. A gate may still hear old word of it from the log.
+    /// The last body that the player has left. No welcome to it is believed.
     gone: Option<BodyId>,
     questions: Questions,
 }
@@ -81,6 +77,11 @@ enum Wish {
     Leave {
         since: Duration,
         due: Duration,
+    },
+    /// The venue has ended the session, which stays only for the answers that it lacks.
+    Settle {
+        reason: Reason,
+        until: Duration,
     },
     StayOut,
 }
@@ -99,23 +100,16 @@ enum Line {
     Seated,
 }
 
-impl Line {
-    /// And has had no reply.
-    fn has_said_hello(&self) -> bool {
-        matches!(self, Line::Greeting { is_open: true, .. })
-    }
-}
-
 impl Session {
-    /// A player who wants to join, and needs a gate.
-    pub fn new(ticket: &str) -> Session {
+    /// A player who wants to join, and needs a gate. `id` must be random: the venue takes two clients with
+    /// one ticket and one id for the same.
+    pub fn new(ticket: &str, id: SessionId) -> Session {
         Session {
             ticket: ticket.into(),
+            id,
             wish: Wish::Play,
             line: Line::None,
             attempt: 0,
-            stray_until: Duration::ZERO,
-            left_a_hello: false,
             terms: None,
             clock: Clock::default(),
             clock_error_us: 0,
@@ -142,7 +136,11 @@ impl Session {
 
     /// Tries again, after being turned away, ended, or having left. A leave that has been sent cannot be taken
     /// back: if that body is still there, this ends in [`Event::Left`], and the next try gets a new one.
+    /// After [`Reason::Replaced`] it takes the body back, so call it only if the player asks to.
     pub fn join(&mut self, now: Duration) {
+        if matches!(self.wish, Wish::Settle { .. }) {
+            return;
+        }
         self.wish = Wish::Play;
         if matches!(self.line, Line::Unused) {
             self.greet(now, now + self.round_trip() + WORD_WITHIN);
@@ -243,7 +241,10 @@ impl Session {
         match &mut self.line {
             Line::Greeting { hello_due, .. } if *hello_due <= now => {
                 *hello_due = now + HELLO_EVERY;
-                Up::Hello { version: VERSION, attempt: self.attempt, ticket: &self.ticket }.encode(seat, out);
+                let resume = |inputs: &Inputs| Purpose::Resume { last_input: inputs.last_number() };
+                let purpose = self.inputs.as_ref().map_or(Purpose::Join, resume);
+                let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
+                Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
             }
             Line::Seated => self.write_play(now, seat, out),
             _ => {}
@@ -259,9 +260,6 @@ impl Session {
     }
 
     fn greet(&mut self, now: Duration, word_due: Duration) {
-        if std::mem::take(&mut self.left_a_hello) || self.line.has_said_hello() {
-            self.stray_until = now + STRAY_FOR;
-        }
         self.attempt += 1;
         self.line = Line::Greeting { is_open: false, hello_due: now, welcome: None };
         (self.ping_due, self.asked_to_move) = (AT_ONCE, None);

@@ -11,6 +11,9 @@ use quayside_world::{BodyId, InputNumber, Tick, Venue};
 use super::inputs::Inputs;
 use super::{HURRIED_PING_EVERY, Line, Session, Wish};
 
+/// How long a session that the venue has ended goes on asking for its answers.
+const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// The player has a body, and can act from its tick `since` on.
@@ -27,7 +30,7 @@ pub enum Event<'a> {
         input: Stamped,
         answer: Answer,
     },
-    /// The body has gone from the venue, so this input's answer can no longer be asked for.
+    /// The session has ended, and this input's answer could not be had.
     Abandoned(Stamped),
     /// Frames may be lost, doubled and overtaken. Each scene says which tick it shows.
     Frame(Frame<'a>),
@@ -43,7 +46,8 @@ pub enum Event<'a> {
         address: &'a str,
     },
     Left(BodyId),
-    /// The gate has ended the session, for a reason that another gate would share.
+    /// The gate has ended the session, for a reason that another gate would share. It does not return by itself.
+    /// If it was replaced or shown out, this follows the answers to its inputs.
     Ended {
         reason: Reason,
         why: &'a str,
@@ -71,6 +75,7 @@ impl Session {
                 self.hear(now, message, &mut tell);
             }
         }
+        self.finish_settling(now, &mut tell);
         Ok(())
     }
 
@@ -101,14 +106,12 @@ impl Session {
             Down::TurnedAway(refusal) if refusal.attempt == self.attempt && greeting => {
                 self.watch.on_answer(now);
                 let retry_after = Duration::from_millis(refusal.retry_ms.into());
-                // Only a player with no body is turned away.
-                let event = match (self.wish, self.body()) {
-                    (Wish::Leave { .. }, Some(body)) => Event::Left(body),
-                    _ => Event::TurnedAway { reason: refusal.reason, retry_after },
-                };
-                self.go_out(event, tell);
+                self.go_out(Event::TurnedAway { reason: refusal.reason, retry_after }, tell);
             }
-            Down::Left { body } if self.body() == Some(body) => self.go_out(Event::Left(body), tell),
+            Down::Left { body } if self.body() == Some(body) => {
+                self.gone = Some(body);
+                self.go_out(Event::Left(body), tell);
+            }
             Down::SlowDown { retry_ms } => {
                 let until = now + Duration::from_millis(retry_ms.into());
                 self.inputs.iter_mut().for_each(|inputs| inputs.hold_repeats(until));
@@ -192,7 +195,7 @@ impl Session {
         (self.line, self.old_seat) = (Line::Seated, None);
         self.watch.on_welcome(now);
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
-            inputs.resume(now, &welcome);
+            inputs.resume(now);
             self.see_leave_through(now);
             return tell(Event::Resumed);
         }
@@ -207,9 +210,8 @@ impl Session {
         match reason {
             _ if matches!(self.wish, Wish::StayOut) || (attempt != 0 && !ours) => {}
             Reason::Version => self.go_out(Event::Ended { reason, why }, tell),
-            Reason::Idle | Reason::Draining if ours => self.disconnected(),
-            // A gate that is behind on one transport reads hellos out of order, and cannot tell ours from another's.
-            Reason::Replaced if ours && now < self.stray_until => self.disconnected(),
+            Reason::Idle | Reason::Draining | Reason::Displaced if ours => self.disconnected(),
+            Reason::Replaced | Reason::ShownOut if ours && self.unanswered() > 0 => self.settle(now, reason),
             _ if ours => self.go_out(Event::Ended { reason, why }, tell),
             // The gate knows nothing of this seat. While greeting, that may be old news.
             _ if matches!(self.line, Line::Seated) => self.disconnected(),
@@ -217,10 +219,36 @@ impl Session {
         }
     }
 
+    /// The gate that has said so still answers the inputs of a session that is over.
+    fn settle(&mut self, now: Duration, reason: Reason) {
+        if !matches!(self.wish, Wish::Settle { .. }) {
+            self.wish = Wish::Settle { reason, until: now + SETTLE_WITHIN };
+        }
+        if matches!(self.line, Line::Greeting { .. }) {
+            (self.line, self.old_seat) = (Line::Seated, None);
+            self.watch.on_welcome(now);
+            self.inputs.iter_mut().for_each(|inputs| inputs.resume(now));
+        }
+    }
+
+    fn finish_settling<'a>(&mut self, now: Duration, tell: &mut impl FnMut(Event<'a>)) {
+        if let Wish::Settle { reason, until } = self.wish
+            && (self.unanswered() == 0 || now >= until)
+        {
+            let why = match reason {
+                Reason::Replaced => "the same player has joined from somewhere else",
+                _ => "the body is no longer in the venue; join again for a new one",
+            };
+            self.go_out(Event::Ended { reason, why }, tell);
+        }
+    }
+
     fn go_out<'a>(&mut self, event: Event<'a>, tell: &mut impl FnMut(Event<'a>)) {
         (self.wish, self.old_seat) = (Wish::StayOut, None);
-        // After any other ending the body stays, and joining again finds it and the missing answers.
-        if !matches!(event, Event::Ended { reason, .. } if reason != Reason::ShownOut) {
+        // After any other ending the session stands, and joining again resumes it.
+        let is_over = |reason| matches!(reason, Reason::Replaced | Reason::ShownOut);
+        if !matches!(event, Event::Ended { reason, .. } if !is_over(reason)) {
+            self.id.0 = self.id.0.wrapping_add(1);
             self.abandon(tell);
         }
         if !matches!(self.line, Line::None) {
@@ -231,7 +259,6 @@ impl Session {
 
     fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
         if let Some(inputs) = self.inputs.take() {
-            self.gone = Some(inputs.body);
             inputs.unanswered().copied().map(Event::Abandoned).for_each(tell);
         }
     }

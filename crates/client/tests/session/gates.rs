@@ -1,5 +1,6 @@
 //! Changing gate.
 
+use quayside_wire::{Purpose, Reason};
 use std::time::Duration;
 
 use super::stage::{Ailment, BODY, Link, Stage, ms};
@@ -143,13 +144,41 @@ fn a_player_is_not_put_out_by_a_hello_of_their_own_that_is_read_late_but_is_by_a
     stage.play(seconds(5), 0);
     assert!(stage.session.is_seated() && stage.gates_used > 1);
 
-    assert!(!stage.replace());
+    assert!(!stage.close(Reason::Displaced));
     stage.play(seconds(1), 30);
     assert!(stage.session.is_seated());
     stage.play(seconds(10), 0);
     stage.assert_each_input_was_answered_once_as_logged();
 
-    assert!(stage.replace() && playing(1, 15, 1).replace());
+    assert!(stage.close(Reason::Replaced));
+}
+
+#[test]
+fn only_a_session_with_no_body_asks_to_join_and_each_try_is_a_new_session() {
+    let mut stage = playing(1, 15, 1);
+    let joined = std::mem::take(&mut stage.hellos);
+    assert!(joined.iter().all(|&hello| hello == (joined[0].0, Purpose::Join)));
+    stage.session.leave(stage.now);
+    stage.afflict(Ailment::Dead);
+    stage.play(seconds(3), 0);
+    let resumed = std::mem::take(&mut stage.hellos);
+    assert!(stage.left && !resumed.is_empty());
+    assert!(resumed.iter().all(|&(id, purpose)| id == joined[0].0 && purpose != Purpose::Join));
+
+    stage.session.join(stage.now);
+    stage.play(seconds(1), 0);
+    assert!(matches!(stage.hellos[..], [(id, Purpose::Join), ..] if id != joined[0].0));
+}
+
+#[test]
+fn a_session_that_is_replaced_gets_its_answers_and_then_stays_out() {
+    let mut stage = playing(1, 100, 1);
+    (0..3).for_each(|_| stage.act());
+    assert!(!stage.close(Reason::Replaced) && !stage.session.can_act(stage.now));
+    stage.hellos.clear();
+    stage.play(seconds(30), 30);
+    stage.assert_each_input_was_answered_once_as_logged();
+    assert!(stage.ended == Some(Reason::Replaced) && stage.hellos.is_empty());
 }
 
 #[test]

@@ -22,6 +22,8 @@ const UNACCEPTED: [Answer; 4] = [
 pub struct Answers {
     /// The body's first tick.
     pub since: Tick,
+    /// The numbers up to this one belong to the body's earlier sessions.
+    pub after: InputNumber,
     last_input: InputNumber,
     /// Bit `n` of each set stands for the number that is `n` before this.
     newest: u32,
@@ -34,12 +36,27 @@ pub struct Answers {
 }
 
 impl Answers {
-    pub fn new(since: Tick, last_input: InputNumber) -> Answers {
+    pub fn new(since: Tick, after: InputNumber) -> Answers {
         let codes = [0; REMEMBERED as usize];
-        Answers { since, last_input, newest: last_input.0, known: 0, owed: 0, codes, strays: Vec::new() }
+        Answers {
+            since,
+            after,
+            last_input: after,
+            newest: after.0,
+            known: 0,
+            owed: 0,
+            codes,
+            strays: Vec::new(),
+        }
     }
 
-    /// The highest number that is known to have an answer.
+    /// The session has come from another gate, and says how far it has got.
+    pub fn resume_at(&mut self, last_input: InputNumber) {
+        self.last_input = self.last_input.max(last_input);
+        self.move_on(self.last_input.0.saturating_sub(self.newest));
+    }
+
+    /// The highest number that is known to have been used.
     pub fn last_input(&self) -> InputNumber {
         self.last_input
     }

@@ -1,9 +1,12 @@
 //! Coming in and going out: tickets, and what is asked of the control group.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Area, PlayerId, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway, VERSION};
+use quayside_wire::{
+    PlayerId, Purpose, Reason, Seat, SessionId, TicketChecker, Time, Turnaway, TurnedAway, VERSION,
+};
 use quayside_world::BodyId;
 
 use super::allowance::Allowance;
@@ -13,7 +16,7 @@ use super::seats::{Ending, Line, Sitting, State};
 use super::{DRAINING, Gate, Out};
 use crate::Address;
 use crate::address::{Group, ReplicaId};
-use crate::message::{Admitted, Usher, Ushered};
+use crate::message::{Admitted, JoinRequest, SessionEnd, SessionKey, Usher, Ushered};
 
 /// A signature takes about 50 microseconds to check. A rush of joins must not keep inputs waiting.
 /// They go by time and not by turn, or a busy gate, whose turns are long, would let hardly anyone back in.
@@ -24,6 +27,8 @@ const MOST_UNCHECKED: usize = 2048;
 const MOST_JOINING: usize = 16_384;
 const USHER_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+const REPLACED: &str = "the same player has joined from somewhere else";
+const SHOWN_OUT: &str = "the body is no longer in the venue; join again for a new one";
 
 /// One try by one seat.
 #[derive(Clone, Copy, Debug)]
@@ -33,27 +38,34 @@ struct Caller {
     attempt: u32,
 }
 
+/// What a hello says, apart from its ticket.
 #[derive(Clone, Copy, Debug)]
-enum Purpose {
-    Play,
-    StandBy,
+pub struct Hello {
+    pub version: u16,
+    pub attempt: u32,
+    pub session: SessionId,
+    pub purpose: Purpose,
 }
 
 #[derive(Debug)]
 struct Joining {
     caller: Caller,
-    area: Area,
+    session: SessionKey,
+    purpose: Purpose,
+    ticket: Arc<str>,
     asked: Option<Time>,
 }
 
 #[derive(Debug)]
 pub struct Door {
     tickets: TicketChecker,
-    unchecked: VecDeque<(Caller, Purpose, Box<str>)>,
+    /// One with no hello only stands by.
+    unchecked: VecDeque<(Caller, Option<Hello>, Arc<str>)>,
     checks: Checks,
+    /// One for each player, or a ticket would be good for any amount of memory (P11).
     joining: BTreeMap<PlayerId, Joining>,
     /// With when the control group was last asked.
-    leaving: BTreeMap<(PlayerId, BodyId), Option<Time>>,
+    leaving: BTreeMap<SessionKey, Option<Time>>,
     leader: ReplicaId,
     next_check: Time,
     next_usher: Time,
@@ -92,22 +104,30 @@ impl Door {
 }
 
 impl Gate {
-    pub(super) fn hello(&mut self, outlet: Outlet, seat: Seat, version: u16, attempt: u32, ticket: &str) {
-        let connection = outlet.connection;
+    pub(super) fn hello(&mut self, arrived: Time, outlet: Outlet, seat: Seat, hello: Hello, ticket: &str) {
+        let (connection, attempt) = (outlet.connection, hello.attempt);
         if let Some(sitting) = self.sitting(connection, seat).filter(|sitting| attempt <= sitting.attempt) {
             match sitting.state {
-                State::Waiting | State::StandingBy => sitting.age = 0,
+                State::Waiting | State::StandingBy => (sitting.age, sitting.greeted) = (0, arrived),
                 State::In(body) => self.welcome(body),
                 State::Ended(_) => self.repeat_ending(connection, seat),
             }
             return;
         }
-        self.knock(outlet, seat, Some((version, attempt)), ticket);
+        self.knock(arrived, outlet, seat, Some(hello), ticket);
     }
 
-    /// Has a ticket checked. Without a hello's version and attempt, the caller only stands by.
-    pub(super) fn knock(&mut self, outlet: Outlet, seat: Seat, hello: Option<(u16, u32)>, ticket: &str) {
-        let (connection, (version, attempt)) = (outlet.connection, hello.unwrap_or((VERSION, 0)));
+    /// Has a ticket checked. Without a hello, the caller only stands by.
+    pub(super) fn knock(
+        &mut self,
+        arrived: Time,
+        outlet: Outlet,
+        seat: Seat,
+        hello: Option<Hello>,
+        ticket: &str,
+    ) {
+        let connection = outlet.connection;
+        let (version, attempt) = hello.map_or((VERSION, 0), |hello| (hello.version, hello.attempt));
         let crowded = self.door.unchecked.len() >= MOST_UNCHECKED || self.door.joining.len() >= MOST_JOINING;
         if crowded || self.posted.is_none() {
             return;
@@ -118,7 +138,7 @@ impl Gate {
         // The same ticket, shown again, does not make it a shared connection.
         *tickets -= usize::from(stood_by);
         let former = seats.get(&seat).and_then(|sitting| sitting.former);
-        seats.insert(seat, Sitting { attempt, state: State::Waiting, former, age: 0 });
+        seats.insert(seat, Sitting { attempt, former, greeted: arrived, ..Sitting::default() });
 
         if version != VERSION {
             let why =
@@ -127,33 +147,30 @@ impl Gate {
         } else if self.drain.is_some() {
             self.close_seat(connection, seat, Reason::Draining, DRAINING);
         } else {
-            let purpose = if hello.is_some() { Purpose::Play } else { Purpose::StandBy };
-            self.door.unchecked.push_back((Caller { outlet, seat, attempt }, purpose, ticket.into()));
+            self.door.unchecked.push_back((Caller { outlet, seat, attempt }, hello, ticket.into()));
         }
     }
 
     pub(super) fn leave(&mut self, body: BodyId) {
         let player = self.players.get(body).expect("a seat's player is in");
-        self.door.leaving.entry((player.id, body)).or_default();
+        self.door.leaving.entry(player.session).or_default();
     }
 
     pub(super) fn hear_ushered(&mut self, ushered: Ushered) {
-        for (player, body) in ushered.leaving {
-            self.door.leaving.remove(&(player, body));
-            if let Some(&mut Player { outlet, seat, .. }) = self.players.get(body) {
-                self.end_seat(outlet.connection, seat, Ending::Left(body));
+        for (session, end) in ushered.ended {
+            self.door.leaving.remove(&session);
+            let seated = end.body().and_then(|(body, _)| self.players.get(body));
+            if let Some(&mut Player { outlet, seat, attempt, .. }) = seated.filter(|it| it.session == session)
+            {
+                self.retire(Caller { outlet, seat, attempt }, session.player, end);
+            }
+            if let Some(Joining { caller, .. }) = self.take_joining(session) {
+                self.retire(caller, session.player, end);
             }
         }
         for admitted in ushered.admitted {
-            if let Some(caller) = self.take_caller(admitted.player) {
-                self.seat_player(caller, admitted);
-            }
-        }
-        for (player, reason) in ushered.turned_away {
-            if let Some(Caller { outlet, seat, attempt }) = self.take_caller(player) {
-                self.verdicts.turned_away += 1;
-                let refusal = TurnedAway { attempt, reason, retry_ms: retry_ms(reason, player) };
-                self.end_seat(outlet.connection, seat, Ending::TurnedAway(refusal));
+            if let Some(joining) = self.take_joining(admitted.session) {
+                self.seat_player(joining, admitted);
             }
         }
     }
@@ -178,7 +195,7 @@ impl Gate {
         joining.retain(|_, joining| self.is_waiting(joining.caller));
         self.door.joining = joining;
 
-        let present: Vec<_> = self.players.iter().map(|player| player.body).collect();
+        let present: Vec<_> = self.players.iter().map(|player| player.session).collect();
         for replica in self.layout.replicas_of(Group::Control) {
             out.send(replica, Usher { present: present.clone(), ..Usher::default() });
         }
@@ -191,26 +208,36 @@ impl Gate {
     }
 
     fn check_ticket(&mut self, now: Time) {
-        let Some((caller, purpose, ticket)) = self.door.unchecked.pop_front() else { return };
+        let Some((caller, hello, token)) = self.door.unchecked.pop_front() else { return };
         if !self.is_waiting(caller) {
             return;
         }
-        match self.door.tickets.check(&ticket, now) {
+        match self.door.tickets.check(&token, now) {
             Ok(ticket) => {
                 self.lines.get_mut(&caller.outlet.connection).expect("the caller waits on it").tickets += 1;
                 self.recounted.insert(caller.outlet.connection);
-                if let Purpose::StandBy = purpose {
+                let Some(Hello { session: id, purpose, .. }) = hello else {
                     return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
-                }
-                if let Some(earlier) = self.take_caller(ticket.player) {
-                    self.replace(earlier.outlet, earlier.seat);
-                }
-                self.door.joining.insert(ticket.player, Joining { caller, area: ticket.area, asked: None });
+                };
+                let session = SessionKey { player: ticket.player, id };
+                self.queue(Joining { caller, session, purpose, ticket: token, asked: None });
             }
             Err(bad) => {
                 self.expel(caller.outlet.connection, caller.seat, Reason::BadTicket, &bad.to_string())
             }
         }
+    }
+
+    /// Of two hellos of one session the later attempt counts, in whichever order they are read.
+    fn queue(&mut self, mut joining: Joining) {
+        let player = joining.session.player;
+        if let Some(mut other) = self.door.joining.remove(&player).filter(|it| self.is_waiting(it.caller)) {
+            if other.session == joining.session && other.caller.attempt > joining.caller.attempt {
+                std::mem::swap(&mut other, &mut joining);
+            }
+            self.displace(other.caller.outlet, other.caller.seat);
+        }
+        self.door.joining.insert(player, joining);
     }
 
     /// What is asked for the first time goes to the leader. What is asked again goes to every replica.
@@ -222,43 +249,108 @@ impl Gate {
             due
         };
         let mut usher = Usher { crowded: self.is_overloaded(), ..Usher::default() };
-        for (&player, joining) in &mut self.door.joining {
-            usher.joins.extend(is_due(&mut joining.asked).then(|| (player, joining.area.clone())));
+        for Joining { caller, session, purpose, ticket, asked } in self.door.joining.values_mut() {
+            if !is_due(asked) {
+                continue;
+            }
+            let sitting = self.lines.get(&caller.outlet.connection).and_then(|it| it.seats.get(&caller.seat));
+            let Some(sitting) = sitting.filter(|sitting| sitting.waits_with(caller.attempt)) else {
+                continue;
+            };
+            match purpose {
+                Purpose::Resume { .. } => usher.resumes.push(*session),
+                Purpose::Join => usher.joins.push(JoinRequest {
+                    session: *session,
+                    ticket: ticket.clone(),
+                    asked: sitting.greeted,
+                }),
+            }
         }
         for (&leaver, asked) in &mut self.door.leaving {
             usher.leaves.extend(is_due(asked).then_some(leaver));
         }
         if again {
             self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, usher.clone()));
-        } else if !usher.joins.is_empty() || !usher.leaves.is_empty() {
+        } else if !usher.joins.is_empty() || !usher.resumes.is_empty() || !usher.leaves.is_empty() {
             out.send(Address::Log(Group::Control, self.door.leader), usher);
         }
     }
 
-    fn seat_player(&mut self, caller: Caller, admitted: Admitted) {
-        if let Some(&mut Player { outlet, seat, .. }) = self.players.get(admitted.body) {
-            self.replace(outlet, seat);
+    fn seat_player(&mut self, Joining { caller, purpose, .. }: Joining, admitted: Admitted) {
+        let Admitted { session, body, epoch, .. } = admitted;
+        if let Some(&mut Player { outlet, seat, attempt, epoch: seated, .. }) = self.players.get(body) {
+            if seated > epoch {
+                return self.retire(caller, session.player, SessionEnd::Replaced(body, epoch));
+            } else if seated < epoch {
+                self.retire(
+                    Caller { outlet, seat, attempt },
+                    session.player,
+                    SessionEnd::Replaced(body, seated),
+                );
+            } else if attempt > caller.attempt {
+                return self.displace(caller.outlet, caller.seat);
+            } else {
+                self.displace(outlet, seat);
+            }
         }
         let Some(sitting) = self.sitting(caller.outlet.connection, caller.seat) else { return };
         sitting.state = State::In(admitted.body);
         let player = Player::new(self.now, admitted, caller.outlet, caller.seat, caller.attempt);
         let player = self.players.insert(player);
+        if let Purpose::Resume { last_input } = purpose {
+            player.answers.resume_at(last_input);
+        }
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;
         self.welcome(admitted.body);
     }
 
-    fn replace(&mut self, outlet: Outlet, seat: Seat) {
-        self.close_seat(outlet.connection, seat, Reason::Replaced, "the same player has connected again");
+    pub(super) fn displace(&mut self, outlet: Outlet, seat: Seat) {
+        self.close_seat(outlet.connection, seat, Reason::Displaced, "the same player has connected again");
     }
 
-    fn take_caller(&mut self, player: PlayerId) -> Option<Caller> {
-        let caller = self.door.joining.remove(&player)?.caller;
-        self.is_waiting(caller).then_some(caller)
+    /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
+    fn retire(&mut self, Caller { outlet, seat, attempt }: Caller, player: PlayerId, end: SessionEnd) {
+        let ending = match end {
+            SessionEnd::TurnedAway(reason) => {
+                self.verdicts.turned_away += 1;
+                Ending::TurnedAway(TurnedAway { attempt, reason, retry_ms: retry_ms(reason, player) })
+            }
+            SessionEnd::BadTicket => {
+                let why =
+                    "the venue's log does not accept this ticket; tell the operator that its keys differ";
+                return self.expel(outlet.connection, seat, Reason::BadTicket, why);
+            }
+            SessionEnd::Left(body, _) => Ending::Left(body),
+            SessionEnd::Replaced(..) => Ending::Closed(Reason::Replaced, REPLACED.into()),
+            SessionEnd::ShownOut(..) | SessionEnd::Unknown => {
+                Ending::Closed(Reason::ShownOut, SHOWN_OUT.into())
+            }
+        };
+        self.end_seat(outlet.connection, seat, ending);
+        if let (Some(had), Some(sitting)) = (end.body(), self.sitting(outlet.connection, seat)) {
+            (sitting.former, sitting.retired) = (Some(had.0), Some(had));
+            self.retired.seat(had, outlet, seat);
+        }
+    }
+
+    /// The session ends because its body is no longer in final state.
+    pub(super) fn retire_the_gone(&mut self) {
+        let gone = self.players.iter().filter(|player| player.sight.is_gone());
+        for (caller, player, end) in Vec::from_iter(gone.map(|it| {
+            let caller = Caller { outlet: it.outlet, seat: it.seat, attempt: it.attempt };
+            (caller, it.session.player, SessionEnd::ShownOut(it.body, it.epoch))
+        })) {
+            self.retire(caller, player, end);
+        }
+    }
+
+    fn take_joining(&mut self, session: SessionKey) -> Option<Joining> {
+        self.door.joining.get(&session.player).filter(|joining| joining.session == session)?;
+        self.door.joining.remove(&session.player).filter(|joining| self.is_waiting(joining.caller))
     }
 
     fn is_waiting(&mut self, caller: Caller) -> bool {
-        let sitting = self.sitting(caller.outlet.connection, caller.seat);
-        sitting.is_some_and(|now| now.attempt == caller.attempt && matches!(now.state, State::Waiting))
+        self.sitting(caller.outlet.connection, caller.seat).is_some_and(|it| it.waits_with(caller.attempt))
     }
 }
 
@@ -267,7 +359,7 @@ fn retry_ms(reason: Turnaway, player: PlayerId) -> u32 {
     let least = match reason {
         Turnaway::Overloaded => 2000,
         Turnaway::Full | Turnaway::Closed => 5000,
-        Turnaway::NoSuchArea => 30_000,
+        Turnaway::NoSuchArea | Turnaway::TooOften => 30_000,
     };
     least + (player.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % least
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Stamped, TICK, Time};
+use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Seat, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
 use super::Gate;
+use super::line::ConnectionId;
 use super::player::Player;
 use super::players::Slot;
 use crate::address::{ReplicaId, ShardId};
@@ -30,7 +31,7 @@ impl Gate {
         inputs: impl Iterator<Item = Stamped>,
     ) {
         let (Some(player), Some(posted)) = (self.players.at(slot), &self.posted) else { return };
-        let body = player.body;
+        let (body, epoch) = (player.body, player.epoch);
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
             if player.answers.knows(number) {
@@ -41,18 +42,43 @@ impl Gate {
                 }
             } else if relay.awaits(body, number) {
                 continue;
-            } else if !relay.is_full() && player.new_inputs.take(now) {
+            } else if relay.is_full() || !player.new_inputs.take(now) {
+                player.slow_down(now, &mut self.outgoing);
+            } else if number <= player.answers.after {
+                // Whatever the log has under this number is an earlier session's.
+                player.answers.owe(number, Answer::TooOldToTell);
+                player.owed_by = player.owed_by.min(now + REPEAT_WITHIN);
+            } else {
                 // A shard does not know when a body joined, and would accept an input that nobody applies.
                 let absent = (tick < player.answers.since).then_some(Refusal::Absent);
                 let objection = objection(posted.terms.schedule, tick, arrived).or(absent);
-                let submitted = Submitted { tick, input: Input { body, number, intent }, objection };
+                let submitted = Submitted { tick, input: Input { body, number, intent }, epoch, objection };
                 relay.submit(now, posted.terms.schedule.window_closes(tick), submitted);
-            } else {
-                player.slow_down(now, &mut self.outgoing);
             }
         }
         let owed_by = player.owed_by;
         self.note_owed_by(slot, owed_by);
+    }
+
+    /// A session that has ended gets the answer that each input had, and has the rest refused.
+    pub(super) fn take_retired_inputs(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        seat: Seat,
+        body: BodyId,
+        inputs: Vec<Stamped>,
+    ) {
+        let Some(sitting) = self.sitting(connection, seat) else { return };
+        let Some(session @ (_, epoch)) = sitting.retired.filter(|&(had, _)| had == body) else { return };
+        sitting.age = 0;
+        let relay = &mut self.relays[self.layout.shard_of(body).index()];
+        for Stamped { number, tick, intent } in inputs {
+            if !relay.awaits(body, number) && !relay.is_full() && self.retired.may_ask(now, session) {
+                let (input, objection) = (Input { body, number, intent }, Some(Refusal::Absent));
+                relay.submit(now, Time::NEVER, Submitted { tick, input, epoch, objection });
+            }
+        }
     }
 
     pub(super) fn hear_answers(
@@ -66,14 +92,21 @@ impl Gate {
         let slots: Vec<_> = answers.iter().map(|&(body, ..)| self.players.slot_of(body)).collect();
         slots.iter().flatten().for_each(|&slot| self.players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
         for ((body, number, answer), slot) in answers.into_iter().zip(slots) {
-            let Some(arrived) = self.relays[shard.index()].settle(now, body, number) else { continue };
+            let Some((arrived, epoch)) = self.relays[shard.index()].settle(now, body, number) else {
+                continue;
+            };
             self.verdicts.count(answer);
-            let Some((slot, Some(player))) = slot.map(|slot| (slot, self.players.at(slot))) else { continue };
+            let seated = slot.and_then(|slot| Some((slot, self.players.at(slot)?)));
+            let Some((slot, player)) = seated.filter(|(_, player)| player.epoch == epoch) else {
+                self.retired.owe((body, epoch), number, answer);
+                continue;
+            };
             player.answers.owe(number, answer);
             player.owed_by = player.owed_by.min(answer_by(now, arrived, player));
             let owed_by = player.owed_by;
             self.note_owed_by(slot, owed_by);
         }
+        self.retired.send_answers(&mut self.outgoing);
     }
 
     fn note_owed_by(&mut self, slot: Slot, owed_by: Time) {

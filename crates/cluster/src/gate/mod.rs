@@ -14,6 +14,7 @@ mod player;
 mod players;
 mod relay;
 mod relief;
+mod retired;
 mod seats;
 mod standby;
 mod view;
@@ -35,6 +36,7 @@ use self::player::Player;
 use self::players::Players;
 use self::relay::Relay;
 use self::relief::Burden;
+use self::retired::Retired;
 use self::seats::Line;
 use self::view::{Announcements, CrowdView};
 use crate::address::{GateId, Group};
@@ -73,6 +75,7 @@ pub struct Gate {
     recounted: BTreeSet<ConnectionId>,
     players: Players,
     door: Door,
+    retired: Retired,
     standbys: BTreeMap<PlayerId, (ConnectionId, Seat)>,
     outgoing: Outgoing,
 
@@ -120,6 +123,7 @@ impl Gate {
             recounted: BTreeSet::new(),
             players: Players::default(),
             door: Door::new(tickets),
+            retired: Retired::default(),
             standbys: BTreeMap::new(),
             outgoing: Outgoing::default(),
             relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),

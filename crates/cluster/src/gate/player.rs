@@ -1,13 +1,13 @@
 //! A player who is in, through this gate. Nothing here matters if the gate dies.
 
-use quayside_wire::{Down, MAX_ANSWERS, PlayerId, Seat, Terms, Time, Welcome};
+use quayside_wire::{Down, MAX_ANSWERS, Seat, Terms, Time, Welcome};
 use quayside_world::BodyId;
 
 use super::allowance::Allowance;
 use super::answers::Answers;
 use super::egress::{Sight, Traffic};
 use super::line::{Outgoing, Outlet};
-use crate::message::Admitted;
+use crate::message::{Admitted, Epoch, SessionKey};
 
 /// So that no backlog of answers is too large ever to be sent.
 const MOST_OWED_BYTES: usize = 8_000;
@@ -24,6 +24,7 @@ pub struct Player {
     /// When what is owed stops waiting to share a packet with that frame.
     pub owed_by: Time,
     pub body: BodyId,
+    pub epoch: Epoch,
     /// For how many seconds it has said nothing.
     pub silent: u8,
     /// Others sat on its connection when it came in.
@@ -39,7 +40,7 @@ pub struct Player {
     pub attempt: u32,
     pub sight: Sight,
     pub traffic: Traffic,
-    pub id: PlayerId,
+    pub session: SessionKey,
     pub queries: Allowance<5, 10>,
     pub warnings: Allowance<4, 1>,
 }
@@ -50,7 +51,8 @@ impl Player {
 
     pub fn new(now: Time, admitted: Admitted, outlet: Outlet, seat: Seat, attempt: u32) -> Player {
         Player {
-            id: admitted.player,
+            session: admitted.session,
+            epoch: admitted.epoch,
             body: admitted.body,
             next_frame: Time::default(),
             over_pace: false,
@@ -72,8 +74,8 @@ impl Player {
     }
 
     pub fn welcome(&self, terms: Terms) -> Down<'static> {
-        let Player { attempt, id: player, body, .. } = *self;
-        let (since, last_input) = (self.answers.since, self.answers.last_input());
+        let Player { attempt, session: SessionKey { player, .. }, body, .. } = *self;
+        let (since, last_input) = (self.answers.since, self.answers.after);
         Down::Welcome(Welcome { attempt, player, body, since, last_input, terms })
     }
 

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::Out;
 use crate::address::{Group, ReplicaId, ShardId};
-use crate::message::{Submit, Submitted};
+use crate::message::{Epoch, Submit, Submitted};
 use crate::{Address, Layout};
 
 /// A batch waits this long after the last one. A leader hears from every gate, and pays for each packet.
@@ -98,10 +98,10 @@ impl Relay {
         self.batch.push(submitted);
     }
 
-    /// Returns when the input first arrived, unless it had been answered already.
-    pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<Time> {
+    /// Returns when the input first arrived and from which session, unless it had been answered already.
+    pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<(Time, Epoch)> {
         (self.waiting_since, self.last_answer) = (now, now);
-        self.unanswered.remove(&(body, number)).map(|input| input.arrived)
+        self.unanswered.remove(&(body, number)).map(|input| (input.arrived, input.submitted.epoch))
     }
 
     pub fn follow(&mut self, leader: ReplicaId) {

@@ -9,7 +9,9 @@ use rustc_hash::FxHashMap;
 
 use super::Gate;
 use super::allowance::Allowance;
+use super::door::Hello;
 use super::line::{Carrier, ConnectionId, Outlet};
+use crate::message::Epoch;
 
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
 const ENDING_KEPT: u8 = 10;
@@ -33,7 +35,7 @@ impl Line {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Sitting {
     pub attempt: u32,
     pub state: State,
@@ -41,11 +43,22 @@ pub struct Sitting {
     pub former: Option<BodyId>,
     /// Seconds since it came to this state, or last said hello.
     pub age: u8,
+    /// When its latest hello arrived.
+    pub greeted: Time,
+    /// Its session has ended, and may still ask for the answers that it had under this epoch.
+    pub retired: Option<(BodyId, Epoch)>,
 }
 
-#[derive(Debug)]
+impl Sitting {
+    pub fn waits_with(&self, attempt: u32) -> bool {
+        self.attempt == attempt && matches!(self.state, State::Waiting)
+    }
+}
+
+#[derive(Debug, Default)]
 pub enum State {
     /// Its ticket or its join is being seen to.
+    #[default]
     Waiting,
     /// It has shown a ticket, and not yet said hello.
     StandingBy,
@@ -136,12 +149,16 @@ impl Gate {
         let (outlet, former) = (line.outlet, line.seats.get(&seat).and_then(|sitting| sitting.former));
         match (Up::decode(envelope), own) {
             (Err(fault), _) => self.expel(connection, seat, Reason::Malformed, &fault.to_string()),
-            (Ok(Up::Hello { version, attempt, ticket }), _) => {
-                self.hello(outlet, seat, version, attempt, ticket)
+            (Ok(Up::Hello { version, attempt, session, purpose, ticket }), _) => {
+                self.hello(arrived, outlet, seat, Hello { version, attempt, session, purpose }, ticket)
             }
             (Ok(Up::Ping { echo }), _) => self.pong(arrived, outlet, seat, own, echo),
             (Ok(Up::Bye { attempt }), _) => self.bye(connection, seat, attempt),
             (Ok(Up::StandBy { ticket }), _) => self.stand_by(now, outlet, seat, ticket),
+            (Ok(Up::Inputs { body, inputs }), None) => {
+                self.take_retired_inputs(now, connection, seat, body, inputs);
+                self.repeat_ending(connection, seat);
+            }
             (Ok(_), None) => self.repeat_ending(connection, seat),
             (Ok(Up::Leave { body }), Some(own)) if body == own => self.leave(own),
             (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(_)) => {
@@ -224,8 +241,7 @@ impl Gate {
     /// Ends one seat, and its connection unless others sit on it.
     pub(super) fn close_seat(&mut self, connection: ConnectionId, seat: Seat, reason: Reason, why: &str) {
         let Some(line) = self.lines.get_mut(&connection) else { return };
-        let unseated = Sitting { attempt: 0, state: State::Waiting, former: None, age: 0 };
-        line.seats.entry(seat).or_insert(unseated);
+        line.seats.entry(seat).or_default();
         let shared = line.seats.len() > 1;
         self.end_seat(connection, seat, Ending::Closed(reason, why.into()));
         if !shared {
@@ -282,8 +298,8 @@ impl Gate {
         self.players.iter_mut().for_each(|player| player.silent += 1);
         let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
         self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);
-        let gone = "the body is no longer in the venue; say hello again for a new one";
-        self.close_players(Reason::ShownOut, gone, |player| player.sight.is_gone());
+        self.retire_the_gone();
+        self.retired.sweep();
     }
 
     pub(super) fn close_players(

@@ -16,7 +16,7 @@ const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 impl Gate {
     pub(super) fn stand_by(&mut self, now: Time, outlet: Outlet, seat: Seat, ticket: &str) {
         match self.sitting(outlet.connection, seat) {
-            None => self.knock(outlet, seat, None, ticket),
+            None => self.knock(now, outlet, seat, None, ticket),
             Some(Sitting { state: State::StandingBy, age, .. }) => {
                 *age = 0;
                 self.say_ready(now, outlet, seat);
@@ -30,7 +30,7 @@ impl Gate {
         if let Some((connection, seat)) = self.standbys.insert(player, (outlet.connection, seat))
             && self.stands_by(connection, seat)
         {
-            self.close_seat(connection, seat, Reason::Replaced, "the same player stands by again");
+            self.close_seat(connection, seat, Reason::Displaced, "the same player stands by again");
         }
         if let Some(sitting) = self.sitting(outlet.connection, seat) {
             sitting.state = State::StandingBy;

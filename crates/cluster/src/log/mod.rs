@@ -16,7 +16,7 @@ mod waiting;
 
 use std::io;
 
-use quayside_wire::Time;
+use quayside_wire::{TicketChecker, Time};
 use quayside_world::{TICKS_PER_SECOND, Venue};
 
 use crate::address::{Group, ReplicaId};
@@ -41,6 +41,8 @@ pub struct Settings {
     pub venue: Venue,
     /// Joins are refused past this many bodies.
     pub capacity: u32,
+    /// The control group admits only those whose tickets pass this.
+    pub tickets: TicketChecker,
     /// Orders are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
     pub most_unkept_ticks: u64,
     /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Answer, Area, PlayerId, Refusal, Turnaway};
+use quayside_wire::{Answer, PlayerId, Refusal, SessionId, Time, Turnaway};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Submit {
 pub struct Submitted {
     pub tick: Tick,
     pub input: Input,
+    /// Of the session that sent it.
+    pub epoch: Epoch,
     /// What the gate saw wrong with it when it first arrived. Only the log can refuse, because only the
     /// log knows whether this is a resend of an input that was accepted.
     pub objection: Option<Refusal>,
@@ -37,35 +39,82 @@ pub struct NotLeader {
     pub leader: Option<ReplicaId>,
 }
 
+/// Counts the takeovers of one body, so of two of its sessions the one with the higher epoch is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+/// Names a session to the cluster. Clients pick the ids, so two players may have picked the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionKey {
+    pub player: PlayerId,
+    pub id: SessionId,
+}
+
 /// A gate to the control group's leader, about who comes and goes. Sent again until it is answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usher {
     /// A player who has a body already gets that body, even in a full venue.
-    pub joins: Vec<(PlayerId, Area)>,
+    pub joins: Vec<JoinRequest>,
     /// The gate is overloaded, so of these joins only those who have a body are to be let in (P9).
     pub crowded: bool,
-    pub leaves: Vec<(PlayerId, BodyId)>,
-    /// Connected to this gate. A body that no gate has named for a long time is shown out. Not answered.
-    pub present: Vec<BodyId>,
+    /// The leader answers these from memory, and logs nothing.
+    pub resumes: Vec<SessionKey>,
+    pub leaves: Vec<SessionKey>,
+    /// Seated at this gate. A body that no gate has named for a long time is shown out. Only those that
+    /// have ended are answered.
+    pub present: Vec<SessionKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub session: SessionKey,
+    /// The control group checks it again, so that a gate cannot admit anyone by itself.
+    pub ticket: Arc<str>,
+    /// When the latest hello reached the gate.
+    pub asked: Time,
 }
 
 /// The control group to a gate.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ushered {
     pub admitted: Vec<Admitted>,
-    pub turned_away: Vec<(PlayerId, Turnaway)>,
-    /// Their leaving is committed. They go at a later tick than any input of theirs that was accepted.
-    pub leaving: Vec<(PlayerId, BodyId)>,
+    pub ended: Vec<(SessionKey, SessionEnd)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Admitted {
-    pub player: PlayerId,
+    pub session: SessionKey,
     pub body: BodyId,
+    pub epoch: Epoch,
     /// The tick in which the body joined, and the first for which it can have an input.
     pub since: Tick,
-    /// The highest number that this body's shard has answered, so that a client with no memory can go on.
+    /// The numbers up to this one belong to the body's earlier sessions.
     pub last_input: InputNumber,
+}
+
+/// How a session ended, or why it never began.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SessionEnd {
+    TurnedAway(Turnaway),
+    BadTicket,
+    /// The body goes at a later tick than any input of its that was accepted.
+    Left(BodyId, Epoch),
+    ShownOut(BodyId, Epoch),
+    Replaced(BodyId, Epoch),
+    /// It ended too long ago to tell how, or never asked to join.
+    Unknown,
+}
+
+impl SessionEnd {
+    /// The body that the session had, and under which epoch.
+    pub fn body(self) -> Option<(BodyId, Epoch)> {
+        match self {
+            Self::Left(body, epoch) | Self::ShownOut(body, epoch) | Self::Replaced(body, epoch) => {
+                Some((body, epoch))
+            }
+            Self::TurnedAway(_) | Self::BadTicket | Self::Unknown => None,
+        }
+    }
 }
 
 /// A position in a shard's log. It means the same on every replica.

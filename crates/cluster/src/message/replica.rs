@@ -7,6 +7,7 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::Epoch;
 use crate::Address;
 use crate::log::{Base, Entry};
 
@@ -117,8 +118,8 @@ pub struct Progress {
 pub struct Inquiry {
     /// Accept no more inputs of these.
     pub close: Vec<BodyId>,
-    /// The players of these have come back.
-    pub last_inputs: Vec<BodyId>,
+    /// These have been taken over. Accept no more inputs from their earlier epochs.
+    pub fence: Vec<(BodyId, Epoch)>,
 }
 
 /// The answer to an [`Inquiry`], once it is committed.
@@ -126,5 +127,6 @@ pub struct Inquiry {
 pub struct Findings {
     /// Each with a tick after which it has no accepted input, and never will have.
     pub closed: Vec<(BodyId, Tick)>,
-    pub last_inputs: Vec<(BodyId, InputNumber)>,
+    /// Each with the number after which that epoch's inputs begin. It never changes, so a late copy is harmless.
+    pub fenced: Vec<(BodyId, Epoch, InputNumber)>,
 }

@@ -6,7 +6,7 @@ use quayside_wire::{Down, Reason, Seat, Turnaway, Up, VERSION, read_venue, venue
 use quayside_world::{Block, BodyId, Bounds, InputNumber};
 
 use crate::inputs::input;
-use crate::rig::{Rig, ms, ticket};
+use crate::rig::{Rig, hello, ms, ticket};
 use crate::small_venue;
 
 fn closed_for(rig: &Rig, connection: u32, seat: Seat) -> Option<Reason> {
@@ -33,7 +33,7 @@ fn each_offence_gets_its_reason_and_ends_only_its_own_connection() {
     for (connection, version, ticket) in [(6, VERSION + 1, ticket(6)), (7, VERSION, ticket(7) + "A")] {
         rig.gate.opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
         rig.say(connection, Seat(0), input(1, 1, rig.tick()));
-        rig.say(connection, Seat(0), Up::Hello { version, attempt: 1, ticket: &ticket });
+        rig.say(connection, Seat(0), hello(version, 1, &ticket));
     }
     rig.run(ms(100));
 
@@ -96,7 +96,7 @@ fn a_player_who_connects_again_replaces_their_old_seat() {
     rig.gate.opened(rig.now, ConnectionId(9), Carrier::Datagrams);
     rig.hello(9, Seat(0), 2, 1);
     assert!(gets_frames(&mut rig, 9, Seat(0)));
-    assert_eq!(rig.closes, [(ConnectionId(1), Reason::Replaced)]);
+    assert_eq!(rig.closes, [(ConnectionId(1), Reason::Displaced)]);
 }
 
 #[test]
@@ -124,11 +124,12 @@ fn the_silent_and_the_bodiless_are_closed_but_a_pause_of_the_gate_closes_nobody(
         rig.run(ms(1000));
     }
     rig.closes.sort_by_key(|&(connection, _)| connection);
-    assert_eq!(
-        rig.closes,
-        [(2, Reason::Idle), (3, Reason::ShownOut), (9, Reason::Idle)]
-            .map(|(id, why)| (ConnectionId(id), why))
-    );
+    assert_eq!(rig.closes, [2, 9].map(|id| (ConnectionId(id), Reason::Idle)));
+    assert_eq!(closed_for(&rig, 3, Seat(0)), Some(Reason::ShownOut));
+
+    // That connection stays for a while, as its player may want answers or a new body.
+    rig.run(ms(15_000));
+    assert_eq!(rig.closes[2..], [(ConnectionId(3), Reason::Idle)]);
 }
 
 #[test]
@@ -161,7 +162,7 @@ fn a_ticket_keeps_one_standby_which_gets_no_frames_until_it_says_hello() {
     let mut rig = small_venue();
     (8..=9).for_each(|connection| rig.gate.opened(rig.now, ConnectionId(connection), Carrier::Datagrams));
     assert!(is_ready(&mut rig, 8, 1) && is_ready(&mut rig, 9, 1));
-    assert_eq!(rig.closes, [(ConnectionId(8), Reason::Replaced)]);
+    assert_eq!(rig.closes, [(ConnectionId(8), Reason::Displaced)]);
     for _ in 0..3 {
         rig.run(ms(20_000));
         assert!(is_ready(&mut rig, 9, 1) && !gets_frames(&mut rig, 9, Seat(0)));
@@ -259,7 +260,7 @@ fn no_bytes_from_a_player_crash_the_gate_or_touch_another_player() {
         let [a, b] = [(); 2].map(|()| wild[random.usize(..wild.len())]);
         let (tick, body) = (quayside_world::Tick(a), BodyId(b as u32));
         let message = match random.u8(..12) {
-            0 => Up::Hello { version: VERSION, attempt: step / 300, ticket: &tickets[random.usize(..4)] },
+            0 => hello(VERSION, step / 300, &tickets[random.usize(..4)]),
             1 => Up::Ping { echo: a },
             2 if random.u8(..) < 9 => Up::Leave { body },
             3 => Up::AskExact { tick, body },

@@ -7,6 +7,7 @@ mod inputs;
 mod memory;
 mod overload;
 mod rig;
+mod sessions;
 
 use quayside_wire::{Down, Scene, Seat, Time, envelopes};
 

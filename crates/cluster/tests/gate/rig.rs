@@ -8,11 +8,14 @@ use quayside_cluster::address::{DirectorId, GateId, Group, NodeId, ReplicaId, Sh
 use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
 use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Transmit};
-use quayside_cluster::message::{Admitted, Answers, Bulletin, Lane, NotLeader, Submit, Usher, Ushered};
+use quayside_cluster::message::{
+    Admitted, Answers, Bulletin, Epoch, Lane, NotLeader, SessionEnd, SessionKey, Submit, Usher, Ushered,
+};
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_wire::{
-    Answer, Area, PlayerId, Reason, Schedule, Seat, Ticket, TicketIssuer, Time, Turnaway, Up, VERSION,
+    Answer, Area, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Ticket, TicketIssuer, Time, Turnaway,
+    Up, VERSION,
 };
 use quayside_world::{Body, BodyId, Bounds, Digest, InputNumber, Place, RULES_VERSION, Tick};
 
@@ -34,6 +37,11 @@ pub fn digest(tick: Tick) -> Digest {
 pub fn ticket(player: u32) -> String {
     let ticket = Ticket { player: PlayerId(player.into()), area: Area::Anywhere, expires: Time::NEVER };
     TicketIssuer::from_secret([7; 32]).issue(&ticket)
+}
+
+/// Its session is the first of its player's.
+pub fn hello(version: u16, attempt: u32, ticket: &str) -> Up<'_> {
+    Up::Hello { version, attempt, session: SessionId(0), purpose: Purpose::Join, ticket }
 }
 
 pub type Loss = Box<dyn FnMut(Address, &Message) -> bool>;
@@ -123,7 +131,7 @@ impl Rig {
     }
 
     pub fn hello(&mut self, connection: u32, seat: Seat, attempt: u32, player: u32) {
-        self.say(connection, seat, Up::Hello { version: VERSION, attempt, ticket: &ticket(player) });
+        self.say(connection, seat, hello(VERSION, attempt, &ticket(player)));
     }
 
     pub fn say(&mut self, connection: u32, seat: Seat, message: Up) {
@@ -282,20 +290,22 @@ impl Rig {
         self.committing.push_back((self.now + COMMIT, leader, Answers { answers: answers.collect() }.into()));
     }
 
-    /// Whoever has no body in the crowd finds the venue full.
+    /// Whoever has no body in the crowd finds the venue full. A session's id is its epoch, and the thousands
+    /// of its input numbers.
     fn usher(&mut self, leader: Address, usher: Usher) {
-        let mut ushered = Ushered { leaving: usher.leaves, ..Ushered::default() };
-        for (player, _) in usher.joins {
-            let body = BodyId(player.0 as u32);
+        let had = |session: SessionKey| (BodyId(session.player.0 as u32), Epoch(session.id.0 as u32));
+        let left = |session| (session, SessionEnd::Left(had(session).0, had(session).1));
+        let mut ushered =
+            Ushered { ended: usher.leaves.into_iter().map(left).collect(), ..Ushered::default() };
+        for session in usher.joins.iter().map(|join| join.session).chain(usher.resumes) {
+            let (body, epoch) = had(session);
+            let why = if usher.crowded { Turnaway::Overloaded } else { Turnaway::Full };
             match self.crowd.homes.binary_search_by_key(&body, |&(id, _)| id) {
-                Ok(_) => ushered.admitted.push(Admitted {
-                    player,
-                    body,
-                    since: Tick(4),
-                    last_input: InputNumber(0),
-                }),
-                Err(_) if usher.crowded => ushered.turned_away.push((player, Turnaway::Overloaded)),
-                Err(_) => ushered.turned_away.push((player, Turnaway::Full)),
+                Ok(_) => {
+                    let last_input = InputNumber(1000 * epoch.0);
+                    ushered.admitted.push(Admitted { session, body, epoch, since: Tick(4), last_input });
+                }
+                Err(_) => ushered.ended.push((session, SessionEnd::TurnedAway(why))),
             }
         }
         self.committing.push_back((self.now + COMMIT, leader, ushered.into()));

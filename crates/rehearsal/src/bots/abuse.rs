@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use fastrand::Rng;
 use quayside_wire::{
-    Area, MAX_DATAGRAM, MAX_LEAD_TICKS, PlayerId, Seat, Stamped, Ticket, TicketIssuer, Time, Up, VERSION,
+    Area, MAX_DATAGRAM, MAX_LEAD_TICKS, PlayerId, Purpose, Seat, SessionId, Stamped, Ticket, TicketIssuer,
+    Time, Up, VERSION,
 };
 use quayside_world::{BodyId, InputNumber, Intent, TICKS_PER_SECOND, Tick};
 
@@ -61,7 +62,11 @@ pub fn forge(own: BodyId, next: InputNumber, present: Tick, rng: &mut Rng, out: 
     let body = BodyId(own.0.checked_sub(apart).filter(|_| rng.bool()).unwrap_or(own.0.wrapping_add(apart)));
     match rng.u8(..4) {
         0 => Up::Leave { body }.encode(Seat(0), out),
-        1 => Up::Hello { version: VERSION, attempt: 1, ticket: &FORGED_TICKET }.encode(Seat(1), out),
+        1 => {
+            let (session, purpose) = (SessionId(1), Purpose::Join);
+            Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket: &FORGED_TICKET }
+                .encode(Seat(1), out)
+        }
         _ => replay(body, InputNumber(next.0 + rng.u32(..100)), present, rng, out),
     }
 }

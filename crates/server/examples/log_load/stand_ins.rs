@@ -133,8 +133,12 @@ fn submit(gate: u32, layout: Layout, rate: u64) -> impl FnMut(Turn) -> Time {
             let number = InputNumber(1 + (count / u64::from(players)) as u32);
             let input =
                 Input { body, number, intent: Intent { heading: fastrand::u8(..), ..Intent::default() } };
-            let submitted =
-                Submitted { tick: schedule.tick_at(now) - fastrand::u64(..8), input, objection: None };
+            let submitted = Submitted {
+                tick: schedule.tick_at(now) - fastrand::u64(..8),
+                input,
+                epoch: Default::default(),
+                objection: None,
+            };
             let group = Group::Shard(layout.shard_of(body));
             unanswered.insert((body, number), (now, submitted));
             let leader = Address::Log(group, leaders.get(&group).copied().unwrap_or_default());

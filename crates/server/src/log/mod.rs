@@ -31,6 +31,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         favourite: favourites(config)[&group],
         venue: config.venue.clone(),
         capacity: config.capacity.unwrap_or(u32::MAX),
+        tickets: crate::keys::ticket_checker(config)?,
         most_unkept_ticks: MOST_UNKEPT_TICKS,
         copy_of: shell.copy_of(),
     };

@@ -1,9 +1,9 @@
 //! A packet of every kind.
 
 use quayside_wire::{
-    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, PlayerId, Pong, Reason, Record, Refusal,
-    Schedule, Seat, Stamped, Terms, Tier, Time, Turnaway, TurnedAway, Up, VERSION, VenuePart, View, Welcome,
-    envelopes,
+    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, PlayerId, Pong, Purpose, Reason, Record,
+    Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway, TurnedAway, Up, VERSION,
+    VenuePart, View, Welcome, envelopes,
 };
 use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
 
@@ -30,11 +30,14 @@ pub fn up() -> Examples {
         message.encode(Seat(0), &mut packet);
         (name, packet)
     };
+    let (session, ticket) = (SessionId(0x8123_4567_89ab_cdef), "header.claims.signature");
+    let hello = |attempt, purpose| Up::Hello { version: VERSION, attempt, session, purpose, ticket };
     let mut shared = Vec::new();
     Up::Ping { echo: 1 }.encode(Seat(2), &mut shared);
     Up::Leave { body: BODY }.encode(Seat(300), &mut shared);
     vec![
-        one("hello", Up::Hello { version: VERSION, attempt: 1, ticket: "header.claims.signature" }),
+        one("hello, to join", hello(1, Purpose::Join)),
+        one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
         one("ping", Up::Ping { echo: u64::MAX - 1 }),
         one("a walk, then a jump with an emote", Up::Inputs { body: BODY, inputs }),
         one("leave", Up::Leave { body: BODY }),

@@ -34,8 +34,12 @@ export class Inputs {
     [this.body, this.since, this.#lastNumber] = [welcome.body, welcome.since, welcome.lastInput];
   }
 
+  get lastNumber(): number {
+    return this.#lastNumber;
+  }
+
   get isBacklogged(): boolean {
-    return this.#unanswered.size >= MOST_UNANSWERED;
+    return this.#unanswered.size >= MOST_UNANSWERED || this.#lastNumber >= 2 ** 32 - 1;
   }
 
   /** When the oldest input that has no answer was made. */
@@ -49,8 +53,7 @@ export class Inputs {
   }
 
   /** A new gate has none of what was sent before. */
-  resume(now: number, welcome: Welcome): void {
-    this.#lastNumber = Math.max(this.#lastNumber, welcome.lastInput);
+  resume(now: number): void {
     this.#unanswered.forEach((it) => (it.again = 0));
     this.#due = now;
   }

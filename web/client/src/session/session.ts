@@ -2,7 +2,7 @@ import type { Answer, Down, Finding, Reason, Turnaway, Welcome } from "../wire/d
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
 import { INPUT_WINDOW_MS, startOf, type Terms, tickAt } from "../wire/time.js";
-import { type Input, type Up, VERSION } from "../wire/up.js";
+import { type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
 import { Inputs, REPEAT_GAP_MS } from "./inputs.js";
@@ -22,8 +22,8 @@ const HURRIED_PING_EVERY_MS = 100;
 /** It shares a packet with each ping. */
 const HELLO_EVERY_MS = HURRIED_PING_EVERY_MS;
 const ASK_AGAIN_AFTER_MS = 200;
-/** For how long a hello may still be read after its connection was given up. */
-const STRAY_FOR_MS = 10_000;
+/** How long a session that the venue has ended goes on asking for its answers. */
+const SETTLE_WITHIN_MS = 10_000;
 const ASSUMED_ROUND_TRIP_MS = 600;
 
 export type Event =
@@ -37,7 +37,7 @@ export type Event =
   | { kind: "venue"; venue: Venue }
   | { kind: "move"; address: string }
   | { kind: "left" }
-  /** For a reason that another gate would share. */
+  /** For a reason that another gate would share. If it was replaced or shown out, this follows its answers. */
   | { kind: "ended"; reason: Reason; why: string };
 
 /**
@@ -63,8 +63,10 @@ export class Session {
   readonly #clock = new Clock();
   #line: Line = { is: "none", until: 0 };
   #attempt = 0;
-  /** Until when an earlier hello, which had no reply, may yet take the player's seat from them. */
-  #strayUntil = -Infinity;
+  /** Names this stay to the venue, over all its connections. A try that is turned away has used it up. */
+  #id = randomId();
+  /** The venue has ended the session, which stays only for the answers that it lacks. */
+  #settling: { ended: Event; until: number } | undefined;
   #pingDue = 0;
   #askedToMove: number | undefined;
   #oldSeat: { attempt: number; hushDue: number } | undefined;
@@ -120,7 +122,7 @@ export class Session {
   /** Stamps and numbers an input, unless the player has no body, is leaving, or is far behind. */
   act(now: number, intent: Intent): Input | undefined {
     const [inputs, present] = [this.#inputs, this.tickAt(now)];
-    if (!inputs || inputs.isBacklogged || this.#leaving || present === undefined) return;
+    if (!inputs || inputs.isBacklogged || this.#leaving || this.#settling || present === undefined) return;
     const { offset, longestWayUp } = this.path!;
     const longest = SLOTH_MS + longestWayUp;
     // The first tick whose window this can reach, with one repeat.
@@ -146,7 +148,10 @@ export class Session {
     const messages = line.is === "seated" ? this.#play(now) : [];
     if (line.is === "greeting" && line.helloDue <= now) {
       line.helloDue = now + HELLO_EVERY_MS;
-      messages.push({ kind: "Hello", version: VERSION, attempt: this.#attempt, ticket: line.ticket });
+      const [attempt, session, lastInput] = [this.#attempt, this.#id, this.#inputs?.lastNumber];
+      const purpose: Purpose =
+        lastInput === undefined ? { purpose: "Join" } : { purpose: "Resume", lastInput };
+      messages.push({ kind: "Hello", version: VERSION, attempt, session, ...purpose, ticket: line.ticket });
     }
     const atEase = this.#clock.isSettled && line.is === "seated";
     const every = !atEase ? HURRIED_PING_EVERY_MS : this.path!.isFar ? FAR_PING_EVERY_MS : PING_EVERY_MS;
@@ -170,6 +175,12 @@ export class Session {
   }
 
   receive(now: number, message: Down): Event[] {
+    const [events, settling] = [this.#hear(now, message), this.#settling];
+    const isSettled = settling && (this.#inputs?.waitingSince === undefined || now >= settling.until);
+    return isSettled ? [...events, ...this.#goOut(settling.ended)] : events;
+  }
+
+  #hear(now: number, message: Down): Event[] {
     const line = this.#line;
     const isOurs = "attempt" in message && message.attempt === this.#attempt;
     switch (message.kind) {
@@ -241,7 +252,6 @@ export class Session {
   }
 
   #greet(now: number, ticket: string, wordDue: number): void {
-    if (this.#line.is === "greeting" && this.#line.isOpen) this.#strayUntil = now + STRAY_FOR_MS;
     this.#attempt += 1;
     [this.#line, this.#askedToMove, this.#pingDue] = [
       { is: "greeting", ticket, helloDue: now },
@@ -301,31 +311,46 @@ export class Session {
     [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
     this.watch.onWelcome(now);
     const resumed = welcome.body === this.body;
-    if (resumed) this.#inputs!.resume(now, welcome);
+    if (resumed) this.#inputs!.resume(now);
     else this.#inputs = new Inputs(welcome);
     return [{ kind: "seated", body: welcome.body, resumed }];
   }
 
   /** Only a player with no body is turned away. */
   #onTurnedAway(now: number, { reason, retryMs }: { reason: Turnaway; retryMs: number }): Event[] {
-    if (this.#leaving) return this.#goOut({ kind: "left" });
     this.watch.onAnswer(now);
     return this.#goOut({ kind: "turnedAway", reason, retryMs }, now + retryMs);
   }
 
   #onClose(now: number, isOurs: boolean, { reason, why }: { reason: Reason; why: string }): Event[] {
     if (this.#line.is === "none") return [];
-    // A gate that is behind on one transport reads hellos out of order, and cannot tell ours from another's.
-    const isOwnDoing = reason === "Replaced" && now < this.#strayUntil;
-    const isPassing = isOwnDoing || reason === "Idle" || reason === "Draining";
+    if (isOurs && (reason === "Replaced" || reason === "ShownOut")) {
+      this.#settle(now, { kind: "ended", reason, why });
+      return [];
+    }
+    const isPassing = reason === "Displaced" || reason === "Idle" || reason === "Draining";
     const anotherGateMayDo = isOurs ? isPassing : reason !== "Version";
     if (!anotherGateMayDo) return this.#goOut({ kind: "ended", reason, why });
     this.disconnected();
     return [];
   }
 
+  /** The gate that has said so still answers the inputs of a session that is over. */
+  #settle(now: number, ended: Event): void {
+    this.#settling ??= { ended, until: now + SETTLE_WITHIN_MS };
+    if (this.#line.is !== "greeting" || !this.#inputs) return;
+    [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
+    this.watch.onWelcome(now);
+    this.#inputs.resume(now);
+  }
+
   #goOut(event: Event, until = Infinity): Event[] {
+    [this.#id, this.#settling] = [randomId(), undefined];
     [this.#line, this.#inputs] = [{ is: "none", until }, undefined];
     return [event];
   }
+}
+
+function randomId(): bigint {
+  return crypto.getRandomValues(new BigUint64Array(1))[0]!;
 }

@@ -4,11 +4,12 @@ import type { Terms } from "./time.js";
 import { readState, type State } from "./view.js";
 
 const ANSWERS = ["Accepted", "Late", "Early", "Absent", "TooOldToTell"] as const;
-const TURNAWAYS = ["Full", "Overloaded", "Closed", "NoSuchArea"] as const;
+const TURNAWAYS = ["Full", "Overloaded", "Closed", "NoSuchArea", "TooOften"] as const;
 const FINDINGS = ["Found", "Absent", "NotFinalYet", "NoLongerKept", "TryAgain"] as const;
 // prettier-ignore
 const REASONS = [
   "Malformed", "Version", "BadTicket", "Forbidden", "Replaced", "Idle", "Draining", "Flood", "ShownOut",
+  "Displaced",
 ] as const;
 
 export type Turnaway = (typeof TURNAWAYS)[number];

@@ -1,7 +1,7 @@
 import { unsigned } from "./bytes.js";
 import type { Intent } from "./intent.js";
 
-export const VERSION = 1;
+export const VERSION = 2;
 /** In one message. */
 export const MAX_INPUTS = 64;
 
@@ -11,9 +11,12 @@ export interface Input {
   intent: Intent;
 }
 
+/** A hello that resumes its session never makes a body, and never takes one over. */
+export type Purpose = { purpose: "Join" } | { purpose: "Resume"; lastInput: number };
+
 /** A message to a gate. */
 export type Up =
-  | { kind: "Hello"; version: number; attempt: number; ticket: string }
+  | ({ kind: "Hello"; version: number; attempt: number; session: bigint; ticket: string } & Purpose)
   | { kind: "Ping"; echo: bigint }
   | { kind: "Inputs"; body: number; inputs: Input[] }
   | { kind: "Leave"; body: number }
@@ -47,7 +50,9 @@ function contents(message: Up): number[] {
   switch (message.kind) {
     case "Hello": {
       const ticket = new TextEncoder().encode(message.ticket);
-      return [...unsigned(2, message.version), ...unsigned(4, message.attempt), ...ticket];
+      const purpose = message.purpose === "Join" ? [0] : [1, ...unsigned(4, message.lastInput)];
+      const session = [...unsigned(8, message.session), ...purpose];
+      return [...unsigned(2, message.version), ...unsigned(4, message.attempt), ...session, ...ticket];
     }
     case "Ping":
       return unsigned(8, message.echo);

@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use quayside_world::{BodyId, RULES_VERSION, Roster};
 
-use super::door::{Door, Replies};
+use super::door::Door;
 use super::pace::Due;
-use super::presence::Presence;
 use super::state::{Minutes, State};
 use crate::control::{Handoff, LotId, Orders, Proposal};
 use crate::log::{Job, Settings};
-use crate::message::Usher;
 use crate::{Address, Outbox};
 
 const MOST_PROPOSALS: usize = 64;
@@ -19,20 +17,12 @@ const MOST_PROPOSALS: usize = 64;
 #[derive(Debug, Default)]
 pub struct Chair {
     pub door: Door,
-    presence: Presence,
     proposals: Vec<(Address, Proposal)>,
-    /// What to say when the entry that is on its way has been committed, if one is.
-    in_flight: Option<Replies>,
+    /// An entry is on its way.
+    in_flight: bool,
 }
 
 impl Chair {
-    pub fn usher(&mut self, gate: Address, usher: Usher, state: &State) {
-        let returning = usher.joins.iter().filter_map(|(player, _)| state.bodies.get(player).copied());
-        self.presence.name(usher.present.into_iter().chain(returning));
-        usher.joins.into_iter().for_each(|(player, area)| self.door.knock(gate, player, area, usher.crowded));
-        usher.leaves.into_iter().for_each(|(player, body)| self.door.leave(gate, player, body));
-    }
-
     pub fn receive(&mut self, from: Address, mut proposal: Proposal) {
         if let Proposal::Plan(plan) = &mut proposal
             && let Some(headcount) = plan.headcount.take()
@@ -46,18 +36,17 @@ impl Chair {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.in_flight.is_some()
+        self.in_flight
     }
 
     /// The next entry, if there is anything to log. It must then be proposed.
     pub fn draw_up(&mut self, due: Option<Due>, state: &State, settings: &Settings) -> Option<Minutes> {
         self.proposals.retain(|(from, proposal)| state.would_heed(*from, proposal));
         let mut minutes = Minutes { proposals: std::mem::take(&mut self.proposals), ..Minutes::default() };
-        let mut replies = Replies::new();
         if let Some(due) = due {
             let first = match state.notice {
                 None => opening(settings),
-                Some(_) => self.next_orders(state, settings.capacity, &mut minutes, &mut replies),
+                Some(_) => self.next_orders(state, settings.capacity, &mut minutes),
             };
             let unchanged = Orders { plan: first.plan, rosters: first.rosters.clone(), ..Orders::default() };
             let later =
@@ -67,33 +56,23 @@ impl Chair {
         } else if minutes.proposals.is_empty() {
             return None;
         }
-        self.in_flight = Some(replies);
+        self.in_flight = true;
         Some(minutes)
     }
 
-    pub fn committed(&mut self, out: &mut Outbox<Job>) {
-        let replies = self.in_flight.take().expect("a leader's entries are all its own");
-        replies.into_iter().for_each(|(gate, ushered)| out.send(gate, ushered));
+    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+        assert!(std::mem::take(&mut self.in_flight), "a leader's entries are all its own");
+        self.door.committed(state, out);
     }
 
-    fn next_orders(
-        &mut self,
-        state: &State,
-        capacity: u32,
-        minutes: &mut Minutes,
-        replies: &mut Replies,
-    ) -> Orders {
+    fn next_orders(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> Orders {
         let (tick, notice, agenda) = (state.sealed.next(), state.open_notice(), &state.agenda);
-        minutes.leaving = self.presence.sweep(state);
-        self.door.log_leaves(state, minutes, replies);
-        minutes.leaving.sort_unstable();
-        let gone = self.door.take_gone(tick, state);
-        gone.iter().for_each(|&body| self.presence.forget(body));
+        let gone = self.door.dismiss(state, minutes);
         let mut orders = Orders {
             tick,
             plan: state.plan,
             handoffs: handoffs(state, &gone),
-            joins: self.door.admit(state, capacity, minutes, replies),
+            joins: self.door.admit(state, capacity, minutes),
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
             cast: agenda.recast.then(|| notice.cast.clone()),
             venue: agenda.rebuilt.then(|| (*notice.venue).clone()),

@@ -1,19 +1,22 @@
 //! The control leader's dealings with those who come and go. None of it outlives the leader: gates ask
 //! again, and shards are asked again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayside_wire::{Area, PlayerId, Time, Turnaway};
+use quayside_wire::{Area, TicketChecker, Time, Turnaway};
 use quayside_world::{BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Tick, Venue};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::state::{Minutes, State};
+use super::joins::{JoinQueue, Joiner};
+use super::presence::Presence;
+use super::sessions::is_id_available;
+use super::state::{Departure, Minutes, State};
 use crate::address::Group;
 use crate::control::Join;
 use crate::finality::HORIZON;
 use crate::log::Job;
-use crate::message::{Admitted, Findings, Inquiry, Ushered};
+use crate::message::{Epoch, Findings, Inquiry, SessionEnd, SessionKey, Usher, Ushered};
 use crate::{Address, Layout, Outbox};
 
 const MOST_WAITING: usize = 1 << 16;
@@ -22,126 +25,191 @@ const MOST_JOINS_IN_A_TICK: usize = 512;
 const MOST_LEAVES_IN_A_TICK: usize = 2048;
 const INQUIRE_EVERY: Duration = Duration::from_millis(50);
 const MOST_IN_AN_INQUIRY: usize = 4096;
+/// A session that would have to begin after this number gets a new body. So each has numbers for a year.
+const LAST_START: InputNumber = InputNumber(1 << 31);
 
-/// By gate.
-pub type Replies = BTreeMap<Address, Ushered>;
-
-#[derive(Debug)]
-struct Knock {
-    gate: Address,
-    player: PlayerId,
-    area: Area,
-    crowded: bool,
-}
+/// A gate that waits to hear what has become of a session.
+type Asker = (SessionKey, Address);
 
 #[derive(Debug, Default)]
 pub struct Door {
     pub landings: Landings,
-    /// In the order in which they first came.
-    knocks: BTreeMap<u64, Knock>,
-    turns: BTreeMap<PlayerId, u64>,
-    next_turn: u64,
-    leaves: BTreeMap<(PlayerId, BodyId), Address>,
-    /// Bodies whose players are back, and wait to hear their last input's number.
-    returning: BTreeMap<BodyId, Address>,
+    joins: JoinQueue,
+    presence: Presence,
+    /// All that have spoken to this leader. Any of them may hold a session that is replaced.
+    gates: BTreeSet<Address>,
+    leaves: BTreeMap<BodyId, Epoch>,
+    /// Answered once the next tick's entry is committed. Only that shows this leader's state to be the latest,
+    /// so only then is a session that it does not know really unknown.
+    askers: BTreeSet<Asker>,
+    /// The same, for the entry that is on its way.
+    in_flight: BTreeSet<Asker>,
+    /// Bodies that were taken over, with those who wait to hear where the new session's numbers begin.
+    fencing: BTreeMap<BodyId, BTreeSet<Asker>>,
+    /// Bodies that have too few input numbers left.
+    spent: BTreeSet<BodyId>,
     /// Leaving bodies that their shards have closed, each with a tick after which it has no input.
     closed: BTreeMap<BodyId, Tick>,
     next_inquiry: Time,
+    replies: BTreeMap<Address, Ushered>,
 }
 
 impl Door {
-    pub fn knock(&mut self, gate: Address, player: PlayerId, area: Area, crowded: bool) {
-        if self.knocks.len() < MOST_WAITING {
-            let turn = *self.turns.entry(player).or_insert(self.next_turn);
-            self.knocks.insert(turn, Knock { gate, player, area, crowded });
-            self.next_turn += 1;
-        }
-    }
-
-    pub fn leave(&mut self, gate: Address, player: PlayerId, body: BodyId) {
-        if self.leaves.len() < MOST_WAITING {
-            self.leaves.insert((player, body), gate);
-        }
-    }
-
-    pub fn log_leaves(&mut self, state: &State, minutes: &mut Minutes, replies: &mut Replies) {
-        for ((player, body), gate) in std::mem::take(&mut self.leaves) {
-            // Otherwise it has left already, or is not theirs. Either way they no longer have it.
-            if state.bodies.get(&player) == Some(&body) {
-                minutes.leaving.push(body);
+    pub fn usher(&mut self, now: Time, gate: Address, usher: Usher, state: &State) {
+        self.gates.insert(gate);
+        self.presence.hear_a_gate();
+        for request in usher.joins {
+            if !self.answer((request.session, gate), state) {
+                self.joins.push(now, gate, request, usher.crowded);
             }
-            replies.entry(gate).or_default().leaving.push((player, body));
+        }
+        for session in usher.resumes {
+            self.answer_soon((session, gate), state);
+        }
+        for session in usher.present {
+            match state.body_of(session) {
+                Some(body) => self.presence.name(body),
+                None => self.answer_soon((session, gate), state),
+            }
+        }
+        for session in usher.leaves {
+            match state.body_of(session) {
+                Some(body) => {
+                    self.leaves.insert(body, state.members[&body].epoch);
+                    self.answer_later((session, gate));
+                }
+                None => self.answer_soon((session, gate), state),
+            }
         }
     }
 
-    /// The bodies that go in this tick, by id.
-    pub fn take_gone(&mut self, tick: Tick, state: &State) -> Vec<BodyId> {
-        self.closed.retain(|body, _| state.leaving.contains(body));
-        let gone = self.closed.iter().filter(|&(_, &reach)| reach < tick);
-        gone.map(|(&body, _)| body).take(MOST_LEAVES_IN_A_TICK).collect()
+    /// Returns false if the log has no word of the session.
+    fn answer(&mut self, asker @ (session, gate): Asker, state: &State) -> bool {
+        if let Some(body) = state.body_of(session) {
+            self.presence.name(body);
+            if state.members[&body].epoch == Epoch(0) {
+                self.replies.entry(gate).or_default().admitted.push(state.admitted(body, InputNumber(0)));
+            } else if self.fencing.entry(body).or_default().insert(asker) {
+                self.next_inquiry = Time::default();
+            }
+            return true;
+        }
+        state.past.end_of(session).map(|end| self.tell_end(asker, end)).is_some()
     }
 
-    /// Decides the joins of the next tick. `minutes.leaving` must be complete, and sorted.
-    pub fn admit(
-        &mut self,
-        state: &State,
-        capacity: u32,
-        minutes: &mut Minutes,
-        replies: &mut Replies,
-    ) -> Vec<Join> {
+    fn answer_soon(&mut self, asker: Asker, state: &State) {
+        if !self.answer(asker, state) {
+            self.answer_later(asker);
+        }
+    }
+
+    fn answer_later(&mut self, asker: Asker) {
+        if self.askers.len() < MOST_WAITING {
+            self.askers.insert(asker);
+        }
+    }
+
+    fn tell_end(&mut self, (session, gate): Asker, end: SessionEnd) {
+        self.replies.entry(gate).or_default().ended.push((session, end));
+    }
+
+    /// Decides who begins to leave after the next tick, and returns the bodies that go in it, by id.
+    pub fn dismiss(&mut self, state: &State, minutes: &mut Minutes) -> Vec<BodyId> {
+        let mut leaving = BTreeMap::new();
+        leaving.extend(self.presence.sweep(state).into_iter().map(|body| (body, Departure::ShownOut)));
+        leaving
+            .extend(std::mem::take(&mut self.spent).into_iter().map(|body| (body, Departure::OutOfNumbers)));
+        // A session that has been replaced meanwhile has no say.
+        let is_current = |(body, epoch): &_| state.members.get(body).is_some_and(|it| it.epoch == *epoch);
+        let asked = std::mem::take(&mut self.leaves).into_iter().filter(is_current);
+        leaving.extend(asked.map(|(body, _)| (body, Departure::Left)));
+        minutes.leaving = leaving;
+        self.in_flight = std::mem::take(&mut self.askers);
+
+        self.closed.retain(|body, _| state.leaving.contains(body));
+        let gone = self.closed.iter().filter(|&(_, &reach)| reach <= state.sealed);
+        let gone: Vec<_> = gone.map(|(&body, _)| body).take(MOST_LEAVES_IN_A_TICK).collect();
+        gone.iter().for_each(|&body| self.presence.forget(body));
+        gone
+    }
+
+    /// Decides the joins and takeovers of the next tick. It follows [`Door::dismiss`].
+    pub fn admit(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> Vec<Join> {
         let (tick, notice) = (state.sealed.next(), state.open_notice());
         let mut joins = Vec::new();
         if tick.0 <= HORIZON || notice.cast.roles.is_empty() {
             return joins;
         }
         let mut dealer = Dealer::new(state, &mut self.landings);
-        self.knocks.retain(|_, Knock { gate, player, area, crowded }| {
+        let mut decided = FxHashSet::default();
+        self.joins.decide(|&Joiner { session, ref area, ref gates, crowded, .. }| {
             let inside = state.members.len() + joins.len();
-            let turnaway = match state.bodies.get(player) {
-                // They get a new body once the old one's leaving is committed.
-                Some(body) if minutes.leaving.binary_search(body).is_ok() => return true,
+            let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
+            let turnaway = match state.bodies.get(&session.player) {
+                // It was asked again while its entry was on its way.
+                _ if state.body_of(session).is_some() || state.past.end_of(session).is_some() => None,
+                _ if !decided.insert(session.player) => return false,
+                // They get a new body once the old one has gone.
+                Some(body) if state.leaving.contains(body) || minutes.leaving.contains_key(body) => {
+                    return false;
+                }
                 Some(&body) => {
-                    self.returning.insert(body, *gate);
-                    self.next_inquiry = Time::default();
+                    let older = state.members[&body].session;
+                    self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
+                    minutes.takeovers.push((body, session.id));
                     None
                 }
                 None if notice.closed => Some(Turnaway::Closed),
                 None if inside - state.leaving.len() >= capacity as usize => Some(Turnaway::Full),
-                None if state.last_body.0 > u32::MAX - MOST_JOINS_IN_A_TICK as u32 => Some(Turnaway::Full),
-                None if notice.overloaded || *crowded => Some(Turnaway::Overloaded),
-                None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return true,
-                None => match dealer.deal(area, BodyId(state.last_body.0 + 1 + joins.len() as u32)) {
-                    // Their gate asks again, for as long as they wait.
-                    Ok(None) => None,
+                None if !is_id_available(id, tick) => Some(Turnaway::Full),
+                None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
+                None if notice.overloaded || crowded => Some(Turnaway::Overloaded),
+                None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
+                None => match dealer.deal(area, BodyId(id as u32)) {
+                    // They keep their turn until there is room.
+                    Ok(None) => return false,
                     Ok(Some(join)) => {
-                        let (player, body, last_input) = (*player, join.body, InputNumber(0));
-                        replies.entry(*gate).or_default().admitted.push(Admitted {
-                            player,
-                            body,
-                            since: tick,
-                            last_input,
-                        });
-                        minutes.players.push(player);
+                        minutes.sessions.push(session);
                         joins.push(join);
                         None
                     }
                     Err(turnaway) => Some(turnaway),
                 },
             };
-            if let Some(turnaway) = turnaway {
-                replies.entry(*gate).or_default().turned_away.push((*player, turnaway));
-            }
-            self.turns.remove(player);
-            false
+            minutes.turned_away.extend(turnaway.map(|why| (session, why)));
+            self.in_flight.extend(gates.iter().map(|&gate| (session, gate)));
+            true
         });
         minutes.cursors =
             dealer.areas.into_iter().filter_map(|(area, dealt)| Some((area, dealt?.1))).collect();
         joins
     }
 
-    /// Asks the shards about leaving and returning bodies, and returns when it will next.
+    /// `state` has applied the entry that was on its way.
+    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+        for asker in std::mem::take(&mut self.in_flight) {
+            if !self.answer(asker, state) {
+                self.tell_end(asker, SessionEnd::Unknown);
+            }
+        }
+        self.send_replies(out);
+    }
+
+    pub fn send_replies(&mut self, out: &mut Outbox<Job>) {
+        std::mem::take(&mut self.replies).into_iter().for_each(|(gate, ushered)| out.send(gate, ushered));
+    }
+
+    /// Checks some tickets, and returns when it will next.
+    pub fn check_tickets(&mut self, now: Time, tickets: &TicketChecker) -> Time {
+        for Joiner { session, gates, .. } in self.joins.check(now, tickets) {
+            gates.into_iter().for_each(|gate| self.tell_end((session, gate), SessionEnd::BadTicket));
+        }
+        self.joins.next_check()
+    }
+
+    /// Asks the shards about bodies that are leaving or were taken over, and returns when it will next.
     pub fn inquire(&mut self, now: Time, layout: Layout, state: &State, out: &mut Outbox<Job>) -> Time {
-        if state.leaving.len() <= self.closed.len() && self.returning.is_empty() {
+        if state.leaving.len() <= self.closed.len() && self.fencing.is_empty() {
             return Time::NEVER;
         } else if now < self.next_inquiry {
             return self.next_inquiry;
@@ -151,8 +219,10 @@ impl Door {
         for &body in state.leaving.iter().filter(|body| !self.closed.contains_key(body)).take(most) {
             inquiries[layout.shard_of(body).index()].close.push(body);
         }
-        for &body in self.returning.keys().take(most) {
-            inquiries[layout.shard_of(body).index()].last_inputs.push(body);
+        // If it has begun to leave meanwhile, its gates ask again and are told so.
+        self.fencing.retain(|body, _| state.members.contains_key(body) && !state.leaving.contains(body));
+        for &body in self.fencing.keys().take(most) {
+            inquiries[layout.shard_of(body).index()].fence.push((body, state.members[&body].epoch));
         }
         for (shard, inquiry) in
             layout.shards().zip(inquiries).filter(|(_, asked)| *asked != Inquiry::default())
@@ -163,19 +233,21 @@ impl Door {
         self.next_inquiry
     }
 
-    pub fn hear(&mut self, findings: Findings, state: &State, out: &mut Outbox<Job>) {
+    pub fn hear(&mut self, findings: Findings, state: &State) {
         self.closed.extend(findings.closed.into_iter().filter(|(body, _)| state.leaving.contains(body)));
-        let mut replies = Replies::new();
-        for (body, last_input) in findings.last_inputs {
-            // If it has begun to leave meanwhile, its gate asks again and gets a new one.
-            if let Some(gate) = self.returning.remove(&body)
-                && let Some(member) = state.members.get(&body).filter(|_| !state.leaving.contains(&body))
-            {
-                let admitted = Admitted { player: member.player, body, since: member.since, last_input };
-                replies.entry(gate).or_default().admitted.push(admitted);
+        for (body, epoch, last_input) in findings.fenced {
+            if state.members.get(&body).is_none_or(|member| member.epoch != epoch) {
+                continue;
+            }
+            let askers = self.fencing.remove(&body).unwrap_or_default();
+            if last_input > LAST_START {
+                self.spent.insert(body);
+                continue;
+            }
+            for (_, gate) in askers.into_iter().filter(|&(session, _)| state.body_of(session) == Some(body)) {
+                self.replies.entry(gate).or_default().admitted.push(state.admitted(body, last_input));
             }
         }
-        replies.into_iter().for_each(|(gate, ushered)| out.send(gate, ushered));
     }
 }
 

@@ -23,11 +23,12 @@ pub struct Presence {
 }
 
 impl Presence {
-    pub fn name(&mut self, bodies: impl IntoIterator<Item = BodyId>) {
+    pub fn hear_a_gate(&mut self) {
         self.gate_spoke = self.clock;
-        for body in bodies {
-            self.named.entry(body).and_modify(|named| *named = self.clock);
-        }
+    }
+
+    pub fn name(&mut self, body: BodyId) {
+        self.named.entry(body).and_modify(|named| *named = self.clock);
     }
 
     pub fn forget(&mut self, body: BodyId) {

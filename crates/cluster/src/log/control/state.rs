@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayside_wire::PlayerId;
-use quayside_world::{BodyId, Bounds, Digest, Place, Roster, Tick};
+use quayside_wire::{PlayerId, SessionId, Turnaway};
+use quayside_world::{BodyId, Bounds, Digest, InputNumber, Place, Roster, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::sessions::PastSessions;
 use crate::Address;
 use crate::address::DirectorId;
 use crate::control::{Cast, LotId, Notice, Orders, Plan, PlanId, Proposal};
 use crate::finality::Checkpoint;
 use crate::lineage::{Lineage, Start};
 use crate::log::{Entry, decode};
+use crate::message::{Admitted, Epoch, SessionEnd, SessionKey};
 
 /// Tickets may name any rectangle. Past this many, the least used starts its lattice again.
 const MOST_CURSORS: usize = 1024;
@@ -23,12 +25,16 @@ const MOST_CURSORS: usize = 1024;
 pub struct Minutes {
     /// Of consecutive ticks. Only the first holds any change.
     pub orders: Vec<Arc<Orders>>,
-    /// The players of the first orders' joins, in the same order.
-    pub players: Vec<PlayerId>,
+    /// The sessions of the first orders' joins, in the same order.
+    pub sessions: Vec<SessionKey>,
     /// How far those joins have dealt each area's lattice.
     pub cursors: Vec<(Bounds, u64)>,
     /// These take effect after the orders.
-    pub leaving: Vec<BodyId>,
+    pub leaving: BTreeMap<BodyId, Departure>,
+    /// Each body with the session that has it from now on.
+    pub takeovers: Vec<(BodyId, SessionId)>,
+    /// Logged so that no copy of their requests, through another gate, is admitted after all.
+    pub turned_away: Vec<(SessionKey, Turnaway)>,
     pub proposals: Vec<(Address, Proposal)>,
     /// In the first entry that a replica proposes in its life.
     pub start: Option<Start>,
@@ -40,9 +46,19 @@ impl Minutes {
     }
 }
 
+/// Why a body leaves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Departure {
+    Left,
+    ShownOut,
+    /// Its new session found too few input numbers left, and is to get a new body.
+    OutOfNumbers,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Member {
-    pub player: PlayerId,
+    pub session: SessionKey,
+    pub epoch: Epoch,
     pub since: Tick,
     pub lot: LotId,
 }
@@ -64,12 +80,13 @@ pub struct State {
     pub plan: PlanId,
     pub rosters: Vec<Roster>,
     pub members: BTreeMap<BodyId, Member>,
-    /// The bodies of the players who are not leaving.
+    /// Each player's one body, until it has gone.
     #[serde(skip)]
     pub bodies: BTreeMap<PlayerId, BodyId>,
     /// Still members, until their shards have closed them and their last input has been applied.
     pub leaving: BTreeSet<BodyId>,
     pub last_body: BodyId,
+    pub past: PastSessions,
     pub agenda: Agenda,
     landings: Vec<(LotId, Bounds)>,
     cursors: Vec<(Bounds, u64)>,
@@ -78,9 +95,19 @@ pub struct State {
 impl State {
     pub fn restore(summary: &[u8]) -> State {
         let mut state: State = decode(summary);
-        let staying = state.members.iter().filter(|(body, _)| !state.leaving.contains(body));
-        state.bodies = staying.map(|(&body, member)| (member.player, body)).collect();
+        state.bodies = state.members.iter().map(|(&body, member)| (member.session.player, body)).collect();
         state
+    }
+
+    /// None unless the session has begun, and has not ended.
+    pub fn body_of(&self, session: SessionKey) -> Option<BodyId> {
+        let body = self.bodies.get(&session.player)?;
+        (self.members[body].session == session && !self.leaving.contains(body)).then_some(*body)
+    }
+
+    pub fn admitted(&self, body: BodyId, last_input: InputNumber) -> Admitted {
+        let Member { session, epoch, since, .. } = self.members[&body];
+        Admitted { session, body, epoch, since, last_input }
     }
 
     pub fn cursor(&self, area: Bounds) -> u64 {
@@ -98,7 +125,7 @@ impl State {
 
     pub fn apply(&mut self, minutes: &Minutes) {
         for orders in &minutes.orders {
-            self.seal(orders, &minutes.players);
+            self.seal(orders, &minutes.sessions);
         }
         if let Some(start) = minutes.start {
             self.revise(|notice| notice.lineage.add(start));
@@ -108,19 +135,37 @@ impl State {
             self.cursors.insert(0, (area, cursor));
             self.cursors.truncate(MOST_CURSORS);
         }
-        for &body in &minutes.leaving {
-            if let Some(member) = self.members.get(&body)
-                && self.leaving.insert(body)
-            {
-                self.bodies.remove(&member.player);
-            }
-        }
+        self.end_sessions(minutes);
         for (from, proposal) in &minutes.proposals {
             self.consider(*from, proposal);
         }
     }
 
-    fn seal(&mut self, orders: &Orders, players: &[PlayerId]) {
+    fn end_sessions(&mut self, minutes: &Minutes) {
+        for (&body, departure) in &minutes.leaving {
+            if let Some(&Member { session, epoch, .. }) = self.members.get(&body)
+                && self.leaving.insert(body)
+            {
+                let end = match departure {
+                    Departure::Left => SessionEnd::Left(body, epoch),
+                    Departure::ShownOut => SessionEnd::ShownOut(body, epoch),
+                    Departure::OutOfNumbers => continue,
+                };
+                self.past.end(self.sealed, session, end);
+            }
+        }
+        for &(body, id) in &minutes.takeovers {
+            let member = self.members.get_mut(&body).expect("only members are taken over");
+            self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
+            // A body runs out of input numbers long before it could run out of epochs.
+            (member.session.id, member.epoch) = (id, Epoch(member.epoch.0.saturating_add(1)));
+        }
+        for &(session, why) in &minutes.turned_away {
+            self.past.end(self.sealed, session, SessionEnd::TurnedAway(why));
+        }
+    }
+
+    fn seal(&mut self, orders: &Orders, sessions: &[SessionKey]) {
         assert_eq!(orders.tick, self.sealed.next(), "ticks are sealed in order");
         self.sealed = orders.tick;
         self.agenda = Agenda::default();
@@ -135,16 +180,24 @@ impl State {
                 self.members.get_mut(body).expect("only members are handed off").lot = handoff.taker;
             }
         }
-        for (join, &player) in orders.joins.iter().zip(players) {
+        for (join, &session) in orders.joins.iter().zip(sessions) {
             assert!(join.body > self.last_body, "a body's id is never used again");
             self.last_body = join.body;
-            self.members.insert(join.body, Member { player, since: orders.tick, lot: join.lot });
-            assert_eq!(self.bodies.insert(player, join.body), None, "a player has one body at a time");
+            self.members
+                .insert(join.body, Member { session, epoch: Epoch(0), since: orders.tick, lot: join.lot });
+            assert_eq!(
+                self.bodies.insert(session.player, join.body),
+                None,
+                "a player has one body at a time"
+            );
+            self.past.charge_for(orders.tick, session.player, join.body);
         }
         for (body, _) in &orders.leaves {
             assert!(self.leaving.remove(body), "a body goes only after its leaving is logged");
-            self.members.remove(body);
+            let member = self.members.remove(body).expect("only members leave");
+            self.bodies.remove(&member.session.player);
         }
+        self.past.forget_old(orders.tick);
     }
 
     /// Whether a proposal would change anything now. One that would not is not worth an entry.

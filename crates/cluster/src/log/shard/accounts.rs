@@ -5,11 +5,12 @@
 
 use std::ops::{Index, IndexMut};
 
-use quayside_world::{BodyId, Tick};
+use quayside_world::{BodyId, InputNumber, Tick};
 use rustc_hash::FxHashMap;
 
 use super::ledger::Ledger;
 use super::recent::Position;
+use crate::message::Epoch;
 use crate::warm::warm;
 
 /// How many inputs' work it takes for memory to answer.
@@ -24,6 +25,14 @@ pub struct Account {
     pub closed: bool,
     /// The last seal when it was last answered, or closed.
     pub touched: Tick,
+}
+
+/// Where a body that was taken over passed from its earlier sessions to the present one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Fence {
+    pub epoch: Epoch,
+    /// The numbers up to this one are the earlier sessions', and those after it the present one's.
+    pub last_input: InputNumber,
 }
 
 const _: () = assert!(size_of::<Account>() == 64, "an account is one line of the cache");

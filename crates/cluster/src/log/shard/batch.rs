@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Entry, decode};
-use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::message::{Epoch, Inputs, LogIndex, PullInputs, Whose};
 use crate::packed::Packed;
 
 /// An answer stops at the first tick that takes it past this many inputs.
@@ -23,6 +23,8 @@ pub struct Batch {
     pub refused: Vec<(BodyId, InputNumber, Refusal)>,
     /// No later entry accepts an input of these.
     pub closed: Vec<BodyId>,
+    /// Nor one from an earlier epoch of these.
+    pub fenced: Vec<(BodyId, Epoch)>,
     /// No later entry accepts an input for this tick or an earlier one.
     pub sealed: Tick,
 }

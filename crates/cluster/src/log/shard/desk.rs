@@ -11,7 +11,7 @@ use super::accounts::Account;
 use super::batch::Batch;
 use super::state::State;
 use crate::log::Job;
-use crate::message::{Answers, Findings, Inquiry, Submitted};
+use crate::message::{Answers, Epoch, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};
 
 /// Half a second at the peak. Past this the log is not keeping up, and gates must send again.
@@ -38,6 +38,8 @@ pub struct Desk {
     /// Answers that wait for a commit. A resend through another gate counts again.
     owed: usize,
     closing: BTreeSet<BodyId>,
+    /// The fences that are on their way.
+    fencing: BTreeMap<BodyId, Epoch>,
     accepted: BTreeMap<Tick, Vec<Input>>,
     draft: Batch,
     replies: Replies,
@@ -53,6 +55,7 @@ impl Desk {
             new_pages: FxHashMap::default(),
             owed: 0,
             closing: BTreeSet::new(),
+            fencing: BTreeMap::new(),
             accepted: BTreeMap::new(),
             draft: Batch::default(),
             replies: Replies::default(),
@@ -64,12 +67,14 @@ impl Desk {
     pub fn decide(
         &mut self,
         gate: Address,
-        Submitted { tick, input, objection }: Submitted,
+        Submitted { tick, input, epoch, objection }: Submitted,
         account: Option<&Account>,
     ) {
         let key = (input.body, input.number);
         let answer = match self.decided.get(&key).copied() {
             _ if self.owed >= MOST_UNCOMMITTED => return,
+            // Whose number this is will not be known until the fence is committed. Its gate sends it again.
+            _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => return,
             Some((first, _)) if first == gate => return,
             Some((_, answer)) => answer,
             None if !self.make_room(input, account) => return,
@@ -120,7 +125,11 @@ impl Desk {
         }
     }
 
-    pub fn inquire(&mut self, asker: Address, inquiry: Inquiry) {
+    pub fn inquire(&mut self, asker: Address, inquiry: Inquiry, state: &State) {
+        for &(body, epoch) in inquiry.fence.iter().filter(|&&(body, epoch)| epoch > state.fence(body).epoch) {
+            self.fencing.entry(body).and_modify(|newest| *newest = epoch.max(*newest)).or_insert(epoch);
+            self.draft.fenced.push((body, epoch));
+        }
         self.draft.closed.extend(inquiry.close.iter().filter(|&&body| self.closing.insert(body)));
         self.replies.inquiries.push((asker, inquiry));
     }
@@ -160,11 +169,16 @@ impl Desk {
         for (asker, inquiry) in replies.inquiries {
             inquiry.close.iter().for_each(|body| _ = self.closing.remove(body));
             let reach = |body| state.account(body).map(|account| account.reach).unwrap_or_default();
-            let highest =
-                |body| state.account(body).map(|account| account.ledger.highest).unwrap_or_default();
             let closed = inquiry.close.iter().map(|&body| (body, reach(body))).collect();
-            let last_inputs = inquiry.last_inputs.iter().map(|&body| (body, highest(body))).collect();
-            out.send(asker, Findings { closed, last_inputs });
+            let mut fenced = Vec::new();
+            for (body, epoch) in inquiry.fence {
+                if self.fencing.get(&body) == Some(&epoch) {
+                    self.fencing.remove(&body);
+                }
+                let fence = state.fence(body);
+                fenced.extend((fence.epoch == epoch).then_some((body, epoch, fence.last_input)));
+            }
+            out.send(asker, Findings { closed, fenced });
         }
     }
 

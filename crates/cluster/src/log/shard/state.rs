@@ -1,22 +1,25 @@
 //! What a shard's committed entries add up to.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use quayside_wire::Answer;
 use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::accounts::{Account, Accounts, Folio};
+use super::accounts::{Account, Accounts, Fence, Folio};
 use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
 use super::closed::Closed;
 use super::recent::Recent;
 use super::{REMEMBERED_TICKS, SUMMARY_EVERY};
 use crate::log::bookmarks::Bookmarks;
 use crate::log::{Base, Entry, decode, encode};
-use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::message::{Epoch, Inputs, LogIndex, PullInputs, Whose};
 
 /// Inputs stay in memory this long at most, whoever may still need them.
 const MOST_TICKS_IN_MEMORY: u64 = 8 * TICKS_PER_SECOND;
+/// Left between two sessions' numbers, for inputs that the older has made and the shard has not seen. A client
+/// has at most 1,024 of those, and makes more until it hears that it was replaced.
+const NUMBERS_BETWEEN_SESSIONS: u32 = 1 << 16;
 
 /// All that must outlive the entries up to one seal, once their answers may be forgotten and their
 /// inputs are archived. It is small, because the answers themselves are in the entries that follow.
@@ -27,6 +30,7 @@ pub struct Summary {
     reach: Tick,
     highest: Vec<(BodyId, InputNumber)>,
     closed: Closed,
+    fences: BTreeMap<BodyId, Fence>,
 }
 
 #[derive(Debug)]
@@ -36,6 +40,8 @@ pub struct State {
     reach: Tick,
     pub accounts: Accounts,
     closed: Closed,
+    /// Only of bodies that have been taken over, and have an account.
+    fences: BTreeMap<BodyId, Fence>,
     recent: Recent,
     /// Every input for this tick or a later one is in `recent`.
     in_memory_from: Tick,
@@ -54,6 +60,7 @@ impl State {
             reach: Tick::OPENING,
             accounts: Accounts::default(),
             closed: Closed::new(shards),
+            fences: BTreeMap::new(),
             recent: Recent::default(),
             in_memory_from: Tick::OPENING,
             bookmarks: Bookmarks::default(),
@@ -63,7 +70,7 @@ impl State {
     }
 
     pub fn restore(base: &Base) -> State {
-        let Summary { sealed, reach, highest, closed } = decode(&base.summary);
+        let Summary { sealed, reach, highest, closed, fences } = decode(&base.summary);
         let mut accounts = Accounts::default();
         for (body, highest) in highest {
             let folio = accounts.find_or_open(body);
@@ -76,6 +83,7 @@ impl State {
             reach,
             accounts,
             closed,
+            fences,
             recent: Recent::default(),
             in_memory_from: reach.next(),
             bookmarks: Bookmarks::after(reach),
@@ -86,6 +94,11 @@ impl State {
 
     pub fn account(&self, body: BodyId) -> Option<&Account> {
         self.accounts.find(body).map(|folio| &self.accounts[folio])
+    }
+
+    #[inline]
+    pub fn fence(&self, body: BodyId) -> Fence {
+        self.fences.get(&body).copied().unwrap_or_default()
     }
 
     /// A body with no account has sent nothing yet, or left so long ago that its answers are forgotten.
@@ -115,6 +128,7 @@ impl State {
                 self.closed.insert(body);
             }
         }
+        batch.fenced.iter().for_each(|&(body, epoch)| self.raise_fence(body, epoch));
         let summarise = self.summary_is_due;
         if batch.sealed > self.sealed {
             self.seal(batch.sealed);
@@ -144,6 +158,16 @@ impl State {
         }
     }
 
+    fn raise_fence(&mut self, body: BodyId, epoch: Epoch) {
+        let before = self.fence(body);
+        if epoch > before.epoch && !self.closed.contains(body) {
+            let folio = self.accounts.find_or_open(body);
+            let used = self.accounts[folio].ledger.highest.max(before.last_input);
+            let last_input = InputNumber(used.0.saturating_add(NUMBERS_BETWEEN_SESSIONS));
+            self.fences.insert(body, Fence { epoch, last_input });
+        }
+    }
+
     fn seal(&mut self, tick: Tick) {
         self.summary_is_due = self.sealed.0 / SUMMARY_EVERY != tick.0 / SUMMARY_EVERY;
         (self.sealed, self.reach) = (tick, self.reach.max(tick));
@@ -153,7 +177,13 @@ impl State {
 
     fn summary(&self) -> Summary {
         let highest = self.accounts.iter().map(|(body, account)| (body, account.ledger.highest)).collect();
-        Summary { sealed: self.sealed, reach: self.reach, highest, closed: self.closed.clone() }
+        Summary {
+            sealed: self.sealed,
+            reach: self.reach,
+            highest,
+            closed: self.closed.clone(),
+            fences: self.fences.clone(),
+        }
     }
 
     /// Every replica does this at the same entry, and so has the same floors: a number that one leader
@@ -169,6 +199,7 @@ impl State {
                 account.ledger.forget(summary.sealed, highest);
                 if account.closed && account.touched < summary.sealed {
                     self.accounts.forget(body);
+                    self.fences.remove(&body);
                 }
             }
             self.bookmarks.offer_base(summary.reach, base.clone());

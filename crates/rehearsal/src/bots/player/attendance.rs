@@ -192,7 +192,7 @@ impl Player {
             Event::Ended { reason, why } => {
                 tracing::debug!("player {} was thrown out: {why}", self.attendance.player.0);
                 self.mourn(now, BreachKind::ThrownOut, &format!("was thrown out: {why}"), watch);
-                if reason == Reason::ShownOut {
+                if matches!(reason, Reason::ShownOut | Reason::Replaced) {
                     self.close_life(now, self.attendance.leaving.is_some(), watch);
                 }
                 self.go_outside(if now < backstage.end { now + SULK } else { Time::NEVER }, board);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quayside_client::Session;
-use quayside_wire::{Area, Ticket, Time};
+use quayside_wire::{Area, SessionId, Ticket, Time};
 use quayside_world::TICKS_PER_SECOND;
 
 use super::link::EmulatedLink;
@@ -78,7 +78,9 @@ impl Player {
         let expires = backstage.end + Duration::from_secs(3600);
         let area = Area::Rect(performance.scenario.crowds[role.crowd].spawn);
         let ticket = Ticket { player: role.player, area, expires };
-        let mut session = Session::new(&performance.issuer.issue(&ticket));
+        // Two runs of one scenario against one venue are different sessions.
+        let id = SessionId(mix(role.seed ^ performance.start.0));
+        let mut session = Session::new(&performance.issuer.issue(&ticket), id);
         session.set_clock_error(role.clock_error_micros);
         let first_moment = performance.start + role.phase;
         Player {

@@ -1,0 +1,98 @@
+//! Requests to join, from their arrival at the control leader until it decides them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{Area, TicketChecker, Time};
+
+use crate::Address;
+use crate::message::{JoinRequest, SessionKey};
+
+const MOST_WAITING: usize = 1 << 16;
+/// A client repeats its hello several times a second. One that has not for this long wants no body any more.
+const BELIEVED_FOR: Duration = Duration::from_secs(10);
+const EXPIRE_EVERY: Duration = Duration::from_secs(1);
+/// A signature takes about 50 microseconds to check, on the thread that seals. So a seal waits 0.4 ms at most,
+/// and up to 10,000 are checked in a second.
+const CHECKS_AT_ONCE: usize = 8;
+const CHECK_EVERY: Duration = Duration::from_micros(800);
+
+/// A request whose ticket is good.
+#[derive(Debug)]
+pub struct Joiner {
+    pub session: SessionKey,
+    pub area: Area,
+    /// Those that have asked.
+    pub gates: BTreeSet<Address>,
+    pub crowded: bool,
+    asked: Time,
+    ticket: Arc<str>,
+}
+
+#[derive(Debug, Default)]
+pub struct JoinQueue {
+    joiners: BTreeMap<SessionKey, Joiner>,
+    /// Each in the order in which they first came.
+    unchecked: VecDeque<SessionKey>,
+    checked: VecDeque<SessionKey>,
+    next_check: Time,
+    next_expiry: Time,
+}
+
+impl JoinQueue {
+    pub fn push(&mut self, now: Time, gate: Address, request: JoinRequest, crowded: bool) {
+        let JoinRequest { session, ticket, asked } = request;
+        if asked + BELIEVED_FOR < now || self.joiners.len() >= MOST_WAITING {
+            return;
+        }
+        let joiner = self.joiners.entry(session).or_insert_with(|| {
+            self.unchecked.push_back(session);
+            Joiner { session, area: Area::Anywhere, gates: BTreeSet::new(), crowded, asked: Time(0), ticket }
+        });
+        joiner.gates.insert(gate);
+        (joiner.crowded, joiner.asked) = (crowded, joiner.asked.max(asked.min(now)));
+    }
+
+    /// Checks a few tickets if it is time to, and returns those who had a bad one.
+    pub fn check(&mut self, now: Time, tickets: &TicketChecker) -> Vec<Joiner> {
+        self.expire(now);
+        let mut bad = Vec::new();
+        if now < self.next_check() {
+            return bad;
+        }
+        self.next_check = now + CHECK_EVERY;
+        for session in self.unchecked.drain(..self.unchecked.len().min(CHECKS_AT_ONCE)) {
+            let joiner = self.joiners.get_mut(&session).expect("whoever is queued is a joiner");
+            // It may have expired since its gate read it.
+            match tickets.check(&joiner.ticket, now - BELIEVED_FOR) {
+                Ok(ticket) if ticket.player == session.player => {
+                    joiner.area = ticket.area;
+                    self.checked.push_back(session);
+                }
+                _ => bad.extend(self.joiners.remove(&session)),
+            }
+        }
+        bad
+    }
+
+    pub fn next_check(&self) -> Time {
+        if self.unchecked.is_empty() { Time::NEVER } else { self.next_check }
+    }
+
+    /// Offers each whose ticket is good, in turn. Those for whom `decide` returns true leave the queue.
+    pub fn decide(&mut self, mut decide: impl FnMut(&Joiner) -> bool) {
+        self.checked
+            .retain(|session| !decide(&self.joiners[session]) || self.joiners.remove(session).is_none());
+    }
+
+    fn expire(&mut self, now: Time) {
+        if now >= self.next_expiry {
+            self.next_expiry = now + EXPIRE_EVERY;
+            self.joiners.retain(|_, joiner| now <= joiner.asked + BELIEVED_FOR);
+            for queue in [&mut self.unchecked, &mut self.checked] {
+                queue.retain(|session| self.joiners.contains_key(session));
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! A session begins once, one ticket plays in one place, and a player has one body at a time (P2, P6, P11).
+
+use quayside_wire::{Answer, Area, PlayerId, Refusal, SessionId, Ticket, TicketIssuer, Time, Turnaway};
+use quayside_world::{InputNumber, Tick};
+
+use super::rig::Rig;
+use super::witness::{Player, issuer};
+use super::{SHARD, ms, seconds};
+use crate::address::Group;
+use crate::log::MemoryDisk;
+use crate::message::{Admitted, Epoch, Findings, JoinRequest, SessionEnd, SessionKey, Usher};
+
+const PLAYER: PlayerId = PlayerId(0);
+
+fn quiet_venue(capacity: u32) -> (Rig, Admitted) {
+    let mut rig = Rig::new(1, 1, 3, capacity);
+    rig.witness.chatter = 0.0;
+    let rig = rig.with_players(1);
+    let admitted = rig.witness.admitted(0);
+    (rig, admitted)
+}
+
+fn ticket(issuer: &TicketIssuer, player: PlayerId) -> String {
+    issuer.issue(&Ticket { player, area: Area::Anywhere, expires: Time::NEVER })
+}
+
+impl Rig {
+    /// As a gate would that the witness knows nothing of. Returns how the session is said to have ended.
+    fn join_again(&mut self, session: SessionKey, ticket: &str, asked: Time) -> Option<SessionEnd> {
+        self.witness.ends.remove(&session);
+        let joins = vec![JoinRequest { session, ticket: ticket.into(), asked }];
+        self.witness.usher(Usher { joins, ..Usher::default() });
+        self.run_for(ms(300));
+        self.witness.ends.get(&session).copied()
+    }
+
+    fn take_over(&mut self) -> Admitted {
+        self.witness.sessions.remove(&PLAYER);
+        self.witness.players.insert(PLAYER, Player::Joining);
+        self.run_until("it was taken over", |rig| matches!(rig.witness.players[&PLAYER], Player::In(_)));
+        self.witness.admitted(0)
+    }
+}
+
+#[test]
+fn no_late_copy_of_a_hello_makes_a_body_for_a_player_who_has_left_or_was_turned_away() {
+    let (mut rig, first) = quiet_venue(1);
+    assert_eq!(rig.knock(1), Player::TurnedAway(Turnaway::Full));
+    let refused = *rig.witness.ends.keys().next().unwrap();
+    let asked = rig.now;
+    rig.witness.players.insert(PLAYER, Player::Leaving(first.body));
+    rig.run_for(seconds(1));
+    rig.kill(rig.leader(Group::Control).unwrap());
+    rig.run_for(seconds(1));
+
+    let [own, other] = [0, 1].map(|player| ticket(&issuer(), PlayerId(player)));
+    assert_eq!(rig.join_again(first.session, &own, asked), Some(SessionEnd::Left(first.body, Epoch(0))));
+    assert_eq!(rig.join_again(refused, &other, asked), Some(SessionEnd::TurnedAway(Turnaway::Full)));
+    // By now the session is forgotten, and the copy too old to be believed.
+    rig.run_for(seconds(150));
+    assert_eq!(rig.join_again(first.session, &own, asked), None);
+    rig.witness.usher(Usher { resumes: vec![first.session], ..Usher::default() });
+    rig.run_for(ms(300));
+    assert_eq!(rig.witness.ends[&first.session], SessionEnd::Unknown);
+    assert_eq!(rig.witness.history.joined.len(), 1);
+}
+
+#[test]
+fn the_log_admits_nobody_on_a_gates_word() {
+    let (mut rig, first) = quiet_venue(9);
+    let forger = TicketIssuer::from_secret([8; 32]);
+    let tries = [
+        (PlayerId(5), String::new()),
+        (PlayerId(5), ticket(&forger, PlayerId(5))),
+        (PLAYER, ticket(&issuer(), PlayerId(5))),
+        (
+            PlayerId(5),
+            issuer().issue(&Ticket { player: PlayerId(5), area: Area::Anywhere, expires: Time(0) }),
+        ),
+    ];
+    for (player, ticket) in tries {
+        let session = SessionKey { player, id: SessionId(u64::MAX) };
+        assert_eq!(rig.join_again(session, &ticket, rig.now), Some(SessionEnd::BadTicket));
+    }
+    assert_eq!((rig.witness.history.joined.len(), rig.witness.admitted(0)), (1, first));
+}
+
+#[test]
+fn a_newer_session_takes_over_and_the_older_keeps_its_answers_and_can_do_nothing_more() {
+    let (mut rig, older) = quiet_venue(9);
+    let (body, accepted) = (older.body, rig.ask(older.body, 1, 0));
+    assert!(matches!(accepted, Some(Answer::Accepted(_))));
+    let newer = rig.take_over();
+    assert_eq!(
+        (newer.body, rig.witness.ends[&older.session]),
+        (body, SessionEnd::Replaced(body, older.epoch))
+    );
+    let next = newer.last_input.0 + 1;
+    assert!(next > 1 + 1024 && matches!(rig.ask(body, next, 0), Some(Answer::Accepted(_))));
+
+    let leader = rig.leader(SHARD).unwrap();
+    rig.swap_disk(leader, MemoryDisk::default());
+    rig.start(leader);
+    rig.run_for(seconds(2));
+    assert_eq!(rig.ask(body, 1, 0), None, "the newer was given the older's answer");
+    rig.witness.epochs.insert(body, older.epoch);
+    assert_eq!(
+        [1, 2].map(|number| rig.ask(body, number, 0)),
+        [accepted, Some(Answer::Refused(Refusal::Absent))]
+    );
+    assert_eq!([next, next + 1].map(|number| rig.ask(body, number, 0)), [None; 2]);
+
+    rig.witness.usher(Usher { leaves: vec![older.session], ..Usher::default() });
+    let end = rig.join_again(older.session, &ticket(&issuer(), PLAYER), rig.now);
+    assert_eq!(end, Some(SessionEnd::Replaced(body, older.epoch)));
+    assert!(rig.witness.admitted(0) == newer && rig.witness.history.left.is_empty());
+}
+
+#[test]
+fn a_delayed_finding_gives_no_session_the_numbers_of_another() {
+    let (mut rig, _) = quiet_venue(9);
+    let Admitted { body, epoch, last_input, .. } = rig.take_over();
+    let used = InputNumber(last_input.0 + 1);
+    assert!(matches!(rig.ask(body, used.0, 0), Some(Answer::Accepted(_))));
+
+    let shard: Vec<_> = rig.layout.replicas_of(SHARD).collect();
+    shard.iter().for_each(|&replica| rig.node(replica).paused = true);
+    rig.witness.sessions.remove(&PLAYER);
+    for _ in 0..3 {
+        assert_eq!(rig.knock(0), Player::Joining);
+        let delayed = Findings { fenced: vec![(body, epoch, last_input)], ..Findings::default() };
+        rig.witness.tell_all(shard[0], Group::Control, delayed.into());
+    }
+    shard.iter().for_each(|&replica| rig.heal(replica));
+    rig.run_for(seconds(1));
+    assert!(rig.witness.admitted(0).last_input > used);
+}
+
+#[test]
+fn a_player_who_has_used_the_last_number_is_given_numbers_to_go_on_with() {
+    let (mut rig, first) = quiet_venue(9);
+    assert!(matches!(rig.ask(first.body, u32::MAX, 0), Some(Answer::Accepted(_))));
+    let second = rig.take_over();
+    assert!(second.body != first.body && second.last_input == InputNumber(0));
+}
+
+#[test]
+fn a_player_who_keeps_leaving_and_rejoining_has_one_body_at_a_time() {
+    let (mut rig, mut admitted) = quiet_venue(99);
+    for _ in 0..10 {
+        // A body stays until its last input has been applied.
+        rig.ask(admitted.body, 1, 30);
+        rig.witness.players.insert(PLAYER, Player::Leaving(admitted.body));
+        rig.run_until("they left", |rig| rig.witness.players[&PLAYER] == Player::Gone);
+        admitted = rig.take_over();
+    }
+    rig.run_for(seconds(1));
+    let history = &rig.witness.history;
+    let joins: Vec<Tick> = history.joined.values().copied().collect();
+    assert!(
+        history.left.len() == 10 && history.left.values().zip(&joins[1..]).all(|(left, next)| left < next)
+    );
+}

@@ -3,7 +3,8 @@
 //! - On an error that says "nospace" it begins a new file, and if that fails too goes on in the old one, which
 //!   the next start takes for corruption. The kernel's errors do not have that word, and are passed on as they are.
 //! - It panics in a failed sync, and again as it is dropped. Here the failure is noted, and nothing more is done.
-//! - At a start it drops whatever follows the first damage in a file. Here it may drop only a torn write.
+//! - At a start it drops whatever follows the first damage in a file, or the first read that fails. Here it may
+//!   drop only a torn write.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
@@ -18,20 +19,39 @@ pub const END_MARK: &[u8] = b"\xffend of a write\xff";
 /// The length of the mark's empty value, and the write's checksum.
 const BYTES_AFTER_MARK: usize = 1 + 4;
 
+/// The first error of its kind.
+#[derive(Clone, Default)]
+struct Failure(Arc<OnceLock<io::Error>>);
+
+impl Failure {
+    fn note(&self, error: &io::Error) {
+        self.0.get_or_init(|| copy(error));
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.0.get().map_or(Ok(()), |error| Err(copy(error)))
+    }
+}
+
+fn copy(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}
+
 #[derive(Clone)]
 pub struct EngineFiles {
     files: Files,
-    failed_sync: Arc<OnceLock<io::Error>>,
+    failed_sync: Failure,
+    failed_read: Failure,
 }
 
 impl EngineFiles {
     pub fn new(files: Files) -> EngineFiles {
-        EngineFiles { files, failed_sync: Arc::default() }
+        EngineFiles { files, failed_sync: Failure::default(), failed_read: Failure::default() }
     }
 
     /// An error for ever after a sync has failed, as nothing is then known about that file.
     pub fn check_syncs(&self) -> io::Result<()> {
-        self.failed_sync.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
+        self.failed_sync.check()
     }
 
     fn open_as(&self, path: &Path, access: Access) -> io::Result<EngineFile> {
@@ -96,6 +116,7 @@ impl Handle for EngineFile {
     /// Called only at a start, with the offset of a write that does not check out. Each write is synced before
     /// the next begins. So if anything follows this one, it was once whole and may have been acknowledged.
     fn truncate(&self, offset: usize) -> io::Result<()> {
+        self.system.failed_read.check()?;
         let mut tail = vec![0; self.file_size()?.saturating_sub(offset)];
         self.file.read_at(&mut tail, offset as u64)?;
         let mark = tail.windows(END_MARK.len()).position(|bytes| bytes == END_MARK);
@@ -114,7 +135,7 @@ impl Handle for EngineFile {
 
     fn sync(&self) -> io::Result<()> {
         if let Err(error) = self.for_writing().and_then(File::sync) {
-            self.system.failed_sync.get_or_init(|| error);
+            self.system.failed_sync.note(&error);
         }
         Ok(())
     }
@@ -127,8 +148,12 @@ pub struct Cursor {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = buffer.len().min(self.handle.file.size()?.saturating_sub(self.offset) as usize);
-        self.handle.file.read_at(&mut buffer[..count], self.offset)?;
+        let EngineFile { file, system, .. } = &*self.handle;
+        let read = file.size().and_then(|size| {
+            let count = buffer.len().min(size.saturating_sub(self.offset) as usize);
+            file.read_at(&mut buffer[..count], self.offset).map(|()| count)
+        });
+        let count = read.inspect_err(|error| system.failed_read.note(error))?;
         self.offset += count as u64;
         Ok(count)
     }

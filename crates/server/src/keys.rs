@@ -33,6 +33,7 @@ const OPERATOR_VERIFIER: &str = "operator.pub";
 const VIEWER_TOKEN: &str = "viewer.token";
 /// What every machine has. None is a secret.
 pub(crate) const PUBLIC_FILES: [&str; 3] = [AUTHORITY, TICKET_CHECKER, OPERATOR_VERIFIER];
+const NEW_TOKEN: &str = "remove operator.pub and viewer.token to change to a new one";
 const MAKE_KEYS: &str =
     "run `quayside keys --config FILE` where `init` was run, and copy each machine its bundle";
 
@@ -59,6 +60,12 @@ fn make_operator_token(folder: &Path) -> anyhow::Result<()> {
     if folder.join(OPERATOR_TOKEN).exists() {
         return Ok(());
     }
+    if folder.join(OPERATOR_VERIFIER).exists() {
+        anyhow::bail!(misuse!(
+            "{OPERATOR_TOKEN} is not in {}; put it back, or {NEW_TOKEN}",
+            folder.display()
+        ));
+    }
     let token = format!("{:016x}{:016x}\n", getrandom::u64()?, getrandom::u64()?);
     write_secret(&folder.join(OPERATOR_TOKEN), token.as_bytes())
 }
@@ -68,8 +75,14 @@ fn derive_from_operator_token(config: &Config) -> anyhow::Result<()> {
     for (name, text) in
         [(OPERATOR_VERIFIER, Verifier::of(&token).to_string()), (VIEWER_TOKEN, viewer_token(&token))]
     {
-        if read_key(config, name).ok().as_ref() != Some(&text) {
-            write_secret(&config.keys_folder().join(name), text.as_bytes())?;
+        let path = config.keys_folder().join(name);
+        if !path.exists() {
+            write_secret(&path, text.as_bytes())?;
+        } else if read_key(config, name)? != text {
+            anyhow::bail!(misuse!(
+                "{} is of another {OPERATOR_TOKEN}; put that back, or {NEW_TOKEN}",
+                path.display()
+            ));
         }
     }
     Ok(())

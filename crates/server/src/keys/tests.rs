@@ -35,7 +35,8 @@ fn no_key_is_overwritten_whichever_file_is_missing() {
         fs::remove_file(config.keys_folder().join(missing)).unwrap();
         let before = contents(&config);
 
-        assert_eq!(make_missing(&config).is_err(), missing == AUTHORITY_KEY, "without {missing}");
+        let is_irreplaceable = [AUTHORITY_KEY, OPERATOR_TOKEN].contains(&missing);
+        assert_eq!(make_missing(&config).is_err(), is_irreplaceable, "without {missing}");
         let after = contents(&config);
         assert!(before.iter().all(|(path, key)| after[path] == *key), "without {missing}");
     }

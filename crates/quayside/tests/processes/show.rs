@@ -16,6 +16,7 @@ use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::monitor::Status;
 use quayside_server::recorder::{self, wall_time};
+use quayside_server::sabotage::Sabotage;
 use quayside_server::{Config, Operator, gate, keys};
 use quayside_wire::{Answer, Area, PlayerId, Ticket, Time, Turnaway};
 use quayside_world::{BodyId, Intent, Stance, Tick};
@@ -62,7 +63,10 @@ impl Show {
         keys::make_missing(&config).unwrap();
 
         let events = home.0.join(EVENTS);
-        let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home).recording(Some(events));
+        let sabotage = Some(home.0.clone());
+        let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home)
+            .recording(Some(events))
+            .sabotaged(sabotage);
         config.parts.keys().for_each(|&part| launcher.start(part).unwrap());
         let mut show = Show { launcher, players: Vec::new(), over: Arc::default(), _folder, _turn };
         wait_until("ticks are final", || config.gates().all(|(gate, _)| show.status(gate).tick.is_some()));
@@ -87,6 +91,12 @@ impl Show {
     pub fn start(&mut self, part: Address) {
         self.launcher.start(part).unwrap();
         wait_until(&format!("{part} is ready"), || self.status(part).ready);
+    }
+
+    /// It holds across restarts.
+    pub fn set_disk_full(&self, part: Address, disk_full: bool) {
+        Sabotage { disk_full, ..Sabotage::default() }.write(&self.launcher.home.0, part).unwrap();
+        self.launcher.signal(part, Signal::USR1);
     }
 
     pub fn drain(&mut self, part: Address) {

@@ -83,7 +83,10 @@ fn all_survive_on(name: &str, script: &str) {
     let mount = match Mount::new(script) {
         Ok(mount) => mount,
         // Not by `eprintln`, which a test that passes does not show.
-        Err(why) => return writeln!(io::stderr(), "SKIPPED: cannot mount {name}: {}", why.trim()).unwrap(),
+        Err(why) => {
+            let _ = writeln!(io::stderr(), "SKIPPED: cannot mount {name}: {}", why.trim());
+            return;
+        }
     };
     let disk = mount.0.path().join("disk");
     survives_being_filled(&Log::new(0, 22, 3000), &disk);

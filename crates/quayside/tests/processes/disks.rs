@@ -1,0 +1,66 @@
+use quayside_cluster::Address;
+use quayside_server::config::Size;
+
+use crate::show::Show;
+use crate::wait_until;
+
+fn part(name: &str) -> Address {
+    name.parse().unwrap()
+}
+
+fn wait_for_words(show: &Show, part: Address, words: &str, times: usize) {
+    wait_until(&format!("{part} says `{words}`"), || show.log_of(part).matches(words).count() >= times);
+}
+
+/// Every replica of a shard in turn, so that none is left that has never been full.
+#[test]
+fn parts_start_on_full_disks_and_nothing_is_lost_when_all_are_killed_later() {
+    let (mut show, config) = Show::open(Size { nodes: 2, gates: 1, shards: 1, machines: 3 }, &[]);
+    let turns = [["shard0-0", "control-1"], ["shard0-1", "archive-2"], ["shard0-2", "archive-0"]];
+    for turn in turns.map(|names| names.map(part)) {
+        for part in turn {
+            let is_replica = matches!(part, Address::Log(..));
+            let complaint = if is_replica { "the disk takes no more" } else { "cannot save a checkpoint" };
+            show.set_disk_full(part, true);
+            wait_for_words(&show, part, complaint, 1);
+            assert!(show.log_of(part).contains("os error 28"), "{part} was not given ENOSPC");
+            show.launcher.kill(part);
+            let complaints = show.log_of(part).matches(complaint).count();
+            show.launcher.start(part).unwrap();
+            wait_for_words(&show, part, complaint, complaints + 1);
+        }
+        show.play_on();
+        for part in turn {
+            show.set_disk_full(part, false);
+            wait_until(&format!("{part} is ready"), || show.status(part).ready);
+        }
+        assert_eq!(show.launcher.reap(), []);
+    }
+
+    let keepers = Vec::from_iter(config.parts.keys().copied().filter(|part| part.has_disk()));
+    keepers.iter().for_each(|&part| show.launcher.kill(part));
+    keepers.iter().for_each(|&part| show.launcher.start(part).unwrap());
+    show.play_on();
+    assert!(keepers.iter().all(|&part| !show.log_of(part).contains("corrupt")));
+    show.close();
+}
+
+#[test]
+fn a_new_disk_that_is_full_is_waited_for() {
+    let (mut show, _) = Show::open(Size { nodes: 2, gates: 1, shards: 1, machines: 3 }, &[]);
+    let parts = ["shard0-1", "archive-1"].map(part);
+    for part in parts {
+        show.launcher.kill(part);
+        std::fs::remove_dir_all(show.launcher.home.disk(part)).unwrap();
+        show.set_disk_full(part, true);
+        show.launcher.start(part).unwrap();
+        wait_for_words(&show, part, "is full; free some space", 1);
+    }
+    show.play_on();
+    for part in parts {
+        assert!(!show.status(part).ready, "{part} says that it is ready");
+        show.set_disk_full(part, false);
+        wait_until(&format!("{part} is ready"), || show.status(part).ready);
+    }
+    show.close();
+}

@@ -24,15 +24,15 @@ CLUSTER = "crates/cluster/src/"
 BUGS = {
     # Followers tell their leader that they have an entry while it is still on its way to the disk.
     "acknowledge-before-sync": [
-        ("log/consensus/mod.rs", "!matches!(message.msg_type, ", "!matches!(message.msg_type, MessageType::MsgAppendResponse | "),
+        ("log/consensus/safety/mod.rs", "!matches!(message.msg_type, ", "!matches!(message.msg_type, MessageType::MsgAppendResponse | "),
     ],
     # They tell only each other too soon, so their leader still answers no player before it should.
     "copy-before-sync": [
-        ("log/consensus/mod.rs", "promises.extend(made.into_iter()", "self.send(now, promises.split_off(0), out);\npromises.extend(made.into_iter()"),
+        ("log/consensus/safety/mod.rs", "promises.extend(made.into_iter()", "self.outgoing.append(&mut promises);\npromises.extend(made.into_iter()"),
     ],
     # A follower counts what another acknowledged to an earlier leader.
     "earlier-term-counts": [
-        ("log/consensus/shortcut.rs", "held.term == term", "held.term <= term"),
+        ("log/consensus/safety/follower_commit.rs", "held.term == term", "held.term <= term"),
     ],
     # Every lane agrees on a halo that is half as deep as a tick can reach.
     "thin-halo": [
@@ -44,7 +44,7 @@ BUGS = {
     ],
     # A replica believes its disk, however old or empty.
     "old-disk-votes": [
-        ("log/consensus/trust.rs", "grade: Grade::Suspect }", "grade: Grade::Trusted }"),
+        ("log/consensus/safety/recovery.rs", "phase: Phase::Suspect,", "phase: Phase::Trusted,"),
     ],
     # A shard decides a resent input afresh, and does not notice.
     "no-duplicate-check": [

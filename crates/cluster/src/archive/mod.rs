@@ -16,6 +16,7 @@ use crate::address::ArchiveId;
 use crate::control::{LotId, Orders};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
 use crate::follower::Follower;
+use crate::message::{AskOpened, TellOpened};
 use crate::packed::Packed;
 use crate::{Address, Layout, Message, Outbox, Part};
 use historian::Historian;
@@ -112,6 +113,9 @@ impl Part for Archive {
             Message::Withdraw(withdraw) => self.vault.withdraw(from, withdraw, out),
             Message::Inputs(inputs) => self.historian.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),
+            Message::AskOpened(AskOpened { nonce }) => {
+                out.send(from, TellOpened { nonce, opened: self.follower.notice().is_some() });
+            }
             Message::NotLeader(hint) => self.follower.redirect(hint),
             _ => {}
         }

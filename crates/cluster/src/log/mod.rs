@@ -72,6 +72,9 @@ trait Machine: Send {
     /// A summary that can take the place of all entries up to its own, once nobody needs those.
     fn take_base(&mut self) -> Option<Base>;
 
+    /// Whether it holds something of a world that has opened, or has heard of one.
+    fn knows_of_world(&self) -> bool;
+
     /// Why this program must not go on with this log, if it must not.
     fn objection(&self) -> Option<String> {
         None
@@ -96,6 +99,7 @@ impl Replica {
             Group::Shard(shard) => Box::new(Shard::new(settings.layout, shard, settings.replica)),
         };
         let shelf = disk.shelf()?;
+        let had_log = shelf.set_aside;
         if let Some(base) = &shelf.base {
             vet_base(settings.group, &base.summary)?;
             machine.restore(base);
@@ -105,7 +109,10 @@ impl Replica {
         if let Some(objection) = machine.objection() {
             return Err(io::Error::new(io::ErrorKind::Unsupported, objection));
         }
-        let log = Consensus::new(&settings, nonce, store);
+        let mut log = Consensus::new(&settings, nonce, store);
+        if had_log || machine.knows_of_world() {
+            log.know_of_world();
+        }
         Ok(Replica { log, machine, office: None, machine_due: Time::default() })
     }
 
@@ -137,6 +144,9 @@ impl Replica {
                 }
             }
         }
+        if self.machine.knows_of_world() {
+            self.log.know_of_world();
+        }
     }
 
     fn set_office(&mut self, office: Option<u64>, out: &mut Outbox<Job>) {
@@ -155,7 +165,9 @@ impl Part for Replica {
             self.log.called_by(now, from);
         }
         match message {
-            Message::Caucus(caucus) => self.log.hear(now, from, caucus, out),
+            Message::Caucus(caucus) => self.log.hear(now, from, caucus),
+            Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
+            Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             message => self.machine.handle(now, from, message, &self.log, out),
         }
     }

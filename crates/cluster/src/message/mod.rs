@@ -67,6 +67,8 @@ messages! {
     Progress: Shard => Control;
     Inquiry: Control => Shard;
     Findings: Shard => Control;
+    AskOpened: Control | Shard => Control | Shard | Archive;
+    TellOpened: Control | Shard | Archive => Control | Shard;
 
     // With the directors.
     Subscribe: Gate => Director;

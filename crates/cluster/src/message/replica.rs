@@ -14,10 +14,10 @@ use crate::log::{Base, Entry};
 /// One replica to another of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Caucus {
-    /// By replica: the latest life of each that the sender has heard of, its own included.
-    pub lives: Vec<Life>,
+    /// The sender's crash vector. By replica: the greatest incarnation that it has heard of, its own included.
+    pub vector: Vec<Incarnation>,
     pub postmark: Postmark,
-    pub word: Word,
+    pub message: PeerMessage,
 }
 
 /// Lets the receiver time a round trip.
@@ -28,7 +28,7 @@ pub struct Postmark {
     pub echo: Option<Echo>,
 }
 
-/// The postmark of the last word that came the other way, and how long ago that was heard.
+/// The postmark of the last message that came the other way, and how long ago that was heard.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Echo {
     pub sent: Time,
@@ -36,29 +36,48 @@ pub struct Echo {
 }
 
 /// One run of a replica, from its start to its death. A later one is made to compare greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Life {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
     pub count: u32,
     pub nonce: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Word {
-    Standing(Standing),
-    Raft(RaftWord),
-    /// A follower to its leader, with each standing: the gates and directors that have just called it.
+pub enum PeerMessage {
+    Status(ReplicaStatus),
+    Raft(RaftMessage),
+    /// A follower to its leader, with each status: the gates and directors that have just called it.
     Callers(Vec<Address>),
     /// A follower to the others: in this term it has synced its leader's log up to this index.
     Acknowledged(LogEnd),
+    /// A replica that is catching up, and has no leader, to a witness: send me your log from after this index.
+    GetState {
+        after: u64,
+    },
+    NewState(NewState),
 }
 
 /// How a replica is. Each tells the others many times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ReplicaStatus {
+    pub testimony: Testimony,
+    pub fitness: Fitness,
+}
+
+/// What a replica that has started needs to know of a witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Testimony {
     pub term: u64,
     pub last: LogEnd,
-    /// It is known to hold all that it ever acknowledged, in any life.
+    /// It is known to hold all that it ever acknowledged, in any incarnation.
     pub trusted: bool,
+    /// It has been trusted on this disk, now or in an earlier incarnation.
+    pub recovered: bool,
+}
+
+/// How well a replica would lead.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fitness {
     /// If it is able and willing to lead: how long it has lately taken to wake, to sync and to be answered.
     pub lag: Option<Duration>,
     /// The last tick that it could seal, by what it has heard from the other groups.
@@ -67,8 +86,19 @@ pub struct Standing {
     pub missed_callers: bool,
 }
 
+/// A part of the sender's log: its base, or else the entries that follow `previous`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NewState {
+    /// Of the whole log.
+    pub end: LogEnd,
+    pub commit: u64,
+    pub base: Option<Base>,
+    pub previous: LogEnd,
+    pub entries: Vec<Entry>,
+}
+
 /// Where a log ends. Raft prefers the greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogEnd {
     pub term: u64,
     pub index: u64,
@@ -76,7 +106,7 @@ pub struct LogEnd {
 
 /// The fields of the `raft` crate's message that we use, so that no protobuf is parsed from a socket.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RaftWord {
+pub struct RaftMessage {
     pub kind: RaftKind,
     pub term: u64,
     pub log_term: u64,
@@ -105,7 +135,7 @@ pub enum RaftKind {
     TimeoutNow,
 }
 
-/// Each trusted replica of a shard to every control replica, a few times a second.
+/// Each trusted replica of a shard that has committed an entry, to every control replica, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub sealed: Tick,
@@ -129,4 +159,19 @@ pub struct Findings {
     pub closed: Vec<(BodyId, Tick)>,
     /// Each with the number after which that epoch's inputs begin. It never changes, so a late copy is harmless.
     pub fenced: Vec<(BodyId, Epoch, InputNumber)>,
+}
+
+/// A replica of a group that has no logs, to every other replica and archive: has a world been opened here?
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AskOpened {
+    /// Of the asker's present run.
+    pub nonce: u64,
+}
+
+/// The answer to an [`AskOpened`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TellOpened {
+    pub nonce: u64,
+    /// The sender holds something of a world, or has heard of one.
+    pub opened: bool,
 }

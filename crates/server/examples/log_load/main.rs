@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use anyhow::{Context, bail};
-use quayside_cluster::address::{ArchiveId, DirectorId, GateId, Group, NodeId, ShardId};
+use quayside_cluster::address::{DirectorId, GateId, Group, NodeId, ShardId};
 use quayside_cluster::{Address, Event};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};
@@ -51,7 +51,7 @@ fn main() -> anyhow::Result<()> {
     let gates = (0..GATES).map(|gate| Address::Gate(GateId(gate)));
     let lanes = (0..LANES).map(|lane| Address::Sim(NodeId(lane)));
     thread::scope(|scope| {
-        for me in gates.chain(lanes).chain([Address::Archive(ArchiveId(0)), Address::Director(DirectorId(0))])
+        for me in gates.chain(lanes).chain(config.layout.archives()).chain([Address::Director(DirectorId(0))])
         {
             let launch =
                 Launch { config: config.clone(), me, data: home.disk(me), record: None, sabotage: None };

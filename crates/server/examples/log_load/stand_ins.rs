@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::address::{ArchiveId, Group, ReplicaId, ShardId};
 use quayside_cluster::control::Proposal;
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::follower::Follower;
-use quayside_cluster::message::{LogIndex, PullInputs, Submit, Submitted, Whose};
+use quayside_cluster::message::{LogIndex, PullInputs, Submit, Submitted, TellOpened, Whose};
 use quayside_cluster::{Address, Layout, Message, Outbox};
 use quayside_server::Shell;
 use quayside_wire::{Answer, Schedule, Time};
@@ -58,7 +58,8 @@ impl Load {
             }
             Address::Sim(lane) => Box::new(pull(Some(lane.0.into()))),
             Address::Director(_) => Box::new(keep),
-            _ => Box::new(pull(None)),
+            Address::Archive(ArchiveId(0)) => Box::new(pull(None)),
+            _ => Box::new(|_| Time::NEVER),
         };
         let (mut follower, mut out) = (Follower::new(layout, fastrand::usize(..)), Outbox::default());
         let (mut figures, mut warming) = (Figures::default(), Figures::default());
@@ -67,6 +68,7 @@ impl Load {
             for (from, message) in shell.arrivals() {
                 match message {
                     Message::Bulletin(bulletin) => follower.hear(bulletin),
+                    Message::AskOpened(ask) => out.send(from, TellOpened { nonce: ask.nonce, opened: false }),
                     message => arrivals.push((from, message)),
                 }
             }

@@ -37,7 +37,7 @@ impl Mean {
 }
 
 #[derive(Debug, Default)]
-pub struct Pulse {
+pub struct LagMeter {
     next_beat: Option<Time>,
     spell_ends: Time,
     waking: Mean,
@@ -51,7 +51,7 @@ pub struct Pulse {
     hindrance_due: Time,
 }
 
-impl Pulse {
+impl LagMeter {
     pub fn next_beat(&self) -> Time {
         self.next_beat.unwrap_or_default()
     }

@@ -4,7 +4,7 @@ use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 
 use crate::address::ReplicaId;
 use crate::log::{Base, Entry};
-use crate::message::{RaftKind, RaftWord};
+use crate::message::{RaftKind, RaftMessage};
 
 /// In the order of [`RaftKind`].
 const KINDS: [(RaftKind, MessageType); 10] = [
@@ -54,10 +54,10 @@ pub fn base_from_raft(snapshot: &Snapshot) -> Option<Base> {
     })
 }
 
-pub fn word_from_raft(message: eraftpb::Message) -> RaftWord {
+pub fn message_from_raft(message: eraftpb::Message) -> RaftMessage {
     let &(kind, _) =
         KINDS.iter().find(|(_, kind)| *kind == message.msg_type).expect("no other kind is ever sent");
-    RaftWord {
+    RaftMessage {
         kind,
         term: message.term,
         log_term: message.log_term,
@@ -72,21 +72,26 @@ pub fn word_from_raft(message: eraftpb::Message) -> RaftWord {
     }
 }
 
-pub fn word_to_raft(word: RaftWord, from: ReplicaId, to: ReplicaId, members: &ConfState) -> eraftpb::Message {
+pub fn message_to_raft(
+    message: RaftMessage,
+    from: ReplicaId,
+    to: ReplicaId,
+    members: &ConfState,
+) -> eraftpb::Message {
     eraftpb::Message {
-        msg_type: KINDS[word.kind as usize].1,
+        msg_type: KINDS[message.kind as usize].1,
         from: raft_id(from),
         to: raft_id(to),
-        term: word.term,
-        log_term: word.log_term,
-        index: word.index,
-        commit: word.commit,
-        commit_term: word.commit_term,
-        reject: word.reject,
-        reject_hint: word.reject_hint,
-        context: word.context,
-        entries: word.entries.into_iter().map(entry_to_raft).collect(),
-        snapshot: word.base.map(|base| base_to_raft(base, members)).into(),
+        term: message.term,
+        log_term: message.log_term,
+        index: message.index,
+        commit: message.commit,
+        commit_term: message.commit_term,
+        reject: message.reject,
+        reject_hint: message.reject_hint,
+        context: message.context,
+        entries: message.entries.into_iter().map(entry_to_raft).collect(),
+        snapshot: message.base.map(|base| base_to_raft(base, members)).into(),
         ..eraftpb::Message::default()
     }
 }

@@ -61,9 +61,13 @@ impl Store {
         Ok(store)
     }
 
-    /// How far `load` applied.
-    pub fn first_commit(&self) -> u64 {
-        self.pledge.commit
+    /// As it was found at the start. Its commit is how far `load` applied.
+    pub fn first_pledge(&self) -> Pledge {
+        self.pledge
+    }
+
+    pub fn base(&self) -> &Base {
+        &self.base
     }
 
     pub fn members(&self) -> &ConfState {

@@ -7,21 +7,23 @@ use quayside_wire::Time;
 use crate::Outbox;
 use crate::address::ReplicaId;
 use crate::log::{Base, Entry, Job, Pledge, Write};
-use crate::message::Caucus;
+use crate::message::{Caucus, Incarnation};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// What follows once a write is synced.
+/// Messages to send, and what to tell Raft, once a write is on the disk.
 #[derive(Debug, Default)]
-pub struct Sequel {
+pub struct AfterSync {
     /// The last of Raft's readies that the write covers, or 0.
     pub ready: u64,
     /// They promise what the write makes true.
     pub messages: Vec<(ReplicaId, Caucus)>,
+    /// It holds all that this incarnation needs in order to be trusted.
+    pub recovers: Option<Incarnation>,
 }
 
 #[derive(Debug, Default)]
-enum Pen {
+enum WriteState {
     #[default]
     Idle,
     Writing {
@@ -34,17 +36,22 @@ enum Pen {
 }
 
 #[derive(Debug, Default)]
-pub struct Scribe {
-    pen: Pen,
-    /// Of the write that the pen holds.
-    sequel: Sequel,
-    next: Option<(Write, Sequel)>,
+pub struct WriteQueue {
+    state: WriteState,
+    /// Of the write that is under way.
+    after: AfterSync,
+    next: Option<(Write, AfterSync)>,
     failing: bool,
 }
 
-impl Scribe {
+impl WriteQueue {
     pub fn is_idle(&self) -> bool {
-        matches!(self.pen, Pen::Idle) && self.next.is_none()
+        matches!(self.state, WriteState::Idle) && self.next.is_none()
+    }
+
+    /// A write is waiting behind another.
+    pub fn has_backlog(&self) -> bool {
+        self.next.is_some() && !matches!(self.state, WriteState::Idle)
     }
 
     /// The last write that ended was refused.
@@ -54,8 +61,8 @@ impl Scribe {
 
     /// How long the disk has been at the present write.
     pub fn busy_for(&self, now: Time) -> Duration {
-        match self.pen {
-            Pen::Writing { since } => now.since(since),
+        match self.state {
+            WriteState::Writing { since } => now.since(since),
             _ => Duration::ZERO,
         }
     }
@@ -80,35 +87,39 @@ impl Scribe {
         &mut self.next.get_or_insert_default().0
     }
 
-    /// That of the last write, unless all is synced.
-    pub fn last_sequel(&mut self) -> Option<&mut Sequel> {
-        match (&mut self.next, &self.pen) {
-            (Some((_, sequel)), _) => Some(sequel),
-            (None, Pen::Idle) => None,
-            (None, _) => Some(&mut self.sequel),
+    pub fn recover_with_next_write(&mut self, incarnation: Incarnation) {
+        self.next.get_or_insert_default().1.recovers = Some(incarnation);
+    }
+
+    /// What waits for the last write, unless all is synced.
+    pub fn after_last_write(&mut self) -> Option<&mut AfterSync> {
+        match (&mut self.next, &self.state) {
+            (Some((_, after)), _) => Some(after),
+            (None, WriteState::Idle) => None,
+            (None, _) => Some(&mut self.after),
         }
     }
 
     pub fn begin(&mut self, now: Time, pledge: Pledge, out: &mut Outbox<Job>) {
-        let write = match &mut self.pen {
-            Pen::Refused { write, retry_at } if now >= *retry_at => std::mem::take(write),
-            Pen::Idle => {
-                let Some((write, sequel)) = self.next.take() else { return };
-                self.sequel = sequel;
+        let write = match &mut self.state {
+            WriteState::Refused { write, retry_at } if now >= *retry_at => std::mem::take(write),
+            WriteState::Idle => {
+                let Some((write, after)) = self.next.take() else { return };
+                self.after = after;
                 Write { pledge, ..write }
             }
             _ => return,
         };
-        self.pen = Pen::Writing { since: now };
+        self.state = WriteState::Writing { since: now };
         out.begin(Job::Write(write));
     }
 
-    pub fn written(&mut self) -> Sequel {
-        (self.pen, self.failing) = (Pen::Idle, false);
-        std::mem::take(&mut self.sequel)
+    pub fn written(&mut self) -> AfterSync {
+        (self.state, self.failing) = (WriteState::Idle, false);
+        std::mem::take(&mut self.after)
     }
 
     pub fn not_written(&mut self, now: Time, write: Write) {
-        (self.pen, self.failing) = (Pen::Refused { write, retry_at: now + RETRY_AFTER }, true);
+        (self.state, self.failing) = (WriteState::Refused { write, retry_at: now + RETRY_AFTER }, true);
     }
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 use quayside_world::Tick;
-use raft::StateRole;
 
-use super::Consensus;
-use super::handover::Tenure;
-use super::pulse::BEAT;
+use super::lag::BEAT;
+use super::transfer::Tenure;
 use crate::address::ReplicaId;
 use crate::log::Job;
+use crate::log::consensus::Consensus;
+use crate::message::Fitness;
 use crate::{Address, Event, Outbox};
 
 /// A follower that has heard its leader this lately helps nobody to replace it.
@@ -32,12 +32,13 @@ const STUCK: Duration = Duration::from_millis(300);
 const WARINESS: Duration = Duration::from_millis(50);
 const ELECTION_REMEMBERED: Duration = Duration::from_secs(3);
 const MOST_ELECTIONS_REMEMBERED: u32 = 8;
-const BEATS_BETWEEN_STANDINGS: u64 = 5;
-const BEATS_BEFORE_COMPLAINT: u64 = 100;
+const BEATS_BETWEEN_STATUSES: u64 = 5;
 
 /// What this replica has noticed of another.
 #[derive(Clone, Debug, Default)]
 pub struct Peer {
+    /// The last that its present incarnation has said.
+    pub fitness: Option<Fitness>,
     /// When it last answered us as a follower.
     pub followed: Time,
     /// When we last sent it a base.
@@ -61,11 +62,12 @@ pub struct Election {
     pub ballots: u32,
     pub peers: Vec<Peer>,
     pub draining: bool,
-    pub handover_began: Time,
+    pub transfer_began: Time,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
     beats: u64,
-    leaderless_beats: u64,
+    /// When this replica was last suspect, and so deaf to any leader.
+    suspect_until: Time,
     /// When every election so far will have been forgotten.
     unsettled_until: Time,
     pub wariness: Duration,
@@ -83,10 +85,10 @@ impl Election {
             ballots: 0,
             peers: vec![Peer::default(); replicas.into()],
             draining: false,
-            handover_began: Time::default(),
+            transfer_began: Time::default(),
             may_seal: Tick::OPENING,
             beats: 0,
-            leaderless_beats: 0,
+            suspect_until: Time::default(),
             unsettled_until: Time::default(),
             wariness: Duration::ZERO,
         }
@@ -116,7 +118,8 @@ impl Election {
     }
 
     /// A replica that has started again had really died, so an election was the right cure after all.
-    pub fn note_rebirth(&mut self) {
+    pub fn note_restart(&mut self, other: ReplicaId) {
+        self.peers[other.index()].fitness = None;
         self.unsettled_until = self.unsettled_until - ELECTION_REMEMBERED;
     }
 
@@ -137,20 +140,24 @@ impl Election {
 }
 
 impl Consensus {
-    pub fn keep_time(&mut self, now: Time, out: &mut Outbox<Job>) {
-        self.lift_truce(now);
-        if let Some(late) = self.pulse.beat(now) {
+    /// Returns whether a beat was due.
+    pub(crate) fn keep_leadership(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
+        self.end_hold_off(now);
+        let beat = self.lag.beat(now);
+        if let Some(late) = beat {
             self.election.beat(now, late);
-            self.echoes.quickest(now).into_iter().for_each(|trip| self.pulse.answered_in(trip));
-            out.events.extend(self.pulse.take_hindrance(now).map(Event::Hindered));
-            if self.election.beats.is_multiple_of(BEATS_BETWEEN_STANDINGS) || self.trust.is_suspect() {
-                self.others().for_each(|other| self.tell_standing(now, other, out));
+            self.round_trips.quickest(now).into_iter().for_each(|trip| self.lag.answered_in(trip));
+            out.events.extend(self.lag.take_hindrance(now).map(Event::Hindered));
+            if self.election.beats.is_multiple_of(BEATS_BETWEEN_STATUSES) || self.is_suspect() {
+                self.tell_status(now);
             }
             self.callers.forget_old(now);
             self.lead(now);
-            self.complain(now, out);
         }
-        if self.term_led().is_some() || !self.trust.is_trusted() {
+        if self.is_suspect() {
+            self.election.suspect_until = now;
+        }
+        if self.term_led().is_some() || !self.is_trusted() {
             self.election.quiet_since = Some(now);
         }
         if self.term_led().is_none() {
@@ -161,31 +168,19 @@ impl Consensus {
         if self.stands_at().is_some_and(|due| now >= due) {
             self.stand(now);
         }
+        beat.is_some()
     }
 
-    pub(super) fn has_leader(&self, now: Time) -> bool {
+    pub(crate) fn has_leader(&self, now: Time) -> bool {
         self.term_led().is_some() || now.since(self.election.heard_leader) < self.election.lease()
     }
 
-    fn complain(&mut self, now: Time, out: &mut Outbox<Job>) {
-        self.election.leaderless_beats =
-            if self.has_leader(now) { 0 } else { self.election.leaderless_beats + 1 };
-        if self.election.leaderless_beats == BEATS_BEFORE_COMPLAINT {
-            let unheard = self.others().filter(|&other| self.trust.standing(other).is_none());
-            let unheard: Vec<_> = unheard.map(|other| Address::Log(self.group, other).to_string()).collect();
-            out.note(Event::Waits(match self.trust.is_suspect() {
-                true => format!(
-                    "this replica cannot know that its disk is not old; start {}",
-                    unheard.join(" and ")
-                ),
-                false => {
-                    "this replica's group has no leader; see that a majority of it can talk, and write".into()
-                }
-            }));
-        }
+    /// A leader would have spoken by now, and would refill this replica without anybody leaving a term.
+    pub(crate) fn has_waited_for_a_leader(&self, now: Time) -> bool {
+        !self.has_leader(now) && now.since(self.election.suspect_until) >= self.election.lease()
     }
 
-    pub(super) fn stands_at(&self) -> Option<Time> {
+    pub(crate) fn stands_at(&self) -> Option<Time> {
         let election = &self.election;
         let replicas = self.layout.replicas;
         let first = election.last_leader.map_or(election.favourite, |last| self.layout.replica_after(last));
@@ -198,47 +193,41 @@ impl Consensus {
             if election.draining || self.is_slower_than_another() { RELUCTANCE } else { Duration::ZERO };
         election
             .quiet_since
-            .filter(|_| self.may_stand())
+            .filter(|_| self.raft.may_stand())
             .map(|since| since + wait + reluctance + election.wariness)
-    }
-
-    pub(super) fn may_stand(&self) -> bool {
-        let raft = &self.node.raft;
-        let settled = raft.raft_log.applied >= raft.store().base_index() && self.node.snap().is_none();
-        self.trust.is_trusted() && raft.state != StateRole::Leader && settled && !self.scribe.is_failing()
     }
 
     pub(super) fn stand(&mut self, now: Time) {
         self.election.quiet_since = Some(now);
-        self.node.campaign().expect("standing is a local step");
-        self.call_truce(now, self.me);
+        self.raft.stand();
+        self.hold_off_last_leader(now, self.me);
     }
 
     /// This replica is for `candidate`, and the last leader must not talk it out of that.
-    pub(super) fn call_truce(&mut self, now: Time, candidate: ReplicaId) {
+    pub(super) fn hold_off_last_leader(&mut self, now: Time, candidate: ReplicaId) {
         let ousted = self.election.last_leader.filter(|&leader| leader != candidate && leader != self.me);
-        if let Some(leader) = ousted.filter(|_| self.election.last_term == self.node.raft.term) {
-            self.truce.call(now, leader);
+        if let Some(leader) = ousted.filter(|_| self.election.last_term == self.raft.term()) {
+            self.hold_off.begin(now, leader);
         }
     }
 
     /// How well this replica would lead, if it would.
     pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
-        let writes = !self.scribe.is_failing() && self.scribe.busy_for(now) < STUCK;
-        (self.trust.is_trusted() && writes && !self.election.draining).then(|| self.pulse.lag_at_worst())
+        let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < STUCK;
+        (self.is_trusted() && writes && !self.election.draining).then(|| self.lag.lag_at_worst())
     }
 
     pub(super) fn lag_of(&self, other: ReplicaId) -> Option<Duration> {
-        self.trust.standing(other)?.lag
+        self.election.peers[other.index()].fitness?.lag
     }
 
     pub(super) fn is_far_slower_than(&self, other: ReplicaId) -> bool {
-        let lag = self.pulse.lag_at_best();
+        let lag = self.lag.lag_at_best();
         lag > SLOW && self.lag_of(other).is_some_and(|theirs| theirs * 3 < lag)
     }
 
     fn is_slower_than_another(&self) -> bool {
-        let mut rivals = self.others().filter(|&other| Some(other) != self.election.last_leader);
+        let mut rivals = self.raft.others().filter(|&other| Some(other) != self.election.last_leader);
         rivals.any(|other| self.is_far_slower_than(other))
     }
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 
-use super::Consensus;
-use super::convert::raft_id;
 use super::election::{LEASE, SLOW};
 use super::leading::QUORUM_PATIENCE;
 use crate::address::ReplicaId;
+use crate::log::consensus::Consensus;
 
 /// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
 const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
@@ -20,7 +19,7 @@ const MOST_DISAPPOINTMENTS: u32 = 3;
 const NEWS_APART: u64 = 6;
 /// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
 const NEWS_PATIENCE: Duration = Duration::from_millis(300);
-/// A stall may have struck the followers too, and they say so only in their next standings.
+/// A stall may have struck the followers too, and they say so only in their next statuses.
 const PACE_PATIENCE: Duration = Duration::from_millis(120);
 /// A follower that has callers names them twice in this time.
 const CALLERS_HOLD: Duration = Duration::from_millis(110);
@@ -52,9 +51,9 @@ pub struct Tenure {
 }
 
 impl Consensus {
-    pub(super) fn begin_handover(&mut self, now: Time, heir: ReplicaId) {
-        self.election.given_back += u32::from(self.proven_favourite(now) == Some(heir));
-        // So that a handover to the favourite that fails is not tried again at once.
+    pub(super) fn begin_transfer(&mut self, now: Time, successor: ReplicaId) {
+        self.election.given_back += u32::from(self.proven_favourite(now) == Some(successor));
+        // So that a transfer to the favourite that fails is not tried again at once.
         self.tenure.favourite_well = Streak::default();
     }
 
@@ -69,16 +68,16 @@ impl Consensus {
     }
 
     /// The follower that should lead instead of this replica, if one should. Asked in every beat.
-    pub(super) fn heir(&mut self, now: Time) -> Option<ReplicaId> {
+    pub(super) fn successor(&mut self, now: Time) -> Option<ReplicaId> {
         let soundest = self.soundest(now, |_| true);
         let needed = [
             self.better_informed(now),
             self.better_called(now),
-            soundest.filter(|_| self.scribe.is_failing()),
+            soundest.filter(|_| self.raft.is_disk_failing()),
         ];
         let relief = soundest.filter(|_| self.offered_lag(now).is_none());
         let wanted = [relief, self.far_quicker(now), self.proven_favourite(now)];
-        // Just after a seal the heir has most of a tick to take office, and gates to send again what was dropped.
+        // Just after a seal the successor has most of a tick to take office, and gates to send again what was dropped.
         let has_time =
             std::mem::take(&mut self.tenure.just_sealed) || now.since(self.tenure.sealed_at) > TICK * 2;
         needed.into_iter().chain(wanted.into_iter().filter(|_| has_time)).flatten().next()
@@ -87,38 +86,39 @@ impl Consensus {
     /// A leader that is cut off from another group cannot seal. Silence alone does not show that, as the other
     /// group may be down, and then a new leader is no cure. A follower with later news does.
     fn better_informed(&mut self, now: Time) -> Option<ReplicaId> {
-        let heir = self.soundest(now, |other| {
-            self.trust.standing(other).is_some_and(|it| it.may_seal > self.election.may_seal + NEWS_APART)
+        let successor = self.soundest(now, |other| {
+            self.election.peers[other.index()]
+                .fitness
+                .is_some_and(|it| it.may_seal > self.election.may_seal + NEWS_APART)
         });
-        let is_sure = self.tenure.out_of_touch.extend(now, heir.is_some()) > NEWS_PATIENCE;
-        heir.filter(|_| is_sure)
+        let is_sure = self.tenure.out_of_touch.extend(now, successor.is_some()) > NEWS_PATIENCE;
+        successor.filter(|_| is_sure)
     }
 
     /// A follower that is being called by a gate or a director whom this replica does not hear.
     fn better_called(&mut self, now: Time) -> Option<ReplicaId> {
-        let heir = self.soundest(now, |other| {
+        let successor = self.soundest(now, |other| {
             let (told, callers) = &self.election.peers[other.index()].callers;
             now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers) && self.hears_all(other)
         });
-        if self.tenure.missing_callers.extend(now, heir.is_some()) <= CALLERS_PATIENCE {
+        if self.tenure.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
             return None;
         }
         self.callers.doubt(now);
-        heir
+        successor
     }
 
     /// If leading is itself what slows a replica, the lead would go round for ever. So it goes slowly.
     fn far_quicker(&mut self, now: Time) -> Option<ReplicaId> {
-        let is_outpaced = self.others().any(|other| self.is_far_slower_than(other));
+        let is_outpaced = self.raft.others().any(|other| self.is_far_slower_than(other));
         let is_sure = self.tenure.outpaced.extend(now, is_outpaced) > PACE_PATIENCE;
-        let heir = self.soundest(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
-        heir.filter(|_| is_sure && self.election.is_settled(now))
+        let successor = self.soundest(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
+        successor.filter(|_| is_sure && self.election.is_settled(now))
     }
 
     fn proven_favourite(&mut self, now: Time) -> Option<ReplicaId> {
         let favourite = self.election.favourite;
-        let keeps_up =
-            self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(self.pulse.lag_at_worst() * 2));
+        let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(self.lag.lag_at_worst() * 2));
         let is_well =
             keeps_up && self.hears_all(favourite) && self.has_followed(now, favourite, QUORUM_PATIENCE);
         let probation =
@@ -129,23 +129,21 @@ impl Consensus {
 
     /// Of the followers that could take over at once, and are `fit`.
     fn soundest(&self, now: Time, fit: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
-        let heirs = self.others().filter(|&other| self.could_take_over(now, other) && fit(other));
-        heirs.min_by_key(|&other| (!self.hears_all(other), self.lag_of(other)))
+        let successors = self.raft.others().filter(|&other| self.could_take_over(now, other) && fit(other));
+        successors.min_by_key(|&other| (!self.hears_all(other), self.lag_of(other)))
     }
 
     /// As far as is known, it has its links to the other groups, to the gates and to the directors.
     fn hears_all(&self, other: ReplicaId) -> bool {
-        self.trust.standing(other).is_some_and(|standing| {
-            standing.may_seal + NEWS_APART >= self.election.may_seal && !standing.missed_callers
+        self.election.peers[other.index()].fitness.is_some_and(|fitness| {
+            fitness.may_seal + NEWS_APART >= self.election.may_seal && !fitness.missed_callers
         })
     }
 
     fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
         /// Entries that may simply be on their way.
         const IN_FLIGHT: u64 = 8;
-        let raft = &self.node.raft;
-        let matched = raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched);
-        let level = matched + IN_FLIGHT >= raft.raft_log.committed;
+        let level = self.raft.matched(other) + IN_FLIGHT >= self.raft.committed();
         level && self.lag_of(other).is_some() && self.has_followed(now, other, LEASE)
     }
 }

@@ -1,4 +1,4 @@
-//! Times the round trip to each other replica, on the words that pass anyway, and by this replica's clock alone.
+//! Times the round trip to each other replica, on the messages that pass anyway, and by this replica's clock alone.
 //!
 //! A trip takes in the queues of both lines and the waits of both loops, and no disk.
 
@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use super::pulse::BEAT;
+use super::lag::BEAT;
 use crate::address::ReplicaId;
 use crate::message::{Echo, Postmark};
 
-/// A follower answers each beat, so a leader whose last word from it is older than this is not hearing it.
+/// A follower answers each beat, so a leader whose last message from it is older than this is not hearing it.
 const USUALLY_HELD: Duration = BEAT.saturating_mul(2);
-/// Three standings. A replica that has been silent for longer shows nothing about the network.
+/// Three statuses. A replica that has been silent for longer shows nothing about the network.
 const RECENT: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug)]
@@ -27,13 +27,13 @@ impl Heard {
     }
 }
 
-/// By replica: the latest word of its present life.
+/// By replica: the latest message of its present incarnation.
 #[derive(Debug)]
-pub struct Echoes(Vec<Option<Heard>>);
+pub struct RoundTrips(Vec<Option<Heard>>);
 
-impl Echoes {
-    pub fn new(replicas: u8) -> Echoes {
-        Echoes(vec![None; replicas.into()])
+impl RoundTrips {
+    pub fn new(replicas: u8) -> RoundTrips {
+        RoundTrips(vec![None; replicas.into()])
     }
 
     pub fn postmark(&self, now: Time, to: ReplicaId) -> Postmark {
@@ -48,7 +48,7 @@ impl Echoes {
         }
     }
 
-    /// Its new life has another clock.
+    /// Its new incarnation has another clock.
     pub fn forget(&mut self, other: ReplicaId) {
         self.0[other.index()] = None;
     }
@@ -58,7 +58,7 @@ impl Echoes {
         self.trips(now).map(|(_, trip)| trip).min()
     }
 
-    /// How much further off the leader is than it need be, by its last word. Nothing, unless some other replica
+    /// How much further off the leader is than it need be, by its last message. Nothing, unless some other replica
     /// is much nearer: where all lines are long, or ours is, a new leader is no cure.
     pub fn leader_trails_by(&self, now: Time, leader: ReplicaId) -> Duration {
         let trails = || {

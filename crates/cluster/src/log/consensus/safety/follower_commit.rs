@@ -5,16 +5,16 @@
 //! costs three delays, and this way one.
 //!
 //! The rule is the leader's own: an entry is committed once a majority have synced it in the term in which it was made.
+//! An acknowledgement of an earlier term is of another leader's log, and says nothing about this one's.
 
-use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
-use super::{Consensus, convert};
+use super::{Member, Role, convert};
 use crate::address::ReplicaId;
-use crate::message::{Caucus, LogEnd, Word};
+use crate::message::{Caucus, LogEnd, PeerMessage};
 
 /// What each replica has last acknowledged, and in which term. Our own entry is what we last told the others.
-#[derive(Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Acknowledged(Vec<LogEnd>);
 
 impl Acknowledged {
@@ -28,13 +28,13 @@ impl Acknowledged {
         std::mem::replace(known, held.max(*known)) < held
     }
 
-    /// A new life may not hold what the last one did.
-    pub fn forget(&mut self, reborn: ReplicaId) {
-        self.0[reborn.index()] = LogEnd::default();
+    /// A new incarnation may not hold what the last one did.
+    pub fn forget(&mut self, restarted: ReplicaId) {
+        self.0[restarted.index()] = LogEnd::default();
     }
 
     /// The last index that a majority have in `term`, given that `me` has `own`.
-    fn by_a_majority(&self, term: u64, me: ReplicaId, own: u64) -> u64 {
+    pub fn by_a_majority(&self, term: u64, me: ReplicaId, own: u64) -> u64 {
         let index = |(nth, held): (usize, &LogEnd)| match nth == me.index() {
             true => own,
             false if held.term == term => held.index,
@@ -46,7 +46,7 @@ impl Acknowledged {
     }
 }
 
-impl Consensus {
+impl Member {
     /// If `promise` acknowledges new entries to the leader, the same for the other followers. It must wait for
     /// the same sync.
     pub(super) fn copy_to_followers(&mut self, promise: &eraftpb::Message) -> Vec<(ReplicaId, Caucus)> {
@@ -56,12 +56,12 @@ impl Consensus {
             return Vec::new();
         }
         let followers = self.others().filter(|&other| convert::raft_id(other) != promise.to);
-        followers.map(|follower| self.envelope(follower, Word::Acknowledged(held))).collect()
+        followers.filter_map(|follower| self.promise(follower, PeerMessage::Acknowledged(held))).collect()
     }
 
     pub(super) fn commit_among_followers(&mut self) {
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::Follower && !self.trust.is_suspect() {
+        if self.role() == Role::Follower && self.is_trusted() {
+            let raft = &mut self.node.raft;
             let (term, own) = (raft.term, raft.raft_log.persisted);
             // This does nothing unless our entry there is of that term, and so the one that the others have.
             raft.raft_log.maybe_commit(self.acknowledged.by_a_majority(term, self.me, own), term);
@@ -74,7 +74,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_present_lives_and_the_present_term_make_a_majority() {
+    fn only_present_incarnations_and_the_present_term_make_a_majority() {
         let (me, mut of_five) = (ReplicaId(0), Acknowledged::new(5));
         of_five.hear(me, LogEnd { term: 3, index: 99 });
         of_five.hear(ReplicaId(1), LogEnd { term: 3, index: 20 });

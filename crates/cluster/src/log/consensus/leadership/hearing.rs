@@ -1,0 +1,149 @@
+//! What other replicas' messages say about who should lead, and which of them are better dropped or delayed.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use crate::Address;
+use crate::address::ReplicaId;
+use crate::log::consensus::Consensus;
+use crate::log::consensus::safety::Role;
+use crate::message::{Caucus, Fitness, LogEnd, PeerMessage, RaftKind, RaftMessage, ReplicaStatus};
+
+/// A follower whose one write has taken this long takes no more entries.
+const HUNG: Duration = Duration::from_secs(5);
+/// Replicas that stand within this of each other may each be asking the other before either has an answer.
+const AT_ONCE: Duration = Duration::from_millis(10);
+
+impl Consensus {
+    pub fn hear(&mut self, now: Time, from: Address, caucus: Caucus) {
+        let Address::Log(group, from) = from else { return };
+        if group != self.group {
+            return;
+        }
+        let restarted = self.raft.merge(from, &caucus.vector);
+        for &other in restarted.iter().filter(|&&other| other != self.me) {
+            self.round_trips.forget(other);
+            self.election.note_restart(other);
+        }
+        if !restarted.is_empty() {
+            // Witnesses count only once they agree on the vector.
+            self.tell_status(now);
+        }
+        if self.raft.recovery().is_current(from, &caucus.vector) {
+            self.round_trips.hear(now, from, caucus.postmark);
+            if let Some(caucus) = self.hold_off.screen(from, caucus) {
+                self.heed(now, from, caucus);
+            }
+        }
+    }
+
+    /// A gate or a director has said something that is meant for the leader.
+    pub fn called_by(&mut self, now: Time, caller: Address) {
+        self.callers.hear(now, caller);
+    }
+
+    /// Hears the messages that were held off. Either end may have started again by now.
+    pub(super) fn end_hold_off(&mut self, now: Time) {
+        for (from, caucus) in self.hold_off.lift(now) {
+            if self.raft.recovery().is_current(from, &caucus.vector) {
+                self.heed(now, from, caucus);
+            }
+        }
+    }
+
+    fn heed(&mut self, now: Time, from: ReplicaId, caucus: Caucus) {
+        let peer = &mut self.election.peers[from.index()];
+        match &caucus.message {
+            PeerMessage::Status(status) => peer.fitness = Some(status.fitness),
+            PeerMessage::Callers(callers) => peer.callers = (now, callers.clone()),
+            PeerMessage::Raft(message) if !self.wants(now, from, message) => return,
+            &PeerMessage::Raft(RaftMessage { kind, term, log_term, index, .. }) => {
+                let (ballot, led) = ((self.raft.term(), self.raft.vote()), self.term_led());
+                self.raft.receive(from, caucus);
+                self.note_step(now, from, term, ballot, led.is_some());
+                if kind == RaftKind::PreVote {
+                    self.weigh_rival(now, from, term, LogEnd { term: log_term, index });
+                }
+                return;
+            }
+            _ => {}
+        }
+        self.raft.receive(from, caucus);
+    }
+
+    pub(super) fn tell_status(&mut self, now: Time) {
+        let fitness = Fitness {
+            lag: self.offered_lag(now),
+            may_seal: self.election.may_seal,
+            missed_callers: self.callers.is_doubted(now),
+        };
+        let status = ReplicaStatus { testimony: self.raft.testimony(), fitness };
+        self.raft.others().for_each(|other| self.raft.send(other, PeerMessage::Status(status)));
+        let callers = self.callers.calling(now);
+        if let Some(leader) = self.leader().filter(|&leader| leader != self.me && !callers.is_empty()) {
+            self.raft.send(leader, PeerMessage::Callers(callers));
+        }
+    }
+
+    fn wants(&self, now: Time, from: ReplicaId, message: &RaftMessage) -> bool {
+        match message.kind {
+            kind if !self.raft.admits(kind) => false,
+            RaftKind::PreVote => !self.has_leader(now) && !self.goes_before(now, from, message),
+            // Entries would pile up in memory, and each heartbeat that is answered brings them again.
+            RaftKind::Append | RaftKind::Snapshot | RaftKind::Heartbeat => {
+                !self.raft.is_disk_failing() && self.raft.writing_for(now) < HUNG
+            }
+            _ => true,
+        }
+    }
+
+    /// Two who stand at once and back each other would split the vote. So the better log goes first, and of
+    /// equal ones the lower number.
+    fn goes_before(&self, now: Time, rival: ReplicaId, message: &RaftMessage) -> bool {
+        let theirs = LogEnd { term: message.log_term, index: message.index };
+        let has_just_stood = self.election.quiet_since.is_some_and(|since| now.since(since) < AT_ONCE);
+        self.raft.role() == Role::PreCandidate
+            && has_just_stood
+            && (self.raft.last(), rival) > (theirs, self.me)
+    }
+
+    /// Raft has had a message of `term`. Before it, this replica's term and vote were `ballot`.
+    fn note_step(
+        &mut self,
+        now: Time,
+        from: ReplicaId,
+        term: u64,
+        ballot: (u64, Option<ReplicaId>),
+        led: bool,
+    ) {
+        let (raft, election) = (&self.raft, &mut self.election);
+        let leads = raft.role() == Role::Leader;
+        if raft.leader() == Some(from) && term == raft.term() {
+            election.hear_leader(now, from, term, self.round_trips.leader_trails_by(now, from));
+        } else if leads && !led {
+            election.note_leader(now, self.me, raft.term());
+            election.peers.iter_mut().for_each(|peer| peer.followed = now);
+        } else if leads && term == raft.term() {
+            election.peers[from.index()].followed = now;
+        } else if raft.vote().is_some() && ballot != (raft.term(), raft.vote()) {
+            (election.quiet_since, election.ballots) = (Some(now), election.ballots + 1);
+        }
+    }
+
+    /// Another replica would stand in `term`, with that log.
+    fn weigh_rival(&mut self, now: Time, rival: ReplicaId, term: u64, their_log: LogEnd) {
+        let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
+        if their_log < self.raft.last() {
+            // The first in line has the shorter log, so there is no use in waiting for it.
+            if self.election.ballots == 0 && quiet >= self.election.lease() && self.raft.may_stand() {
+                self.stand(now);
+            }
+        } else if term > self.raft.term() {
+            if self.raft.role() == Role::PreCandidate {
+                self.raft.stand_down();
+            }
+            self.hold_off_last_leader(now, rival);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! A leader that is slow but alive goes on speaking. Each message of its would end a follower's candidacy, and each
+//! entry could leave a voter with a longer log than its candidate's. So its messages wait while a ballot is tried.
+//!
+//! To Raft that is only a delay in the network, and cannot make it wrong.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use crate::address::ReplicaId;
+use crate::message::Caucus;
+
+/// A trip between two sound followers, and the candidate's sync.
+const HOLD_OFF: Duration = Duration::from_millis(20);
+/// Several times what a leader says meanwhile. Any more are lost, as they may be anywhere.
+const MOST_MESSAGES: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct HoldOff {
+    /// Whose messages wait, and until when.
+    until: Option<(ReplicaId, Time)>,
+    messages: Vec<(ReplicaId, Caucus)>,
+}
+
+impl HoldOff {
+    pub fn begin(&mut self, now: Time, leader: ReplicaId) {
+        self.until = Some((leader, now + HOLD_OFF));
+    }
+
+    /// Gives the message back, unless it must wait.
+    pub fn screen(&mut self, from: ReplicaId, caucus: Caucus) -> Option<Caucus> {
+        if self.until.is_none_or(|(leader, _)| leader != from) {
+            return Some(caucus);
+        }
+        if self.messages.len() < MOST_MESSAGES {
+            self.messages.push((from, caucus));
+        }
+        None
+    }
+
+    pub fn ends_at(&self) -> Time {
+        self.until.map_or(Time::NEVER, |(_, until)| until)
+    }
+
+    /// The messages that have waited, once it is over.
+    pub fn lift(&mut self, now: Time) -> Vec<(ReplicaId, Caucus)> {
+        match self.until.take_if(|(_, until)| now >= *until) {
+            Some(_) => std::mem::take(&mut self.messages),
+            None => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! How a leader keeps its followers.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use crate::address::ReplicaId;
+use crate::log::consensus::Consensus;
+
+/// A leader that has not heard a majority for this long stands down.
+pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
+/// Nothing can be proposed during a transfer, so it is soon given up.
+const TRANSFER_PATIENCE: Duration = Duration::from_millis(40);
+const BETWEEN_TRANSFERS: Duration = Duration::from_millis(200);
+const BASE_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Consensus {
+    /// A leader's work in one beat.
+    pub(super) fn lead(&mut self, now: Time) {
+        if self.term_led().is_none() {
+            return;
+        }
+        let patience = QUORUM_PATIENCE + self.election.wariness;
+        let following = self.raft.others().filter(|&other| self.has_followed(now, other, patience)).count();
+        if following < usize::from(self.layout.replicas / 2) {
+            return self.raft.stand_down();
+        }
+        self.raft.send_heartbeats();
+        for other in self.raft.others() {
+            if now.since(self.election.peers[other.index()].based) > BASE_PATIENCE {
+                self.raft.give_up_on_base(other);
+            }
+        }
+        let since_transfer = now.since(self.election.transfer_began);
+        if since_transfer > TRANSFER_PATIENCE {
+            self.raft.abort_transfer();
+        }
+        if let Some(successor) = self.successor(now).filter(|_| since_transfer > BETWEEN_TRANSFERS) {
+            self.election.transfer_began = now;
+            self.begin_transfer(now, successor);
+            self.raft.transfer_lead(successor);
+        } else if self.raft.is_disk_failing() && since_transfer > BETWEEN_TRANSFERS {
+            // With no successor to take it, the lead would only pile up entries that cannot be written.
+            self.raft.stand_down();
+        }
+    }
+
+    pub(super) fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
+        now.since(self.election.peers[other.index()].followed) < within
+    }
+
+    pub fn drain(&mut self) {
+        self.election.draining = true;
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.term_led().is_none()
+    }
+}

@@ -1,0 +1,18 @@
+//! Who leads, and when that changes. Nothing here can make the log wrong: it only chooses among the methods of
+//! [`Member`](super::safety::Member), and delays or drops messages as a network might.
+
+mod callers;
+mod election;
+mod hearing;
+mod hold_off;
+mod lag;
+mod leading;
+mod round_trips;
+mod transfer;
+
+pub use callers::Callers;
+pub use election::Election;
+pub use hold_off::HoldOff;
+pub use lag::{BEAT, LagMeter};
+pub use round_trips::RoundTrips;
+pub use transfer::Tenure;

@@ -1,0 +1,411 @@
+//! All that keeps Raft safe, and the only code that touches the `raft` crate. Whatever is called on a [`Member`],
+//! and whenever, no committed entry is lost or changed: to choose badly among its methods costs only time.
+
+mod convert;
+mod follower_commit;
+mod recovery;
+mod roll_call;
+mod state_transfer;
+mod store;
+mod write_queue;
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+use raft::eraftpb::{self, MessageType};
+use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
+
+use super::Learnt;
+use crate::address::ReplicaId;
+use crate::log::{Base, Entry, Job, Pledge, Settings, Write};
+use crate::message::{Caucus, Incarnation, LogEnd, PeerMessage, Postmark, RaftKind, RaftMessage, Testimony};
+use crate::{Event, Outbox};
+use convert::raft_id;
+pub use follower_commit::Acknowledged;
+pub use recovery::{Phase, Recovery};
+pub use roll_call::RollCall;
+use state_transfer::StateTransfer;
+pub use store::Store;
+use write_queue::WriteQueue;
+
+const MESSAGE_BYTES: u64 = 128 << 10;
+const MESSAGES_IN_FLIGHT: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Follower,
+    PreCandidate,
+    Candidate,
+    Leader,
+}
+
+/// One replica's Raft, with its recovery and its writes.
+pub struct Member {
+    me: ReplicaId,
+    node: RawNode<Store>,
+    writes: WriteQueue,
+    recovery: Recovery,
+    acknowledged: Acknowledged,
+    transfer: StateTransfer,
+    /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
+    /// committed is on a majority of disks, and a slow sync here should delay nobody.
+    learnt: u64,
+    /// Free to leave. They have no postmark yet.
+    outgoing: Vec<(ReplicaId, Caucus)>,
+}
+
+impl Member {
+    pub fn new(settings: &Settings, nonce: u64, store: Store) -> Member {
+        let (me, replicas) = (settings.replica, settings.layout.replicas);
+        assert!(replicas >= 3, "a group needs at least three replicas");
+        let Pledge { commit, recovered, .. } = store.first_pledge();
+        let config = raft::Config {
+            applied: commit,
+            pre_vote: true,
+            max_size_per_msg: MESSAGE_BYTES,
+            max_inflight_msgs: MESSAGES_IN_FLIGHT,
+            ..raft::Config::new(raft_id(me))
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        Member {
+            me,
+            node: RawNode::new(&config, store, &logger).expect("the configuration is fixed"),
+            writes: WriteQueue::default(),
+            recovery: Recovery::new(me, replicas, nonce, recovered),
+            acknowledged: Acknowledged::new(replicas),
+            transfer: StateTransfer::default(),
+            learnt: commit,
+            outgoing: Vec::new(),
+        }
+    }
+
+    pub fn recovery(&self) -> &Recovery {
+        &self.recovery
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.recovery.phase() == Phase::Trusted
+    }
+
+    pub fn role(&self) -> Role {
+        match self.node.raft.state {
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate => Role::PreCandidate,
+            StateRole::Candidate => Role::Candidate,
+            StateRole::Leader => Role::Leader,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn vote(&self) -> Option<ReplicaId> {
+        convert::replica(self.node.raft.vote)
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        convert::replica(self.node.raft.leader_id)
+    }
+
+    /// Whether or not that is synced.
+    pub fn last(&self) -> LogEnd {
+        self.log_end(self.node.raft.raft_log.last_index())
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.node.raft.raft_log.committed
+    }
+
+    /// The last entry that is both committed and on this replica's disk.
+    pub fn applied(&self) -> u64 {
+        self.node.raft.raft_log.applied
+    }
+
+    /// For a leader: how much of its log a follower has acknowledged.
+    pub fn matched(&self, other: ReplicaId) -> u64 {
+        self.node.raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched)
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        self.recovery.testify(self.term(), self.last())
+    }
+
+    /// The last write that ended was refused.
+    pub fn is_disk_failing(&self) -> bool {
+        self.writes.is_failing()
+    }
+
+    pub fn writing_for(&self, now: Time) -> Duration {
+        self.writes.busy_for(now)
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        let me = self.me;
+        (0..self.recovery.vector().len() as u8).map(ReplicaId).filter(move |&other| other != me)
+    }
+
+    fn log_end(&self, index: u64) -> LogEnd {
+        LogEnd { term: self.node.raft.raft_log.term(index).unwrap_or_default(), index }
+    }
+}
+
+/// What comes from other replicas.
+impl Member {
+    /// Takes in the crash vector of a message, and returns the replicas that have started again by it.
+    pub fn merge(&mut self, from: ReplicaId, vector: &[Incarnation]) -> Vec<ReplicaId> {
+        let restarted = self.recovery.merge(from, vector);
+        restarted.iter().for_each(|&replica| self.disregard_past_of(replica));
+        restarted
+    }
+
+    /// Its new incarnation may not hold what its last one acknowledged, nor know whom that voted for. Nor is what
+    /// Raft has yet to send meant for it, or from it.
+    fn disregard_past_of(&mut self, replica: ReplicaId) {
+        let raft = &mut self.node.raft;
+        raft.msgs.retain(|message| replica != self.me && message.to != raft_id(replica));
+        self.acknowledged.forget(replica);
+        if replica == self.me || raft.state == StateRole::Candidate {
+            raft.become_follower(raft.term, INVALID_ID);
+        } else if raft.state == StateRole::Leader {
+            let fresh = raft::Progress::new(raft.raft_log.last_index() + 1, raft.max_inflight);
+            *raft.mut_prs().get_mut(raft_id(replica)).expect("the members never change") = fresh;
+        }
+    }
+
+    /// Its vector must have been merged, now or earlier.
+    pub fn receive(&mut self, from: ReplicaId, Caucus { vector, message, .. }: Caucus) {
+        if !self.recovery.is_current(from, &vector) {
+            return;
+        }
+        match message {
+            PeerMessage::Status(status) => self.hear_witness(from, &vector, status.testimony),
+            PeerMessage::Raft(message) => self.step(from, message),
+            PeerMessage::Acknowledged(held) => _ = self.acknowledged.hear(from, held),
+            PeerMessage::GetState { after } => self.give_state(from, after),
+            PeerMessage::NewState(state) => self.take_state(state),
+            PeerMessage::Callers(_) => {}
+        }
+    }
+
+    fn hear_witness(&mut self, from: ReplicaId, vector: &[Incarnation], testimony: Testimony) {
+        let Some(term) = self.recovery.hear(from, vector, testimony) else { return };
+        let raft = &mut self.node.raft;
+        raft.become_follower(term.max(raft.term), INVALID_ID);
+        // An earlier incarnation may have voted in this term. A vote for ourselves is one that nobody else gets.
+        raft.vote = raft.id;
+        // What was read at the start may have come from a cache. Every promise waits for this write.
+        self.writes.next_write();
+    }
+
+    /// Whether Raft would be given a message of this kind.
+    pub fn admits(&self, kind: RaftKind) -> bool {
+        match kind {
+            RaftKind::PreVote | RaftKind::Vote => self.is_trusted(),
+            RaftKind::TimeoutNow => self.may_stand(),
+            _ => self.recovery.phase() != Phase::Suspect,
+        }
+    }
+
+    fn step(&mut self, from: ReplicaId, message: RaftMessage) {
+        if self.admits(message.kind) {
+            let message = convert::message_to_raft(message, from, self.me, self.node.store().members());
+            self.node.step(message).expect("only messages between members get here");
+        }
+    }
+
+    /// Whether the roll call has found that nobody knows of a world.
+    pub fn set_first_boot(&mut self, roll_call: &RollCall) {
+        self.recovery.set_first_boot(roll_call.is_first_boot());
+    }
+}
+
+/// What the choice of a leader may ask for.
+impl Member {
+    pub fn may_stand(&self) -> bool {
+        let settled = self.applied() >= self.node.store().base_index() && self.node.snap().is_none();
+        self.is_trusted() && self.role() != Role::Leader && settled && !self.writes.is_failing()
+    }
+
+    pub fn stand(&mut self) {
+        if self.may_stand() {
+            self.node.campaign().expect("standing is a local step");
+        }
+    }
+
+    pub fn stand_down(&mut self) {
+        self.node.raft.become_follower(self.term(), INVALID_ID);
+    }
+
+    pub fn send_heartbeats(&mut self) {
+        self.node.ping();
+    }
+
+    /// Does nothing unless Raft is still waiting to hear that a base has reached this follower.
+    pub fn give_up_on_base(&mut self, follower: ReplicaId) {
+        self.node.report_snapshot(raft_id(follower), SnapshotStatus::Failure);
+    }
+
+    pub fn transfer_lead(&mut self, to: ReplicaId) {
+        self.node.transfer_leader(raft_id(to));
+    }
+
+    pub fn abort_transfer(&mut self) {
+        self.node.raft.abort_leader_transfer();
+    }
+
+    pub fn may_propose(&self) -> bool {
+        self.role() == Role::Leader && self.node.raft.lead_transferee.is_none()
+    }
+
+    /// Returns the entry's index.
+    pub fn propose(&mut self, data: Vec<u8>) -> u64 {
+        self.node.propose(Vec::new(), data).expect("only proposed when it may be");
+        self.node.raft.raft_log.last_index()
+    }
+
+    /// For a message that promises nothing.
+    pub fn send(&mut self, to: ReplicaId, message: PeerMessage) {
+        self.outgoing.push(self.envelope(to, message));
+    }
+
+    pub fn take_outgoing(&mut self) -> Vec<(ReplicaId, Caucus)> {
+        std::mem::take(&mut self.outgoing)
+    }
+}
+
+/// The disk.
+impl Member {
+    /// Whether a base at any entry that has been learnt could be written now.
+    pub fn may_compact(&self) -> bool {
+        self.writes.is_idle() && self.applied() == self.learnt
+    }
+
+    pub fn compact(&mut self, base: Base) {
+        if base.index > self.node.store().base_index() {
+            self.writes.compact(base.clone());
+            self.node.mut_store().compact(base);
+        }
+    }
+
+    pub fn written(&mut self, out: &mut Outbox<Job>) {
+        let after = self.writes.written();
+        self.node.on_persist_ready(after.ready);
+        self.outgoing.extend(after.messages);
+        if after.recovers.is_some_and(|incarnation| self.recovery.synced(incarnation)) {
+            out.note(Event::Trusted);
+        }
+    }
+
+    pub fn not_written(&mut self, now: Time, write: Write) {
+        self.writes.not_written(now, write);
+    }
+
+    /// Whether another replica needs entries that are only on the disk.
+    pub fn wants_fetch(&self) -> bool {
+        self.node.store().wants()
+    }
+
+    /// The first of those entries.
+    pub fn take_fetch(&mut self) -> Option<u64> {
+        self.node.mut_store().take_wanted()
+    }
+
+    pub fn fetched(&mut self, entries: Vec<Entry>) {
+        let Some((first, last)) = entries.first().zip(entries.last()) else { return };
+        let fetched = first.index..=last.index + 1;
+        self.node.mut_store().offer(entries);
+        for id in self.others().map(raft_id) {
+            let mut sent_from = 0;
+            while self.role() == Role::Leader
+                && let Some(next) = self.node.raft.prs().get(id).map(|progress| progress.next_idx)
+                && next > sent_from
+                && fetched.contains(&next)
+            {
+                sent_from = next;
+                self.node.raft.send_append(id);
+            }
+        }
+    }
+
+    /// Writes whatever Raft has ready, frees the messages that may leave, and returns what is newly committed.
+    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<Learnt> {
+        let mut learnt = Vec::new();
+        self.commit_among_followers();
+        while self.node.has_ready() {
+            learnt.extend(self.take_ready().map(Learnt::Base));
+        }
+        if self.recovery.holds(self.last()) {
+            self.writes.recover_with_next_write(self.recovery.incarnation());
+        }
+        let raft = &self.node.raft;
+        let (commit, persisted) = (raft.raft_log.committed, raft.raft_log.persisted);
+        let recovered = self.recovery.is_recovered_once_synced();
+        self.writes.begin(now, Pledge { term: raft.term, vote: raft.vote, commit, recovered }, out);
+        learnt.extend(raft.store().unreleased(self.learnt, commit).cloned().map(Learnt::Entry));
+        self.learnt = commit;
+        if persisted >= raft.store().base_index() {
+            self.node.advance_apply_to(commit.min(persisted));
+            self.node.mut_store().release(commit.min(persisted));
+        }
+        learnt
+    }
+
+    /// Returns the base that replaces the whole log, if another replica has sent one.
+    fn take_ready(&mut self) -> Option<Base> {
+        let mut ready = self.node.ready();
+        let base = convert::base_from_raft(ready.snapshot());
+        if let Some(base) = &base {
+            self.learnt = base.index;
+            self.node.mut_store().reset(base.clone());
+            self.writes.reset(base.clone());
+        }
+        for entry in ready.take_entries().into_iter().map(convert::entry_from_raft) {
+            self.node.mut_store().append(entry.clone());
+            self.writes.append(entry);
+        }
+        if ready.must_sync() {
+            self.writes.next_write();
+        }
+        // What promises nothing need not wait for the disk.
+        let (made, others): (Vec<_>, Vec<_>) =
+            ready.take_persisted_messages().into_iter().partition(is_promise);
+        let mut promises: Vec<_> = made.iter().flat_map(|message| self.copy_to_followers(message)).collect();
+        promises.extend(made.into_iter().filter_map(|message| self.post(message)));
+        let others = ready.take_messages().into_iter().chain(others);
+        let others: Vec<_> = others.filter_map(|message| self.post(message)).collect();
+        self.outgoing.extend(others);
+        let number = ready.number();
+        self.node.advance_append_async(ready);
+        match self.writes.after_last_write() {
+            Some(after) => {
+                after.ready = number;
+                after.messages.extend(promises);
+            }
+            None => {
+                self.node.on_persist_ready(number);
+                self.outgoing.extend(promises);
+            }
+        }
+        base
+    }
+
+    fn post(&self, message: eraftpb::Message) -> Option<(ReplicaId, Caucus)> {
+        let to = convert::replica(message.to).expect("Raft sends only to members");
+        self.promise(to, PeerMessage::Raft(convert::message_from_raft(message)))
+    }
+
+    /// To Raft, one that may not be sent is lost.
+    fn promise(&self, to: ReplicaId, message: PeerMessage) -> Option<(ReplicaId, Caucus)> {
+        self.recovery.may_promise(to).then(|| self.envelope(to, message))
+    }
+
+    fn envelope(&self, to: ReplicaId, message: PeerMessage) -> (ReplicaId, Caucus) {
+        (to, Caucus { vector: self.recovery.vector().to_vec(), postmark: Postmark::default(), message })
+    }
+}
+
+fn is_promise(message: &eraftpb::Message) -> bool {
+    use MessageType::{MsgHeartbeatResponse, MsgRequestPreVote, MsgRequestPreVoteResponse};
+    !matches!(message.msg_type, MsgHeartbeatResponse | MsgRequestPreVote | MsgRequestPreVoteResponse)
+}

@@ -1,0 +1,204 @@
+//! How a replica that has started comes to be trusted. `docs/recovery.md` states the protocol and why it is
+//! safe; the rules here carry its numbers. The model checker runs this very file.
+//!
+//! A disk cannot tell that it is old, so at every start a replica may have forgotten two kinds of promise.
+//! *I follow no earlier term*: so it hears nothing of Raft until witnesses have told it their terms. *I hold this
+//! entry*: so it neither votes nor stands until its log is as good as the best of theirs.
+
+use crate::address::ReplicaId;
+use crate::message::{Incarnation, LogEnd, Testimony};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    me: ReplicaId,
+    /// The crash vector. By replica: the greatest incarnation of it that this one has heard of.
+    vector: Vec<Incarnation>,
+    /// By replica: its present incarnation has named ours.
+    knows_me: Vec<bool>,
+    /// By replica: the last that it has said with exactly our vector.
+    testimonies: Vec<Option<Testimony>>,
+    phase: Phase,
+    /// This replica has been trusted on this disk.
+    recovered: bool,
+    /// Nobody knows of a world, so there is nothing that this group could have lost.
+    is_first_boot: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Phase {
+    /// It takes no part in Raft.
+    Suspect,
+    /// It follows. A log that ends at the bar or later holds every entry that was committed on this replica's word.
+    CatchingUp {
+        bar: LogEnd,
+    },
+    /// It has reached its bar, in memory.
+    Syncing,
+    Trusted,
+}
+
+impl Recovery {
+    /// `nonce` must be different at every start.
+    pub fn new(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Recovery {
+        let replicas = usize::from(replicas);
+        let mut vector = vec![Incarnation::default(); replicas];
+        vector[me.index()] = Incarnation { count: 1, nonce };
+        Recovery {
+            me,
+            vector,
+            knows_me: vec![false; replicas],
+            testimonies: vec![None; replicas],
+            phase: Phase::Suspect,
+            recovered,
+            is_first_boot: false,
+        }
+    }
+
+    pub fn vector(&self) -> &[Incarnation] {
+        &self.vector
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.vector[self.me.index()]
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
+    }
+
+    /// What this replica tells the others, given where Raft stands.
+    pub fn testify(&self, term: u64, last: LogEnd) -> Testimony {
+        Testimony { term, last, trusted: self.phase == Phase::Trusted, recovered: self.recovered }
+    }
+
+    /// For the hard state of a write that takes in all that is in memory.
+    pub fn is_recovered_once_synced(&self) -> bool {
+        self.recovered || self.phase == Phase::Syncing
+    }
+
+    /// Rule 1. Takes in the vector on a message, and returns the replicas that have a new incarnation by it.
+    /// Nothing that those promised before may be counted any more. This replica may be one of them.
+    pub fn merge(&mut self, from: ReplicaId, theirs: &[Incarnation]) -> Vec<ReplicaId> {
+        if !self.is_well_formed(from, theirs) {
+            return Vec::new();
+        }
+        let restarted: Vec<_> =
+            self.replicas().filter(|it| theirs[it.index()] > self.vector[it.index()]).collect();
+        for &replica in &restarted {
+            let (known, told) = (&mut self.vector[replica.index()], theirs[replica.index()]);
+            if replica == self.me {
+                // A dead incarnation outranks this one. No witness knows the next, so that is a new start.
+                known.count = told.count + 1;
+                self.phase = Phase::Suspect;
+                self.knows_me.fill(false);
+            } else {
+                *known = told;
+                self.knows_me[replica.index()] = false;
+            }
+            self.testimonies.fill(None);
+        }
+        self.knows_me[from.index()] |= self.is_current(from, theirs);
+        restarted
+    }
+
+    /// Rule 2, for the receiver: a message counts only between the present incarnations of both ends.
+    pub fn is_current(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {
+        self.is_well_formed(from, theirs)
+            && [from, self.me].iter().all(|end| theirs[end.index()] == self.vector[end.index()])
+    }
+
+    /// Rule 2, for the sender. Whoever may count our promises knows our incarnation while we live, so our next
+    /// is sure to outrank it there, even if everybody else forgets it.
+    pub fn may_promise(&self, to: ReplicaId) -> bool {
+        self.knows_me[to.index()]
+    }
+
+    /// Rules 3 and 4. Returns, as this replica stops being suspect, the latest term in which an earlier incarnation
+    /// can have made a promise that counts.
+    pub fn hear(&mut self, from: ReplicaId, theirs: &[Incarnation], testimony: Testimony) -> Option<u64> {
+        if theirs != self.vector || !self.is_well_formed(from, theirs) {
+            return None;
+        }
+        let (Phase::Suspect | Phase::CatchingUp { .. }) = self.phase else { return None };
+        self.testimonies[from.index()] = Some(testimony);
+        let witnesses = self.witnesses()?;
+        let bar = witnesses.iter().map(|witness| witness.last).max()?;
+        if let Phase::CatchingUp { bar: earlier } = self.phase {
+            // Any set of witnesses gives a sound bar. Without the lowest, one that stood on entries which a crash
+            // then took from their only holder could never be met.
+            self.phase = Phase::CatchingUp { bar: bar.min(earlier) };
+            return None;
+        }
+        self.phase = Phase::CatchingUp { bar };
+        witnesses.iter().map(|witness| witness.term).max()
+    }
+
+    /// Rule 5. This replica's log ends here, in memory. Returns true, once, if that is far enough: the caller must
+    /// then write the log and the hard state, and call [`Recovery::synced`].
+    pub fn holds(&mut self, last: LogEnd) -> bool {
+        let has_caught_up = matches!(self.phase, Phase::CatchingUp { bar } if last >= bar);
+        if has_caught_up {
+            self.phase = Phase::Syncing;
+            self.testimonies.fill(None);
+        }
+        has_caught_up
+    }
+
+    /// The write that `incarnation` began on catching up is on the disk. Returns whether it is trusted by that.
+    pub fn synced(&mut self, incarnation: Incarnation) -> bool {
+        let is_awaited = self.phase == Phase::Syncing && incarnation == self.incarnation();
+        if is_awaited {
+            (self.phase, self.recovered) = (Phase::Trusted, true);
+        }
+        is_awaited
+    }
+
+    /// The replicas whose logs, by their last word, reach this one's bar. The best is first.
+    pub fn donors(&self) -> Vec<ReplicaId> {
+        let Phase::CatchingUp { bar } = self.phase else { return Vec::new() };
+        let last = |other: &ReplicaId| self.testimonies[other.index()].map(|it| it.last);
+        let mut donors: Vec<_> = self.replicas().filter(|other| last(other) >= Some(bar)).collect();
+        donors.sort_by_key(|other| std::cmp::Reverse(last(other)));
+        donors
+    }
+
+    /// The others that a suspect has yet to hear from.
+    pub fn unheard(&self) -> impl Iterator<Item = ReplicaId> {
+        self.replicas().filter(|&other| other != self.me && self.testimonies[other.index()].is_none())
+    }
+
+    /// Rule 6. The replicas that have never been trusted on their disks, if they are a majority. Such a group knows
+    /// nothing: it is new, or it may have lost entries.
+    pub fn blank_majority(&self) -> Option<Vec<ReplicaId>> {
+        let is_blank = |&replica: &ReplicaId| match replica == self.me {
+            true => !self.recovered,
+            false => self.testimonies[replica.index()].is_some_and(|it| !it.recovered),
+        };
+        let blank: Vec<_> = self.replicas().filter(is_blank).collect();
+        (blank.len() > self.vector.len() / 2).then_some(blank)
+    }
+
+    pub fn set_first_boot(&mut self, is_first_boot: bool) {
+        self.is_first_boot = is_first_boot;
+    }
+
+    /// Rule 3. Others among whom someone still holds whatever a majority once held: a majority's worth who are
+    /// trusted, or else all of them.
+    fn witnesses(&self) -> Option<Vec<Testimony>> {
+        let heard = self.testimonies.iter().flatten().copied();
+        let trusted = heard.clone().filter(|other| other.trusted);
+        if trusted.clone().count() > self.vector.len() / 2 {
+            return Some(trusted.collect());
+        }
+        let is_everyone = self.unheard().next().is_none();
+        (is_everyone && (self.is_first_boot || self.blank_majority().is_none())).then(|| heard.collect())
+    }
+
+    fn is_well_formed(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {
+        theirs.len() == self.vector.len() && from.index() < theirs.len() && from != self.me
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        (0..self.vector.len() as u8).map(ReplicaId)
+    }
+}

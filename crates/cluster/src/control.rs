@@ -7,6 +7,7 @@ use quayside_world::{BodyId, Bounds, Digest, Headcount, Place, Roster, Tick, Ven
 use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
+use crate::archive::Link;
 use crate::finality::Checkpoint;
 use crate::lineage::Lineage;
 
@@ -142,6 +143,8 @@ pub struct Notice {
     pub kept: Arc<Checkpoint>,
     /// Every tick up to this one is in the object store.
     pub archived: Tick,
+    /// Of the stored file that ends there. By it an archive knows its own history from any other.
+    pub link: Link,
     /// Joins are refused because the director measures overload (P9).
     pub overloaded: bool,
     /// Joins are refused because an operator says so.
@@ -165,7 +168,7 @@ pub enum Proposal {
         checkpoint: Arc<Checkpoint>,
         digests: Vec<Digest>,
     },
-    Archived(Tick),
+    Archived(Tick, Link),
     Closed(bool),
     Venue(Venue),
 }

@@ -65,6 +65,8 @@ pub enum Event {
     Hindered(Hindrance),
     /// A control replica has applied a longer lineage than it had. Other parts read it in the notice.
     Lineage(Box<Lineage>),
+    /// An archive will not write to the object store, and says why; or history goes on again.
+    StoreRefused(Option<String>),
 }
 
 /// The longest of each kind of wait.

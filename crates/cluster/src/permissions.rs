@@ -117,7 +117,7 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
 /// An operator's changes come through a director.
 fn proposer(proposal: &Proposal) -> Kind {
     match proposal {
-        Proposal::Archived(_) => Kind::Archive,
+        Proposal::Archived(..) => Kind::Archive,
         Proposal::Lead { .. }
         | Proposal::Plan(_)
         | Proposal::Overloaded(_)
@@ -163,7 +163,7 @@ mod tests {
     fn each_proposal_is_taken_only_from_the_kind_of_part_that_makes_it() {
         let (archive, director) = ("archive-0".parse().unwrap(), "director-1".parse().unwrap());
         let proposals = [
-            (Proposal::Archived(Tick(9)), archive),
+            (Proposal::Archived(Tick(9), Default::default()), archive),
             (Proposal::Closed(true), director),
             (Proposal::Venue(Venue::plaza()), director),
         ];

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_rehearsal::scenario::Scenario;
+use quayside_server::archive::StorePlace;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::Home;
 use quayside_server::{Config, Misuse, bundles, keys, misuse};
@@ -73,6 +74,7 @@ impl Options {
         let mut config = Config::new(Home(self.out.clone()).config(), size.layout());
         config.place(size, Ports::on_hosts(&self.hosts, self.first_port))?;
         config.store = self.store.clone().unwrap_or(config.store);
+        StorePlace::of(&config)?;
         if let Some(scenario) = scenario {
             (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
         }

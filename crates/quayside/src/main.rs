@@ -3,6 +3,7 @@
 mod bench;
 mod bots;
 mod check;
+mod claim;
 mod console;
 mod demo;
 mod init;
@@ -26,18 +27,27 @@ use clap::Parser;
 use quayside_server::{Misuse, process};
 use tracing_subscriber::EnvFilter;
 
+/// The commit that this program was built from.
+const BUILD: &str = env!("QUAYSIDE_COMMIT");
+
+fn version() -> &'static str {
+    let (rules, protocol) = (quayside_world::RULES_VERSION, quayside_wire::VERSION);
+    format!("{} (rules {rules}, protocol {protocol}, commit {BUILD})", env!("CARGO_PKG_VERSION")).leak()
+}
+
 /// The server for a persistent virtual venue with one shared, physical crowd.
 ///
 /// Every command exits 0 on success, 1 when a promise is broken or a run fails or is void, and 2 on bad
 /// usage or a bad file. Set RUST_LOG (such as `debug`) for more of the log, and QUAYSIDE_LOG_JSON for JSON.
 #[derive(Parser)]
-#[command(name = "quayside", version, after_help = "Example:\n  quayside demo")]
+#[command(name = "quayside", version = version(), after_help = "Example:\n  quayside demo")]
 enum Command {
     Demo(demo::Options),
     Up(up::Options),
     Rehearse(rehearse::Options),
     Check(check::Options),
     Replay(replay::Options),
+    Claim(claim::Options),
     Status(status::Options),
     Targets(targets::Options),
     Console(console::Options),
@@ -60,6 +70,7 @@ fn main() -> ExitCode {
         Command::Rehearse(options) => options.run(),
         Command::Check(options) => options.run(),
         Command::Replay(options) => options.run(),
+        Command::Claim(options) => options.run(),
         Command::Status(options) => options.run(),
         Command::Targets(options) => options.run(),
         Command::Console(options) => options.run(),

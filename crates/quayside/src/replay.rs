@@ -37,6 +37,7 @@ impl Options {
         let options = replay::Options { pieces: self.pieces.map(|n| n.get().into()), from: Tick(self.from) };
         let outcome = replay::open(&self.dir).and_then(|history| replay::replay(&history, options, |_| ()));
         let outcome = outcome.map_err(|error| misuse!("{error}"))?;
+        outcome.notes.iter().for_each(|note| eprintln!("{note}"));
         if let Some(tick) = outcome.first_mismatch {
             eprintln!("The first tick that differs from what was announced is {tick}.");
         }

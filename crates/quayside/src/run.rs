@@ -43,9 +43,14 @@ impl Options {
         }
         let (config, home) = (Config::load(&config)?, Home(data));
         match (part, machine) {
-            (Some(me), _) => {
-                quayside_server::run(Launch { config, me, data: home.disk(me), record, sabotage })?
-            }
+            (Some(me), _) => quayside_server::run(Launch {
+                config,
+                me,
+                data: home.disk(me),
+                record,
+                sabotage,
+                build: crate::BUILD,
+            })?,
             (None, machine) => {
                 let launcher = Launcher::new(&std::env::current_exe()?, config, home);
                 let machine = MachineId(machine.expect("one of the two is required"));

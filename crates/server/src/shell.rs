@@ -49,6 +49,8 @@ pub struct Launch {
     pub data: PathBuf,
     pub record: Option<PathBuf>,
     pub sabotage: Option<PathBuf>,
+    /// The commit that this program was built from.
+    pub build: &'static str,
 }
 
 /// Whether an arrival ends it.
@@ -367,6 +369,8 @@ fn log(event: &Event) {
         Event::Alarm { tick, what } => tracing::error!(tick = tick.0, "finality has stopped: {what}"),
         Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
         Event::Lineage(lineage) => tracing::info!("this is {lineage}"),
+        Event::StoreRefused(Some(why)) => tracing::error!("history stays in the live log: {why}"),
+        Event::StoreRefused(None) => tracing::info!("history reaches the object store again"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Done, Job, Parcel, Shipping, Snapshot};
+use quayside_cluster::archive::{Done, Job, Parcel, Replayer, Shipping, Snapshot};
+use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::log::MemoryDisk;
 use quayside_world::{Body, Tick};
 
@@ -21,6 +22,23 @@ pub struct Store {
     pub away: bool,
     /// In the order in which they arrived.
     pub parcels: Vec<Arc<Parcel>>,
+}
+
+impl Store {
+    /// From the world's opening, as no show here is long.
+    fn rebuild(&self, checkpoint: Arc<Checkpoint>) -> Option<Snapshot> {
+        let pages = self.parcels.iter().filter(|_| !self.away).flat_map(|parcel| &parcel.pages);
+        let pages = BTreeMap::from_iter(pages.map(|page| (page.orders.tick, page)));
+        pages.get(&checkpoint.tick)?;
+        let opening = Checkpoint::opening(pages.get(&Tick(1))?.orders.venue.clone()?);
+        let mut replayer = Replayer::new(&Snapshot { checkpoint: opening.into(), lots: Vec::new() });
+        for (_, page) in pages.range(..=checkpoint.tick) {
+            let mut inputs = Vec::from_iter(page.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+            inputs.sort();
+            replayer.step(&page.orders, &inputs);
+        }
+        Some(Snapshot { checkpoint, lots: replayer.lots() })
+    }
 }
 
 impl Disk {
@@ -58,6 +76,7 @@ impl Disk {
                 Done::Saved { tick, synced }
             }
             Job::Load(tick) => Done::Loaded(tick, self.snapshots.get(&tick).cloned()),
+            Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, store.rebuild(checkpoint)),
             Job::DiscardBefore(tick) => {
                 self.snapshots = self.snapshots.split_off(&tick);
                 Done::Discarded
@@ -69,7 +88,7 @@ impl Disk {
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
                 Some(parcel) => {
                     store.parcels.push(parcel);
-                    Shipping::Arrived
+                    Shipping::Arrived(Default::default())
                 }
                 None => Shipping::Failed,
             }),

@@ -10,14 +10,14 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
-use super::{Job, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
+use super::{Job, Link, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
 use crate::address::{ArchiveId, Group, ShardId};
 use crate::control::{Notice, Orders, Proposal};
 use crate::follower::Follower;
 use crate::message::{Inputs, PullInputs, Whose};
 use crate::packed::Packed;
 use crate::source::Source;
-use crate::{Address, Layout, Outbox};
+use crate::{Address, Event, Layout, Outbox};
 
 /// A pull waits until it can have this many ticks. One that is behind asks for all that it lacks, or slow
 /// answers would leave it ever further behind; the log keeps each answer short enough for the lanes' sake.
@@ -25,6 +25,8 @@ const PULL_TICKS: u64 = 3;
 const PULL_PATIENCE: Duration = Duration::from_millis(250);
 /// Each archive keeps this far behind the one before it, so that of two on duty one soon stands down.
 const RANK_GAP: Duration = Duration::from_millis(500);
+/// A parcel takes all the segments that are due, up to this many, so that a slow store is caught up with.
+const MOST_SEGMENTS: u64 = 16;
 const TRACK_EVERY: Duration = Duration::from_millis(20);
 const SHIP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PROPOSE_EVERY: Duration = Duration::from_millis(200);
@@ -36,7 +38,11 @@ pub(super) struct Historian {
     /// What the notice says, and since when.
     archived: Option<(Tick, Time)>,
     /// Every tick up to here is in the store. It can be ahead of the notice.
-    shipped: Tick,
+    shipped: (Tick, Link),
+    /// The last tick that is known to be sealed.
+    kept: Tick,
+    /// Why the store was last refused, if it was.
+    refusal: Option<String>,
     propose_at: Time,
     duty: Duty,
     /// By shard.
@@ -62,7 +68,9 @@ impl Historian {
             layout,
             id,
             archived: None,
-            shipped: Tick::OPENING,
+            shipped: Default::default(),
+            kept: Tick::OPENING,
+            refusal: None,
             propose_at: Time::default(),
             duty: Duty::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
@@ -86,13 +94,18 @@ impl Historian {
         }
     }
 
-    pub fn tracked(&mut self, now: Time, shipping: Shipping) {
+    pub fn tracked(&mut self, now: Time, shipping: Shipping, out: &mut Outbox<Job>) {
         let Duty::Shipping { parcel, next } = &mut self.duty else { panic!("no parcel was on its way") };
         match shipping {
             Shipping::UnderWay => *next = Some((now + TRACK_EVERY, Job::Track)),
             Shipping::Failed => *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone()))),
-            Shipping::Arrived => {
-                self.shipped = self.shipped.max(parcel.pages[0].orders.tick + (SEGMENT_TICKS - 1));
+            Shipping::Refused(why) => {
+                *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone())));
+                self.note_refusal(Some(why), out);
+            }
+            Shipping::Arrived(link) => {
+                let last = parcel.last();
+                self.reach(last, link, out);
                 self.propose_at = now;
                 self.duty = self.gather();
             }
@@ -101,18 +114,26 @@ impl Historian {
 
     pub fn wake(&mut self, now: Time, notice: &Notice, follower: &mut Follower, out: &mut Outbox<Job>) {
         self.next_wake = Time::NEVER;
+        self.kept = notice.kept.tick;
+        self.reach(notice.archived, notice.link, out);
         self.review_duty(now, notice.archived);
         if let Duty::Gathering(gathering) = &mut self.duty {
             gathering.copy_orders(follower);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
             self.next_wake = gathering.pull(now, &self.sources, notice.schedule, behind, out);
             if let Some(pages) = gathering.take_if_complete() {
-                let parcel = Arc::new(Parcel { pages, landmark: self.landmark.take() });
+                let (after, landmark) = (gathering.after, self.landmark.take());
+                let parcel = Arc::new(Parcel { lineage: notice.lineage, after, pages, landmark });
                 self.duty = Duty::Shipping { next: Some((now, Job::Ship(parcel.clone()))), parcel };
             }
         }
         if let Duty::Shipping { next, .. } = &mut self.duty {
-            if let Some((_, job)) = next.take_if(|(at, _)| now >= *at) {
+            if let Some((_, mut job)) = next.take_if(|(at, _)| now >= *at) {
+                if let Job::Ship(parcel) = &mut job
+                    && parcel.lineage != notice.lineage
+                {
+                    Arc::make_mut(parcel).lineage = notice.lineage;
+                }
                 out.begin(job);
             }
             self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
@@ -121,9 +142,9 @@ impl Historian {
             Duty::Gathering(gathering) => gathering.next_orders(),
             _ => None,
         });
-        if self.shipped > notice.archived {
+        if self.shipped.0 > notice.archived {
             if now >= self.propose_at {
-                follower.propose(Proposal::Archived(self.shipped), out);
+                follower.propose(Proposal::Archived(self.shipped.0, self.shipped.1), out);
                 self.propose_at = now + PROPOSE_EVERY;
             }
             self.next_wake = self.next_wake.min(self.propose_at);
@@ -134,11 +155,24 @@ impl Historian {
         self.next_wake
     }
 
+    fn reach(&mut self, tick: Tick, link: Link, out: &mut Outbox<Job>) {
+        if tick > self.shipped.0 {
+            self.shipped = (tick, link);
+            self.note_refusal(None, out);
+        }
+    }
+
+    fn note_refusal(&mut self, refusal: Option<String>, out: &mut Outbox<Job>) {
+        if self.refusal != refusal {
+            self.refusal.clone_from(&refusal);
+            out.note(Event::StoreRefused(refusal));
+        }
+    }
+
     fn review_duty(&mut self, now: Time, archived: Tick) {
         let first_look = self.archived.is_none();
         let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
         self.archived = Some((archived, since));
-        self.shipped = self.shipped.max(archived);
         let stalled_at = since + TICK * SEGMENT_TICKS as u32 * (2 + u32::from(self.id.0));
         match &self.duty {
             Duty::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => self.duty = self.gather(),
@@ -155,21 +189,24 @@ impl Historian {
     }
 
     fn gather(&self) -> Duty {
-        let first = self.shipped.next();
+        let (first, after) = (self.shipped.0.next(), self.shipped.1);
+        let segments = (self.kept.since(self.shipped.0) / SEGMENT_TICKS).clamp(1, MOST_SEGMENTS);
         let pull = Pull { from: first, tries: 0, overdue: None };
         Duty::Gathering(Gathering {
             first,
+            after,
             orders: Vec::new(),
-            inputs: vec![Vec::new(); SEGMENT_TICKS as usize],
+            inputs: vec![Vec::new(); (segments * SEGMENT_TICKS) as usize],
             pulls: vec![pull; self.layout.shards.into()],
         })
     }
 }
 
-/// A segment that is still being read from the log.
+/// A parcel that is still being read from the log.
 #[derive(Debug)]
 struct Gathering {
     first: Tick,
+    after: Link,
     orders: Vec<Arc<Orders>>,
     inputs: Vec<Vec<Packed<Input>>>,
     /// By shard.
@@ -185,7 +222,7 @@ struct Pull {
 
 impl Gathering {
     fn last(&self) -> Tick {
-        self.first + (SEGMENT_TICKS - 1)
+        self.first + self.inputs.len() as u64 - 1
     }
 
     fn next_orders(&self) -> Option<Tick> {

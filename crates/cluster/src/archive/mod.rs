@@ -2,6 +2,7 @@
 //! venue's history, in the object store, so that the live log can stay short.
 
 mod historian;
+mod replayer;
 #[cfg(test)]
 mod tests;
 mod vault;
@@ -16,16 +17,22 @@ use crate::address::ArchiveId;
 use crate::control::{LotId, Orders};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
 use crate::follower::Follower;
+use crate::lineage::Lineage;
 use crate::message::{AskOpened, TellOpened};
 use crate::packed::Packed;
 use crate::{Address, Layout, Message, Outbox, Part};
 use historian::Historian;
+pub use replayer::Replayer;
 use vault::Vault;
 
 /// A segment ends at each multiple of this, whoever writes it. So writing one twice does no harm.
 pub const SEGMENT_TICKS: u64 = 60;
 /// The checkpoints of the multiples of this go to the object store too, for a replay to start from.
 pub const LANDMARK_EVERY: u64 = 10 * CHECKPOINT_EVERY;
+
+/// A hash of a stored segment, which holds the link of the one before. So it stands for all history up to there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link(pub [u8; 16]);
 
 /// A checkpoint with its bodies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,9 +52,18 @@ pub struct Page {
 /// What goes to the object store at one time.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Parcel {
-    /// One segment: [`SEGMENT_TICKS`] consecutive ticks.
+    pub lineage: Lineage,
+    /// Of the segment before these.
+    pub after: Link,
+    /// Consecutive ticks: one whole segment, or several if history is behind.
     pub pages: Vec<Page>,
     pub landmark: Option<Snapshot>,
+}
+
+impl Parcel {
+    pub fn last(&self) -> Tick {
+        self.pages.last().expect("a parcel is never empty").orders.tick
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,6 +71,9 @@ pub enum Job {
     /// Sync this to the archive's own disk.
     Save(Snapshot),
     Load(Tick),
+    /// Start to work out this checkpoint's bodies from the object store, or tell if that has been done. It is
+    /// answered as a `Load` is, and must not wait for the store.
+    Rebuild(Arc<Checkpoint>),
     /// Delete the snapshots of earlier ticks than this.
     DiscardBefore(Tick),
     /// Start sending this to the object store. The job must not wait for the store, because checkpoints
@@ -77,12 +96,14 @@ pub enum Done {
     Shipping(Shipping),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Shipping {
     UnderWay,
-    /// It is durable in the store.
-    Arrived,
+    /// It is durable in the store. The link is its last segment's.
+    Arrived(Link),
     Failed,
+    /// The store is not this cluster's, or does not hold its history so far. It says which.
+    Refused(String),
 }
 
 #[derive(Debug)]
@@ -126,7 +147,7 @@ impl Part for Archive {
             Done::Saved { tick, synced } => self.vault.saved(now, tick, synced, out),
             Done::Loaded(tick, snapshot) => self.vault.loaded(tick, snapshot),
             Done::Discarded => {}
-            Done::Shipping(shipping) => self.historian.tracked(now, shipping),
+            Done::Shipping(shipping) => self.historian.tracked(now, shipping, out),
         }
     }
 

@@ -12,6 +12,7 @@ use crate::control::{Notice, Proposal};
 use crate::message::{Bulletin, Deposit, Inputs, Keep, LogIndex, Stored, Whose, Withdraw};
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
+const ARRIVED: Shipping = Shipping::Arrived(Link([0; 16]));
 const DIRECTOR: Address = Address::Director(DirectorId(0));
 const NODE: Address = Address::Sim(NodeId(0));
 
@@ -34,6 +35,8 @@ struct Rig {
     store: BTreeMap<Tick, Page>,
     /// What the store does with a parcel.
     shipping: Shipping,
+    /// What the store's history comes to.
+    rebuilt: Option<Snapshot>,
     sent: usize,
     /// The shards answer only in every so many milliseconds.
     shard_pause: u64,
@@ -61,6 +64,7 @@ impl Rig {
     fn new() -> Rig {
         let notice = Notice {
             lineage: Default::default(),
+            link: Default::default(),
             version: 1,
             rules: 1,
             schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
@@ -80,7 +84,8 @@ impl Rig {
             mail,
             heard,
             store,
-            shipping: Shipping::Arrived,
+            shipping: ARRIVED,
+            rebuilt: None,
             sent: 0,
             shard_pause: 1,
             held: Vec::new(),
@@ -155,6 +160,7 @@ impl Rig {
                 Done::Saved { tick, synced: !machine.full }
             }
             Job::Load(tick) => Done::Loaded(tick, machine.disk.get(&tick).cloned()),
+            Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, self.rebuilt.clone()),
             Job::DiscardBefore(tick) => {
                 machine.disk = machine.disk.split_off(&tick);
                 Done::Discarded
@@ -165,10 +171,10 @@ impl Rig {
             }
             Job::Track => {
                 let pages = &machine.parcel.as_ref().unwrap().pages;
-                if self.shipping == Shipping::Arrived {
+                if self.shipping == ARRIVED {
                     self.store.extend(pages.iter().map(|page| (page.orders.tick, page.clone())));
                 }
-                Done::Shipping(self.shipping)
+                Done::Shipping(self.shipping.clone())
             }
         }
     }
@@ -182,7 +188,7 @@ impl Rig {
                 return self.mail.push_back((Address::Archive(ArchiveId(at as u8)), peer.index(), message));
             }
             (Address::Log(..), _) if self.sent.is_multiple_of(11) => return,
-            (_, Message::Proposal(Proposal::Archived(tick))) => {
+            (_, Message::Proposal(Proposal::Archived(tick, _))) => {
                 assert!(
                     Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)),
                     "history has a hole"
@@ -271,6 +277,35 @@ fn an_archive_with_an_empty_disk_fetches_the_kept_checkpoint_from_a_peer() {
 }
 
 #[test]
+fn the_kept_checkpoint_is_rebuilt_from_the_store_when_nobody_has_it_and_only_a_true_one_is_given_out() {
+    let mut rig = Rig::new();
+    let rebuilt = |tick| Snapshot {
+        checkpoint: checkpoint(30),
+        lots: (0..2).map(|lot| (LotId(lot), bodies(tick, lot))).collect(),
+    };
+    rig.log_kept(30);
+    for (as_of, is_given) in [(31, false), (30, true)] {
+        rig.rebuilt = Some(rebuilt(as_of));
+        rig.run(1000);
+        assert_eq!((rig.gives_back(0, 30), rig.has_stored(0, 30)), (is_given, is_given));
+    }
+}
+
+#[test]
+fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_parcel() {
+    let mut rig = Rig::new();
+    for _ in 0..20 {
+        rig.shipping = Shipping::UnderWay;
+        rig.run(10_000);
+        rig.log_kept(rig.notice.schedule.tick_at(rig.now).0 / 30 * 30 - 30);
+        rig.shipping = ARRIVED;
+        rig.run(25);
+    }
+    let behind = rig.notice.schedule.tick_at(rig.now).since(rig.notice.archived);
+    assert!(behind < 35 * 30, "history is {behind} ticks behind");
+}
+
+#[test]
 fn one_archive_writes_the_history_and_another_takes_over_when_it_dies() {
     let mut rig = Rig::new();
     rig.run(20_000);
@@ -300,7 +335,7 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         rig.run(2);
         assert!(rig.has_stored(0, 900) && rig.notice.archived == Tick::OPENING);
 
-        rig.shipping = Shipping::Arrived;
+        rig.shipping = ARRIVED;
         rig.run(60_000);
         rig.assert_history_is_whole_and_fresh();
         let before = rig.machines.each_ref().map(|machine| machine.pulls);

@@ -20,6 +20,8 @@ pub(super) const MOST_SHELVES: usize = 6;
 /// A deposit is larger than the report that was sent with it, so it may come a little after the `Keep`.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// When nobody has given the kept checkpoint after this many rounds of asking, the object store is tried too.
+const ASKS_BEFORE_THE_STORE: usize = 10;
 /// A director asks several times in this span for each checkpoint that it has not given up.
 const WANTED_FOR: Duration = Duration::from_millis(300);
 
@@ -189,6 +191,10 @@ impl Vault {
                 }
             }
             shelf.asked += 1;
+            if tick == self.kept && shelf.asked > ASKS_BEFORE_THE_STORE && !self.disk_busy {
+                self.disk_busy = true;
+                out.begin(Job::Rebuild(shelf.checkpoint.clone().expect("only labelled shelves are tended")));
+            }
             shelf.retry_at = now + ASK_AFTER;
         }
         if now < shelf.retry_at {

@@ -83,6 +83,7 @@ impl Rig {
         let roles = (0..lots).map(|lot| Role { owner: NodeId(lot), understudies: Vec::new() }).collect();
         let notice = Notice {
             lineage: Default::default(),
+            link: Default::default(),
             version: 1,
             rules: RULES_VERSION,
             schedule: SCHEDULE,

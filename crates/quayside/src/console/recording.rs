@@ -31,6 +31,8 @@ pub struct Recording {
 /// What the orders say that no checkpoint does, each from the tick that says it.
 #[derive(Default)]
 struct Index {
+    /// Of the latest generation, which is the one that is shown.
+    opening: Tick,
     last: Tick,
     casts: BTreeMap<Tick, Cast>,
     venues: BTreeMap<Tick, Venue>,
@@ -52,7 +54,10 @@ impl Recording {
         let orders_of = |&(last, _): &(Tick, u64)| -> Result<Vec<Arc<Orders>>, ReplayError> {
             Ok(history.segment(last)?.entries.into_iter().map(|entry| entry.orders).collect())
         };
-        for segments in history.segments()?.chunks(SEGMENTS_AT_ONCE) {
+        let (mut segments, stretch) = (history.segments()?, history.stretches()?.pop());
+        index.opening = stretch.map_or(Tick::OPENING, |stretch| stretch.start.0);
+        segments.retain(|&(last, _)| last > index.opening);
+        for segments in segments.chunks(SEGMENTS_AT_ONCE) {
             let orders: Result<Vec<_>, _> = segments.par_iter().map(orders_of).collect();
             orders?.iter().flatten().for_each(|orders| index.note(orders));
         }
@@ -86,7 +91,7 @@ impl Recording {
 impl Route for Recording {
     fn answer(&self, request: &Request) -> Option<Reply> {
         let asked = request.query.strip_prefix("tick=").and_then(|tick| tick.parse().ok());
-        let tick = Tick(asked.unwrap_or(0)).min(self.last()).max(Tick::OPENING.next());
+        let tick = Tick(asked.unwrap_or(0)).min(self.last()).max(self.index.opening.next());
         let reply = match request.path.as_str() {
             BOARD => self.board(tick),
             OVERVIEW => self.overview(tick),

@@ -4,12 +4,11 @@ mod difference;
 mod projector;
 
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use quayside_cluster::archive::SEGMENT_TICKS;
-use quayside_server::archive::{Entry, History, HistoryError};
+use quayside_server::archive::{Entry, History, HistoryError, StorePlace, Stretch};
 use quayside_world::{
     BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
 };
@@ -36,9 +35,21 @@ pub enum ReplayError {
     #[error("the archived log has no sound entry for tick {0}")]
     Gap(Tick),
     #[error(
-        "this history was made by version {0} of the rules; replay it with a program of that version, not {RULES_VERSION}"
+        "Ticks {first} to {last} were made by version {rules} of the rules, and this program has version \
+         {RULES_VERSION}; build {build} replays them"
     )]
-    Rules(u32),
+    Rules { first: Tick, last: Tick, rules: u32, build: String },
+}
+
+impl ReplayError {
+    fn rules_of(Stretch { header, start, last, .. }: &Stretch) -> ReplayError {
+        ReplayError::Rules {
+            first: start.0.next(),
+            last: *last,
+            rules: header.rules,
+            build: header.build.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -56,6 +67,9 @@ pub struct Outcome {
     /// In the first archived checkpoint that differs.
     #[serde(skip)]
     pub difference: Option<Difference>,
+    /// Where generations were opened, and which stretches were left to other builds.
+    #[serde(skip)]
+    pub notes: Vec<String>,
 }
 
 /// One tick, just replayed.
@@ -69,15 +83,18 @@ pub struct Step<'a> {
 /// The history of a rehearsal or of a local cluster, given its folder. Also takes the history's own folder,
 /// or an `s3://` address.
 pub fn open(place: &Path) -> Result<History, ReplayError> {
-    if let Some(address) = place.to_str().filter(|place| place.starts_with("s3://")) {
-        return Ok(History::in_s3(address)?);
-    }
-    let folders = ["history", "."].map(|inner| place.join(inner));
-    let folder = folders.iter().find(|folder| folder.join("segments").is_dir());
-    Ok(History::in_folder(folder.ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))?)?)
+    Ok(History::open(&locate(place)?)?)
 }
 
-/// Replays all that is archived, and shows each tick to `watch`.
+pub fn locate(place: &Path) -> Result<StorePlace, ReplayError> {
+    let store = StorePlace::parse(&place.to_string_lossy(), Path::new("")).map_err(HistoryError::from)?;
+    let StorePlace::Folder(_) = store else { return Ok(store) };
+    let holds_history = |folder: &PathBuf| ["segments", "openings"].iter().any(|it| folder.join(it).is_dir());
+    let folder = [place.join("history"), place.to_owned()].into_iter().find(holds_history);
+    folder.map(StorePlace::Folder).ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))
+}
+
+/// Replays all that is archived under this program's rules, and shows each tick to `watch`.
 pub fn replay(
     history: &History,
     options: Options,
@@ -85,46 +102,60 @@ pub fn replay(
 ) -> Result<Outcome, ReplayError> {
     let began = Instant::now();
     let landmarks = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
-    let start = landmarks.iter().copied().rfind(|&tick| tick <= options.from).unwrap_or_default();
-    let last = history.segments()?.last().map_or(start, |&(tick, _)| tick);
-    let mut world = world_at(history, start)?;
-    let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome: Outcome::default() };
+    let (mut outcome, mut stepped, stretches) = (Outcome::default(), 0, history.stretches()?);
+    let first = stretches.iter().rposition(|stretch| stretch.start.0 <= options.from).unwrap_or_default();
+    for (nth, stretch) in stretches.iter().enumerate().skip(first) {
+        outcome
+            .notes
+            .extend(stretch.opening.as_ref().map(|it| format!("At tick {}: {}", it.tick, it.account)));
+        if stretch.is_replayable() {
+            let is_start = |tick: &Tick| (stretch.start.0..=options.from.min(stretch.last)).contains(tick);
+            let start = landmarks.iter().copied().rfind(is_start).unwrap_or(stretch.start.0);
+            let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome };
+            let world = world_at(history, stretch, start)?;
+            stepped += replay_stretch(history, stretch, world, &landmarks, options, &mut ledger, &mut watch)?;
+            outcome = ledger.outcome;
+        } else if nth + 1 < stretches.len() {
+            outcome.notes.push(format!("{}.", ReplayError::rules_of(stretch)));
+        } else {
+            return Err(ReplayError::rules_of(stretch));
+        }
+    }
+    let show_seconds = stepped as f64 / TICKS_PER_SECOND as f64;
+    Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..outcome })
+}
 
+/// Says how many ticks it has stepped.
+fn replay_stretch(
+    history: &History,
+    stretch: &Stretch,
+    mut world: World,
+    landmarks: &[Tick],
+    options: Options,
+    ledger: &mut Ledger,
+    watch: &mut impl FnMut(Step),
+) -> Result<u64, ReplayError> {
+    let start = world.tick();
     std::thread::scope(|scope| {
         let (ahead, segments) = mpsc::sync_channel(1);
-        let firsts = start.next().through(last).step_by(SEGMENT_TICKS as usize);
-        scope.spawn(move || {
-            firsts.map(|tick| history.segment(tick)).try_for_each(|read| ahead.send(read).ok())
-        });
+        scope.spawn(move || history.follow(stretch, start).try_for_each(|read| ahead.send(read).ok()));
         for segment in segments {
-            for entry in segment?.entries {
+            for entry in segment?.0.entries {
                 let touches = step(&mut world, &entry, options.pieces)?;
                 ledger.waiting.push_back(world.digest());
                 entry.orders.announced.iter().for_each(|&(tick, digest)| ledger.compare(tick, digest));
                 if landmarks.binary_search(&world.tick()).is_ok() {
-                    ledger.note(Difference::between(&history.checkpoint(world.tick())?, &world));
+                    ledger.note(Difference::between(&history.state(stretch, world.tick())?, &world));
                 }
                 watch(Step { entry, touches, world: &world });
             }
         }
-        Ok::<(), ReplayError>(())
-    })?;
-
-    let show_seconds = world.tick().since(start) as f64 / TICKS_PER_SECOND as f64;
-    Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..ledger.outcome })
+        Ok(world.tick().since(start))
+    })
 }
 
-fn world_at(history: &History, tick: Tick) -> Result<World, ReplayError> {
-    let opening = history.segment(Tick(1))?.entries.into_iter().next().map(|entry| entry.orders);
-    let (venue, rules) =
-        opening.and_then(|it| it.venue.clone().zip(it.rules)).ok_or(ReplayError::Gap(Tick(1)))?;
-    if rules != RULES_VERSION {
-        return Err(ReplayError::Rules(rules));
-    }
-    if tick == Tick::OPENING {
-        return Ok(World::new(venue));
-    }
-    let snapshot = history.checkpoint(tick)?;
+fn world_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<World, ReplayError> {
+    let snapshot = history.state(stretch, tick)?;
     let bodies = snapshot.lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()).collect();
     Ok(World::restore(tick, snapshot.checkpoint.digest, snapshot.checkpoint.venue.clone(), bodies))
 }

@@ -1,14 +1,16 @@
 //! Shows any tick of a history, by stepping on from where it is or from the nearest checkpoint.
 
 use quayside_cluster::control::LotId;
-use quayside_server::archive::{Entry, History};
+use quayside_server::archive::{Entry, History, Stretch};
 use quayside_world::{Body, BodyId, Digest, Tick, Touch, World};
 use rustc_hash::FxHashMap;
 
 use super::{ReplayError, step, world_at};
 
+/// It shows the latest generation.
 pub struct Projector {
     history: History,
+    stretch: Stretch,
     landmarks: Vec<Tick>,
     world: World,
     lots: FxHashMap<BodyId, LotId>,
@@ -28,13 +30,16 @@ pub struct Still {
 
 impl Projector {
     pub fn new(history: History) -> Result<Projector, ReplayError> {
-        Ok(Projector {
+        let stretch = history.stretches()?.pop().expect("there is always one");
+        let mut projector = Projector {
             landmarks: history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect(),
-            world: world_at(&history, Tick::OPENING)?,
+            world: world_at(&history, &stretch, stretch.start.0)?,
             lots: FxHashMap::default(),
             ahead: Default::default(),
             history,
-        })
+            stretch,
+        };
+        projector.jump_to(projector.stretch.start.0).map(|()| projector)
     }
 
     /// Who touches whom is found by the next step, so the history must hold the tick after this one.
@@ -52,11 +57,8 @@ impl Projector {
     }
 
     fn jump_to(&mut self, landmark: Tick) -> Result<(), ReplayError> {
-        let lots = match landmark {
-            Tick::OPENING => Vec::new(),
-            _ => self.history.checkpoint(landmark)?.lots,
-        };
-        (self.world, self.ahead) = (world_at(&self.history, landmark)?, Default::default());
+        let lots = self.history.state(&self.stretch, landmark)?.lots;
+        (self.world, self.ahead) = (world_at(&self.history, &self.stretch, landmark)?, Default::default());
         self.lots = lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(|body| (body.id, *lot))).collect();
         Ok(())
     }

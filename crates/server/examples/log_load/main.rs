@@ -53,8 +53,14 @@ fn main() -> anyhow::Result<()> {
     thread::scope(|scope| {
         for me in gates.chain(lanes).chain(config.layout.archives()).chain([Address::Director(DirectorId(0))])
         {
-            let launch =
-                Launch { config: config.clone(), me, data: home.disk(me), record: None, sabotage: None };
+            let launch = Launch {
+                config: config.clone(),
+                me,
+                data: home.disk(me),
+                record: None,
+                sabotage: None,
+                build: "example",
+            };
             scope.spawn(|| load.stand_in(Shell::open(launch).unwrap().expect("not told to stop")));
         }
         sleep(WARM_UP);

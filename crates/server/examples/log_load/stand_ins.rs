@@ -201,7 +201,7 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
         let tick = taps.values().map(|tap| tap.from - 30).min().unwrap_or_default();
         if lane.is_none() && tick > kept + 30 {
             kept = tick;
-            follower.propose(Proposal::Archived(tick), out);
+            follower.propose(Proposal::Archived(tick, Default::default()), out);
         }
         next
     }

@@ -1,9 +1,8 @@
-//! The bytes of segments and checkpoints: a four-byte mark, then one zstd frame with its checksum.
+//! What is inside a segment, and the bytes of a checkpoint on an archive's own disk.
 //!
 //! Inputs are nearly all of a segment. Each is written as its difference from the same body's input
 //! before it, one column for each field, so that a player who carries on as they were costs next to nothing.
 
-use std::io::Read;
 use std::sync::Arc;
 
 use quayside_cluster::archive::{Page, Snapshot};
@@ -13,16 +12,9 @@ use quayside_world::{BodyId, Input, InputNumber, Intent};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// The last byte is the format's version.
-const SEGMENT_MARK: [u8; 4] = *b"QSG\x01";
-const SNAPSHOT_MARK: [u8; 4] = *b"QCP\x01";
-const ZSTD_LEVEL: i32 = 1;
-/// Far above any real file. It bounds what a damaged one can make us allocate.
-const MOST_BYTES: u64 = 1 << 30;
+use super::stored::{Damaged, FORMAT, compress, damaged, decompress, encode};
 
-#[derive(Debug, thiserror::Error)]
-#[error("it is damaged, or from another version: {0}")]
-pub struct Damaged(String);
+const SNAPSHOT_MARK: [u8; 4] = [b'Q', b'C', b'K', FORMAT];
 
 /// Consecutive ticks of the log.
 #[derive(Clone, Debug, PartialEq)]
@@ -39,7 +31,7 @@ pub struct Entry {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Columns {
+pub(super) struct Columns {
     /// Each tick's orders, and how many inputs it has.
     ticks: Vec<(Arc<Orders>, u32)>,
     /// From the body of the input before, in the same tick.
@@ -60,7 +52,7 @@ impl Segment {
         Segment { entries: pages.iter().map(entry).collect() }
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub(super) fn columns(&self) -> Columns {
         let (mut columns, mut intents) = (Columns::default(), <[Vec<u8>; 4]>::default());
         let mut latest = FxHashMap::<BodyId, (InputNumber, Intent)>::default();
         for entry in &self.entries {
@@ -78,16 +70,16 @@ impl Segment {
                 body = input.body.0;
             }
         }
-        wrap(SEGMENT_MARK, &Columns { intents: intents.map(Packed::from), ..columns })
+        Columns { intents: intents.map(Packed::from), ..columns }
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Segment, Damaged> {
-        let Columns { ticks, body_gaps, number_gaps, intents } = unwrap(SEGMENT_MARK, bytes)?;
+    pub(super) fn from_columns(columns: Columns) -> Result<Segment, Damaged> {
+        let Columns { ticks, body_gaps, number_gaps, intents } = columns;
         let total: usize = ticks.iter().map(|&(_, count)| count as usize).sum();
         let mut lengths =
             intents.iter().map(|column| column.len()).chain([body_gaps.len(), number_gaps.len()]);
         if lengths.any(|length| length != total) {
-            return Err(Damaged("its columns differ in length".into()));
+            return Err(damaged("its columns differ in length"));
         }
         let mut latest = FxHashMap::<BodyId, (InputNumber, Intent)>::default();
         let mut rows = 0..total;
@@ -122,29 +114,12 @@ fn changed(old: Intent, [turn, glance, pace, deeds]: [u8; 4]) -> Intent {
     }
 }
 
+/// A checkpoint on an archive's own disk. The folder's stamp says whose it is.
 pub(super) fn encode_snapshot(snapshot: &Snapshot) -> Vec<u8> {
-    wrap(SNAPSHOT_MARK, snapshot)
+    [&SNAPSHOT_MARK[..], &compress(&encode(snapshot))].concat()
 }
 
 pub fn decode_snapshot(bytes: &[u8]) -> Result<Snapshot, Damaged> {
-    unwrap(SNAPSHOT_MARK, bytes)
-}
-
-fn wrap(mark: [u8; 4], value: &impl Serialize) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("writing to memory cannot fail");
-    let compress = || {
-        let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
-        compressor.include_checksum(true)?;
-        compressor.compress(&plain)
-    };
-    [&mark[..], &compress().expect("compressing in memory cannot fail")].concat()
-}
-
-fn unwrap<T: for<'de> Deserialize<'de>>(mark: [u8; 4], bytes: &[u8]) -> Result<T, Damaged> {
-    let frame = bytes.strip_prefix(&mark).ok_or_else(|| Damaged("it starts with the wrong mark".into()))?;
-    let mut plain = Vec::new();
-    let read =
-        zstd::Decoder::with_buffer(frame).and_then(|frame| frame.take(MOST_BYTES).read_to_end(&mut plain));
-    read.map_err(|error| Damaged(error.to_string()))?;
-    postcard::from_bytes(&plain).map_err(|error| Damaged(error.to_string()))
+    let frame = bytes.strip_prefix(&SNAPSHOT_MARK).ok_or_else(|| damaged("it starts with the wrong mark"))?;
+    postcard::from_bytes(&decompress(frame)?).map_err(damaged)
 }

@@ -1,137 +1,227 @@
-//! The venue's history in the object store: `segments/` and `checkpoints/`, each named by its last tick.
+//! An object store that holds a venue's history. It reads files, and adds them; it never replaces one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
 use quayside_cluster::archive::{SEGMENT_TICKS, Snapshot};
 use quayside_world::Tick;
 use tokio::runtime::Runtime;
 
-use super::FolderStore;
-use super::format::{self, Damaged, Segment};
-use crate::Config;
+use super::stored::{Damaged, Kind, StoredFile, Unpacked};
+use super::{FolderStore, Segment, StorePlace};
 use crate::files::Files;
-
-const SEGMENTS: &str = "segments";
-const CHECKPOINTS: &str = "checkpoints";
+use crate::{Config, Misuse};
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
+    #[error(transparent)]
+    Address(#[from] Misuse),
     #[error("cannot open the history at {0}: {1}")]
     Open(String, std::io::Error),
     #[error(transparent)]
     Store(#[from] object_store::Error),
     #[error("cannot read {0}: {1}")]
-    Damaged(Path, Damaged),
-    #[error("{0} is there already, from another world; give this one an empty folder or prefix")]
-    Foreign(Path),
+    Damaged(String, Damaged),
+    #[error("the history has a hole: {0} is missing")]
+    Hole(String),
+    #[error("the history has forked: {0}")]
+    Fork(String),
+    /// It is somebody else's, in these words.
+    #[error("{0}")]
+    Claimed(String),
+}
+
+impl HistoryError {
+    /// Whether it lies in what the store holds, and not in reaching it.
+    pub fn is_in_the_history(&self) -> bool {
+        !matches!(self, HistoryError::Address(_) | HistoryError::Open(..) | HistoryError::Store(_))
+    }
 }
 
 /// Its calls block, so they must not be made from an async task.
 pub struct History {
     store: Arc<dyn ObjectStore>,
     runtime: Runtime,
+    is_folder: bool,
 }
 
 impl History {
     pub fn of(config: &Config) -> Result<History, HistoryError> {
-        match config.store.starts_with("s3://") {
-            true => History::in_s3(&config.store),
-            false => History::in_folder(&config.beside(&config.store)),
+        History::create(&StorePlace::of(config)?)
+    }
+
+    /// Makes a folder that is not there. S3 is reached by the usual `AWS_*` variables in the environment.
+    pub fn create(place: &StorePlace) -> Result<History, HistoryError> {
+        match place {
+            StorePlace::Folder(folder) => History::in_folder(folder),
+            StorePlace::S3 { bucket, prefix } => History::in_s3(AmazonS3Builder::from_env(), bucket, prefix),
         }
     }
 
-    /// At `s3://bucket/prefix`, with the usual `AWS_*` variables in the environment.
-    pub fn in_s3(address: &str) -> Result<History, HistoryError> {
+    /// A folder must be there.
+    pub fn open(place: &StorePlace) -> Result<History, HistoryError> {
+        match place {
+            StorePlace::Folder(folder) if !folder.is_dir() => {
+                Err(HistoryError::Hole(format!("the folder {place}")))
+            }
+            _ => History::create(place),
+        }
+    }
+
+    pub(super) fn in_s3(s3: AmazonS3Builder, bucket: &str, prefix: &str) -> Result<History, HistoryError> {
         // The S3 client takes the process's default cryptography. It is no error if that is set already.
         #[expect(deprecated, reason = "ring is what the rest of the program is built with")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let rest = address.trim_start_matches("s3://");
-        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         // The archive tries again by itself, and another may take over meanwhile.
         let retry =
             RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(10), ..Default::default() };
-        let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build()?;
+        let s3 = s3.with_bucket_name(bucket).with_retry(retry).build()?;
         History::over(Arc::new(PrefixStore::new(s3, prefix)))
     }
 
     pub fn in_folder(folder: &std::path::Path) -> Result<History, HistoryError> {
-        let store = FolderStore::open(Files::real(), folder)
-            .map_err(|error| HistoryError::Open(folder.display().to_string(), error))?;
-        History::over(Arc::new(store))
+        let store = FolderStore::open(Files::real(), folder);
+        History::over_folder(store.map_err(|error| HistoryError::Open(folder.display().to_string(), error))?)
+    }
+
+    pub fn over_folder(store: FolderStore) -> Result<History, HistoryError> {
+        Ok(History { is_folder: true, ..History::over(Arc::new(store))? })
     }
 
     pub fn over(store: Arc<dyn ObjectStore>) -> Result<History, HistoryError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        Ok(History { runtime: runtime.map_err(|error| HistoryError::Open(store.to_string(), error))?, store })
+        let runtime = runtime.map_err(|error| HistoryError::Open(store.to_string(), error))?;
+        Ok(History { store, runtime, is_folder: false })
     }
 
-    pub fn put_segment(&self, segment: &Segment) -> Result<(), HistoryError> {
-        let last = segment.entries.last().expect("a segment is never empty").orders.tick;
-        self.put(path(SEGMENTS, last), segment.encode(), |old| Ok(Segment::decode(old)? == *segment))
+    /// Adds those that are not there. If any name is taken by something else, none is written.
+    pub fn put(&self, files: &[StoredFile]) -> Result<(), HistoryError> {
+        self.wait(async { self.create_all(&self.lacking(files).await?).await })
     }
 
-    pub fn put_checkpoint(&self, snapshot: &Snapshot) -> Result<(), HistoryError> {
-        let (path, bytes) = (path(CHECKPOINTS, snapshot.checkpoint.tick), format::encode_snapshot(snapshot));
-        self.put(path, bytes, |old| Ok(format::decode_snapshot(old)? == *snapshot))
-    }
-
-    /// The segment that holds `tick`.
+    /// The segment that holds `tick`, without a look at whether it belongs in the chain.
     pub fn segment(&self, tick: Tick) -> Result<Segment, HistoryError> {
-        self.get(path(SEGMENTS, Tick(tick.0.next_multiple_of(SEGMENT_TICKS))), Segment::decode)
+        let last = Tick(tick.0.next_multiple_of(SEGMENT_TICKS));
+        self.read(Kind::Segment, last, |file| Ok(file.segment()?.1))
     }
 
     pub fn checkpoint(&self, tick: Tick) -> Result<Snapshot, HistoryError> {
-        self.get(path(CHECKPOINTS, tick), format::decode_snapshot)
+        self.read(Kind::Checkpoint, tick, Unpacked::snapshot)
     }
 
     /// The last tick and the size in bytes of each segment, in order.
     pub fn segments(&self) -> Result<Vec<(Tick, u64)>, HistoryError> {
-        self.list(SEGMENTS)
+        self.ticks(Kind::Segment)
     }
 
     /// The tick and the size in bytes of each checkpoint, in order.
     pub fn checkpoints(&self) -> Result<Vec<(Tick, u64)>, HistoryError> {
-        self.list(CHECKPOINTS)
+        self.ticks(Kind::Checkpoint)
     }
 
-    /// Never replaces a sound file by one that says something else.
-    fn put(
+    pub fn ticks(&self, kind: Kind) -> Result<Vec<(Tick, u64)>, HistoryError> {
+        let numbered = self.wait(self.list(kind.folder(), ".bin"))?;
+        Ok(numbered.into_iter().map(|(tick, size)| (Tick(tick), size)).collect())
+    }
+
+    pub fn file(&self, kind: Kind, tick: Tick) -> Result<StoredFile, HistoryError> {
+        let name = kind.name(tick);
+        let bytes = self.wait(self.get(&name))?.ok_or_else(|| HistoryError::Hole(name.clone()))?;
+        Ok(StoredFile { name, bytes })
+    }
+
+    pub fn read<T>(
         &self,
-        path: Path,
-        bytes: Vec<u8>,
-        same: impl Fn(&[u8]) -> Result<bool, Damaged>,
-    ) -> Result<(), HistoryError> {
-        let payload = PutPayload::from(bytes);
-        match self.runtime.block_on(self.store.put_opts(&path, payload.clone(), PutMode::Create.into())) {
-            Err(object_store::Error::AlreadyExists { .. }) => {}
-            first_try => return Ok(first_try.map(drop)?),
-        }
-        if let Ok(false) = self.get(path.clone(), |old| Ok(same(old)))? {
-            return Err(HistoryError::Foreign(path));
-        }
-        // Written again even if it is the same, as whoever wrote it may have died before it was synced.
-        Ok(self.runtime.block_on(self.store.put(&path, payload)).map(drop)?)
+        kind: Kind,
+        tick: Tick,
+        decode: impl FnOnce(&Unpacked) -> Result<T, Damaged>,
+    ) -> Result<T, HistoryError> {
+        let StoredFile { name, bytes } = self.file(kind, tick)?;
+        Unpacked::of(&bytes)
+            .and_then(|file| decode(&file))
+            .map_err(|damage| HistoryError::Damaged(name, damage))
     }
 
-    fn get<T>(&self, path: Path, decode: impl Fn(&[u8]) -> Result<T, Damaged>) -> Result<T, HistoryError> {
-        let bytes = self.runtime.block_on(async { self.store.get(&path).await?.bytes().await })?;
-        decode(&bytes).map_err(|damage| HistoryError::Damaged(path, damage))
+    /// For what follows, so that several requests can be out at once.
+    pub(super) fn wait<T>(&self, requests: impl Future<Output = T>) -> T {
+        self.runtime.block_on(requests)
     }
 
-    fn list(&self, kind: &str) -> Result<Vec<(Tick, u64)>, HistoryError> {
-        let objects = self.runtime.block_on(self.store.list_with_delimiter(Some(&kind.into())))?.objects;
-        let tick = |path: &Path| path.filename()?.strip_suffix(".bin")?.parse().ok().map(Tick);
-        let mut found = Vec::from_iter(objects.iter().filter_map(|it| Some((tick(&it.location)?, it.size))));
+    /// Every name is looked at before it is written, as some servers ignore the condition on a write.
+    pub(super) async fn lacking<'a>(
+        &self,
+        files: &'a [StoredFile],
+    ) -> Result<Vec<&'a StoredFile>, HistoryError> {
+        let there = try_join_all(files.iter().map(|file| self.has(file))).await?;
+        Ok(files.iter().zip(there).filter(|(_, there)| !there).map(|(file, _)| file).collect())
+    }
+
+    pub(super) async fn create_all(&self, files: &[&StoredFile]) -> Result<(), HistoryError> {
+        let create = async |file: &&StoredFile| {
+            let (path, bytes) = (Path::from(&*file.name), file.bytes.clone());
+            match self.store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Ok(_) => Ok(()),
+                // Another archive was quicker, or an answer was lost and the request sent again.
+                Err(_) if self.has(file).await? => Ok(()),
+                Err(error) => Err(HistoryError::from(error)),
+            }
+        };
+        try_join_all(files.iter().map(create)).await.map(drop)
+    }
+
+    async fn has(&self, file: &StoredFile) -> Result<bool, HistoryError> {
+        let Some(there) = self.get(&file.name).await? else { return Ok(false) };
+        if !file.says_the_same_as(&there) {
+            let (name, ours, theirs) = (&file.name, whose(&file.bytes), whose(&there));
+            return Err(HistoryError::Fork(format!(
+                "{name} is there already ({theirs}), and differs from ours ({ours})"
+            )));
+        }
+        if self.is_folder {
+            // In a folder, whoever wrote it may have died before it was synced. Offering it again does that.
+            let offer = self.store.put_opts(&(*file.name).into(), there.into(), PutMode::Create.into()).await;
+            offer.map(drop).or_else(|error| match error {
+                object_store::Error::AlreadyExists { .. } => Ok(()),
+                error => Err(error),
+            })?;
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn get(&self, name: &str) -> Result<Option<Vec<u8>>, HistoryError> {
+        self.get_with(name, GetOptions::default()).await
+    }
+
+    pub(super) async fn exists(&self, name: &str) -> Result<bool, HistoryError> {
+        Ok(self.get_with(name, GetOptions::new().with_range(Some(0..1))).await?.is_some())
+    }
+
+    async fn get_with(&self, name: &str, options: GetOptions) -> Result<Option<Vec<u8>>, HistoryError> {
+        match self.store.get_opts(&name.into(), options).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(found?.bytes().await?.into())),
+        }
+    }
+
+    /// The number and the size of each file that is named by one, in order.
+    pub(super) async fn list(&self, folder: &str, ending: &str) -> Result<Vec<(u64, u64)>, HistoryError> {
+        let objects = self.store.list_with_delimiter(Some(&folder.into())).await?.objects;
+        let number = |path: &Path| path.filename()?.strip_suffix(ending)?.parse().ok();
+        let mut found =
+            Vec::from_iter(objects.iter().filter_map(|it| Some((number(&it.location)?, it.size))));
         found.sort();
         Ok(found)
     }
 }
 
-fn path(kind: &str, tick: Tick) -> Path {
-    format!("{kind}/{:012}.bin", tick.0).into()
+pub(super) fn whose(bytes: &[u8]) -> String {
+    match Unpacked::of(bytes) {
+        Ok(Unpacked { header, .. }) => format!("world {}, generation {}", header.world, header.generation),
+        Err(damage) => damage.to_string(),
+    }
 }

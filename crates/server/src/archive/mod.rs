@@ -1,9 +1,14 @@
 //! An archive's disk, and its way to the object store.
 
+mod chain;
 mod checkpoints;
+mod claim;
+mod courier;
 mod folder;
 mod format;
 mod history;
+mod place;
+pub(crate) mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -11,38 +16,51 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use quayside_cluster::Worker;
 use quayside_cluster::address::ArchiveId;
-use quayside_cluster::archive::{Archive, Done, Job, Parcel, Shipping};
+use quayside_cluster::archive::{Archive, Done, Job, Parcel, Shipping, Snapshot};
+use quayside_cluster::finality::Checkpoint;
 
 use crate::files::Files;
 use crate::process::Precedence;
 use crate::{Launch, Shell, drive};
+pub use chain::Stretch;
 pub use checkpoints::Checkpoints;
+pub use claim::Claim;
+pub use courier::{Courier, Outbox, Sharing};
 pub use folder::FolderStore;
-pub use format::{Damaged, Entry, Segment, decode_snapshot};
+pub use format::{Entry, Segment, decode_snapshot};
 pub use history::{History, HistoryError};
+pub use place::StorePlace;
+pub use stored::{Damaged, Header, Kind, Opening, StoredFile, Unpacked};
 
 const STORE_IS_AWAY: &str =
     "history stays in the live log until the object store takes it; check `store` in the cluster's file";
+const REBUILD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-pub(crate) fn run(mut shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
-    let Launch { config, data, .. } = shell.launch.clone();
-    if shell.wait_for_space(|| Files::real().create_dir_all(&data))?.is_none() {
-        return Ok(());
-    }
-    let archive = Archive::new(config.layout, id);
-    let keeper = Keeper::open(&data, move || History::of(&config))?;
+pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
+    let Launch { config, data, build, .. } = shell.launch.clone();
+    let (archive, place) = (Archive::new(config.layout, id), StorePlace::of(&config)?);
+    let courier = Courier::new(Sharing::of(&config, &place), build);
+    let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
+    let keeper = Keeper::open(&data, courier, reach)?;
     // The whole process already gives way to finality, so its worker need not give way any further.
     drive(shell, archive, keeper, Precedence::Finality)
 }
 
-/// Does an [`Archive`]'s jobs. Parcels go to a thread of their own, so no checkpoint waits for the store.
+/// Opens the object store. It is told whether a folder that is not there may be made.
+type Reach = Arc<dyn Fn(bool) -> Result<History, HistoryError> + Send + Sync>;
+
+/// Does an [`Archive`]'s jobs. Those that need the store have threads of their own, so no checkpoint waits for it.
 pub struct Keeper {
     checkpoints: Checkpoints,
     parcels: SyncSender<Arc<Parcel>>,
     receipts: Receiver<Shipping>,
+    reach: Reach,
+    rebuilding: Option<JoinHandle<Option<Snapshot>>>,
 }
 
 impl Keeper {
@@ -50,23 +68,63 @@ impl Keeper {
     /// something to ship: the lanes need their checkpoints after a restart even if it is away.
     pub fn open(
         folder: &Path,
-        mut reach_store: impl FnMut() -> Result<History, HistoryError> + Send + 'static,
+        mut courier: Courier,
+        reach: impl Fn(bool) -> Result<History, HistoryError> + Send + Sync + 'static,
     ) -> io::Result<Keeper> {
-        let checkpoints = Checkpoints::open(Files::real(), folder)?;
+        let (checkpoints, reach) = (Checkpoints::open(Files::real(), folder)?, Arc::new(reach) as Reach);
         let (parcels, outbound) = mpsc::sync_channel::<Arc<Parcel>>(1);
         let (inbound, receipts) = mpsc::sync_channel(1);
-        let courier = move || {
-            let mut history = None;
-            for parcel in outbound {
-                let shipped =
-                    history.take().map_or_else(&mut reach_store, Ok).and_then(|it| ship(it, &parcel));
-                history = shipped.inspect_err(|error| tracing::warn!(%error, "{STORE_IS_AWAY}")).ok();
-                // If nobody is listening the keeper has gone, and the loop is about to end.
-                let _ = inbound.send(if history.is_some() { Shipping::Arrived } else { Shipping::Failed });
+        let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
+        let mut ship = move |parcel: &Parcel| {
+            let history = reached.take().map_or_else(|| reach_store(courier.may_begin(parcel)), Ok)?;
+            if !outbox.is_empty() {
+                outbox.deliver(&history)?;
             }
+            courier.ship(&history, parcel).inspect(|_| reached = Some(history))
         };
-        std::thread::Builder::new().name("courier".into()).spawn(courier)?;
-        Ok(Keeper { checkpoints, parcels, receipts })
+        thread::Builder::new().name("courier".into()).spawn(move || {
+            for parcel in outbound {
+                // If nobody is listening the keeper has gone, and the loop is about to end.
+                let _ = inbound.send(match ship(&parcel) {
+                    Ok(link) => Shipping::Arrived(link),
+                    Err(error) if error.is_in_the_history() => Shipping::Refused(error.to_string()),
+                    Err(error) => {
+                        tracing::warn!(%error, "{STORE_IS_AWAY}");
+                        Shipping::Failed
+                    }
+                });
+            }
+        })?;
+        Ok(Keeper { checkpoints, parcels, receipts, reach, rebuilding: None })
+    }
+
+    fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<Snapshot> {
+        if let Some(done) = self.rebuilding.take_if(|thread| thread.is_finished()) {
+            return done.join().ok().flatten();
+        }
+        let (reach, tick) = (self.reach.clone(), checkpoint.tick);
+        let replay = move || {
+            let history = reach(false)?;
+            let replayer =
+                history.replay_to(&history.stretches()?.pop().expect("there is always one"), tick)?;
+            if replayer.world().digest() != checkpoint.digest {
+                return Err(HistoryError::Fork(format!("the store's tick {tick} is not this cluster's")));
+            }
+            Ok(Snapshot { checkpoint, lots: replayer.lots() })
+        };
+        let rebuild = move || {
+            let rebuilt = replay().inspect_err(|error| {
+                tracing::warn!(%tick, %error, "no archive has the kept checkpoint, nor can the store give it yet");
+                thread::sleep(REBUILD_AGAIN_AFTER);
+            });
+            rebuilt
+                .inspect(|_| tracing::warn!(%tick, "rebuilt the kept checkpoint from the object store"))
+                .ok()
+        };
+        if self.rebuilding.is_none() {
+            self.rebuilding = thread::Builder::new().name("rebuilder".into()).spawn(rebuild).ok();
+        }
+        None
     }
 }
 
@@ -81,6 +139,7 @@ impl Worker<Archive> for Keeper {
                 Done::Saved { tick, synced: saved.is_ok() }
             }
             Job::Load(tick) => Done::Loaded(tick, self.checkpoints.load(tick)),
+            Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, self.rebuild(checkpoint)),
             Job::DiscardBefore(tick) => {
                 if let Err(error) = self.checkpoints.discard_before(tick) {
                     tracing::warn!(%error, "cannot delete old checkpoints");
@@ -94,10 +153,4 @@ impl Worker<Archive> for Keeper {
             Job::Track => Done::Shipping(self.receipts.try_recv().unwrap_or(Shipping::UnderWay)),
         }
     }
-}
-
-fn ship(history: History, parcel: &Parcel) -> Result<History, HistoryError> {
-    parcel.landmark.iter().try_for_each(|snapshot| history.put_checkpoint(snapshot))?;
-    history.put_segment(&Segment::of(&parcel.pages))?;
-    Ok(history)
 }

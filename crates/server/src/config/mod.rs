@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::plan::{Ports, Size};
 pub use self::venue::venue_to_toml;
+use crate::archive::StorePlace;
 use crate::{Misuse, misuse};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +113,7 @@ impl Config {
         if shards == 0 || directors == 0 || archives == 0 {
             return Err("the layout needs at least one shard, one director and one archive".into());
         }
+        StorePlace::of(self).map_err(|error| format!("store: {error}"))?;
         let teams = teams(self.layout);
         teams.iter().try_for_each(|team| self.validate_team(team))?;
         self.parts.iter().try_for_each(|(&part, post)| {

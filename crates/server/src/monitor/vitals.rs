@@ -44,6 +44,8 @@ pub struct Status {
     pub strained: bool,
     /// Why finality has stopped, if this part raised the alarm.
     pub alarm: Option<String>,
+    /// For an archive: why it will not write to the object store.
+    pub store_refused: Option<String>,
     /// Used by its process so far.
     pub cpu_s: f64,
 }
@@ -65,6 +67,7 @@ impl Vitals {
     pub fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
+            Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
             Event::Trusted => self.status.unproven = false,
             Event::Served { players, .. } => self.status.players = players,
             Event::Strained(strained) => self.status.strained = strained,
@@ -128,6 +131,7 @@ mod tests {
     fn bulletin(version: u64, schedule: Schedule) -> Bulletin {
         let notice = Notice {
             lineage: Default::default(),
+            link: Default::default(),
             version,
             rules: 1,
             schedule,

@@ -215,7 +215,7 @@ impl State {
             Proposal::Kept { checkpoint, .. } => {
                 (notice.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
             }
-            Proposal::Archived(tick) => (notice.archived.next()..=self.sealed).contains(tick),
+            Proposal::Archived(tick, _) => (notice.archived.next()..=self.sealed).contains(tick),
             Proposal::Closed(closed) => *closed != notice.closed,
             Proposal::Venue(venue) => {
                 *venue != *notice.venue && venue.size == notice.venue.size && venue.is_valid()
@@ -241,7 +241,7 @@ impl State {
                 self.agenda.announced.sort_unstable_by_key(|&(tick, _)| tick);
                 self.revise(|notice| notice.kept = checkpoint.clone());
             }
-            Proposal::Archived(tick) => self.revise(|notice| notice.archived = *tick),
+            Proposal::Archived(tick, link) => self.revise(|it| (it.archived, it.link) = (*tick, *link)),
             Proposal::Closed(closed) => self.revise(|notice| notice.closed = *closed),
             Proposal::Venue(venue) => {
                 self.agenda.rebuilt = true;
@@ -304,6 +304,7 @@ fn opening(orders: &Orders) -> Notice {
         director: DirectorId(0),
         kept: Checkpoint::opening(venue.clone()).into(),
         archived: Tick::OPENING,
+        link: Default::default(),
         overloaded: false,
         closed: false,
     }

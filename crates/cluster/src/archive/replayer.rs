@@ -1,0 +1,49 @@
+//! Steps a world on from a checkpoint through its log, and follows which lot each body is in.
+
+use std::collections::BTreeMap;
+
+use quayside_world::{Body, BodyId, Events, Input, World};
+
+use super::Snapshot;
+use crate::control::{LotId, Orders};
+use crate::packed::Packed;
+
+pub struct Replayer {
+    world: World,
+    lots: BTreeMap<BodyId, LotId>,
+}
+
+impl Replayer {
+    pub fn new(Snapshot { checkpoint, lots }: &Snapshot) -> Replayer {
+        let bodies = || lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*body, *lot)));
+        let (venue, crowd) = (checkpoint.venue.clone(), bodies().map(|(body, _)| body).collect());
+        Replayer {
+            world: World::restore(checkpoint.tick, checkpoint.digest, venue, crowd),
+            lots: bodies().map(|(body, lot)| (body.id, lot)).collect(),
+        }
+    }
+
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
+    /// `orders` are the next tick's, and `inputs` are sorted.
+    pub fn step(&mut self, orders: &Orders, inputs: &[Input]) {
+        assert_eq!(orders.tick, self.world.tick().next(), "ticks are replayed in order");
+        for handoff in &orders.handoffs {
+            self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
+        }
+        self.lots.extend(orders.joins.iter().map(|join| (join.body, join.lot)));
+        let joins = Vec::from_iter(orders.joins.iter().map(|join| (join.body, join.place)));
+        let leaves = Vec::from_iter(orders.leaves.iter().map(|&(body, _)| body));
+        leaves.iter().for_each(|body| _ = self.lots.remove(body));
+        self.world.step(Events { joins: &joins, leaves: &leaves, venue: orders.venue.as_ref(), inputs });
+    }
+
+    /// Those that have any bodies.
+    pub fn lots(&self) -> Vec<(LotId, Packed<Body>)> {
+        let mut lots = BTreeMap::<LotId, Vec<Body>>::new();
+        self.world.bodies().iter().for_each(|body| lots.entry(self.lots[&body.id]).or_default().push(*body));
+        lots.into_iter().map(|(lot, bodies)| (lot, bodies.into())).collect()
+    }
+}

@@ -1,0 +1,146 @@
+//! Reading a history as the chain that it is: one stretch for each generation, in which each file names the
+//! one before it.
+
+use quayside_cluster::archive::{Link, Replayer, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::finality::Checkpoint;
+use quayside_world::{RULES_VERSION, Tick};
+
+use super::stored::{Header, Kind, Opening};
+use super::{History, HistoryError, Segment};
+
+/// The history of one generation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stretch {
+    /// Whose it is, and what replays it.
+    pub header: Header,
+    /// The tick before its first, and what its first segment names.
+    pub start: (Tick, Link),
+    pub last: Tick,
+    /// None for the first generation, which opens empty.
+    pub opening: Option<Opening>,
+    /// The link of its last file, if a later generation names that.
+    end: Option<Link>,
+}
+
+impl Stretch {
+    pub fn is_replayable(&self) -> bool {
+        self.header.rules == RULES_VERSION
+    }
+}
+
+impl History {
+    /// Oldest first. There is always one.
+    pub fn stretches(&self) -> Result<Vec<Stretch>, HistoryError> {
+        let (mut openings, segments) = (self.ticks(Kind::Opening)?, self.segments()?);
+        let (mut last, mut later) =
+            (segments.last().map_or(Tick::OPENING, |&(tick, _)| tick), None::<Opening>);
+        let mut stretches = Vec::new();
+        while let Some((tick, _)) = openings.pop() {
+            // A restore that went back before this generation has abandoned it.
+            if later.is_some() && tick > last {
+                continue;
+            }
+            let (header, link, opening) = self
+                .read(Kind::Opening, tick, |file| Ok((file.header.clone(), file.link(), file.opening()?)))?;
+            let end = later.replace(opening.clone()).map(|later| later.after.1);
+            let last = std::mem::replace(&mut last, opening.after.0).max(tick);
+            stretches.push(Stretch { header, start: (tick, link), last, opening: Some(opening), end });
+        }
+        let (header, end) = match later {
+            Some(later) => (later.earlier, Some(later.after.1)),
+            None => {
+                let first = segments.first().map_or(Tick(SEGMENT_TICKS), |&(tick, _)| tick);
+                (self.read(Kind::Segment, first, |file| Ok(file.header.clone()))?, None)
+            }
+        };
+        stretches.push(Stretch { header, start: Default::default(), last, opening: None, end });
+        stretches.reverse();
+        Ok(stretches)
+    }
+
+    /// The segments of a stretch that follow `after`, each with its link. One that is missing, damaged or from
+    /// another course of history is an error.
+    pub fn follow<'a>(
+        &'a self,
+        stretch: &'a Stretch,
+        after: Tick,
+    ) -> impl Iterator<Item = Result<(Segment, Link), HistoryError>> + Send + 'a {
+        let mut expected = Some(stretch.start.1).filter(|_| after == stretch.start.0);
+        after.next().through(stretch.last).step_by(SEGMENT_TICKS as usize).map(move |first| {
+            let (last, ours) = (first + (SEGMENT_TICKS - 1), &stretch.header);
+            let (header, link, (previous, segment)) = self
+                .read(Kind::Segment, last, |file| Ok((file.header.clone(), file.link(), file.segment()?)))?;
+            let flaw = if (header.world, header.generation) != (ours.world, ours.generation) {
+                let (world, generation) = (header.world, header.generation);
+                format!(
+                    "is of world {world}, generation {generation}, in that of {}, {}",
+                    ours.world, ours.generation
+                )
+            } else if expected.replace(link).is_some_and(|expected| expected != previous) {
+                "goes on from another history than the file before it holds".to_owned()
+            } else if last >= stretch.last && stretch.end.is_some_and(|end| end != link) {
+                "is not what the next generation was opened from".to_owned()
+            } else if !segment
+                .entries
+                .iter()
+                .map(|it| it.orders.tick)
+                .eq(first.through(last).take(segment.entries.len()))
+            {
+                "holds other ticks than it is named for".to_owned()
+            } else {
+                return Ok((segment, link));
+            };
+            Err(HistoryError::Fork(format!("{} {flaw}", Kind::Segment.name(last))))
+        })
+    }
+
+    /// The state of a stretch's world at its start, or at a stored checkpoint.
+    pub fn state(&self, stretch: &Stretch, tick: Tick) -> Result<Snapshot, HistoryError> {
+        if tick == Tick::OPENING {
+            let first = self.segment(Tick(1))?.entries.into_iter().next();
+            let venue = first.and_then(|entry| entry.orders.venue.clone());
+            let venue = venue.ok_or_else(|| HistoryError::Hole("the venue of tick 1".into()))?;
+            return Ok(Snapshot { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
+        }
+        let (world, snapshot) =
+            self.read(Kind::Checkpoint, tick, |file| Ok((file.header.world, file.snapshot()?)))?;
+        if world != stretch.header.world {
+            let (name, ours) = (Kind::Checkpoint.name(tick), stretch.header.world);
+            return Err(HistoryError::Fork(format!("{name} is of world {world}, in the history of {ours}")));
+        }
+        Ok(snapshot)
+    }
+
+    /// Steps to `tick` from the last sound checkpoint before it, and holds each tick to the digest that was
+    /// announced, where the segments on the way record one.
+    pub fn replay_to(&self, stretch: &Stretch, tick: Tick) -> Result<Replayer, HistoryError> {
+        let stored = self.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
+        let mut states =
+            stored.filter(|it| (stretch.start.0..=tick).contains(it)).map(|it| self.state(stretch, it));
+        let from = match states.find(|state| !state.as_ref().is_err_and(HistoryError::is_in_the_history)) {
+            Some(state) => state?,
+            None => self.state(stretch, stretch.start.0)?,
+        };
+        let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(&from));
+        let mut digests = vec![from.checkpoint.digest];
+        let mut segments = self.follow(stretch, start);
+        while replayer.world().tick() < tick {
+            let missing = || HistoryError::Hole(format!("tick {tick}"));
+            for entry in
+                segments.next().ok_or_else(missing)??.0.entries.iter().filter(|it| it.orders.tick <= tick)
+            {
+                replayer.step(&entry.orders, &entry.inputs);
+                digests.push(replayer.world().digest());
+                let mut announced = entry.orders.announced.iter().filter(|(tick, _)| *tick >= start);
+                if let Some((tick, _)) =
+                    announced.find(|(tick, it)| digests.get(tick.since(start) as usize) != Some(it))
+                {
+                    return Err(HistoryError::Fork(format!(
+                        "tick {tick} does not replay as it was announced"
+                    )));
+                }
+            }
+        }
+        Ok(replayer)
+    }
+}

@@ -1,0 +1,73 @@
+//! A store has one live cluster. Claims are numbered files that are never replaced, and the last one holds.
+
+use std::fmt;
+
+use quayside_cluster::lineage::{ClusterId, Lineage, WorldId};
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+use super::stored::{StoredFile, damaged};
+use super::{History, HistoryError};
+
+const FOLDER: &str = "claims";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub number: u64,
+    pub world: WorldId,
+    pub generation: u32,
+    pub cluster: ClusterId,
+    /// An operator has accepted that history up to this tick may be missing.
+    pub excused_through: Tick,
+}
+
+impl Claim {
+    pub fn after(earlier: Option<Claim>, lineage: &Lineage) -> Claim {
+        let Lineage { world, generation, cluster, .. } = *lineage;
+        let number = earlier.map_or(1, |earlier| earlier.number + 1);
+        Claim { number, world, generation, cluster, excused_through: Tick::OPENING }
+    }
+
+    pub fn is_of(&self, lineage: &Lineage) -> bool {
+        (self.world, self.generation, self.cluster) == (lineage.world, lineage.generation, lineage.cluster)
+    }
+
+    pub fn file(&self) -> StoredFile {
+        StoredFile { name: name(self.number), bytes: serde_json::to_vec(self).expect("it is plain data") }
+    }
+
+    /// Says that this claim keeps `ours` out, and what to do about it.
+    pub fn refuse(&self, ours: &Lineage) -> HistoryError {
+        let advice = match (self.world == ours.world, self.generation == ours.generation) {
+            (false, _) => "give this world a `store` of its own",
+            (true, false) => "another generation has it: stop this cluster, or give it a `store` of its own",
+            (true, true) => {
+                "one is a copy of the other: give the copy a `store` of its own, and run `quayside claim` for it. \
+                 If the other has gone for good, only run that"
+            }
+        };
+        HistoryError::Claimed(format!("the store is claimed by {self}, and this is {ours}; {advice}"))
+    }
+}
+
+impl fmt::Display for Claim {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "world {} (generation {}, cluster {})", self.world, self.generation, self.cluster)
+    }
+}
+
+impl History {
+    pub fn claim(&self) -> Result<Option<Claim>, HistoryError> {
+        self.wait(self.last_claim())
+    }
+
+    pub(super) async fn last_claim(&self) -> Result<Option<Claim>, HistoryError> {
+        let Some(&(number, _)) = self.list(FOLDER, ".json").await?.last() else { return Ok(None) };
+        let bytes = self.get(&name(number)).await?.ok_or_else(|| HistoryError::Hole(name(number)))?;
+        serde_json::from_slice(&bytes).map_err(|error| HistoryError::Damaged(name(number), damaged(error)))
+    }
+}
+
+fn name(number: u64) -> String {
+    format!("{FOLDER}/{number:012}.json")
+}

@@ -1,0 +1,225 @@
+//! Takes parcels to the object store, but only to one that is this cluster's and holds its history so far.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use futures_util::future::join3;
+use quayside_cluster::archive::{Link, Parcel, SEGMENT_TICKS};
+use quayside_cluster::lineage::Lineage;
+use quayside_world::Tick;
+
+use super::history::whose;
+use super::stored::{Header, Kind, StoredFile, Unpacked};
+use super::{Claim, History, HistoryError, Segment, StorePlace};
+use crate::Config;
+use crate::files::Files;
+
+/// What was shipped lately is kept, to mend a store that is rolled back: ten minutes, or this much.
+const MOST_RECENT_PARCELS: usize = 300;
+const MOST_RECENT_BYTES: usize = 128 << 20;
+const OUTBOX: &str = "outbox";
+
+/// How a store relates to the cluster's own folders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// It is elsewhere, so a copy of the cluster would reach it too.
+    Shared,
+    /// It is beside the cluster's file, and a copy of the cluster has its own copy of it.
+    Private,
+    /// The same on several computers, so that each archive's folder has only what that one wrote.
+    Scattered,
+}
+
+impl Sharing {
+    pub fn of(config: &Config, store: &StorePlace) -> Sharing {
+        let hosts =
+            BTreeSet::from_iter(config.layout.archives().map(|archive| config.parts[&archive].host()));
+        match store.within(&config.beside("")).filter(|_| Path::new(&config.store).is_relative()) {
+            None => Sharing::Shared,
+            Some(_) if hosts.len() == 1 => Sharing::Private,
+            Some(_) => Sharing::Scattered,
+        }
+    }
+}
+
+pub struct Courier {
+    sharing: Sharing,
+    build: String,
+    /// Consecutive, oldest first.
+    recent: VecDeque<Shipment>,
+}
+
+struct Shipment {
+    after: (Tick, Link),
+    files: Vec<StoredFile>,
+    end: (Tick, Link),
+}
+
+impl Courier {
+    pub fn new(sharing: Sharing, build: &str) -> Courier {
+        Courier { sharing, build: build.into(), recent: VecDeque::new() }
+    }
+
+    /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
+    pub fn may_begin(&self, parcel: &Parcel) -> bool {
+        self.sharing == Sharing::Scattered || parcel.pages[0].orders.tick == Tick(1)
+    }
+
+    /// Gives the link of the last segment. If the store is refused, nothing has been written to it.
+    pub fn ship(&mut self, history: &History, parcel: &Parcel) -> Result<Link, HistoryError> {
+        let (shipment, ours) = (self.pack(parcel), &parcel.lineage);
+        self.recent.retain(|earlier| earlier.end.0 <= shipment.after.0);
+        let follows_own = self.recent.back().is_some_and(|last| last.end == shipment.after);
+        if !follows_own {
+            self.recent.clear();
+        }
+        let (claim, before, lacking) = history.wait(join3(
+            history.last_claim(),
+            find(history, shipment.after, follows_own),
+            history.lacking(&shipment.files),
+        ));
+        let claim = claim?;
+        let new_claim = self.check_claim(history, claim, parcel, before.as_ref().ok().copied().flatten())?;
+        let (before, lacking) = (before?, lacking?);
+        let is_excused = claim.is_some_and(|claim| shipment.after.0 <= claim.excused_through);
+        if before.is_none() && !is_excused && !self.may_begin(parcel) {
+            self.mend(history, shipment.after.0)?;
+        }
+        if new_claim {
+            history.put(&[Claim::after(claim, ours).file()])?;
+        }
+        history.wait(history.create_all(&lacking))?;
+
+        let link = shipment.end.1;
+        self.recent.push_back(shipment);
+        while self.recent.len() > MOST_RECENT_PARCELS || self.recent_bytes() > MOST_RECENT_BYTES {
+            self.recent.pop_front();
+        }
+        Ok(link)
+    }
+
+    fn pack(&self, parcel: &Parcel) -> Shipment {
+        let header = Header::new(&parcel.lineage, &self.build);
+        let (first, mut link) = (parcel.pages[0].orders.tick, parcel.after);
+        let mut files = Vec::from_iter(parcel.landmark.iter().map(|it| StoredFile::checkpoint(&header, it)));
+        for pages in parcel.pages.chunks(SEGMENT_TICKS as usize) {
+            let file;
+            (file, link) = StoredFile::segment(&header, link, &Segment::of(pages));
+            files.push(file);
+        }
+        Shipment { after: (first - 1, parcel.after), files, end: (parcel.last(), link) }
+    }
+
+    /// Says whether this cluster has yet to claim the store. `before` is what the parcel follows there.
+    fn check_claim(
+        &self,
+        history: &History,
+        claim: Option<Claim>,
+        parcel: &Parcel,
+        before: Option<Kind>,
+    ) -> Result<bool, HistoryError> {
+        let (ours, opens) = (&parcel.lineage, before == Some(Kind::Opening));
+        let is_earlier = |claim: Claim| match self.sharing {
+            Sharing::Shared => opens && claim.generation < ours.generation,
+            Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
+        };
+        match claim {
+            Some(claim) if claim.is_of(ours) => Ok(false),
+            Some(claim) if claim.world == ours.world && is_earlier(claim) => Ok(true),
+            Some(claim) => Err(claim.refuse(ours)),
+            None if opens || (ours.generation > 1 && self.sharing == Sharing::Scattered) => Ok(true),
+            None if self.may_begin(parcel) => must_be_empty(history, ours).map(|()| true),
+            None => Err(HistoryError::Hole("the claim that this cluster had on the store".into())),
+        }
+    }
+
+    fn mend(&self, history: &History, missing: Tick) -> Result<(), HistoryError> {
+        let reaches_back = |first: &Shipment| {
+            Ok(first.after.0 == Tick::OPENING || history.wait(find(history, first.after, false))?.is_some())
+        };
+        if !self.recent.front().map_or(Ok::<_, HistoryError>(false), reaches_back)? {
+            return Err(HistoryError::Hole(Kind::Segment.name(missing)));
+        }
+        self.recent.iter().try_for_each(|shipment| history.put(&shipment.files))?;
+        tracing::warn!("the store had lost its history up to tick {missing}, which has been written again");
+        Ok(())
+    }
+
+    fn recent_bytes(&self) -> usize {
+        self.recent.iter().flat_map(|shipment| &shipment.files).map(|file| file.bytes.len()).sum()
+    }
+}
+
+/// Looks for the file that the log says history has reached. One that this archive wrote need not be read.
+async fn find(
+    history: &History,
+    (tick, link): (Tick, Link),
+    is_own: bool,
+) -> Result<Option<Kind>, HistoryError> {
+    if is_own {
+        return Ok(history.exists(&Kind::Segment.name(tick)).await?.then_some(Kind::Segment));
+    }
+    for kind in [Kind::Segment, Kind::Opening].into_iter().filter(|_| tick > Tick::OPENING) {
+        let name = kind.name(tick);
+        let Some(bytes) = history.get(&name).await? else { continue };
+        return match Unpacked::of(&bytes) {
+            Ok(file) if file.link() == link => Ok(Some(kind)),
+            Ok(_) => {
+                Err(HistoryError::Fork(format!("{name} ({}) is not what this cluster wrote", whose(&bytes))))
+            }
+            Err(damage) => Err(HistoryError::Damaged(name, damage)),
+        };
+    }
+    Ok(None)
+}
+
+fn must_be_empty(history: &History, ours: &Lineage) -> Result<(), HistoryError> {
+    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
+        // Another of our archives may have claimed it and begun, since we looked.
+        if let Some(&(tick, _)) = history.ticks(kind)?.first()
+            && !history.claim()?.is_some_and(|claim| claim.is_of(ours))
+        {
+            let StoredFile { name, bytes } = history.file(kind, tick)?;
+            return Err(HistoryError::Claimed(format!(
+                "the store holds {name} ({}), and this is {ours}; give this world a `store` of its own",
+                whose(&bytes)
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Files that `upgrade` has left in an archive's folder. It cannot change the store and the cluster's folders in
+/// one step, so it changes the folders, and the store follows.
+pub struct Outbox(PathBuf);
+
+impl Outbox {
+    pub fn of(archive_folder: &Path) -> Outbox {
+        Outbox(archive_folder.join(OUTBOX))
+    }
+
+    pub fn fill(&self, files: &[StoredFile]) -> io::Result<()> {
+        Files::real().create_dir_all(&self.0)?;
+        files.iter().try_for_each(|file| {
+            Files::real().write_new(&self.0.join(file.name.replace('/', "-")), &file.bytes)
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.0.exists()
+    }
+
+    /// Openings go last: a generation is in the history only once all that it follows is.
+    pub fn deliver(&self, history: &History) -> Result<(), HistoryError> {
+        let failed = |error| HistoryError::Open(self.0.display().to_string(), error);
+        let mut paths = Files::real().list(&self.0).map_err(failed)?;
+        let name =
+            |path: &PathBuf| path.file_name().unwrap_or_default().to_string_lossy().replacen('-', "/", 1);
+        paths.sort_by_key(|path| name(path).starts_with(Kind::Opening.folder()));
+        for path in &paths {
+            history.put(&[StoredFile { name: name(path), bytes: fs::read(path).map_err(failed)? }])?;
+        }
+        fs::remove_dir_all(&self.0).map_err(failed)
+    }
+}

@@ -1,0 +1,73 @@
+//! Where an object store is.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use crate::{Config, Misuse, misuse};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StorePlace {
+    Folder(PathBuf),
+    S3 { bucket: String, prefix: String },
+}
+
+impl StorePlace {
+    /// A folder that is not given from the root is taken to be in `base`.
+    pub fn parse(address: &str, base: &Path) -> Result<StorePlace, Misuse> {
+        let in_s3 = address.strip_prefix("s3://").map(|rest| rest.split_once('/').unwrap_or((rest, "")));
+        let is_name = |name: &str| {
+            !name.is_empty()
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"+-._".contains(&byte))
+        };
+        let has_scheme = address.split_once(':').is_some_and(|(scheme, _)| is_name(scheme));
+        match in_s3 {
+            Some((bucket, prefix)) if is_name(bucket) && !prefix.contains(['?', '#']) => {
+                Ok(StorePlace::S3 { bucket: bucket.into(), prefix: prefix.into() })
+            }
+            _ if has_scheme || address.contains("://") || address.trim().is_empty() => Err(misuse!(
+                "`{address}` is no store that this program knows; write s3://bucket/prefix or the path of a \
+                 folder, with ./ in front if its name has a colon"
+            )),
+            _ => Ok(StorePlace::Folder(base.join(address))),
+        }
+    }
+
+    pub fn of(config: &Config) -> Result<StorePlace, Misuse> {
+        StorePlace::parse(&config.store, &config.beside(""))
+    }
+
+    /// The way from `folder` to this store, if it lies in there and so is copied with it.
+    pub fn within(&self, folder: &Path) -> Option<PathBuf> {
+        let StorePlace::Folder(store) = self else { return None };
+        let real = |path: &Path| Path::new(".").join(path).canonicalize().ok();
+        let store = real(store).or_else(|| Some(real(store.parent()?)?.join(store.file_name()?)))?;
+        store.strip_prefix(real(folder)?).ok().map(Path::to_owned)
+    }
+}
+
+impl fmt::Display for StorePlace {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            StorePlace::Folder(folder) => folder.display().fmt(f),
+            StorePlace::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_that_is_not_understood_is_never_taken_for_a_folder() {
+        let parse = |address| StorePlace::parse(address, Path::new("show"));
+        for address in
+            ["gs://bucket/show", "S3://bucket", "s3:/bucket", "s3://", "s3:///show", "host:show", ""]
+        {
+            assert!(parse(address).is_err(), "{address}");
+        }
+        assert_eq!(parse("./a:b").unwrap(), StorePlace::Folder("show/./a:b".into()));
+        assert_eq!(parse("/mnt/show").unwrap(), StorePlace::Folder("/mnt/show".into()));
+        assert_eq!(parse("s3://b/x/y").unwrap(), StorePlace::S3 { bucket: "b".into(), prefix: "x/y".into() });
+    }
+}

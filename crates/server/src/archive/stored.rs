@@ -1,0 +1,212 @@
+//! The files of an object store. Each is a four-byte mark and a zstd frame with a checksum, in which a header
+//! says whose the file is and what wrote it.
+
+use std::io::Read;
+
+use quayside_cluster::archive::{Link, Snapshot};
+use quayside_cluster::lineage::{Lineage, WorldId};
+use quayside_wire::PlayerId;
+use quayside_world::{BodyId, RULES_VERSION, Tick};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::format::Segment;
+
+/// The last byte of every mark.
+pub const FORMAT: u8 = 2;
+/// The last build that wrote the first format, whose files have no header.
+pub const FIRST_FORMATS_BUILD: &str = "0b08bf4";
+const ZSTD_LEVEL: i32 = 1;
+/// Far above any real file. It bounds what a damaged one can make us allocate.
+const MOST_BYTES: u64 = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Damaged {
+    #[error("it is damaged: {0}")]
+    Bytes(String),
+    #[error("it is in the first format; build {FIRST_FORMATS_BUILD} replays it")]
+    FirstFormat,
+    #[error("it is in format {0}, and this program has format {FORMAT}")]
+    Format(u8),
+    #[error("it was made by version {} of the rules, not {RULES_VERSION}; build {} replays it", .0.rules, .0.build)]
+    Rules(Header),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Segment,
+    Checkpoint,
+    Opening,
+}
+
+impl Kind {
+    pub fn folder(self) -> &'static str {
+        match self {
+            Kind::Segment => "segments",
+            Kind::Checkpoint => "checkpoints",
+            Kind::Opening => "openings",
+        }
+    }
+
+    pub fn name(self, tick: Tick) -> String {
+        format!("{}/{:012}.bin", self.folder(), tick.0)
+    }
+
+    fn mark(self) -> &'static [u8; 3] {
+        match self {
+            Kind::Segment => b"QSG",
+            Kind::Checkpoint => b"QCP",
+            Kind::Opening => b"QOP",
+        }
+    }
+}
+
+/// It comes first, and must stay as it is in later formats: it tells which build can read the rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub world: WorldId,
+    pub generation: u32,
+    pub rules: u32,
+    /// The commit of the program that wrote it.
+    pub build: String,
+}
+
+impl Header {
+    pub fn new(lineage: &Lineage, build: &str) -> Header {
+        Header {
+            world: lineage.world,
+            generation: lineage.generation,
+            rules: RULES_VERSION,
+            build: build.into(),
+        }
+    }
+}
+
+/// How a generation began. Its bodies are in the checkpoint of the same tick.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Opening {
+    pub tick: Tick,
+    /// The history before ends with this tick and this file. The ticks in between never happened.
+    pub after: (Tick, Link),
+    /// Whose that history is, and what replays it.
+    pub earlier: Header,
+    /// In words: why, and what was not carried over exactly.
+    pub account: String,
+    pub players: Vec<(BodyId, PlayerId)>,
+    pub last_body: BodyId,
+}
+
+/// A file that is ready to be stored.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StoredFile {
+    pub name: String,
+    pub bytes: Vec<u8>,
+}
+
+impl StoredFile {
+    pub fn segment(header: &Header, previous: Link, segment: &Segment) -> (StoredFile, Link) {
+        let last = segment.entries.last().expect("a segment is never empty").orders.tick;
+        StoredFile::new(Kind::Segment, last, header, &(previous, segment.columns()))
+    }
+
+    pub fn checkpoint(header: &Header, snapshot: &Snapshot) -> StoredFile {
+        StoredFile::new(Kind::Checkpoint, snapshot.checkpoint.tick, header, snapshot).0
+    }
+
+    pub fn opening(header: &Header, opening: &Opening) -> (StoredFile, Link) {
+        StoredFile::new(Kind::Opening, opening.tick, header, opening)
+    }
+
+    fn new(kind: Kind, tick: Tick, header: &Header, content: &impl Serialize) -> (StoredFile, Link) {
+        let (head, content) = (encode(header), encode(content));
+        let bytes = [kind.mark(), &[FORMAT][..], &compress(&[&head[..], &content].concat())].concat();
+        (StoredFile { name: kind.name(tick), bytes }, link(header, &content))
+    }
+
+    /// Two builds of one format write the same history with different headers.
+    pub fn says_the_same_as(&self, bytes: &[u8]) -> bool {
+        let link = |bytes| Unpacked::of(bytes).ok().map(|it| it.link());
+        self.bytes == bytes || link(bytes).is_some_and(|theirs| Some(theirs) == link(&self.bytes))
+    }
+}
+
+/// A stored file whose checksum and header have been read.
+pub struct Unpacked {
+    pub header: Header,
+    mark: [u8; 3],
+    plain: Vec<u8>,
+    content_at: usize,
+}
+
+impl Unpacked {
+    pub fn of(bytes: &[u8]) -> Result<Unpacked, Damaged> {
+        let (mark, frame) = match bytes {
+            &[b'Q', b, c, FORMAT, ref frame @ ..] => ([b'Q', b, c], frame),
+            [b'Q', _, _, 1, ..] => return Err(Damaged::FirstFormat),
+            &[b'Q', _, _, format, ..] => return Err(Damaged::Format(format)),
+            _ => return Err(Damaged::Bytes("it starts with the wrong mark".into())),
+        };
+        let plain = decompress(frame)?;
+        let (header, content) = postcard::take_from_bytes(&plain).map_err(damaged)?;
+        Ok(Unpacked { header, mark, content_at: plain.len() - content.len(), plain })
+    }
+
+    pub fn link(&self) -> Link {
+        link(&self.header, &self.plain[self.content_at..])
+    }
+
+    /// With the link of the file before it.
+    pub fn segment(&self) -> Result<(Link, Segment), Damaged> {
+        let (previous, columns) = self.content(Kind::Segment)?;
+        Ok((previous, Segment::from_columns(columns)?))
+    }
+
+    pub fn snapshot(&self) -> Result<Snapshot, Damaged> {
+        self.content(Kind::Checkpoint)
+    }
+
+    /// It reads the same under any rules.
+    pub fn opening(&self) -> Result<Opening, Damaged> {
+        self.content(Kind::Opening)
+    }
+
+    fn content<T: DeserializeOwned>(&self, kind: Kind) -> Result<T, Damaged> {
+        if self.mark != *kind.mark() {
+            return Err(Damaged::Bytes("it starts with the wrong mark".into()));
+        } else if kind != Kind::Opening && self.header.rules != RULES_VERSION {
+            return Err(Damaged::Rules(self.header.clone()));
+        }
+        postcard::from_bytes(&self.plain[self.content_at..]).map_err(damaged)
+    }
+}
+
+fn link(header: &Header, content: &[u8]) -> Link {
+    let mut hash = ring::digest::Context::new(&ring::digest::SHA256);
+    hash.update(&encode(&(header.world, header.generation, header.rules)));
+    hash.update(content);
+    Link(*hash.finish().as_ref().first_chunk().expect("it is longer"))
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("writing to memory cannot fail")
+}
+
+pub(crate) fn compress(plain: &[u8]) -> Vec<u8> {
+    let compress = || {
+        let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
+        compressor.include_checksum(true)?;
+        compressor.compress(plain)
+    };
+    compress().expect("compressing in memory cannot fail")
+}
+
+pub(crate) fn decompress(frame: &[u8]) -> Result<Vec<u8>, Damaged> {
+    let mut plain = Vec::new();
+    let read =
+        zstd::Decoder::with_buffer(frame).and_then(|frame| frame.take(MOST_BYTES).read_to_end(&mut plain));
+    read.map(|_| plain).map_err(damaged)
+}
+
+pub(super) fn damaged(error: impl ToString) -> Damaged {
+    Damaged::Bytes(error.to_string())
+}

@@ -156,6 +156,14 @@ impl Hub {
         }
     }
 
+    /// Neither reads nor sends any more, and tells the peer nothing, as when a player's line goes dead.
+    pub fn abandon(&mut self, id: ConnectionId) {
+        match id.transport() {
+            Transport::WebTransport => self.webtransports.abandon(id.key()),
+            Transport::WebSocket => self.websockets.deafen(id.key()),
+        }
+    }
+
     /// Connections that still hold memory, closing ones included.
     pub fn connections(&self) -> usize {
         self.webtransports.count() + self.websockets.count()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_world::Place;
 
-use crate::scenario::{Abuse, Action, Cue, Deed, Line, Movement};
+use crate::scenario::{Abuse, Action, Cue, Deed, Line, Movement, Way};
 
 /// What the cues that hold add up to. Of two of a kind the later counts, but lags add up.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,10 +17,17 @@ pub struct Directions {
     pub shoves_per_s: f64,
     pub surf_to: Option<Place>,
     pub inputs_per_s: Option<f64>,
-    pub lag: Duration,
-    pub loss: Option<f64>,
+    pub up: Lag,
+    pub down: Lag,
     pub stalled: bool,
     pub abuses: Vec<Abuse>,
+}
+
+/// What `lag` cues do to one way of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Lag {
+    pub delay: Duration,
+    pub loss: Option<f64>,
 }
 
 impl Directions {
@@ -32,13 +39,17 @@ impl Directions {
             shoves_per_s: 0.0,
             surf_to: None,
             inputs_per_s: None,
-            lag: Duration::ZERO,
-            loss: None,
+            up: Lag::default(),
+            down: Lag::default(),
             stalled: false,
             abuses: Vec::new(),
         };
         cues.into_iter().for_each(|cue| directions.add(cue));
         directions
+    }
+
+    pub fn has_lag(&self) -> bool {
+        [self.up, self.down] != [Lag::default(); 2]
     }
 
     fn add(&mut self, cue: &Cue) {
@@ -48,12 +59,16 @@ impl Directions {
             Deed::Act(Action::Shove { per_s }) => self.shoves_per_s = per_s,
             Deed::Act(Action::Surf { to }) => self.surf_to = Some(to),
             Deed::Line(Line::Rate { inputs_per_s }) => self.inputs_per_s = Some(inputs_per_s),
-            Deed::Line(Line::Lag { add, loss }) => {
-                (self.lag, self.loss) = (self.lag + add, loss.or(self.loss))
+            Deed::Line(Line::Lag { add, loss, way }) => {
+                for (lag, spared_by) in [(&mut self.up, Way::Down), (&mut self.down, Way::Up)] {
+                    if way != spared_by {
+                        *lag = Lag { delay: lag.delay + add, loss: loss.or(lag.loss) };
+                    }
+                }
             }
             Deed::Line(Line::Stall) => self.stalled = true,
             Deed::Line(Line::Abuse(abuse)) => self.abuses.push(abuse),
-            Deed::Line(Line::Reconnect { .. } | Line::Leave { .. }) => {}
+            Deed::Line(Line::Reconnect { .. } | Line::Vanish | Line::Leave { .. }) => {}
         }
     }
 }
@@ -119,6 +134,7 @@ mod tests {
               { at_s = 1, do = "wander", area = "pit" },
               { at_s = 2, do = "lag", add_ms = 100, loss = 0.5, for_s = 3 },
               { at_s = 3, do = "lag", add_ms = 50 },
+              { at_s = 3, do = "lag", add_ms = 7, loss = 0.1, way = "down" },
               { at_s = 3, do = "mosh", area = "pit", for_s = 2 },
               { at_s = 4, do = "idle", within = "plaza" },
               { at_s = 4, do = "jump", bpm = 120, within = "pit" },
@@ -134,10 +150,14 @@ mod tests {
 
         let during = at(4);
         assert!(matches!(during.movement, Movement::Mosh { .. }));
-        assert_eq!((during.lag.as_millis(), during.loss, during.jump_bpm), (150, Some(0.5), Some(120.0)));
+        assert_eq!(
+            (during.up.delay.as_millis(), during.up.loss, during.jump_bpm),
+            (150, Some(0.5), Some(120.0))
+        );
+        assert_eq!((during.down.delay.as_millis(), during.down.loss), (157, Some(0.1)));
 
         let after = at(5);
         assert!(matches!(after.movement, Movement::Wander { .. }));
-        assert_eq!((after.lag.as_millis(), after.loss), (50, None));
+        assert_eq!((after.up.delay.as_millis(), after.up.loss), (50, None));
     }
 }

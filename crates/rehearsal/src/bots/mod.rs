@@ -32,6 +32,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use quayside_client::transport::{Route, Transport, Trust};
 use quayside_wire::{TicketIssuer, Time};
+use roaring::RoaringBitmap;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::record::Record;
@@ -143,9 +144,31 @@ impl Performance {
             lists_every_input: inputs_per_s * self.scenario.duration.as_secs_f64() <= MOST_INPUTS_LISTED,
             // Which strangers a part saw in a tick takes a few kilobytes to say, so many parts take turns.
             strangers_stride: if self.of.get() <= 4 { 1 } else { self.of.get() },
+            split_seconds: split_seconds(&self.scenario),
             ..Record::default()
         }
     }
+}
+
+/// Around each fault, until well after it is undone. Nobody can tell beforehand when a handoff or overload will come.
+fn split_seconds(scenario: &Scenario) -> RoaringBitmap {
+    let mut seconds = RoaringBitmap::new();
+    let mut add = |from: Duration, until: Duration| {
+        seconds.insert_range(
+            from.saturating_sub(Duration::from_secs(1)).as_secs() as u32..=until.as_secs() as u32,
+        )
+    };
+    for fault in &scenario.faults {
+        for due in fault.times(scenario.duration) {
+            let undone =
+                if fault.in_handoff { scenario.duration } else { due + fault.lasts.unwrap_or_default() };
+            add(due, undone + Duration::from_secs(12));
+        }
+    }
+    if scenario.overloads {
+        add(Duration::ZERO, scenario.duration);
+    }
+    seconds
 }
 
 /// The computer's clock as it was at the start, carried on so that it never jumps.

@@ -158,6 +158,17 @@ impl<'a> Switchboard<'a> {
         }
     }
 
+    /// Says nothing to the gate, then or later.
+    pub fn abandon(&mut self, hookup: Hookup) {
+        let Some(line) = self.lines.get_mut(&hookup.connection) else { return };
+        line.seated -= u16::from(line.seats[usize::from(hookup.seat.0)].take().is_some());
+        if line.seated == 0 {
+            self.hub.abandon(hookup.connection);
+            self.lines.remove(&hookup.connection);
+            self.shared.retain(|&connection| connection != hookup.connection);
+        }
+    }
+
     pub fn deafen(&mut self, hookup: Hookup) {
         self.hub.deafen(hookup.connection);
     }

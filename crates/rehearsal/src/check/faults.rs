@@ -5,22 +5,27 @@ use std::time::Duration;
 
 use quayside_cluster::address::Group;
 use quayside_cluster::{Address, Event};
-use quayside_wire::{FINAL_WITHIN, Time};
+use quayside_wire::Time;
 
 use super::finality::Passage;
+use super::waivers::{Reach, failures, reach};
 use super::walk::Calendar;
 use super::{Evidence, RECOVERY, millis, overlap};
 use crate::manifest::Strike;
-use crate::report::{Fault, Restart, Ticks, Violations};
+use crate::report::{Fault, Restart, Stage, Ticks, Violations};
 use crate::scenario::Harm;
 
 /// After a lost majority the 2 s are only an aim. But a venue that stays behind has not recovered at all.
 const LONGEST_CATCHING_UP: Duration = Duration::from_secs(10);
 
+/// A tick that the directors announce later than this was held up before it came to any gate.
+const ANNOUNCED_AS_USUAL: Duration = Duration::from_millis(350);
+
 /// The times in which less is promised.
 pub struct Troubles<'a> {
     evidence: &'a Evidence,
     passages: &'a [Passage],
+    onsets: Vec<(Time, Reach)>,
     /// When a majority was lost.
     outages: Vec<Range<Time>>,
     /// When the log said that the venue was overloaded, and so let nobody in.
@@ -47,22 +52,24 @@ impl<'a> Troubles<'a> {
         let all = Vec::from_iter(closures.iter().cloned().chain(strains(evidence)));
         let edges = all.iter().flat_map(|span| [span.start, span.end]);
         let overloads = spans(edges.map(|at| (at, all.iter().any(|span| span.contains(&at)))));
-        Troubles { evidence, passages, outages, closures, overloads }
+        let onsets =
+            failures(evidence).map(|(strike, span)| (span.start, reach(evidence, strike, span.start)));
+        Troubles { evidence, passages, onsets: onsets.collect(), outages, closures, overloads }
     }
 
-    /// The seconds in which the guards are not judged. A fault disturbs as it begins and as it is undone.
-    /// It does so in between only if players have to stay on a gate that it has lamed.
-    pub fn disturbed(&self) -> Vec<Range<Time>> {
-        let mut spans = Vec::new();
-        for (strike, span) in struck(self.evidence) {
-            let lames = matches!(strike.fault.harm, Harm::Slow | Harm::Skew { .. })
-                && strike.victims.iter().any(|part| matches!(part, Address::Gate(_)));
-            spans.extend([span.start..span.start + RECOVERY, span.end..span.end + RECOVERY]);
-            spans.extend(lames.then_some(span));
-        }
-        spans.extend(self.outages.iter().map(|outage| outage.start..self.caught_up(outage) + RECOVERY));
-        // What was in flight when a fault struck suffers from it too.
-        spans.into_iter().map(|span| span.start - FINAL_WITHIN..span.end).collect()
+    /// From each loss of a majority to the end of the recovery that runs from its return.
+    pub fn majority_lost(&self) -> impl Iterator<Item = Range<Time>> {
+        self.outages.iter().map(|outage| outage.start..self.caught_up(outage).max(outage.end + RECOVERY))
+    }
+
+    /// When the venue was there again for a player who lost their connection in `span`.
+    pub fn open_from(&self, span: &Range<Time>) -> Time {
+        let downs = self.outages.iter().map(|outage| outage.start..self.caught_up(outage));
+        downs.filter(|down| overlap(down, span)).map(|down| down.end).fold(span.start, Time::max)
+    }
+
+    pub fn is_excused(&self, passage: &Passage) -> bool {
+        self.excuse(passage).is_some()
     }
 
     pub fn was_down(&self, span: &Range<Time>) -> bool {
@@ -156,10 +163,13 @@ impl<'a> Troubles<'a> {
     /// A tick is inside a recovery if it was not yet late when the fault struck, and is final in time.
     fn excuse(&self, passage: &Passage) -> Option<Excuse> {
         let inside = |from: Time, until: Time| passage.deadline() >= from && passage.settled() <= until;
-        // A drain is asked for, and promises no late tick.
-        let onsets = struck(self.evidence).filter(|(strike, _)| strike.fault.harm != Harm::Drain);
-        let mut recoveries =
-            onsets.map(|(_, span)| span.start..span.start).chain(self.outages.iter().cloned());
+        let announced = passage.stages[Stage::Announced as usize].map_or(Time::NEVER, |(at, _)| at);
+        let onsets = self.onsets.iter().filter(|(_, reach)| match reach {
+            Reach::OneGate => false,
+            Reach::OneGateAndMore { .. } => announced > passage.due + ANNOUNCED_AS_USUAL,
+            Reach::Elsewhere => true,
+        });
+        let mut recoveries = onsets.map(|&(at, _)| at..at).chain(self.outages.iter().cloned());
         if recoveries.any(|span| {
             inside(span.start, span.end + RECOVERY) && (passage.is_final() || span.end == Time::NEVER)
         }) {

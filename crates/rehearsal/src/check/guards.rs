@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
 use quayside_wire::Time;
 
 use super::faults::Troubles;
+use super::finality::Passage;
 use super::views::Neighbours;
+use super::waivers::{Spans, Subject, waived};
 use super::walk::Walk;
 use super::{Evidence, millis, overlap, share};
-use crate::record::{Band, InputCounts, Samples, Second};
+use crate::record::{Band, InputCounts, Outage, SENT_WITHIN, Samples, Second};
 use crate::report::Limit::{AtLeast, AtMost};
 use crate::report::{Guard, Limit, Rollback, Spread, Verdict};
 
@@ -20,65 +21,71 @@ const ENOUGH_INPUTS: u64 = 1000;
 /// Some of the time after warm-up, and what the bots measured in it.
 struct Period {
     measured: Range<Time>,
-    without: Vec<Range<Time>>,
+    without: Spans,
     bots: Second,
 }
 
 impl Period {
-    fn new(evidence: &Evidence, without: Vec<Range<Time>>) -> Period {
+    fn new(evidence: &Evidence, without: Spans) -> Period {
         let mut period = Period { measured: evidence.after_warmup(), without, bots: Second::default() };
         period.bots = evidence.record.total(|from, to| period.has(from..to));
         period
     }
 
     fn has(&self, span: Range<Time>) -> bool {
-        overlap(&span, &self.measured) && !self.without.iter().any(|other| overlap(&span, other))
+        overlap(&span, &self.measured) && !self.without.cover(&span)
     }
 
     fn has_moment(&self, at: Time) -> bool {
         self.has(at..Time(at.0 + 1))
     }
+
+    fn seconds(&self) -> f64 {
+        let without: f64 = self.without.within(&self.measured).map(|span| millis(span.start, span.end)).sum();
+        ((millis(self.measured.start, self.measured.end) - without) / 100.0).round() / 10.0
+    }
 }
 
 struct Judge {
     all: Period,
-    /// Without faults. Overload excuses nothing about inputs or final state.
-    sound: Period,
-    /// Without overload too, under which provisional updates may slow down (P9).
-    calm: Period,
+    /// By [`Subject`].
+    unwaived: [Period; 4],
     guards: Vec<Guard>,
 }
 
 /// What the bots measured after warm-up, faults and all.
 pub fn after_warmup(evidence: &Evidence) -> Second {
-    Period::new(evidence, Vec::new()).bots
+    Period::new(evidence, Spans::default()).bots
 }
 
-/// Milliseconds from a lost connection to playing again, over the outages that count.
-pub fn playing_again(evidence: &Evidence, counts: impl Fn(&Range<Time>) -> bool) -> Spread {
-    let outages = evidence.record.outages.iter();
-    let outages = outages.map(|it| it.from..it.playing_again.unwrap_or(evidence.manifest.end));
-    outages.filter(counts).map(|outage| millis(outage.start, outage.end)).collect()
+/// Milliseconds from each lost connection to playing again.
+pub fn playing_again(evidence: &Evidence) -> Spread {
+    let spans = evidence.record.outages.iter().map(|outage| away(evidence, outage));
+    spans.map(|span| millis(span.start, span.end)).collect()
 }
 
-/// Also for how many whole seconds every guard was judged.
+fn away(evidence: &Evidence, outage: &Outage) -> Range<Time> {
+    outage.from..outage.playing_again.unwrap_or(evidence.manifest.end)
+}
+
+/// Also for how many seconds every guard was judged. `measured` are the ticks after warm-up.
 pub fn guards(
     evidence: &Evidence,
     walk: &Walk,
+    measured: &[Passage],
     troubles: &Troubles,
     rollback: &Rollback,
-) -> (Vec<Guard>, usize) {
-    let disturbed = troubles.disturbed();
-    // The venue takes a moment to be sure that it is overloaded.
-    let overloads = troubles.overloads.iter().map(|span| span.start - super::RECOVERY..span.end);
+) -> (Vec<Guard>, f64) {
+    let subjects = [Subject::AcceptingInputs, Subject::FinalState, Subject::ProvisionalState, Subject::Other];
     let mut judge = Judge {
-        all: Period::new(evidence, Vec::new()),
-        calm: Period::new(evidence, disturbed.iter().cloned().chain(overloads).collect()),
-        sound: Period::new(evidence, disturbed),
+        all: Period::new(evidence, Spans::default()),
+        unwaived: subjects.map(|subject| Period::new(evidence, waived(evidence, troubles, subject))),
         guards: Vec::new(),
     };
     judge.inputs();
+    judge.stamps(evidence);
     judge.freshness();
+    judge.final_ticks(measured, troubles);
     judge.always(
         "rollback passes in a frame",
         "",
@@ -86,86 +93,133 @@ pub fn guards(
         rollback.passes_per_frame_max.map(|it| it as f64),
     );
     let most_kbit = evidence.record.total(|_, _| true).kbit.max();
-    judge.always("traffic to one player in a second, at most", "kbit", AtMost(300.0), most_kbit);
+    judge.always("traffic to one player in any second, at most", "kbit", AtMost(300.0), most_kbit);
     judge.shown(&walk.sightings.neighbours);
+    judge.unmeasured();
     judge.crowd(walk);
+    judge.doors(evidence, troubles);
 
-    let all = playing_again(evidence, |_| true).p99;
-    let judged = playing_again(evidence, |outage| !troubles.was_down(outage)).p99;
-    judge.add("playing again after a lost connection, p99", "ms", AtMost(2000.0), all, judged);
-    let record = &evidence.record;
-    let answered =
-        record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
-    let joins = [BTreeSet::from_iter(answered).len() as u64, evidence.scenario.players().into()];
-    judge.always("players let in or turned away", "%", AtLeast(99.0), percent(joins));
-
-    let second = |index| record.start + Duration::from_secs(index);
-    let seconds =
-        (0..evidence.scenario.duration.as_secs()).filter(|&it| judge.calm.has(second(it)..second(it + 1)));
-    let judged_s = seconds.count();
+    let judged_s = judge.unwaived[Subject::ProvisionalState as usize].seconds();
     (judge.guards, judged_s)
 }
 
 impl Judge {
     fn inputs(&mut self) {
         let accepted = |counts: InputCounts| percent([counts.in_window_accepted, counts.in_window]);
-        self.when_sound("in-window inputs accepted", "%", AtLeast(99.9), |it| accepted(it.bots.all_inputs()));
+        self.about(Subject::AcceptingInputs, "in-window inputs accepted", "%", AtLeast(99.9), |it| {
+            accepted(it.bots.all_inputs())
+        });
         for band in Band::all() {
             let to = band.below_ms().map_or("ms and more".to_owned(), |ms| format!("to {ms} ms"));
             let counts = |period: &Period| period.bots.inputs[usize::from(band.0)];
-            let judged = Some(counts(&self.sound)).filter(|counts| counts.in_window >= ENOUGH_INPUTS);
+            let judged = Some(counts(&self.unwaived[Subject::AcceptingInputs as usize]));
+            let judged = judged.filter(|counts| counts.in_window >= ENOUGH_INPUTS).and_then(accepted);
             let name = format!("accepted at a delay of {} {to}", band.from_ms());
-            self.add(&name, "%", AtLeast(99.9), accepted(counts(&self.all)), judged.and_then(accepted));
+            self.add(&name, "%", AtLeast(99.9), accepted(counts(&self.all)), judged);
         }
-        let of_near = |period: &Period, count: fn(InputCounts) -> u64| {
-            let near = Band::all().zip(period.bots.inputs).filter(|(band, _)| band.is_near());
-            let near = near.filter(|(_, counts)| counts.sent > 0);
-            near.map(|(_, counts)| count(counts) as f64).reduce(|a, b| a + b)
-        };
-        let all = of_near(&self.all, |counts| counts.stamped_ahead + counts.stamped_ahead_after_lag);
-        let judged = of_near(&self.sound, |counts| counts.stamped_ahead);
-        self.add("inputs stamped ahead by players nearer than 250 ms", "", AtMost(0.0), all, judged);
+    }
+
+    fn stamps(&mut self, evidence: &Evidence) {
+        let name = "inputs stamped ahead by players nearer than 250 ms";
+        self.about(Subject::Other, name, "", AtMost(0.0), |period| {
+            let near = Band::all()
+                .zip(period.bots.inputs)
+                .filter(|(band, counts)| band.is_near() && counts.sent > 0);
+            near.map(|(_, counts)| counts.stamped_ahead as f64).reduce(|a, b| a + b)
+        });
+        for (nth, crowd) in evidence.scenario.crowds.iter().enumerate() {
+            self.about(
+                Subject::Other,
+                &format!("true stamps in the crowd {}", crowd.name),
+                "%",
+                AtLeast(99.0),
+                |it| it.bots.stamps.get(nth).and_then(|stamps| percent([stamps.true_ones, stamps.made])),
+            );
+        }
     }
 
     fn freshness(&mut self) {
         let p99 = |samples: &Samples| samples.quantile(0.99);
-        self.when_sound("acknowledgement, p99", "ms", AtMost(50.0), |it| p99(&it.bots.ack_extra_ms));
-        self.when_calm("age of provisional state, p99", "ms", AtMost(100.0), |it| {
+        self.about(Subject::Other, "acknowledgement, p99", "ms", AtMost(50.0), |it| {
+            p99(&it.bots.ack_extra_ms)
+        });
+        self.provisional("age of provisional state, p99", "ms", AtMost(100.0), |it| {
             p99(&it.bots.provisional_age_ms)
         });
-        self.when_sound("age of final state, p99", "ms", AtMost(450.0), |it| p99(&it.bots.final_age_ms));
-        self.when_calm("input shows in provisional state, p99", "ms", AtMost(100.0), |it| {
+        self.provisional("input shows at the player, p99", "ms", AtMost(100.0), |it| {
             p99(&it.bots.input_shows_ms)
         });
-        self.when_calm("correction, p99", "cm", AtMost(30.0), |it| p99(&it.bots.correction_cm));
+        self.provisional("input missing from provisional state, at worst", "ms", AtMost(100.0), |it| {
+            it.bots.input_missing_ms.max()
+        });
+        self.provisional("correction, p99", "cm", AtMost(30.0), |it| p99(&it.bots.correction_cm));
+        self.about(Subject::FinalState, "age of final state, p99", "ms", AtMost(450.0), |it| {
+            p99(&it.bots.final_age_ms)
+        });
+    }
+
+    /// These are part of P4 too, and a tick is waived here only if it is there.
+    fn final_ticks(&mut self, measured: &[Passage], troubles: &Troubles) {
+        let owed = |judged: bool| {
+            let owed = measured.iter().filter(|passage| passage.sent.is_some() || passage.skipped > 0);
+            owed.filter(move |passage| !judged || !troubles.is_excused(passage))
+        };
+        let [all, judged] = [false, true].map(|it| owed(it).filter_map(Passage::sent_ms).reduce(f64::max));
+        self.add("age of final state, at worst", "ms", AtMost(SENT_WITHIN.as_millis() as f64), all, judged);
+        let [all, judged] =
+            [false, true].map(|it| owed(it).map(|tick| tick.skipped.into()).reduce(|a: f64, b| a + b));
+        self.add("final ticks skipped, over all players", "", AtMost(0.0), all, judged);
     }
 
     fn shown(&mut self, neighbours: &[Neighbours]) {
-        let own = |period: &Period, shown| percent([shown, period.bots.player_ticks]);
-        self.when_calm("own body shown at 30 Hz, provisional", "%", AtLeast(99.0), |it| {
-            own(it, it.bots.own_provisional)
-        });
-        self.when_sound("own body shown at 30 Hz, final", "%", AtLeast(99.0), |it| {
-            own(it, it.bots.own_final)
+        self.provisional("own body shown at 30 Hz, provisional", "%", AtLeast(99.0), |it| {
+            percent([it.bots.own_provisional, it.bots.player_ticks])
         });
         let shown = |period: &Period, tier: fn(&Neighbours) -> [u64; 2]| {
             let counts = neighbours.iter().filter(|it| period.has_moment(it.at)).map(tier);
             percent(counts.fold([0, 0], |sum, counts| [sum[0] + counts[0], sum[1] + counts[1]]))
         };
-        self.when_calm("true 30 nearest shown, provisional", "%", AtLeast(95.0), |it| {
+        self.provisional("true 30 nearest shown, provisional", "%", AtLeast(95.0), |it| {
             shown(it, |n| n.nearest_provisional)
         });
-        self.when_sound("true 30 nearest shown, final", "%", AtLeast(99.0), |it| {
+        self.about(Subject::FinalState, "true 30 nearest shown, final", "%", AtLeast(99.0), |it| {
             shown(it, |n| n.nearest_final)
         });
-        self.when_calm("true next 200 shown at 5 Hz", "%", AtLeast(95.0), |it| shown(it, |n| n.next));
-        self.when_calm("between coarse grids, p99", "ms", AtMost(2000.0), |it| {
-            it.bots.grid_gap_ms.quantile(0.99)
+        self.provisional("true next 200 shown at 5 Hz", "%", AtLeast(95.0), |it| shown(it, |n| n.next));
+        self.provisional("between coarse grids, at worst", "ms", AtMost(2000.0), |it| {
+            it.bots.grid_gap_ms.max()
         });
     }
 
+    /// The venue has neither of these features yet.
+    fn unmeasured(&mut self) {
+        self.always("performers and friends shown at 10 Hz", "%", AtLeast(99.0), None);
+        self.always("the whole crowd shown", "%", AtLeast(99.0), None);
+        self.always("error of the whole crowd, p99", "cm", AtMost(45.0), None);
+    }
+
+    fn doors(&mut self, evidence: &Evidence, troubles: &Troubles) {
+        let record = &evidence.record;
+        for (was_long, name, most_ms) in [
+            (false, "playing again after a lost connection, at worst", 2000.0),
+            (true, "playing again after over 10 s without a line, at worst", 5000.0),
+        ] {
+            let outages = record.outages.iter().filter(|it| it.was_long == was_long && !it.on_a_bad_line);
+            let spans = outages.map(|outage| away(evidence, outage));
+            let all = spans.clone().map(|span| millis(span.start, span.end)).reduce(f64::max);
+            let judged =
+                spans.map(|span| millis(troubles.open_from(&span).min(span.end), span.end)).reduce(f64::max);
+            self.add(name, "ms", AtMost(most_ms), all, judged);
+        }
+        let answered =
+            record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
+        let answered = BTreeSet::from_iter(answered.chain(record.never_came.iter().copied())).len() as u64;
+        let joins = percent([answered, evidence.scenario.players().into()]);
+        self.always("players let in or turned away", "%", AtLeast(99.0), joins);
+    }
+
     fn crowd(&mut self, walk: &Walk) {
-        self.when_sound("bodies on one node with their island", "%", AtLeast(95.0), |period| {
+        self.about(Subject::Other, "bodies on one node with their island", "%", AtLeast(95.0), |period| {
             let wholeness = walk.islands.wholeness(|at| period.has_moment(at)).by_contact;
             percent([wholeness.whole, wholeness.counted])
         });
@@ -183,24 +237,25 @@ impl Judge {
         self.add(name, unit, limit, figure, figure);
     }
 
-    fn when_sound(
+    fn about(
         &mut self,
+        subject: Subject,
         name: &str,
         unit: &'static str,
         limit: Limit,
         of: impl Fn(&Period) -> Option<f64>,
     ) {
-        self.add(name, unit, limit, of(&self.all), of(&self.sound));
+        self.add(name, unit, limit, of(&self.all), of(&self.unwaived[subject as usize]));
     }
 
-    fn when_calm(
+    fn provisional(
         &mut self,
         name: &str,
         unit: &'static str,
         limit: Limit,
         of: impl Fn(&Period) -> Option<f64>,
     ) {
-        self.add(name, unit, limit, of(&self.all), of(&self.calm));
+        self.about(Subject::ProvisionalState, name, unit, limit, of);
     }
 
     fn add(

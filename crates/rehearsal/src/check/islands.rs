@@ -66,6 +66,10 @@ impl<'a> IslandWatch<'a> {
         }
     }
 
+    pub fn has_handoffs(&self) -> bool {
+        self.censuses.iter().any(|census| census.handoffs > 0)
+    }
+
     pub fn wholeness(&self, counts: impl Fn(Time) -> bool) -> Wholeness {
         let mut all = Wholeness::default();
         self.censuses.iter().filter(|census| counts(census.at)).for_each(|census| all += census.wholeness);

@@ -3,14 +3,17 @@
 //! There are four witnesses: the bots' record, the parts' events, the archived log, and its replay. The log
 //! and the replay are walked once, a few ticks at a time, so memory does not grow with the inputs.
 
+mod bodies;
 mod clocks;
 mod contacts;
 mod doors;
+mod exercised;
 mod faults;
 mod finality;
 mod guards;
 mod inputs;
 mod islands;
+mod overload;
 mod ownership;
 mod players;
 mod rollback;
@@ -18,6 +21,7 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod views;
+mod waivers;
 mod walk;
 
 use std::collections::BTreeMap;

@@ -1,16 +1,13 @@
-//! What the players went through: their answers (P3), their bodies (P6) and the doors (P9).
+//! What the players went through: their answers (P3), and the breaches that the bots saw for themselves.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quayside_cluster::Event;
-use quayside_wire::{Time, Turnaway};
 
 use super::faults::{Troubles, struck};
-use super::ownership::Ownership;
 use super::{Evidence, RECOVERY, overlap, share};
-use crate::record::{Band, Life};
+use crate::record::Band;
 use crate::report::{DelayBand, Inputs, Players, Violations};
 use crate::scenario::Harm;
 
@@ -53,7 +50,7 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
     }
 }
 
-pub fn verdict(evidence: &Evidence, ownership: &Ownership, troubles: &Troubles) -> Violations {
+pub fn verdict(evidence: &Evidence, troubles: &Troubles) -> Violations {
     let mut violations = Violations::default();
     let breaches = &evidence.record.breaches;
     for (&kind, &count) in &breaches.counts {
@@ -69,8 +66,6 @@ pub fn verdict(evidence: &Evidence, ownership: &Ownership, troubles: &Troubles) 
         });
     }
     answers(evidence, troubles, &mut violations);
-    bodies(evidence, ownership, &mut violations);
-    doors(evidence, ownership, troubles, &mut violations);
     violations
 }
 
@@ -88,59 +83,4 @@ fn answers(evidence: &Evidence, troubles: &Troubles, violations: &mut Violations
     let late =
         evidence.record.total(|from, to| !skews.iter().any(|skew| overlap(skew, &(from..to)))).accepted_late;
     violations.note(3, late, || format!("{late} inputs were accepted after their window had closed"));
-}
-
-/// Each player's body joined when they were told that it did, and stayed until they left.
-fn bodies(evidence: &Evidence, ownership: &Ownership, violations: &mut Violations) {
-    let mut holders = BTreeMap::new();
-    for life in &evidence.record.lives {
-        let Life { player, body, since, .. } = *life;
-        let shared = holders.insert(body, player).filter(|&other| other != player);
-        violations.note(11, shared.is_some().into(), || {
-            format!("body {body} was given to {player:?} and to {shared:?}")
-        });
-        let wrong = match ownership.stays.get(&body) {
-            None => Some("is not in the log".to_owned()),
-            Some(&(joined, _)) if joined != since => Some(format!("joined in tick {joined}, not {since}")),
-            Some((_, None)) if life.left.is_some() => Some("left, and is still there".to_owned()),
-            Some(&(_, Some(left))) if life.asked_to_leave.is_none() && !was_away(evidence, life) => {
-                Some(format!("was taken out in tick {left}, unasked"))
-            }
-            Some(_) => None,
-        };
-        wrong
-            .into_iter()
-            .for_each(|wrong| violations.note(6, 1, || format!("body {body} of {player:?} {wrong}")));
-    }
-}
-
-/// A body is shown out when its player has been gone for long.
-fn was_away(evidence: &Evidence, life: &Life) -> bool {
-    let never_back = |outage: &crate::record::Outage| outage.player == life.player && outage.scripted;
-    !life.is_honest() || evidence.record.outages.iter().any(never_back)
-}
-
-fn doors(evidence: &Evidence, ownership: &Ownership, troubles: &Troubles, violations: &mut Violations) {
-    let (most, capacity) =
-        (ownership.most_bodies, evidence.scenario.capacity.map_or(usize::MAX, |it| it as usize));
-    violations.note(9, (most > capacity).into(), || {
-        format!("the venue held {most} bodies; its capacity is {capacity}")
-    });
-    let as_full =
-        evidence.record.refused_joins.iter().filter(|join| join.why == Turnaway::Full).count() as u64;
-    let had_room = ownership.stays.len() < capacity;
-    violations.note(9, if had_room { as_full } else { 0 }, || {
-        format!("{as_full} joins were refused as full, with only {most} in")
-    });
-    // The log may hear of overload a moment after the director records it.
-    let is_shut = |span: &Range<Time>, life: &Life| {
-        span.start + Duration::from_secs(1) < life.asked && life.admitted < span.end
-    };
-    let admitted = evidence
-        .record
-        .lives
-        .iter()
-        .filter(|life| troubles.closures.iter().any(|span| is_shut(span, life)))
-        .count();
-    violations.note(9, admitted as u64, || format!("{admitted} players were let in during overload"));
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Address;
@@ -12,7 +11,9 @@ use quayside_wire::Time;
 use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
-use super::{Evidence, RECOVERY, doors, guards, millis, overlap, players, rollback, share};
+use super::{
+    Evidence, bodies, doors, exercised, guards, millis, overlap, overload, players, rollback, share,
+};
 use crate::record::{Exact, Outcome};
 use crate::report::{Cluster, Costs, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
@@ -22,16 +23,20 @@ const UNWRITTEN: Duration = Duration::from_millis(200);
 const CLOCKS_AGREE_MS: f64 = 5.0;
 
 pub fn report(evidence: &Evidence) -> Report {
-    let walk = walk::walk(evidence);
+    report_on(evidence, walk::walk(evidence))
+}
+
+pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let passages = finality::passages(evidence, &walk);
     let measured =
         &passages[passages.partition_point(|passage| passage.due < evidence.after_warmup().start)..];
     let troubles = Troubles::new(evidence, &passages);
     let mut violations = safety(evidence, &walk, &passages, &troubles);
-    let (bots, rollback) = (guards::after_warmup(evidence), rollback::figures(evidence, measured));
+    let (bots, rollback) =
+        (guards::after_warmup(evidence), rollback::figures(evidence, &walk.calendar, measured));
     let stages_ms = finality::stage_spreads(measured);
     let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
-    let (guards, guards_judged_s) = guards::guards(evidence, &walk, &troubles, &rollback);
+    let (guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
@@ -49,14 +54,17 @@ pub fn report(evidence: &Evidence) -> Report {
         correction_cm: (&bots.correction_cm).into(),
         overlap_cm: walk.contacts.all.centimetres(),
         input_shows_ms: (&bots.input_shows_ms).into(),
-        playing_again_ms: guards::playing_again(evidence, |_| true),
+        playing_again_ms: guards::playing_again(evidence),
         rollback,
         islands: walk.islands.figures(),
         faults: troubles.faults(&mut violations),
+        exercised: exercised::exercised(evidence, &walk, &troubles),
         guards,
+        whole_crowd: None,
+        show: None,
         guards_judged_s,
         reasons: Vec::new(),
-        notes: notes(evidence, &walk, &troubles),
+        notes: notes(evidence, &walk),
         run: run(evidence),
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
         stages_ms,
@@ -89,7 +97,9 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
         violations.join(walk.inputs.verdict(walk.last_tick()));
     }
     violations.join(walk.sightings.violations.clone());
-    violations.join(players::verdict(evidence, &walk.ownership, troubles));
+    violations.join(players::verdict(evidence, troubles));
+    violations.join(bodies::verdict(evidence, walk, troubles));
+    violations.join(overload::verdict(evidence, walk, troubles));
     violations
 }
 
@@ -116,7 +126,7 @@ fn decide(evidence: &Evidence, report: &Report) -> (Verdict, Vec<String>) {
     (verdict, reasons)
 }
 
-fn notes(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<String> {
+fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {
     let offset = |events: &Vec<_>| {
         let offset = |it: &Recorded| millis(it.venue_time, it.at);
         Spread::from_iter(events.iter().map(offset)).p50
@@ -128,22 +138,15 @@ fn notes(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<String> {
         format!("the wall clock of {part} was {ms:+.1} ms from the venue's; lags are by wall clocks")
     });
     let (alignment, trespass) = (evidence.alignment.clone(), walk.contacts.first_trespass.clone());
-    let notes =
-        [alignment, clocks, unprovoked_overload(evidence, troubles), queries(evidence, walk), trespass];
+    let notes = [alignment, clocks, bad_lines(evidence), queries(evidence, walk), trespass];
     notes.into_iter().flatten().collect()
 }
 
-/// The venue excuses itself by declaring overload. Unless a fault caused it, it was too small for the show.
-fn unprovoked_overload(evidence: &Evidence, troubles: &Troubles) -> Option<String> {
-    let Range { start, end } = evidence.after_warmup();
-    let is_unprovoked = |at: &Time| {
-        let mut faults = faults::struck(evidence).map(|(_, span)| span.start..span.end + RECOVERY);
-        troubles.overloads.iter().any(|span| span.contains(at)) && !faults.any(|span| span.contains(at))
-    };
-    let middles = (0..).map(|index| start + Duration::from_millis(500 + 1000 * index));
-    let seconds = middles.take_while(|&at| at < end).filter(is_unprovoked).count();
-    (seconds > 0).then(|| {
-        format!("overload was declared for {seconds} s with no fault in force; provisional state was not judged then")
+fn bad_lines(evidence: &Evidence) -> Option<String> {
+    let outages = &evidence.record.outages;
+    let (bad, all) = (outages.iter().filter(|outage| outage.on_a_bad_line).count(), outages.len());
+    (bad > 0).then(|| {
+        format!("{bad} of {all} lost connections are left out of their guard: the link lost a packet, or took over 300 ms")
     })
 }
 

@@ -10,6 +10,7 @@ use quayside_world::{Body, BodyId, Digest, Ground, Tick, Touch, Venue};
 use rayon::prelude::*;
 
 use super::Evidence;
+use super::bodies::IntentWatch;
 use super::contacts::Contacts;
 use super::inputs::InputAudit;
 use super::islands::IslandWatch;
@@ -53,6 +54,7 @@ pub struct Walk<'a> {
     pub ownership: Ownership,
     pub inputs: InputAudit<'a>,
     pub islands: IslandWatch<'a>,
+    pub intents: IntentWatch,
     pub contacts: Contacts,
     pub sightings: Sightings,
 }
@@ -68,6 +70,7 @@ struct Framer {
 pub fn walk(evidence: &Evidence) -> Walk<'_> {
     let (mut inputs, mut islands) = (InputAudit::new(&evidence.record), IslandWatch::new(evidence));
     let (mut contacts, mut sightings) = (Contacts::default(), Sightings::default());
+    let mut intents = IntentWatch::new(evidence);
     let (views, measured) = (ViewAudit::new(&evidence.record), evidence.after_warmup());
     let look = |frame: &Frame| (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame));
 
@@ -79,6 +82,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
             rayon::scope(|tasks| {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
+                tasks.spawn(|_| batch.iter().for_each(|frame| intents.observe(frame)));
                 for (more_contacts, more_sightings) in batch.par_iter().map(look).collect::<Vec<_>>() {
                     contacts.join(more_contacts);
                     sightings.join(more_sightings);
@@ -91,7 +95,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         // Nothing was archived. That fails the run, and the gates' word will do for showing how.
         calendar.schedules = evidence.record.schedules.iter().map(|&it| (it.tick, it)).collect();
     }
-    Walk { replay, digests, calendar, ownership, inputs, islands, contacts, sightings }
+    Walk { replay, digests, calendar, ownership, inputs, islands, intents, contacts, sightings }
 }
 
 impl Framer {

@@ -20,6 +20,8 @@ pub enum BreachKind {
     DigestsDiffer,
     /// A player who had not left came back, and was given another body.
     BodyLost,
+    /// A player who had asked to leave was given another body.
+    BodyUnasked,
     /// A player who had a body was turned away, or an honest one was thrown out.
     ThrownOut,
     /// A forged ticket was let in.
@@ -35,7 +37,7 @@ impl BreachKind {
             BreachKind::AcceptedAtOtherTick | BreachKind::ForgottenTooSoon => 2,
             BreachKind::AnswerChanged => 3,
             BreachKind::FinalViewsDiffer | BreachKind::DigestsDiffer | BreachKind::Unreadable => 5,
-            BreachKind::BodyLost => 6,
+            BreachKind::BodyLost | BreachKind::BodyUnasked => 6,
             BreachKind::ThrownOut => 9,
             BreachKind::AcceptedUnsent | BreachKind::ForgeryAdmitted => 11,
         }

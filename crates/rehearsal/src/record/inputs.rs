@@ -81,7 +81,7 @@ pub struct InputCounts {
     pub refused: u64,
     pub too_old_to_tell: u64,
     pub unanswered: u64,
-    /// Went onto the socket before their tick's window closed.
+    /// Went onto the socket before their tick's window closed, or would have if their gate had been running.
     pub in_window: u64,
     pub in_window_accepted: u64,
     /// Stamped with a later tick than the one in which the player acted, by its own clock.

@@ -19,6 +19,7 @@ mod summary;
 mod views;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use quayside_wire::{PlayerId, Schedule, Time, Turnaway};
@@ -31,7 +32,7 @@ pub use delivery::Delivery;
 pub use file::RecordError;
 pub use inputs::{Band, InputCounts, SentInput, Tally};
 pub use samples::{Sampler, Samples};
-pub use second::Second;
+pub use second::{Second, Stamps};
 pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, Outcome, ViewMark};
 
@@ -60,6 +61,10 @@ pub struct Record {
     /// One for each body that a player was given.
     pub lives: Vec<Life>,
     pub refused_joins: Vec<RefusedJoin>,
+    /// From when to when players were asking to join who then stopped, before any answer came.
+    pub abandoned_joins: Vec<Range<Time>>,
+    /// Players whom a `vanish` cue took while they had no body. They are owed no answer at the door.
+    pub never_came: Vec<PlayerId>,
     pub outages: Vec<Outage>,
     pub announced: BTreeMap<Tick, Announced>,
     pub deliveries: BTreeMap<Tick, Delivery>,
@@ -78,6 +83,10 @@ pub struct Record {
     pub glimpses: Vec<Glimpse>,
     /// Indexed by whole seconds since `start`. It runs past the script's end, while answers are awaited.
     pub seconds: Vec<Second>,
+    /// The seconds in which a waiver may begin or end, and the same figures for each tenth of them, by tenths since
+    /// `start`. Only what lies wholly inside a waiver is waived.
+    pub split_seconds: RoaringBitmap,
+    pub tenths: BTreeMap<usize, Second>,
     pub breaches: Breaches,
 }
 
@@ -100,6 +109,23 @@ pub struct Life {
     /// The numbers that were sent, but got no answer or only "too old to tell". The log may hold each of
     /// them once, or not at all.
     pub unsettled: RoaringBitmap,
+    /// In order. The last is from the last packet of all, and has no end.
+    pub silences: Vec<Silence>,
+}
+
+/// A gap of [`Silence::LEAST`] or more between two packets that a player put onto the socket, to any gate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Silence {
+    pub from: Time,
+    pub until: Time,
+    /// A cue had taken the player's line. Otherwise they were there, and had no gate to speak to.
+    pub by_own_line: bool,
+}
+
+impl Silence {
+    pub const LEAST: Duration = Duration::from_millis(1400);
+    /// A venue may show out a body whose player has been gone for this long.
+    pub const BODY_KEPT_FOR: Duration = Duration::from_secs(60);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +146,10 @@ pub struct Outage {
     pub from: Time,
     /// When it was back in and had a frame. This includes what its own link added to the exchange.
     pub playing_again: Option<Time>,
+    /// The cue had kept it away for over 10 s, after which it is given longer to come back.
+    pub was_long: bool,
+    /// Meanwhile its own link lost a packet, or was slower than the 300 ms that the promises reckon with.
+    pub on_a_bad_line: bool,
 }
 
 /// A final tick, as gates announced it.
@@ -145,6 +175,8 @@ impl Record {
         other.schedules.into_iter().for_each(|schedule| self.note_schedule(schedule));
         self.lives.extend(other.lives);
         self.refused_joins.extend(other.refused_joins);
+        self.abandoned_joins.extend(other.abandoned_joins);
+        self.never_came.extend(other.never_came);
         self.outages.extend(other.outages);
         other.announced.into_iter().for_each(|(tick, announced)| self.note_announced(tick, announced));
         other.accepted.into_iter().for_each(|(tick, tally)| *self.accepted.entry(tick).or_default() += tally);
@@ -157,6 +189,7 @@ impl Record {
         self.exact.extend(other.exact);
         self.glimpses.extend(other.glimpses);
         other.seconds.iter().enumerate().for_each(|(index, second)| self.second_mut(index).join(second));
+        other.tenths.iter().for_each(|(&tenth, figures)| self.tenths.entry(tenth).or_default().join(figures));
         self.breaches.join(other.breaches);
     }
 
@@ -183,13 +216,26 @@ impl Record {
         &mut self.seconds[index]
     }
 
-    /// The sum of the seconds that `counts`, given when each begins and ends.
+    /// Adds the figures of the second, or of the tenth of a split one, that begins so many tenths after `start`.
+    pub fn add_figures(&mut self, tenth: usize, figures: &Second) {
+        self.second_mut(tenth / 10).join(figures);
+        if self.split_seconds.contains((tenth / 10) as u32) {
+            self.tenths.entry(tenth).or_default().join(figures);
+        }
+    }
+
+    /// The sum of the seconds, or their tenths, that `counts`, given when each begins and ends.
     pub fn total(&self, counts: impl Fn(Time, Time) -> bool) -> Second {
-        let time = |index: usize| self.start + Duration::from_secs(index as u64);
+        let time = |tenth: usize| self.start + Duration::from_millis(100 * tenth as u64);
+        let whole =
+            self.seconds.iter().enumerate().filter(|(index, _)| !self.split_seconds.contains(*index as u32));
+        let whole = whole.map(|(index, figures)| (10 * index, 10, figures));
         let mut total = Second::default();
-        for (index, second) in self.seconds.iter().enumerate() {
-            if counts(time(index), time(index + 1)) {
-                total.join(second);
+        for (first, tenths, figures) in
+            whole.chain(self.tenths.iter().map(|(&tenth, figures)| (tenth, 1, figures)))
+        {
+            if counts(time(first), time(first + tenths)) {
+                total.join(figures);
             }
         }
         total

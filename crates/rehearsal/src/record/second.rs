@@ -22,9 +22,14 @@ pub struct Second {
     /// From an accepted input's arrival, or its tick's start if that is later, to the first frame whose
     /// provisional state has it, or a later input of the same body.
     pub input_shows_ms: Samples,
+    /// From the same moment to the end of the last tick whose provisional state came without it. This leaves out
+    /// the frames' own way to the player, which has a guard of its own.
+    pub input_missing_ms: Samples,
+    /// By crowd.
+    pub stamps: Vec<Stamps>,
     /// From the first provisional place of a player's own body in a tick to its final one.
     pub correction_cm: Samples,
-    /// What one player was sent in about this second, transport overhead included.
+    /// The most that one player was sent in any second that ended in about this one, transport overhead included.
     pub kbit: Samples,
     /// Between two whole coarse grids.
     pub grid_gap_ms: Samples,
@@ -44,6 +49,14 @@ pub struct Second {
     pub bot_cpu_micros: u64,
 }
 
+/// Honest inputs, as they were made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamps {
+    pub made: u64,
+    /// Within a tick, plus the crowd's `clock_error_ms`, of the tick in which they were made.
+    pub true_ones: u64,
+}
+
 impl Second {
     /// How far the venue's clock may be from the bots' without a fault.
     pub const CLOCK_SLACK_MS: u64 = 10;
@@ -54,6 +67,11 @@ impl Second {
         all
     }
 
+    pub fn stamps_mut(&mut self, crowd: usize) -> &mut Stamps {
+        self.stamps.resize(self.stamps.len().max(crowd + 1), Stamps::default());
+        &mut self.stamps[crowd]
+    }
+
     pub fn join(&mut self, other: &Second) {
         self.inputs.iter_mut().zip(other.inputs).for_each(|(ours, theirs)| *ours += theirs);
         self.accepted_late += other.accepted_late;
@@ -61,6 +79,11 @@ impl Second {
         self.provisional_age_ms.join(&other.provisional_age_ms);
         self.final_age_ms.join(&other.final_age_ms);
         self.input_shows_ms.join(&other.input_shows_ms);
+        self.input_missing_ms.join(&other.input_missing_ms);
+        for (crowd, theirs) in other.stamps.iter().enumerate() {
+            let ours = self.stamps_mut(crowd);
+            *ours = Stamps { made: ours.made + theirs.made, true_ones: ours.true_ones + theirs.true_ones };
+        }
         self.correction_cm.join(&other.correction_cm);
         self.kbit.join(&other.kbit);
         self.grid_gap_ms.join(&other.grid_gap_ms);

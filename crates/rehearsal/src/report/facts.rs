@@ -64,6 +64,11 @@ impl Report {
                 format!("{late_past_aim} ticks were still late 2 s after a majority was back"),
             ));
         }
+        let unmet = Vec::from_iter(
+            (1..=11).filter(|&it| !self.exercised.has(it)).map(|promise| format!("P{promise}")),
+        );
+        facts
+            .extend((!unmet.is_empty()).then(|| ("untried", format!("not exercised: {}", unmet.join(", ")))));
         facts.extend(self.notes.iter().map(|note| ("note", note.clone())));
         facts
     }

@@ -43,8 +43,8 @@ pub fn page(report: &Report) -> String {
 fn sections(report: &Report) -> [String; 6] {
     let about_finality = "Milliseconds from each tick's scheduled start to the end of each stage. The input window closes at 300.";
     let about_guards = format!(
-        "The figure covers all {} s after warm-up. What is judged leaves out what a fault or declared overload \
-         excuses, which left {} s in which every guard was judged.",
+        "The figure covers all {} s after warm-up. What is judged leaves out what the promises \
+         waive, which left {} s in which every guard was judged.",
         figure(report.run.duration_s - report.run.warmup_s),
         report.guards_judged_s
     );
@@ -112,6 +112,9 @@ fn tiles(report: &Report) -> String {
 
 fn promises(report: &Report) -> String {
     let chip = |(number, name)| match report.violations.count(number) {
+        0 if !report.exercised.has(number) => {
+            format!(r#"<span class="unmet"><b>P{number}</b> {name}: not exercised</span>"#)
+        }
         0 => format!(r#"<span class="pass"><b>P{number}</b> {name}</span>"#),
         count => format!(r#"<span class="fail"><b>P{number}</b> {name}: {count} breaches</span>"#),
     };

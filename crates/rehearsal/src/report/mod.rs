@@ -18,7 +18,7 @@ use serde::Serialize;
 use crate::manifest::Network;
 use crate::replay::Outcome;
 pub use spread::Spread;
-pub use violations::Violations;
+pub use violations::{Exercised, Violations};
 
 /// A figure that was not measured is `None`.
 #[derive(Clone, Debug, Serialize)]
@@ -48,9 +48,13 @@ pub struct Report {
     pub rollback: Rollback,
     pub islands: Islands,
     pub faults: Vec<Fault>,
+    pub exercised: Exercised,
     pub guards: Vec<Guard>,
-    /// The seconds that neither warm-up, a fault nor overload excused.
-    pub guards_judged_s: usize,
+    /// The seconds after warm-up in which no guard was waived.
+    pub guards_judged_s: f64,
+    /// Always null: the venue sends no far bodies yet, and has no performers, cues or bans.
+    pub whole_crowd: Option<()>,
+    pub show: Option<()>,
 
     /// Why the verdict is not "pass".
     pub reasons: Vec<String>,
@@ -159,7 +163,7 @@ pub struct DelayBand {
     pub in_window: u64,
     pub in_window_accepted_share: Option<f64>,
     pub stamped_ahead: u64,
-    /// Just after a `lag` cue, before the player could know. These are in the guard's figure, and not judged.
+    /// Just after a `lag` cue, before the player could know. The guard allows these.
     pub stamped_ahead_after_lag: u64,
 }
 

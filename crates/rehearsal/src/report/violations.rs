@@ -45,3 +45,19 @@ impl Serialize for Violations {
         to.collect_map((1..).zip(self.counts).map(|(promise, count)| (format!("P{promise}"), count)))
     }
 }
+
+/// For each of P1 to P11, whether the run met the danger that it is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exercised(pub [bool; 11]);
+
+impl Exercised {
+    pub fn has(self, promise: usize) -> bool {
+        self.0[promise - 1]
+    }
+}
+
+impl Serialize for Exercised {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map((1..).zip(self.0).map(|(promise, met)| (format!("P{promise}"), met)))
+    }
+}

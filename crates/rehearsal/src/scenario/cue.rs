@@ -50,12 +50,23 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Line {
     Rate { inputs_per_s: f64 },
-    Lag { add: Duration, loss: Option<f64> },
+    Lag { add: Duration, loss: Option<f64>, way: Way },
     Stall,
     Reconnect { after: Duration },
+    Vanish,
     Leave { rejoin_after: Option<Duration> },
     Abuse(Abuse),
 }
+
+/// Up is from the player to the venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Both,
+    Up,
+    Down,
+}
+
+const WAYS: [(&str, Way); 3] = [("both", Way::Both), ("up", Way::Up), ("down", Way::Down)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Abuse {
@@ -96,7 +107,7 @@ struct Keys<'a> {
 /// The keys that one `do` adds to those of every cue, and how to read them.
 type Kind = (&'static [&'static str], fn(&Keys) -> Result<Deed>);
 
-const KINDS: [(&str, Kind); 16] = [
+const KINDS: [(&str, Kind); 17] = [
     ("idle", (&[], |_| Ok(Deed::Move(Movement::Idle)))),
     ("wander", (&["area"], |keys| Ok(Deed::Move(Movement::Wander { area: keys.area()? })))),
     ("walk", (&["to", "speed"], walk)),
@@ -108,9 +119,10 @@ const KINDS: [(&str, Kind); 16] = [
     ("shove", (&["per_s"], shove)),
     ("surf", (&["to"], |keys| Ok(Deed::Act(Action::Surf { to: keys.table.need("to")?.point()? })))),
     ("rate", (&["inputs_per_s"], new_rate)),
-    ("lag", (&["add_ms", "loss"], lag)),
+    ("lag", (&["add_ms", "loss", "way"], lag)),
     ("stall", (&[], |_| Ok(Deed::Line(Line::Stall)))),
     ("reconnect", (&["after_s"], reconnect)),
+    ("vanish", (&[], |_| Ok(Deed::Line(Line::Vanish)))),
     ("leave", (&["rejoin_after_s"], leave)),
     ("abuse", (&["kind"], |keys| Ok(Deed::Line(Line::Abuse(keys.table.need("kind")?.one_of(&ABUSES)?))))),
 ];
@@ -172,7 +184,8 @@ fn new_rate(keys: &Keys) -> Result<Deed> {
 
 fn lag(keys: &Keys) -> Result<Deed> {
     let add = keys.table.read("add_ms", Field::millis)?.unwrap_or_default();
-    Ok(Deed::Line(Line::Lag { add, loss: keys.table.read("loss", Field::share)? }))
+    let way = keys.table.read("way", |way| way.one_of(&WAYS))?.unwrap_or(Way::Both);
+    Ok(Deed::Line(Line::Lag { add, loss: keys.table.read("loss", Field::share)?, way }))
 }
 
 fn reconnect(keys: &Keys) -> Result<Deed> {

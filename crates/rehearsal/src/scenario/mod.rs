@@ -14,7 +14,7 @@ use std::time::Duration;
 use quayside_world::Venue;
 
 pub use crowd::{Crowd, Link, MAX_INPUTS_PER_S};
-pub use cue::{Abuse, Action, Cue, Deed, Line, Movement};
+pub use cue::{Abuse, Action, Cue, Deed, Line, Movement, Way};
 pub use fault::{Fault, Harm, Pick, Target};
 pub use reader::ScenarioError;
 use reader::{Field, Result, Source};
@@ -27,6 +27,8 @@ pub struct Scenario {
     pub duration: Duration,
     /// Latency figures start here. Safety checks cover the whole run.
     pub warmup: Duration,
+    /// It is meant to be more than the cluster can carry, so declared overload excuses slow provisional state.
+    pub overloads: bool,
     /// The venue refuses joins past this many bodies.
     pub capacity: Option<u32>,
     pub venue: Venue,
@@ -45,7 +47,17 @@ impl Scenario {
     pub fn parse(file: &Path, text: &str) -> Result<Scenario> {
         let source = Source::parse(file, text)?;
         let top = source.top();
-        top.allow(&["name", "seed", "duration_s", "warmup_s", "capacity", "venue", "crowd", "fault"])?;
+        top.allow(&[
+            "name",
+            "seed",
+            "duration_s",
+            "warmup_s",
+            "overloads",
+            "capacity",
+            "venue",
+            "crowd",
+            "fault",
+        ])?;
 
         let duration = top.need("duration_s")?.some_seconds()?;
         let venue = top.read("venue", Field::venue)?.unwrap_or_else(Venue::plaza);
@@ -55,6 +67,7 @@ impl Scenario {
             seed: top.read("seed", |seed| seed.whole(0..=u64::MAX))?.unwrap_or(0),
             duration,
             warmup: top.read("warmup_s", |warmup| warmup.seconds_before(duration))?.unwrap_or_default(),
+            overloads: top.read("overloads", Field::flag)?.unwrap_or(false),
             capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
             crowds: top.each("crowd", |crowd| Crowd::read(crowd, &venue, duration))?,
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,

@@ -30,6 +30,7 @@ pub struct Connection {
     should_speak_by: Option<Instant>,
     began: Instant,
     pub deaf: bool,
+    pub mute: bool,
     /// Whether it is on the list of those to be flushed.
     pub listed: bool,
     /// Whether the path had no room for all that it last had to send.
@@ -70,6 +71,7 @@ impl Connection {
             should_speak_by: None,
             began: now,
             deaf: false,
+            mute: false,
             listed: false,
             was_jammed: false,
             all_room: quic.datagrams().send_buffer_space(),

@@ -155,6 +155,12 @@ impl WebTransports {
         }
     }
 
+    pub fn abandon(&mut self, key: DefaultKey) {
+        if let Some(connection) = self.connections.get_mut(key) {
+            (connection.deaf, connection.mute) = (true, true);
+        }
+    }
+
     pub fn count(&self) -> usize {
         self.connections.len() + self.waiting.count()
     }
@@ -280,6 +286,10 @@ impl WebTransports {
         connection.confer(&mut self.endpoint);
         self.buffer.clear();
         while let Some(transmit) = connection.transmit(now, &mut self.buffer) {
+            if connection.mute {
+                self.buffer.clear();
+                continue;
+            }
             self.left_late.extend(connection.was_jammed.then_some((key, transmit.size + IP_AND_UDP_BYTES)));
             send(&mut self.sockets, &transmit, &mut self.buffer);
         }

@@ -7,6 +7,7 @@ use quayside_world::{BodyId, Intent, TICKS_PER_SECOND, Tick};
 
 use super::{Player, uptime};
 use crate::bots::abuse;
+use crate::bots::link::EmulatedLink;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::troupe::Backstage;
 use crate::bots::watch::{Lead, Witness};
@@ -36,7 +37,8 @@ impl Player {
         if self.mind.is_cued(moment.since(start)) {
             self.take_cues(now, moment, board, backstage);
         }
-        let is_playing = self.session.is_seated() || self.old_call.is_some();
+        // One whose gate has failed it does not know that yet, or goes on playing all the same.
+        let is_playing = self.has_a_gate() || self.is_owed_ticks();
         let body = self.session.body().filter(|_| is_playing);
         let Some(witness) = self.witness.as_mut().filter(|witness| Some(witness.body()) == body) else {
             return;
@@ -58,7 +60,8 @@ impl Player {
         let place = self.witness.as_mut().and_then(|witness| witness.place(now));
         for deed in self.mind.take_cues(&performance.scenario, moment.since(performance.start), place) {
             match deed {
-                Deed::Line(Line::Reconnect { after }) => self.drop_out(now + after, board),
+                Deed::Line(Line::Reconnect { after }) => self.drop_out(now, after, board),
+                Deed::Line(Line::Vanish) => return self.vanish(now, board, &mut backstage.watch),
                 Deed::Line(Line::Leave { rejoin_after }) => self.leave(now, rejoin_after),
                 Deed::Line(Line::Abuse(abuse)) => self.turn_hostile(abuse),
                 _ => {}
@@ -74,27 +77,42 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) {
-        let delay = self.link.delay();
+        let delay = self.link.up.delay();
         self.link.direct(self.mind.directions());
-        if self.link.delay() < delay && !Band::of(delay).is_near() {
+        if self.link.up.delay() < delay && !Band::of(delay).is_near() {
             self.lag_ended = now;
         }
         if self.mind.directions().stalled {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
-            self.attendance.end_stall(now, 2 * self.link.longest());
+            self.attendance.end_stall(now, self.link.longest_round_trip());
             held.iter().for_each(|(due, bytes)| self.handle((now, now), due, bytes, board, backstage));
         }
     }
 
+    fn has_a_gate(&self) -> bool {
+        self.session.is_seated() || self.old_call.is_some()
+    }
+
     fn act(&mut self, now: Time, intent: Intent, backstage: &mut Backstage) {
-        if let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) {
-            let lead = match acted.lead {
-                0 => Lead::None,
-                _ if now < self.lag_ended + new_path_known_after(self.link.longest()) => Lead::AheadAfterLag,
-                _ => Lead::Ahead,
-            };
-            witness.ledger.made(now, acted.input, Band::of(self.link.delay()), lead, &mut backstage.watch);
+        let (has_a_gate, watch) = (self.has_a_gate(), &mut backstage.watch);
+        let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) else {
+            return;
+        };
+        let (band, was_far) =
+            (Band::of(self.link.up.delay()), now < self.lag_ended + new_path_known_after(&self.link));
+        let lead = match acted.lead {
+            0 => Lead::None,
+            _ if was_far => Lead::AheadAfterLag,
+            _ => Lead::Ahead,
+        };
+        witness.ledger.made(now, acted.input, band, lead, watch);
+        if !has_a_gate {
+            witness.ledger.held_up(now + self.link.up.longest(), [acted.input.number].into_iter(), watch);
+        }
+        if witness.ledger.honest && self.attendance.joined_on_an_even_line {
+            let error = backstage.performance.scenario.crowds[self.crowd].clock_error;
+            watch.stamp(now, acted.input.tick, self.crowd, error, was_far || !band.is_near());
         }
     }
 
@@ -159,15 +177,18 @@ impl Player {
     fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, backstage: &mut Backstage) {
         let Some(Witness { ledger, .. }) = &mut self.witness else { return };
         let input = Stamped { number: ledger.next_number(), tick, intent };
-        ledger.made(at, input, Band::of(self.link.delay()), Lead::None, &mut backstage.watch);
+        ledger.made(at, input, Band::of(self.link.up.delay()), Lead::None, &mut backstage.watch);
         backstage.packet.clear();
         Up::encode_inputs(Seat(0), ledger.body(), [input].into_iter(), &mut backstage.packet);
         self.send_packet(at, self.call, backstage);
     }
 }
 
-fn new_path_known_after(one_way: Duration) -> Duration {
-    if one_way < PLAINLY_NEAR { one_way + FRAME_TELLS_WITHIN } else { 2 * one_way + PINGS_TELL_WITHIN }
+fn new_path_known_after(link: &EmulatedLink) -> Duration {
+    match link.up.longest() {
+        one_way if one_way < PLAINLY_NEAR => one_way + FRAME_TELLS_WITHIN,
+        _ => link.longest_round_trip() + PINGS_TELL_WITHIN,
+    }
 }
 
 /// The chance that a player samples in a tick.

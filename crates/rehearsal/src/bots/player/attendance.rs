@@ -13,13 +13,11 @@ use crate::bots::role::Role;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::troupe::Backstage;
 use crate::bots::watch::{Watch, Witness};
-use crate::record::{BreachKind, Outage, RefusedJoin};
+use crate::record::{BreachKind, Outage, RefusedJoin, Silence};
 use crate::scenario::Abuse;
 
 /// A player who is thrown out comes back after this long.
 const SULK: Duration = Duration::from_secs(1);
-/// A venue may show out a body whose player has been gone for longer than this.
-const BODY_KEPT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub struct Attendance {
@@ -49,6 +47,11 @@ pub struct Attendance {
     pub outage: Option<Outage>,
     /// It is between gates because of its own line, and not because of anything that the venue did.
     pub lost_own_line: bool,
+    /// How many packets its link had lost when the outage began.
+    pub lost_before_outage: u32,
+    /// Both ways were equally long, as they must be for anyone to set a clock over them.
+    pub joined_on_an_even_line: bool,
+    pub has_vanished: bool,
     pub deaf: bool,
 }
 
@@ -74,6 +77,9 @@ impl Attendance {
             stall_ended: Time::default(),
             outage: None,
             lost_own_line: false,
+            lost_before_outage: 0,
+            joined_on_an_even_line: true,
+            has_vanished: false,
             deaf: false,
         }
     }
@@ -102,6 +108,26 @@ impl Player {
         } else {
             self.session.leave(uptime(now));
             self.attendance.leaving = Some((self.attendance.leaving.map_or(now, |(asked, _)| asked), back));
+        }
+    }
+
+    /// For a `vanish` cue. All that is on its link is lost.
+    pub(super) fn vanish(&mut self, now: Time, board: &mut Switchboard, watch: &mut Watch) {
+        let calls = [self.call.take(), self.standby.take(), self.old_call.take()];
+        calls.into_iter().flatten().for_each(|call| board.abandon(call.hookup));
+        self.witness.iter_mut().for_each(Witness::vanish);
+        self.abandon_join(now, watch);
+        watch.record().never_came.extend(self.witness.is_none().then_some(self.attendance.player));
+        self.attendance.outage = None;
+        self.close_life(now, false, watch);
+        let attendance = &mut self.attendance;
+        (attendance.has_vanished, attendance.outside, attendance.away_until) = (true, true, Time::NEVER);
+    }
+
+    /// If it is still waiting to be let in, the venue may yet give it a body of which it never hears.
+    pub(super) fn abandon_join(&self, now: Time, watch: &Watch) {
+        if !self.attendance.outside && self.witness.is_none() {
+            watch.record().abandoned_joins.push(self.attendance.asked_to_join..now);
         }
     }
 
@@ -141,6 +167,20 @@ impl Player {
         if self.attendance.last_body.replace(welcome.body) == Some(welcome.body) {
             return;
         }
+        if let Some(old) =
+            self.witness.as_ref().filter(|it| it.ledger.honest && self.attendance.leaving.is_some())
+        {
+            let detail = || {
+                format!(
+                    "{:?} was leaving body {}, and was given {}",
+                    welcome.player,
+                    old.body(),
+                    welcome.body
+                )
+            };
+            watch.breach(BreachKind::BodyUnasked, now, detail);
+        }
+        self.attendance.joined_on_an_even_line = self.link.up.delay() == self.link.down.delay();
         self.mourn(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
         self.close_life(now, false, watch);
         let Attendance { asked_to_join, abuses, .. } = &self.attendance;
@@ -154,7 +194,7 @@ impl Player {
         let Attendance { player, leaving, last_frame, .. } = &self.attendance;
         if let Some(witness) = self.witness.as_ref().filter(|witness| witness.ledger.honest)
             && leaving.is_none()
-            && now.since(*last_frame) < BODY_KEPT_FOR
+            && now.since(*last_frame) < Silence::BODY_KEPT_FOR
         {
             watch.breach(kind, now, || format!("player {} of body {} {what}", player.0, witness.body()));
         }
@@ -186,12 +226,14 @@ impl Player {
                 self.go_outside(self.attendance.retry.map_or(Time::NEVER, |retry| now + retry), board);
             }
             Event::Left(_) => {
+                self.abandon_join(now, watch);
                 self.close_life(now, true, watch);
                 self.go_outside(now, board);
             }
             Event::Ended { reason, why } => {
                 tracing::debug!("player {} was thrown out: {why}", self.attendance.player.0);
                 self.mourn(now, BreachKind::ThrownOut, &format!("was thrown out: {why}"), watch);
+                self.abandon_join(now, watch);
                 if matches!(reason, Reason::ShownOut | Reason::Replaced) {
                     self.close_life(now, self.attendance.leaving.is_some(), watch);
                 }

@@ -20,6 +20,9 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 pub const SERVED_WITHIN: Duration = Duration::from_millis(100);
 /// For this long after a stall, a player may still give up on its gate because of it.
 const STALL_MISLEADS_FOR: Duration = Duration::from_secs(2);
+const LONG_OUTAGE: Duration = Duration::from_secs(10);
+/// The longest delay, one way, that the promises reckon with.
+const FARTHEST: Duration = Duration::from_millis(300);
 
 /// One of a player's connections.
 #[derive(Clone, Copy, Debug)]
@@ -137,9 +140,7 @@ impl Player {
     /// Whether its gate is serving it, and only a cue on its link keeps it from hearing that.
     fn is_misled_by_own_line(&self, now: Time) -> bool {
         let (directions, attendance) = (self.mind.directions(), &self.attendance);
-        let is_cued = !directions.lag.is_zero()
-            || directions.loss.is_some()
-            || now.since(attendance.stall_ended) < STALL_MISLEADS_FOR;
+        let is_cued = directions.has_lag() || now.since(attendance.stall_ended) < STALL_MISLEADS_FOR;
         is_cued && now.since(attendance.last_frame) < SERVED_WITHIN
     }
 
@@ -203,10 +204,12 @@ impl Player {
     }
 
     /// For a `reconnect` cue. The player's own line has gone, and so its standby too.
-    pub(super) fn drop_out(&mut self, until: Time, board: &mut Switchboard) {
+    pub(super) fn drop_out(&mut self, now: Time, after: Duration, board: &mut Switchboard) {
+        let until = now + after;
         if !self.attendance.outside {
             (self.attendance.outage, self.attendance.lost_own_line) = (None, true);
             self.begin_outage(until, true);
+            self.attendance.outage.iter_mut().for_each(|outage| outage.was_long = after > LONG_OUTAGE);
             self.witness.iter_mut().for_each(|witness| witness.ledger.lose_answers());
             self.hang_up(board);
             self.attendance.away_until = until;
@@ -214,9 +217,12 @@ impl Player {
     }
 
     fn begin_outage(&mut self, from: Time, scripted: bool) {
-        let Attendance { player, outage, .. } = &mut self.attendance;
-        if self.witness.as_ref().is_some_and(|witness| witness.ledger.honest) {
-            outage.get_or_insert(Outage { player: *player, scripted, from, playing_again: None });
+        let Attendance { player, outage, lost_before_outage, .. } = &mut self.attendance;
+        if outage.is_none() && self.witness.as_ref().is_some_and(|witness| witness.ledger.honest) {
+            let (player, playing_again) = (*player, None);
+            *outage =
+                Some(Outage { player, scripted, from, playing_again, was_long: false, on_a_bad_line: false });
+            *lost_before_outage = self.link.lost();
         }
     }
 
@@ -224,8 +230,10 @@ impl Player {
         self.attendance.last_frame = now;
         let is_away = self.attendance.outage.is_some() || self.attendance.lost_own_line;
         if is_away && is_on(self.call, hookup) && self.session.is_seated() {
-            let outage =
-                self.attendance.outage.take().map(|outage| Outage { playing_again: Some(now), ..outage });
+            let on_a_bad_line = self.link.lost() != self.attendance.lost_before_outage
+                || self.link.up.delay().max(self.link.down.delay()) > FARTHEST;
+            let outage = self.attendance.outage.take();
+            let outage = outage.map(|outage| Outage { playing_again: Some(now), on_a_bad_line, ..outage });
             watch.record().outages.extend(outage);
             self.attendance.lost_own_line = false;
         }
@@ -235,7 +243,7 @@ impl Player {
         self.attendance.tries = 0;
         if let Some(old) = self.old_call.take() {
             // The old gate is given up only after all that is on its way there.
-            backstage.schedule(now + self.link.longest(), self.index, Due::HangUp(old.hookup), &old.bye());
+            backstage.schedule(now + self.link.up.longest(), self.index, Due::HangUp(old.hookup), &old.bye());
         }
     }
 

@@ -55,6 +55,7 @@ pub struct Player {
     /// When its link last became quicker, after it had been far.
     lag_ended: Time,
     clock_error_micros: i64,
+    crowd: usize,
     mind: Mind,
     session: Session,
     link: EmulatedLink,
@@ -89,6 +90,7 @@ impl Player {
             wake_at: Time::NEVER,
             lag_ended: Time::default(),
             clock_error_micros: role.clock_error_micros,
+            crowd: role.crowd,
             mind: Mind::new(&performance.scenario, role),
             session,
             link: EmulatedLink::new(
@@ -118,9 +120,12 @@ impl Player {
         backstage: &mut Backstage,
     ) {
         match (due, &mut self.held) {
+            _ if self.attendance.has_vanished => return,
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
-            (Due::Up(hookup), None) => return self.put_on_socket(now, hookup, bytes, board),
+            (Due::Up(hookup), None) => {
+                return self.put_on_socket(now, hookup, bytes, board, &backstage.watch);
+            }
             (Due::Down(hookup), None) => self.hear((now, due_at), hookup, bytes, board, backstage),
             (Due::DownAtMoment(hookup), None) => {
                 return self.hear((now, now), hookup, bytes, board, backstage);
@@ -140,6 +145,9 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) -> io::Result<()> {
+        if self.attendance.has_vanished {
+            return Ok(());
+        }
         if moment < backstage.end {
             backstage.watch.behind_script(now.since(moment));
             self.follow_script(now, moment, board, backstage);
@@ -199,11 +207,15 @@ impl Player {
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.
     pub fn is_settled(&self) -> bool {
+        if self.attendance.has_vanished {
+            return true;
+        }
         let is_answered = self.session.unanswered() == 0 && self.question.is_none();
         !self.is_at_the_door() && (is_answered || !self.attendance.is_honest())
     }
 
     pub fn bow_out(mut self, now: Time, watch: &mut Watch) {
+        self.abandon_join(now, watch);
         self.close_life(now, false, watch);
     }
 }

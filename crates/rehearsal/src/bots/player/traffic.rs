@@ -57,8 +57,8 @@ impl Player {
     /// Takes the packet that has been built backstage.
     pub(super) fn send_packet(&mut self, now: Time, call: Option<Call>, backstage: &mut Backstage) {
         if let Some(Call { hookup, .. }) = call.filter(|call| call.is_open && !backstage.packet.is_empty()) {
-            let possible = self.link.delay()..=self.link.longest();
-            let times = self.link.carry().map(|delay| hookup.timetable.departure(now, delay, &possible));
+            let possible = self.link.up.delay()..=self.link.up.longest();
+            let times = self.link.up.carry().map(|delay| hookup.timetable.departure(now, delay, &possible));
             backstage.carry(times, self.index, Due::Up(hookup));
         }
     }
@@ -69,11 +69,20 @@ impl Player {
         hookup: Hookup,
         packet: &[u8],
         board: &mut Switchboard,
+        watch: &Watch,
     ) {
-        let (true, Some(witness)) = (board.send(hookup, packet), &mut self.witness) else { return };
+        let has_gone = board.send(hookup, packet);
+        let is_held_up = !has_gone && self.is_owed_ticks();
+        let Some(witness) = &mut self.witness else { return };
+        if has_gone {
+            witness.spoke(now);
+        }
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
-            if body == witness.body() {
-                witness.ledger.sent(now, inputs.map(|input| input.number));
+            let numbers = inputs.map(|input| input.number);
+            if body == witness.body() && has_gone {
+                witness.ledger.sent(now, numbers);
+            } else if body == witness.body() && is_held_up {
+                witness.ledger.held_up(now, numbers, watch);
             }
         }
     }
@@ -87,7 +96,7 @@ impl Player {
         packet: &[u8],
         backstage: &mut Backstage,
     ) {
-        let delays = self.link.carry();
+        let delays = self.link.down.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
         let mut can_wait = true;
@@ -198,6 +207,6 @@ impl Player {
 
     /// The connection has ended at the socket. The player learns that after all that came before it.
     pub fn lose(&mut self, now: Time, hookup: Hookup, backstage: &mut Backstage) {
-        backstage.schedule(now + self.link.longest(), self.index, Due::Closed(hookup), &[]);
+        backstage.schedule(now + self.link.down.longest(), self.index, Due::Closed(hookup), &[]);
     }
 }

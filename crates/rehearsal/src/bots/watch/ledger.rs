@@ -36,18 +36,37 @@ enum Outcome {
     TooOldToTell,
 }
 
+/// How long an input took to show, and for how long ticks lacked it, in tenths of a millisecond.
+#[derive(Clone, Copy, Debug, Default)]
+struct Showing([u16; 2]);
+
+impl Showing {
+    fn new(millis: [f64; 2]) -> Showing {
+        Showing(millis.map(|ms| (ms * 10.0).ceil() as u16))
+    }
+
+    fn record(self, watch: &mut Watch) {
+        // Half a step less, as the samplers round up again.
+        let [shown, missing] = self.0.map(|tenths| (f64::from(tenths) - 0.5) / 10.0);
+        watch.samplers.input_shows_ms.record(shown);
+        watch.samplers.input_missing_ms.record(missing);
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     stamp: Tick,
     /// When it first went onto the socket or, until then, when it was made.
     at: Time,
     intent: Intent,
-    /// How long it took to show, if it `has_shown` and is not yet known to be accepted.
-    shown_ms: f32,
+    /// If it `has_shown` and is not yet known to be accepted.
+    showing: Showing,
     has_shown: bool,
     outcome: Option<Outcome>,
     band: Band,
     arrived: bool,
+    /// Its link would have delivered it in its window, but the venue had left the player without a gate.
+    was_held_up: bool,
     lead: Lead,
     /// Unless a cue took away the connection on which its answer was to come.
     timed: bool,
@@ -83,6 +102,7 @@ impl Entry {
 pub struct Ledger {
     body: BodyId,
     pub honest: bool,
+    pub is_owed_answers: bool,
     /// The number of the first entry. The others follow without a gap.
     first: u32,
     entries: VecDeque<Entry>,
@@ -90,6 +110,8 @@ pub struct Ledger {
     arrived: u32,
     /// The highest number that provisional state has shown.
     shown: u32,
+    /// The latest tick whose provisional state has come.
+    last_seen: Tick,
     /// The lowest numbers that were sent since the last tidying, and before it.
     lowest_sent: [Option<u32>; 2],
     pub accepted: Tally,
@@ -101,10 +123,12 @@ impl Ledger {
         Ledger {
             body,
             honest,
+            is_owed_answers: true,
             first: last_input.0 + 1,
             entries: VecDeque::with_capacity(USUALLY_KEPT),
             arrived: last_input.0,
             shown: last_input.0,
+            last_seen: Tick::OPENING,
             lowest_sent: [None; 2],
             accepted: Tally::default(),
             unsettled: RoaringBitmap::new(),
@@ -156,11 +180,12 @@ impl Ledger {
             stamp: input.tick,
             at: now,
             intent: input.intent,
-            shown_ms: 0.0,
+            showing: Showing::default(),
             has_shown: false,
             outcome: None,
             band,
             arrived: false,
+            was_held_up: false,
             lead,
             timed: true,
         });
@@ -181,6 +206,15 @@ impl Ledger {
         }
         while self.entry(InputNumber(self.arrived + 1)).is_some_and(|entry| entry.arrived) {
             self.arrived += 1;
+        }
+    }
+
+    /// These would have gone onto the socket `at` this time, if the player had had a gate.
+    pub fn held_up(&mut self, at: Time, numbers: impl Iterator<Item = InputNumber>, watch: &Watch) {
+        for number in numbers {
+            if let Some(entry) = self.entry(number).filter(|entry| !entry.arrived && !entry.was_held_up) {
+                entry.was_held_up = at <= watch.start_of(entry.stamp) + INPUT_WINDOW;
+            }
         }
     }
 
@@ -219,7 +253,7 @@ impl Ledger {
             self.accepted += tally;
             *watch.accepted.entry(entry.stamp).or_default() += tally;
             if entry.has_shown {
-                watch.samplers.input_shows_ms.record(entry.shown_ms.into());
+                entry.showing.record(watch);
             }
         }
         if self.honest && entry.timed {
@@ -230,16 +264,21 @@ impl Ledger {
 
     /// Provisional state for `tick` has come, in which the body has had its inputs up to `last`.
     pub fn show(&mut self, now: Time, tick: Tick, last: InputNumber, watch: &mut Watch) {
+        let last_without = self.last_seen;
+        self.last_seen = last_without.max(tick);
         while self.shown < last.0.min(self.next_number().0 - 1) {
             let honest = self.honest;
             if let Some(entry) = self.entry(InputNumber(self.shown + 1)).filter(|it| it.arrived && honest) {
                 if entry.stamp > tick {
                     return;
                 }
-                let shown_ms = millis_between(entry.at.max(watch.start_of(entry.stamp)), now);
+                let since = entry.at.max(watch.start_of(entry.stamp));
+                let showing = Showing::new(
+                    [now, watch.start_of(last_without.next())].map(|to| millis_between(since, to)),
+                );
                 match entry.outcome {
-                    Some(Outcome::Accepted) => watch.samplers.input_shows_ms.record(shown_ms),
-                    _ => (entry.shown_ms, entry.has_shown) = (shown_ms as f32, true),
+                    Some(Outcome::Accepted) => showing.record(watch),
+                    _ => (entry.showing, entry.has_shown) = (showing, true),
                 }
             }
             self.shown += 1;
@@ -282,7 +321,7 @@ impl Ledger {
         if unsettled {
             self.unsettled.insert(number.0);
         }
-        if entry.outcome.is_none() {
+        if entry.outcome.is_none() && self.is_owed_answers {
             watch.count(&entry, self.honest);
         }
         if self.honest && (unsettled || watch.lists_every_input) {
@@ -302,8 +341,9 @@ impl Watch {
     fn count(&mut self, entry: &Entry, honest: bool) {
         let closes = self.start_of(entry.stamp) + INPUT_WINDOW;
         let accepted = entry.outcome == Some(Outcome::Accepted);
-        let in_window = entry.arrived && entry.at <= closes;
-        let (bands, accepted_late) = self.inputs_at(entry.at);
+        let in_window = entry.was_held_up || entry.arrived && entry.at <= closes;
+        let (bands, accepted_late) =
+            self.inputs_at(if entry.was_held_up { entry.at.min(closes) } else { entry.at });
         *accepted_late +=
             u64::from(accepted && entry.at > closes + Duration::from_millis(Second::CLOCK_SLACK_MS));
         if honest {

@@ -11,6 +11,7 @@ mod receipts;
 mod sight;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use quayside_wire::{Pong, Schedule, Terms, Time};
 use quayside_world::Tick;
+use roaring::RoaringBitmap;
 
 use crate::record::{Band, BreachKind, Delivery, InputCounts, Record, Sampler, Second, SentInput, Tally};
 use finals::{Finals, OpenTicks};
@@ -47,6 +49,7 @@ struct Samplers {
     provisional_age_ms: Sampler,
     final_age_ms: Sampler,
     input_shows_ms: Sampler,
+    input_missing_ms: Sampler,
     correction_cm: Sampler,
     kbit: Sampler,
     grid_gap_ms: Sampler,
@@ -61,11 +64,12 @@ pub struct Watch {
     /// By rising version. A tick goes by the newest that pins it or an earlier one.
     terms: Vec<Terms>,
     finals: Finals,
-    /// The second that `samplers` and the plain counts in `counts` are for.
-    second: usize,
+    split_seconds: RoaringBitmap,
+    /// The second, or the tenth of one, that `samplers` and the plain counts in `counts` are for.
+    slice: usize,
     samplers: Samplers,
     counts: Second,
-    inputs_by_second: BTreeMap<usize, ([InputCounts; Band::COUNT], u64)>,
+    inputs_by_slice: BTreeMap<usize, ([InputCounts; Band::COUNT], u64)>,
     accepted: BTreeMap<Tick, Tally>,
     deliveries: BTreeMap<Tick, Delivery>,
     inputs: Vec<SentInput>,
@@ -73,9 +77,9 @@ pub struct Watch {
 
 impl Watch {
     pub fn new(scribe: Arc<Scribe>) -> Watch {
-        let (start, lists_every_input) = {
+        let (start, lists_every_input, split_seconds) = {
             let record = scribe.record();
-            (record.start, record.lists_every_input)
+            (record.start, record.lists_every_input, record.split_seconds.clone())
         };
         Watch {
             finals: Finals::new(scribe.clone()),
@@ -83,10 +87,11 @@ impl Watch {
             start,
             lists_every_input,
             terms: Vec::new(),
-            second: 0,
+            split_seconds,
+            slice: 0,
             samplers: Samplers::default(),
             counts: Second::default(),
-            inputs_by_second: BTreeMap::new(),
+            inputs_by_slice: BTreeMap::new(),
             accepted: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             inputs: Vec::new(),
@@ -139,16 +144,31 @@ impl Watch {
         (time.0.saturating_sub(self.start.0) / 1_000_000) as usize
     }
 
-    /// The counts of inputs, and of those accepted late, of the second that `time` is in.
+    /// When the slice of the record that `time` is in begins, in tenths of a second.
+    fn slice_at(&self, time: Time) -> usize {
+        let tenth = (time.0.saturating_sub(self.start.0) / 100_000) as usize;
+        if self.split_seconds.contains((tenth / 10) as u32) { tenth } else { tenth / 10 * 10 }
+    }
+
+    /// An honest player of this crowd, whose clock may be off by `error`, has stamped an input that it made `now`.
+    pub fn stamp(&mut self, now: Time, stamp: Tick, crowd: usize, error: Duration, may_lead: bool) {
+        let is_true =
+            stamp >= self.tick_at(now - error) - 1 && (may_lead || stamp <= self.tick_at(now + error) + 1);
+        let stamps = self.counts.stamps_mut(crowd);
+        stamps.made += 1;
+        stamps.true_ones += u64::from(is_true);
+    }
+
+    /// The counts of inputs, and of those accepted late, of the slice that `time` is in.
     fn inputs_at(&mut self, time: Time) -> &mut ([InputCounts; Band::COUNT], u64) {
-        let second = self.second_at(time);
-        self.inputs_by_second.entry(second).or_default()
+        let slice = self.slice_at(time);
+        self.inputs_by_slice.entry(slice).or_default()
     }
 
     pub fn advance(&mut self, now: Time) {
-        if self.second_at(now) > self.second {
+        if self.slice_at(now) > self.slice {
             self.report();
-            self.second = self.second_at(now);
+            self.slice = self.slice_at(now);
         }
     }
 
@@ -159,6 +179,7 @@ impl Watch {
             provisional_age_ms: samplers.provisional_age_ms.take(),
             final_age_ms: samplers.final_age_ms.take(),
             input_shows_ms: samplers.input_shows_ms.take(),
+            input_missing_ms: samplers.input_missing_ms.take(),
             correction_cm: samplers.correction_cm.take(),
             kbit: samplers.kbit.take(),
             grid_gap_ms: samplers.grid_gap_ms.take(),
@@ -166,9 +187,9 @@ impl Watch {
             ..std::mem::take(&mut self.counts)
         };
         let mut record = self.scribe.record();
-        record.second_mut(self.second).join(&second);
-        for (index, (inputs, accepted_late)) in std::mem::take(&mut self.inputs_by_second) {
-            record.second_mut(index).join(&Second { inputs, accepted_late, ..Second::default() });
+        record.add_figures(self.slice, &second);
+        for (index, (inputs, accepted_late)) in std::mem::take(&mut self.inputs_by_slice) {
+            record.add_figures(index, &Second { inputs, accepted_late, ..Second::default() });
         }
         for (tick, tally) in std::mem::take(&mut self.accepted) {
             *record.accepted.entry(tick).or_default() += tally;

@@ -180,3 +180,44 @@ fn a_tick_is_skipped_however_long_the_player_stays_after_it() {
     let skipped = record.deliveries.iter().filter(|(_, it)| it.skipped == 1).map(|(tick, _)| tick.0);
     assert!(skipped.eq(110..300));
 }
+
+#[test]
+fn a_stamp_is_true_within_a_tick_and_the_clocks_error_or_ahead_where_that_is_allowed() {
+    let cases = [
+        (100, 0, false, 1),
+        (99, 0, false, 0),
+        (99, 30, false, 1),
+        (102, 0, false, 1),
+        (103, 0, false, 0),
+        (108, 0, true, 1),
+        (99, 0, true, 0),
+    ];
+    for (stamp, error_ms, may_lead, true_ones) in cases {
+        let record = watched(|[one, _]| {
+            one.1.stamp(at(50), Tick(stamp), 0, Duration::from_millis(error_ms), may_lead)
+        });
+        assert_eq!(
+            record.total(|_, _| true).stamps,
+            [crate::record::Stamps { made: 1, true_ones }],
+            "{stamp}"
+        );
+    }
+}
+
+#[test]
+fn an_input_that_only_a_dead_gate_kept_out_of_its_window_counts_as_in_it_and_a_vanished_player_is_owed_nothing()
+ {
+    let record = watched(|[one, two]| {
+        for would_arrive in [290, 310] {
+            let input =
+                Stamped { number: one.0.ledger.next_number(), tick: Tick(100), intent: Intent::default() };
+            one.0.ledger.made(at(0), input, Band(1), Lead::None, &mut one.1);
+            one.0.ledger.held_up(at(would_arrive), [input.number].into_iter(), &one.1);
+        }
+        send(two, 60);
+        two.0.vanish();
+    });
+    let counts = record.total(|_, _| true).inputs[1];
+    assert_eq!([counts.in_window, counts.unanswered], [1, 2]);
+    assert!(record.lives[1].unsettled.contains(1) && record.lives[1].silences[0].by_own_line);
+}

@@ -8,9 +8,10 @@ use quayside_world::{BodyId, Digest, Place, Tick};
 use super::ledger::Ledger;
 use super::receipts::Receipts;
 use super::sight::Sight;
+use super::traffic::Traffic;
 use super::{Watch, millis_between};
 use crate::bots::steering::point;
-use crate::record::{Glimpse, GlimpsedFrame, Life};
+use crate::record::{Glimpse, GlimpsedFrame, Life, Silence};
 use crate::scenario::Abuse;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -29,8 +30,9 @@ pub struct Witness {
     counted_from: Time,
     /// Since the first frame on the present connection.
     reception: Option<Reception>,
-    /// When the latest second of traffic began to arrive, and its bytes and packets so far.
-    second: (Time, u32, u32),
+    traffic: Traffic,
+    /// When the player last put a packet onto the socket, and whether a cue has taken its line since.
+    last_spoke: (Time, bool),
     glimpse: Option<Box<Glimpse>>,
     pub life: Box<Life>,
 }
@@ -56,6 +58,7 @@ impl Witness {
             abuses: abuses.to_vec(),
             accepted: Default::default(),
             unsettled: Default::default(),
+            silences: Vec::new(),
         };
         let mut receipts = Receipts::default();
         if abuses.is_empty() {
@@ -68,7 +71,8 @@ impl Witness {
             receipts,
             counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
-            second: (now, 0, 0),
+            traffic: Traffic::default(),
+            last_spoke: (now, false),
             glimpse: None,
             life: Box::new(life),
         }
@@ -99,18 +103,27 @@ impl Witness {
 
     /// Traffic goes by arrival: bots that fall behind read several seconds of it in one.
     pub fn add_bytes(&mut self, arrived: Time, bytes: usize, watch: &mut Watch) {
-        if arrived >= self.second.0 + SECOND {
-            let (from, bytes, packets) = std::mem::replace(&mut self.second, (arrived, 0, 0));
-            if self.ledger.honest {
-                watch.samplers.kbit.record(f64::from(bytes) * 0.008);
-                if bytes > MOST_BYTES_IN_A_SECOND {
-                    let (body, second) = (self.body().0, watch.second_at(from));
-                    tracing::warn!(body, second, bytes, packets, "a player was sent too much in a second");
-                }
+        if let Some(most) = self.traffic.add(arrived, bytes as u32) {
+            self.note_traffic(arrived, most, watch);
+        }
+    }
+
+    fn note_traffic(&self, by: Time, bytes: u32, watch: &mut Watch) {
+        if self.ledger.honest {
+            watch.samplers.kbit.record(f64::from(bytes) * 0.008);
+            if bytes > MOST_BYTES_IN_A_SECOND {
+                let (body, second) = (self.body().0, watch.second_at(by));
+                tracing::warn!(body, second, bytes, "a player was sent too much in a second");
             }
         }
-        self.second.1 += bytes as u32;
-        self.second.2 += 1;
+    }
+
+    /// The player has put a packet onto the socket.
+    pub fn spoke(&mut self, now: Time) {
+        let (from, by_own_line) = std::mem::replace(&mut self.last_spoke, (now, false));
+        if now.since(from) >= Silence::LEAST {
+            self.life.silences.push(Silence { from, until: now, by_own_line });
+        }
     }
 
     /// The player may steer by it from `known_from`.
@@ -178,6 +191,7 @@ impl Witness {
 
     /// Once a tick.
     pub fn tick(&mut self, now: Time, is_owed_ticks: bool, watch: &mut Watch) {
+        self.last_spoke.1 |= !is_owed_ticks;
         match (self.receipts.is_owed(), is_owed_ticks) {
             (false, true) => self.receipts.start(now, self.life.since, watch),
             (true, false) => self.receipts.stop(now, watch),
@@ -222,8 +236,16 @@ impl Witness {
         self.ledger.look_away();
     }
 
+    /// The player will never be heard from again, and is owed no more answers.
+    pub fn vanish(&mut self) {
+        self.last_spoke.1 = true;
+        self.ledger.is_owed_answers = false;
+    }
+
     pub fn close(mut self, now: Time, watch: &mut Watch) {
         self.receipts.stop(now, watch);
+        self.spoke(Time::NEVER);
+        self.traffic.rest().into_iter().for_each(|bytes| self.note_traffic(now, bytes, watch));
         self.ledger.close(watch);
         let Ledger { accepted, unsettled, .. } = self.ledger;
         watch.record().lives.push(Life { accepted, unsettled, ..*self.life });

@@ -2,21 +2,17 @@
 
 use std::time::Duration;
 
-use quayside_cluster::Address;
 use quayside_cluster::Event;
-use quayside_cluster::address::DirectorId;
 use quayside_cluster::event::Hindrance;
 use quayside_server::recorder::Recorded;
 use quayside_wire::Schedule;
 use quayside_world::Tick;
 
 use super::assert_breaks;
-use super::show::{GATES, SIMS, Show, replica, time};
+use super::show::{DIRECTOR, GATES, SIMS, Show, replica, time};
 use crate::record::Samples;
 use crate::report::{Stage, Verdict};
 use crate::scenario::Harm;
-
-const DIRECTOR: Address = Address::Director(DirectorId(0));
 
 #[test]
 fn one_late_tick_at_one_gate_is_caught_even_in_the_warm_up() {
@@ -171,17 +167,6 @@ fn a_guard_is_not_judged_in_a_fault_but_its_figure_is_never_softened() {
 }
 
 #[test]
-fn stamping_ahead_just_after_a_lag_is_excused_and_still_shown() {
-    let mut show = Show::flawless();
-    let counts = &mut show.evidence.record.second_mut(5).inputs[0];
-    (counts.sent, counts.stamped_ahead_after_lag) = (9, 7);
-    let report = show.check();
-    assert!(report.verdict == Verdict::Pass && report.to_string().contains("7 with nothing excused"));
-    show.evidence.record.second_mut(5).inputs[0].stamped_ahead = 1;
-    assert_eq!(show.check().verdict, Verdict::Fail);
-}
-
-#[test]
 fn neither_a_fault_nor_warm_up_excuses_too_much_traffic() {
     for (second, kbit, verdict) in
         [(5, 290.0, Verdict::Pass), (5, 310.0, Verdict::Fail), (0, 310.0, Verdict::Fail)]
@@ -190,23 +175,6 @@ fn neither_a_fault_nor_warm_up_excuses_too_much_traffic() {
         show.evidence.record.second_mut(second).kbit = Samples::from_iter([kbit]);
         show.strike(Harm::Kill, &[SIMS[0]], 5.0, 10.0);
         assert_eq!(show.check().verdict, verdict);
-    }
-}
-
-#[test]
-fn overload_excuses_provisional_state_and_never_final_state() {
-    for (part, says) in [(DIRECTOR, Event::Overloaded as fn(bool) -> Event), (GATES[1], Event::Strained)] {
-        let mut show = Show::flawless();
-        show.evidence.record.second_mut(6).provisional_age_ms = Samples::from_iter([900.0]);
-        assert_eq!(show.check().verdict, Verdict::Fail);
-        for (at, overloaded) in [(time(5.0), true), (time(8.0), false)] {
-            show.events(part).push(Recorded { at, venue_time: at, event: says(overloaded) });
-        }
-        let report = show.check();
-        assert!(report.to_string().contains("declared for 3 s with no fault in force"), "{report}");
-        assert_eq!((report.verdict, report.overloaded_s), (Verdict::Pass, vec![[5.0, 8.0]]));
-        show.evidence.record.second_mut(6).final_age_ms = Samples::from_iter([900.0]);
-        assert_eq!(show.check().verdict, Verdict::Fail);
     }
 }
 

@@ -1,0 +1,175 @@
+//! P6, from the players' side: each has the body that they asked for, one at a time, and it moves by their will.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_wire::{INPUT_WINDOW, PlayerId, TICK, Time};
+use quayside_world::{BodyId, Tick};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Evidence;
+use super::faults::Troubles;
+use super::waivers::{Spans, Subject, failures, waived};
+use super::walk::{Frame, Walk};
+use crate::record::{Life, Silence};
+use crate::report::Violations;
+
+/// After a player's last packet.
+const INTENT_ENDS_WITHIN: Duration = Duration::from_secs(2);
+/// How far back the first input after a silence may be stamped, and how far ahead of its tick a lapse is logged.
+const IN_FLIGHT: Duration = INPUT_WINDOW.saturating_add(TICK);
+/// From a gate's hearing of a join, or a leave, to its tick.
+const DOOR_TAKES: Duration = Duration::from_secs(2);
+
+/// Follows the replay for intents that outlast their players, and for those that the venue ended.
+pub struct IntentWatch {
+    /// When each silent player's intent has to have ended, latest first.
+    deadlines: Vec<(Time, BodyId)>,
+    /// Those that had not.
+    outlasted: Vec<(Time, BodyId)>,
+    ended: Vec<(Time, BodyId)>,
+}
+
+impl IntentWatch {
+    pub fn new(evidence: &Evidence) -> IntentWatch {
+        let deadlines = evidence.record.lives.iter().flat_map(|life| {
+            let deadlines =
+                life.silences.iter().map(|silence| (silence.from + INTENT_ENDS_WITHIN, silence.until));
+            deadlines.filter(|&(at, until)| at + IN_FLIGHT < until).map(|(at, _)| (at, life.body))
+        });
+        let mut deadlines = Vec::from_iter(deadlines.filter(|(at, _)| evidence.script().contains(at)));
+        deadlines.sort_unstable_by(|a, b| b.cmp(a));
+        IntentWatch { deadlines, outlasted: Vec::new(), ended: Vec::new() }
+    }
+
+    pub fn observe(&mut self, frame: &Frame) {
+        while let Some((at, body)) = self.deadlines.pop_if(|(at, _)| *at < frame.starts + TICK) {
+            let tries_to_move = frame.after.body(body).is_some_and(|body| body.intent().pace > 0);
+            self.outlasted.extend(tries_to_move.then_some((at, body)));
+        }
+        // No player's input has the number 0.
+        let lapses = frame.entry.inputs.iter().filter(|input| input.number.0 == 0);
+        self.ended.extend(lapses.map(|input| (frame.starts, input.body)));
+    }
+}
+
+pub fn verdict(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Violations {
+    let mut violations = Violations::default();
+    stays(evidence, walk, &mut violations);
+    one_at_a_time(evidence, walk, &mut violations);
+    // Without the bots' record, every body would look like one that nobody asked for.
+    if !evidence.record.parts.is_empty() {
+        unasked(evidence, walk, &mut violations);
+    }
+    intents(evidence, walk, troubles, &mut violations);
+    violations
+}
+
+/// Each player's body joined when they were told that it did, and stayed until they left.
+fn stays(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
+    let mut holders = BTreeMap::new();
+    for life in &evidence.record.lives {
+        let Life { player, body, since, .. } = *life;
+        let shared = holders.insert(body, player).filter(|&other| other != player);
+        violations.note(11, shared.is_some().into(), || {
+            format!("body {body} was given to {player:?} and to {shared:?}")
+        });
+        let wrong = match walk.ownership.stays.get(&body) {
+            None => Some("is not in the log".to_owned()),
+            Some(&(joined, _)) if joined != since => Some(format!("joined in tick {joined}, not {since}")),
+            Some((_, None)) if life.left.is_some() => Some("left, and is still there".to_owned()),
+            Some(&(_, Some(left))) if !may_go(life, walk.calendar.start_of(left)) => {
+                Some(format!("was taken out in tick {left}, unasked"))
+            }
+            Some(_) => None,
+        };
+        wrong
+            .into_iter()
+            .for_each(|wrong| violations.note(6, 1, || format!("body {body} of {player:?} {wrong}")));
+    }
+}
+
+/// A body may go if its player has asked, is hostile, or has by then been without a line for long.
+fn may_go(life: &Life, at: Time) -> bool {
+    let was_gone = |silence: &Silence| {
+        silence.by_own_line && silence.from + Silence::BODY_KEPT_FOR <= at && at < silence.until + DOOR_TAKES
+    };
+    life.asked_to_leave.is_some_and(|asked| asked < at + IN_FLIGHT)
+        || !life.is_honest()
+        || life.silences.iter().any(was_gone)
+}
+
+fn one_at_a_time(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
+    let mut players = BTreeMap::<PlayerId, Vec<((Tick, Option<Tick>), BodyId)>>::new();
+    for life in &evidence.record.lives {
+        players
+            .entry(life.player)
+            .or_default()
+            .extend(walk.ownership.stays.get(&life.body).map(|&it| (it, life.body)));
+    }
+    for (player, mut bodies) in players {
+        bodies.sort();
+        bodies.dedup();
+        for (&((_, left), old), &((joined, _), new)) in bodies.iter().zip(bodies.iter().skip(1)) {
+            violations.note(6, left.is_none_or(|left| left > joined).into(), || {
+                format!("{player:?} had body {old} and body {new} in tick {joined}")
+            });
+        }
+    }
+}
+
+/// A body of which no player heard must be that of one who asked, and stopped listening before the answer.
+fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
+    let known = FxHashSet::from_iter(evidence.record.lives.iter().map(|life| life.body));
+    let strays = walk.ownership.stays.iter().filter(|(body, _)| !known.contains(body));
+    let mut strays = Vec::from_iter(strays.map(|(&body, &(joined, _))| (joined, body)));
+    strays.sort();
+    let mut abandoned = Vec::from_iter(&evidence.record.abandoned_joins);
+    abandoned.sort_by_key(|join| join.end);
+    for (joined, body) in strays {
+        let at = walk.calendar.start_of(joined);
+        match abandoned.iter().position(|join| join.start < at + IN_FLIGHT && at < join.end + DOOR_TAKES) {
+            Some(nth) => drop(abandoned.remove(nth)),
+            None => violations.note(6, 1, || {
+                format!(
+                    "body {body} joined in tick {joined} ({:.1} s), and nobody had asked for it",
+                    evidence.seconds(at)
+                )
+            }),
+        }
+    }
+}
+
+fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
+    // A fault may cost time. And a packet to a gate that is out of action has not been heard.
+    let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
+    let gate_faults =
+        failures(evidence).filter(|(it, _)| it.victims.iter().any(|part| matches!(part, Address::Gate(_))));
+    let unheard = Spans::from_iter(gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()));
+    let before = |at: Time| -> Range<Time> { at - INTENT_ENDS_WITHIN - IN_FLIGHT..at };
+
+    for &(at, body) in walk.intents.outlasted.iter().filter(|(at, _)| !recovering.touch(&before(*at))) {
+        violations.note(6, 1, || {
+            format!(
+                "body {body} still tried to move at {:.1} s, 2 s after its player's last packet",
+                evidence.seconds(at)
+            )
+        });
+    }
+    let lives = FxHashMap::from_iter(evidence.record.lives.iter().map(|life| (life.body, life)));
+    for &(at, body) in walk.intents.ended.iter().filter(|(at, _)| !unheard.touch(&before(*at))) {
+        let was_silent = |silence: &Silence| {
+            silence.from + Silence::LEAST <= at + IN_FLIGHT && at < silence.until + IN_FLIGHT
+        };
+        let was_heard =
+            lives.get(&body).is_some_and(|life| life.is_honest() && !life.silences.iter().any(was_silent));
+        violations.note(6, was_heard.into(), || {
+            format!(
+                "the intent of body {body} was ended at {:.1} s, while its player was heard",
+                evidence.seconds(at)
+            )
+        });
+    }
+}

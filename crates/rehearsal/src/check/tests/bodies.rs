@@ -1,0 +1,78 @@
+//! P6, from the players' side.
+
+use quayside_wire::Time;
+use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
+
+use super::AT;
+use super::show::{Show, time};
+use crate::record::Silence;
+
+fn silence(from: Time, until_s: f64, by_own_line: bool) -> Vec<Silence> {
+    vec![Silence { from, until: time(until_s), by_own_line }]
+}
+
+#[test]
+fn a_body_that_nobody_asked_for_is_caught_unless_someone_stopped_waiting_for_it() {
+    for (abandoned, strays, breaches) in
+        [(None, 1, 1), (Some(4.8..4.9), 1, 0), (Some(1.0..1.5), 1, 1), (Some(4.8..4.9), 2, 1)]
+    {
+        let mut show = Show::flawless();
+        show.evidence.record.abandoned_joins.extend(abandoned.map(|join| time(join.start)..time(join.end)));
+        assert_eq!(
+            show.check_with_stays(&[(70, 150, None), (71, 150, None)][..strays]).violations.count(6),
+            breaches
+        );
+    }
+}
+
+#[test]
+fn a_player_with_two_bodies_at_once_is_caught() {
+    for (left, breaches) in [(150, 0), (151, 1)] {
+        let mut show = Show::flawless();
+        let lives = &mut show.evidence.record.lives;
+        (lives[1].player, lives[1].since, lives[0].asked_to_leave) =
+            (lives[0].player, Tick(150), Some(time(4.0)));
+        assert_eq!(
+            show.check_with_stays(&[(0, 4, Some(left)), (1, 150, None)]).violations.count(6),
+            breaches
+        );
+    }
+}
+
+#[test]
+fn a_body_may_be_taken_out_unasked_only_while_its_player_has_long_been_without_a_line() {
+    let long_ago = time(0.0) - Silence::BODY_KEPT_FOR;
+    let cases = [
+        (long_ago, 9.0, true, 0),
+        (time(4.0), 5.5, true, 1),
+        (long_ago, 1.0, true, 1),
+        (long_ago, 9.0, false, 1),
+    ];
+    for (from, until_s, by_own_line, breaches) in cases {
+        let mut show = Show::flawless();
+        show.evidence.record.lives[3].silences = silence(from, until_s, by_own_line);
+        assert_eq!(show.check_with_stays(&[(3, 4, Some(150))]).violations.count(6), breaches);
+    }
+}
+
+#[test]
+fn an_intent_that_outlasts_its_player_by_2_s_is_caught() {
+    for (stops_at_s, breaches) in [(4.8, 0), (5.2, 1)] {
+        let mut show = Show::with_log(|log| {
+            let inputs = log[(stops_at_s * 30.0) as usize..].iter_mut().flat_map(|entry| &mut entry.inputs);
+            inputs.filter(|input| input.body == BodyId(7)).for_each(|input| input.intent.pace = 0);
+        });
+        show.evidence.record.lives[7].silences = silence(time(3.0), 9.0, true);
+        assert_eq!(show.check().violations.count(6), breaches);
+    }
+}
+
+#[test]
+fn an_intent_that_is_ended_while_its_player_is_heard_is_caught() {
+    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
+    for (silent_from_s, breaches) in [(3.1, 0), (4.5, 1)] {
+        let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
+        show.evidence.record.lives[7].silences = silence(time(silent_from_s), silent_from_s + 2.0, true);
+        assert_eq!(show.check().violations.count(6), breaches);
+    }
+}

@@ -1,0 +1,169 @@
+//! A guard is waived only where the promises allow it.
+
+use quayside_cluster::{Address, Event};
+use quayside_wire::PlayerId;
+use quayside_world::Tick;
+
+use super::assert_breaks;
+use super::show::{DIRECTOR, GATES, SIMS, Show, replica, time};
+use crate::record::{Outage, Samples, Second, Stamps};
+use crate::report::Verdict;
+use crate::scenario::Harm;
+
+type Miss = fn(&mut Second);
+
+const SLOW_ANSWERS: Miss = |it| it.ack_extra_ms = Samples::from_iter([500.0]);
+const OLD_FINAL: Miss = |it| it.final_age_ms = Samples::from_iter([900.0]);
+const OLD_PROVISIONAL: Miss = |it| it.provisional_age_ms = Samples::from_iter([900.0]);
+const REFUSED: Miss = |it| it.inputs[0].in_window = 100;
+
+fn passes(show: &Show) -> bool {
+    show.check().verdict == Verdict::Pass
+}
+
+fn missing(at_s: f64, miss: Miss) -> Show {
+    let mut show = Show::flawless();
+    miss(show.figures_at(at_s));
+    show
+}
+
+#[test]
+fn a_fault_waives_from_400_ms_before_its_onset_to_2_s_after_and_its_undoing_waives_nothing() {
+    for (at_s, is_waived) in [(4.5, false), (4.6, true), (6.9, true), (7.0, false), (9.0, false)] {
+        let mut show = missing(at_s, SLOW_ANSWERS);
+        show.strike(Harm::Kill, &[SIMS[0]], 5.0, 9.0);
+        assert_eq!(passes(&show), is_waived, "at {at_s} s");
+    }
+}
+
+#[test]
+fn a_drain_waives_nothing_and_a_slow_gate_no_more_than_its_onset() {
+    for (harm, victim, at_s) in [(Harm::Drain, SIMS[0], 5.0), (Harm::Slow, GATES[0], 8.0)] {
+        let mut show = missing(at_s, SLOW_ANSWERS);
+        show.strike(harm, &[victim], 5.0, 10.0);
+        assert!(!passes(&show), "{harm:?}");
+    }
+}
+
+#[test]
+fn one_gate_waives_nothing_about_accepting_inputs_or_final_state_but_two_do() {
+    let cases: [(&[Address], _); 4] = [
+        (&[GATES[0]], [false, false, true]),
+        (&[GATES[0], SIMS[0]], [false, true, true]),
+        (&[GATES[0], replica(0)], [true, true, true]),
+        (&GATES, [true, true, true]),
+    ];
+    for (victims, waived) in cases {
+        let is_waived = |miss| {
+            let mut show = missing(5.0, miss);
+            show.strike(Harm::Slow, victims, 5.0, 5.3);
+            passes(&show)
+        };
+        assert_eq!([REFUSED, OLD_FINAL, OLD_PROVISIONAL].map(is_waived), waived, "{victims:?}");
+    }
+}
+
+#[test]
+fn the_two_seconds_cover_what_else_a_gates_machine_took_with_it_and_never_the_gate() {
+    let cases: [(&[Address], _, &[usize]); 3] = [
+        (&[GATES[0]], true, &[4, 7]),
+        (&[GATES[0], SIMS[0]], false, &[4, 7]),
+        (&[GATES[0], SIMS[0]], true, &[]),
+    ];
+    for (victims, was_announced_late, broken) in cases {
+        let mut show = Show::flawless();
+        show.strike(Harm::Pause, victims, 5.0, 5.6);
+        show.hold_up(if was_announced_late { &[DIRECTOR, GATES[0], GATES[1]] } else { &[] }, 5.3, 5.6);
+        show.send(Tick(151), 0, 601);
+        assert_breaks(&show, broken);
+    }
+}
+
+#[test]
+fn overload_waives_provisional_state_only_under_a_fault_or_where_the_scenario_means_it() {
+    for (part, says) in [(DIRECTOR, Event::Overloaded as fn(bool) -> Event), (GATES[1], Event::Strained)] {
+        let overloaded = |at_s, miss| {
+            let mut show = missing(at_s, miss);
+            show.note(part, 5.0, says(true));
+            show.note(part, 8.0, says(false));
+            show
+        };
+        let mut show = overloaded(6.0, OLD_PROVISIONAL);
+        assert!(!passes(&show));
+        show.strike(Harm::Slow, &[SIMS[0]], 2.0, 9.0);
+        assert_eq!((passes(&show), show.check().overloaded_s), (true, vec![[5.0, 8.0]]));
+
+        for (at_s, miss, is_waived) in
+            [(6.0, OLD_PROVISIONAL, true), (4.9, OLD_PROVISIONAL, false), (6.0, OLD_FINAL, false)]
+        {
+            let mut show = overloaded(at_s, miss);
+            show.evidence.scenario.overloads = true;
+            assert_eq!(passes(&show), is_waived);
+        }
+    }
+}
+
+#[test]
+fn a_near_player_may_stamp_ahead_only_just_after_a_lag_and_that_is_reported() {
+    let mut show = Show::flawless();
+    let counts = &mut show.evidence.record.second_mut(5).inputs[0];
+    (counts.sent, counts.stamped_ahead_after_lag) = (9, 7);
+    assert!(passes(&show) && show.check().inputs.by_delay[0].stamped_ahead_after_lag == 7);
+    show.evidence.record.second_mut(5).inputs[0].stamped_ahead = 1;
+    assert!(!passes(&show));
+}
+
+#[test]
+fn stamps_must_be_true_in_each_crowd_however_small() {
+    for (true_ones, is_enough) in [(99, true), (98, false)] {
+        let mut show = Show::flawless();
+        let crowds = &mut show.evidence.scenario.crowds;
+        crowds.push(crate::scenario::Crowd { count: 0, ..crowds[0].clone() });
+        show.figures_at(5.0).stamps =
+            vec![Stamps { made: 9999, true_ones: 9999 }, Stamps { made: 100, true_ones }];
+        assert_eq!(passes(&show), is_enough);
+    }
+}
+
+#[test]
+fn a_guard_that_has_no_percentile_is_missed_by_one_sample() {
+    fn one_in_1000(usual: f64, worst: f64) -> Samples {
+        [usual; 999].into_iter().chain([worst]).collect()
+    }
+    let misses: [Miss; 2] = [
+        |it| it.grid_gap_ms = one_in_1000(1500.0, 2100.0),
+        |it| it.input_missing_ms = one_in_1000(30.0, 101.0),
+    ];
+    assert!(misses.into_iter().all(|miss| !passes(&missing(5.0, miss))));
+}
+
+#[test]
+fn playing_again_is_waived_only_while_a_majority_is_lost() {
+    let cases: [(&[Address], _, _, _); 5] = [
+        (&[replica(0)], 5.1, false, false),
+        (&[replica(0)], 7.9, true, true),
+        (&[replica(0)], 8.1, true, false),
+        (&[replica(0), replica(1)], 7.9, false, true),
+        (&[replica(0), replica(1)], 8.1, false, false),
+    ];
+    for (victims, back_s, was_long, is_in_time) in cases {
+        let mut show = Show::flawless();
+        show.strike(Harm::Kill, victims, 3.0, 6.0);
+        let (player, from, playing_again) = (PlayerId(1), time(3.0), Some(time(back_s)));
+        let outage = Outage { player, scripted: true, from, playing_again, was_long, on_a_bad_line: false };
+        show.evidence.record.outages.push(outage);
+        assert_eq!(passes(&show), is_in_time, "{victims:?}, back at {back_s} s");
+    }
+}
+
+#[test]
+fn a_promise_whose_danger_never_arose_is_not_shown_as_kept() {
+    let mut show = Show::flawless();
+    let exercised =
+        |show: &Show| Vec::from_iter((1..=11).filter(|&promise| show.check().exercised.has(promise)));
+    show.strike(Harm::Drain, &[SIMS[0]], 2.0, 3.0);
+    assert_eq!(exercised(&show), [5, 6, 8]);
+    assert!(show.check().to_string().contains("not exercised: P1, P2, P3, P4, P7, P9, P10, P11"));
+    show.strike(Harm::Kill, &[replica(0)], 5.0, 6.0);
+    assert_eq!(exercised(&show), [1, 2, 5, 6, 7, 8, 10]);
+}

@@ -1,0 +1,103 @@
+//! When a guard may be waived, as the end of `docs/promises.md` has it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use quayside_cluster::Address;
+use quayside_wire::{FINAL_WITHIN, Time};
+
+use super::faults::{Troubles, struck};
+use super::{Evidence, RECOVERY, overlap};
+use crate::manifest::Strike;
+use crate::scenario::Harm;
+
+/// What a guard is about, which decides what may waive it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    AcceptingInputs,
+    FinalState,
+    ProvisionalState,
+    Other,
+}
+
+/// What a fault took from the players' way to the show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// The gates of one machine, and nothing else. Their partners have to cover for them.
+    OneGate,
+    /// The same, with other parts of that machine. Only what follows from losing those is waived.
+    OneGateAndMore { has_log: bool },
+    /// No gate, or the gates of several machines at once.
+    Elsewhere,
+}
+
+/// Times, in order and apart.
+#[derive(Clone, Debug, Default)]
+pub struct Spans(Vec<Range<Time>>);
+
+impl FromIterator<Range<Time>> for Spans {
+    fn from_iter<I: IntoIterator<Item = Range<Time>>>(spans: I) -> Spans {
+        let mut spans = Vec::from_iter(spans.into_iter().filter(|span| !span.is_empty()));
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|later, kept| {
+            let touches = later.start <= kept.end;
+            kept.end = if touches { kept.end.max(later.end) } else { kept.end };
+            touches
+        });
+        Spans(spans)
+    }
+}
+
+impl Spans {
+    /// Whether all of `span` is inside.
+    pub fn cover(&self, span: &Range<Time>) -> bool {
+        self.0.iter().any(|ours| ours.start <= span.start && span.end <= ours.end)
+    }
+
+    pub fn touch(&self, span: &Range<Time>) -> bool {
+        self.0.iter().any(|ours| overlap(ours, span))
+    }
+
+    pub fn within(&self, span: &Range<Time>) -> impl Iterator<Item = Range<Time>> {
+        let parts = self.0.iter().map(|ours| ours.start.max(span.start)..ours.end.min(span.end));
+        parts.filter(|part| !part.is_empty())
+    }
+}
+
+/// The faults that struck, without drains: one of those is asked for, and has to cost nothing.
+pub fn failures(evidence: &Evidence) -> impl Iterator<Item = (&Strike, Range<Time>)> {
+    struck(evidence).filter(|(strike, _)| strike.fault.harm != Harm::Drain)
+}
+
+pub fn reach(evidence: &Evidence, strike: &Strike, onset: Time) -> Reach {
+    let is_gate = |part: &&Address| matches!(part, Address::Gate(_));
+    let together = failures(evidence).filter(|(_, other)| overlap(other, &(onset..onset + RECOVERY)));
+    let gates = together.flat_map(|(other, _)| &other.victims).chain(&strike.victims).filter(is_gate);
+    let machines = BTreeSet::from_iter(gates.map(|gate| evidence.parts.get(gate)));
+    match strike.victims.iter().filter(is_gate).count() {
+        gates if gates == 0 || machines.len() > 1 => Reach::Elsewhere,
+        gates if gates == strike.victims.len() => Reach::OneGate,
+        _ => Reach::OneGateAndMore {
+            has_log: strike.victims.iter().any(|part| matches!(part, Address::Log(..))),
+        },
+    }
+}
+
+pub fn waived(evidence: &Evidence, troubles: &Troubles, subject: Subject) -> Spans {
+    let waives = |reach| match (subject, reach) {
+        (Subject::AcceptingInputs | Subject::FinalState, Reach::OneGate) => false,
+        (Subject::AcceptingInputs, Reach::OneGateAndMore { has_log }) => has_log,
+        _ => true,
+    };
+    let onsets = failures(evidence).filter(|(strike, span)| waives(reach(evidence, strike, span.start)));
+    let recoveries =
+        onsets.map(|(_, span)| span.start..span.start + RECOVERY).chain(troubles.majority_lost());
+    // What was in flight when a fault struck suffers from it too.
+    let mut spans = Vec::from_iter(recoveries.map(|span| span.start - FINAL_WITHIN..span.end));
+    if subject == Subject::ProvisionalState {
+        let always = evidence.scenario.overloads.then_some(Time::default()..Time::NEVER);
+        let provoked = Spans::from_iter(failures(evidence).map(|(_, span)| span).chain(always));
+        spans.extend(troubles.overloads.iter().flat_map(|overload| provoked.within(overload)));
+    }
+    spans.into_iter().collect()
+}

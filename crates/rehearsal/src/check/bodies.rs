@@ -143,6 +143,8 @@ fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
 }
 
 fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
+    // A venue that stands still has broken P4 or is recovering, and is not held to P6's 2 s as well.
+    let slow = Spans::from_iter(troubles.slow_spells());
     // A fault may cost time. And a packet to a gate that is out of action has not been heard.
     let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
     let gate_faults =
@@ -150,7 +152,12 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
     let unheard = Spans::from_iter(gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()));
     let before = |at: Time| -> Range<Time> { at - INTENT_ENDS_WITHIN - IN_FLIGHT..at };
 
-    for &(at, body) in walk.intents.outlasted.iter().filter(|(at, _)| !recovering.touch(&before(*at))) {
+    for &(at, body) in walk
+        .intents
+        .outlasted
+        .iter()
+        .filter(|(at, _)| !recovering.touch(&before(*at)) && !slow.touch(&before(*at)))
+    {
         violations.note(6, 1, || {
             format!(
                 "body {body} still tried to move at {:.1} s, 2 s after its player's last packet",
@@ -159,7 +166,9 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
         });
     }
     let lives = FxHashMap::from_iter(evidence.record.lives.iter().map(|life| (life.body, life)));
-    for &(at, body) in walk.intents.ended.iter().filter(|(at, _)| !unheard.touch(&before(*at))) {
+    for &(at, body) in
+        walk.intents.ended.iter().filter(|(at, _)| !unheard.touch(&before(*at)) && !slow.touch(&before(*at)))
+    {
         let was_silent = |silence: &Silence| {
             silence.from + Silence::LEAST <= at + IN_FLIGHT && at < silence.until + IN_FLIGHT
         };

@@ -68,6 +68,11 @@ impl<'a> Troubles<'a> {
         downs.filter(|down| overlap(down, span)).map(|down| down.end).fold(span.start, Time::max)
     }
 
+    /// From the start of each tick that was slow to become final, until it did.
+    pub fn slow_spells(&self) -> impl Iterator<Item = Range<Time>> {
+        self.passages.iter().filter(|it| it.ends > it.deadline()).map(|it| it.due..it.ends)
+    }
+
     pub fn is_excused(&self, passage: &Passage) -> bool {
         self.excuse(passage).is_some()
     }

@@ -68,7 +68,22 @@ BUGS = {
     ],
     # A lane never goes back for a neighbour who needs more than it remembers.
     "never-go-back": [
-        ("sim/mod.rs", "> STUCK {", "> STUCK && false {"),
+        ("sim/replays.rs", "> STUCK\n", "> STUCK && false\n"),
+    ],
+    # No input is put at its own tick: the present frame gets them all.
+    "no-rollback": [
+        (
+            "sim/rollback.rs",
+            "act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));",
+            """let all = memory.inputs.range(basis.tick.next()..=tick).filter(|_| tick == *frame);
+            let mut all: Vec<Input> = all.flat_map(|(_, (inputs, _))| inputs.clone()).collect();
+            all.sort();
+            act_all(&mut bodies, &all);""",
+        ),
+    ],
+    # An owner hears of an input only when its tick is sealed.
+    "no-late-inputs": [
+        ("sim/provisional.rs", "feed.batches().clone()", "feed.batches().iter().take(1).map(|(t, b)| (*t, b.clone())).collect()"),
     ],
     # A checkpoint counts as kept when one archive has it.
     "kept-on-one-disk": [

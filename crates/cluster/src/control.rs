@@ -84,7 +84,7 @@ pub struct Cast {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Role {
     pub owner: NodeId,
-    /// They run the lot's final lane on the owner's behalf, on other machines. Usually one; two while
+    /// They run the lot's final lane on the owner's behalf, on other machines. Usually one; more while
     /// one takes over from another.
     pub understudies: Vec<NodeId>,
 }

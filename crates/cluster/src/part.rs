@@ -1,8 +1,13 @@
 //! The one shape that every part's logic has.
 
+use std::time::Duration;
+
 use quayside_wire::Time;
 
 use crate::{Address, Event, Message};
+
+/// How often a part that is in the middle of a long turn is spoken for. See [`Part::while_busy`].
+pub const BUSY_EVERY: Duration = Duration::from_millis(50);
 
 /// A state machine. Whoever drives it hands over everything that has arrived, then calls [`Part::wake`],
 /// then empties the outbox, and sleeps until more arrives or [`Part::next_wake`].
@@ -23,6 +28,15 @@ pub trait Part {
     fn wake(&mut self, now: Time, out: &mut Outbox<Self::Job>);
 
     fn next_wake(&self) -> Time;
+
+    /// Whom to tell, every [`BUSY_EVERY`] for as long as the coming wake lasts, that this part is
+    /// [`Busy`](crate::message::Busy). Whoever drives it does so from another thread.
+    fn while_busy(&self) -> &[Address] {
+        &[]
+    }
+
+    /// The last wake used this much of a processor. Only a part that is spoken for while busy is told.
+    fn worked(&mut self, _: Duration) {}
 
     /// Asks the part to leave in good order: to hand its work to others.
     fn drain(&mut self) {}

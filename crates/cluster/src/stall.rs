@@ -15,6 +15,8 @@ const PROBE_FOR: Duration = Duration::from_secs(1);
 /// Measures how late a part is woken.
 #[derive(Debug, Default)]
 pub struct StallMeter {
+    /// When the last wake began.
+    began: Time,
     due: Option<Time>,
     probe_until: Time,
 }
@@ -26,8 +28,14 @@ impl StallMeter {
         *self.due.insert(due.max(now))
     }
 
+    /// Time that the last wake spent on its own work is no stall.
+    pub fn excuse(&mut self, worked: Duration) {
+        self.due = self.due.map(|due| due.max(self.began + worked));
+    }
+
     /// At the start of a wake: how much of the wait was a stall.
     pub fn woken(&mut self, now: Time) -> Duration {
+        self.began = now;
         let stall = self.due.take().map_or(Duration::ZERO, |due| now.since(due).saturating_sub(FORGIVEN));
         if !stall.is_zero() {
             self.probe_until = now + PROBE_FOR;

@@ -6,6 +6,7 @@ use std::{io, thread};
 use quayside_cluster::{Outbox, Part, Worker};
 
 use crate::Shell;
+use crate::minder::Minder;
 use crate::process::Precedence;
 
 /// Runs a part until it is told to leave.
@@ -16,6 +17,7 @@ pub fn drive<P: Part>(
     precedence_of_jobs: Precedence,
 ) -> anyhow::Result<()> {
     let workshop = Workshop::open(&shell, worker, precedence_of_jobs)?;
+    let (minder, mut listeners) = (Minder::start()?, Vec::new());
     let mut out = Outbox::default();
     let mut draining = false;
     loop {
@@ -25,7 +27,15 @@ pub fn drive<P: Part>(
         if shell.is_draining() && !std::mem::replace(&mut draining, true) {
             part.drain();
         }
-        part.wake(shell.now(), &mut out);
+        let now = shell.now();
+        part.while_busy().clone_into(&mut listeners);
+        if listeners.is_empty() {
+            part.wake(now, &mut out);
+        } else {
+            let used;
+            (shell, used) = minder.during(shell, &listeners, || part.wake(now, &mut out));
+            part.worked(used);
+        }
         out.jobs.drain(..).for_each(|job| workshop.begin(job));
         shell.dispatch(&mut out);
         if shell.may_leave(draining && part.is_drained()) {

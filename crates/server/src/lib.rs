@@ -13,6 +13,7 @@ pub mod launcher;
 pub mod log;
 pub mod membership;
 pub mod mesh;
+mod minder;
 mod misuse;
 pub mod monitor;
 pub mod operator;

@@ -373,7 +373,20 @@ fn log(event: &Event) {
         Event::StoreRefused(None) => tracing::info!("history reaches the object store again"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),
+        Event::Unconfirmed { tick, lots } => {
+            tracing::warn!(
+                tick = tick.0,
+                ?lots,
+                "no second lane has caught up, so this checkpoint rests on one"
+            )
+        }
         Event::Restored { tick, lot } => tracing::info!(tick = tick.0, lot = lot.0, "restored a lot"),
         _ => tracing::trace!(?event),
+    }
+}
+
+impl crate::minder::Sender for Shell {
+    fn send(&mut self, messages: impl Iterator<Item = (Address, Message)>) {
+        self.mesh.send(messages.filter(|&(to, _)| self.sabotage.reaches(to)));
     }
 }

@@ -1,7 +1,7 @@
 //! Whole shows from seeds. `hunt <seed>` tells the story of any that fails.
 
 use quayside_cluster::log::MOST_UNKEPT_TICKS;
-use quayside_simulator::{Harm, Script, Summary, play};
+use quayside_simulator::{FIRST_HARSH_SEED, Harm, Script, Summary, play};
 use rayon::prelude::*;
 
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
@@ -27,6 +27,7 @@ fn a_thousand_shows_keep_every_promise() {
     assert!(most(|show| show.handoffs > 20 && show.most_lots > 1), "the crowds were not cut");
     assert!(most(|show| show.faults > 0 && show.accepted > 500), "the faults did not strike under load");
     assert!(most(|show| show.final_views > 1000 && show.exact_states > 0 && show.leaves > 0));
+    assert!(most(|show| show.rolled_back > 100), "hardly a late input was looked for in a frame");
     assert!(shows.iter().any(|show| show.schedule_restarts > 0));
     assert!(shows.iter().filter(|show| show.most_dozing > 0).count() > 30, "hardly a spare dozed");
 }
@@ -38,6 +39,12 @@ fn the_shows_that_sieges_and_dozing_spares_took_the_place_of_keep_them_too() {
         Script { nodes: script.nodes % 40, ..script }
     };
     keep_their_promises((0..1000).filter(|seed| seed % 23 == 8 || seed % 50 == 46).map(as_drawn));
+}
+
+#[test]
+fn so_do_shows_with_slow_ticks_hung_nodes_and_long_waits() {
+    let shows = keep_their_promises((FIRST_HARSH_SEED..).take(100).map(Script::from_seed));
+    assert!(shows.iter().filter(|show| show.longest_standstill.as_secs() > 20).count() >= 20);
 }
 
 /// Schisms were added later, and are drawn last.

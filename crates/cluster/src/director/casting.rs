@@ -15,8 +15,10 @@ const UNDERSTUDYING: u32 = 1;
 
 pub struct Candidate<'a> {
     pub machine: MachineId,
-    /// Neither benched nor leaving.
+    /// Neither benched, nor leaving, nor busy for so long that it may be hung.
     pub fit: bool,
+    /// It is in the middle of a long turn.
+    pub busy: bool,
     /// Some node of its machine has lately been ill.
     pub shunned: bool,
     /// It is heard from so seldom that it may have been dead for a second.
@@ -78,7 +80,14 @@ impl Desk<'_> {
         let mut understudies: Vec<NodeId> = crew.first().copied().into_iter().collect();
         let others = crew.iter().skip(1).filter(|&&node| self.nodes[&node].fit && !self.is_ready(lot, node));
         understudies.extend(others.take(if self.nodes[&owner].fit { 1 } else { 2 }));
-        Some(Role { owner, understudies })
+
+        // A busy node may be about to deliver what everyone is waiting for.
+        let mut role = Role { owner, understudies };
+        if role.nodes().filter(|&node| self.is_ready(lot, node) && !self.nodes[&node].busy).count() < 2 {
+            crew.retain(|&node| self.nodes[&node].busy && !role.has(node));
+            role.understudies.extend(crew);
+        }
+        Some(role)
     }
 
     /// Someone to add, until the crew has fit nodes on two machines; or failing that, any on two.
@@ -109,7 +118,8 @@ impl Desk<'_> {
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
         let doubts = |node| (self.nodes[&node].dozes, self.nodes[&node].shunned);
-        nodes.min_by_key(|&node| (self.load(node), doubts(node), machine_load(node)))
+        let free = nodes.filter(|node| !self.nodes[node].busy);
+        free.min_by_key(|&node| (self.load(node), doubts(node), machine_load(node)))
     }
 
     /// Lower is better. A slow lane that has caught up is of more use than a quick one that has not.
@@ -184,7 +194,10 @@ mod tests {
                 let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
                     let fit = !self.unfit.contains(&node);
                     let (machine, shunned) = (MachineId(node / 2), !fit || self.unfit.contains(&(node ^ 1)));
-                    (NodeId(node), Candidate { machine, fit, shunned, dozes: node >= DOZING_FROM, ready })
+                    (
+                        NodeId(node),
+                        Candidate { machine, fit, busy: false, shunned, dozes: node >= DOZING_FROM, ready },
+                    )
                 });
                 let Some(cast) = recast(&self.cast, self.lots, &nodes.collect()) else { return };
                 for (old, new) in self.cast.roles.iter().zip(&cast.roles) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-/// Orders come every tick. This long without new ones breaks the contact.
+/// Orders come every tick, and a log that waits says so nearly as often. This long without either breaks the contact.
 const BLACKOUT: Duration = Duration::from_millis(180);
 
 #[derive(Default)]
@@ -17,15 +17,19 @@ pub struct Contact {
 }
 
 impl Contact {
-    /// Takes note of the latest orders, and tells since when they have come without a break, if they do now.
+    /// Takes note of the latest orders, and tells since when the log has been heard without a break, if it is now.
     pub fn unbroken_since(&mut self, now: Time, last_orders: Option<Tick>) -> Option<Time> {
+        if std::mem::replace(&mut self.last_orders, last_orders) != last_orders {
+            self.hear(now);
+        }
+        (self.silence(now) <= BLACKOUT).then_some(self.since)
+    }
+
+    pub fn hear(&mut self, now: Time) {
         if self.silence(now) > BLACKOUT {
             self.since = now;
         }
-        if self.last_orders != last_orders {
-            (self.last_orders, self.heard) = (last_orders, now);
-        }
-        (self.silence(now) <= BLACKOUT).then_some(self.since)
+        self.heard = now;
     }
 
     pub fn silence(&self, now: Time) -> Duration {

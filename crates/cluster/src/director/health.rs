@@ -26,6 +26,14 @@ const DEAF_TICKS: u64 = 10;
 const REPLAYING_TICKS: u64 = 30;
 /// How long a new lane has to catch up before that is held against its node.
 const TO_CATCH_UP: Duration = Duration::from_millis(1500);
+/// Finality is held up once no tick has become final for this long.
+const HELD_UP: Duration = Duration::from_millis(100);
+/// A node that has been busy with one turn for this long may be hung, so others are cast beside it. It keeps its
+/// lanes, and whoever gets through the tick first counts.
+const OVERDUE: Duration = Duration::from_millis(600);
+/// The same for one that is catching up. It has probably met the tick that others are busy with, and to cast more
+/// and more nodes would only keep them all from their other lots.
+const OVERDUE_CATCHING_UP: Duration = Duration::from_secs(10);
 /// A node that falls ill again soon is benched for twice as long as last time.
 const FIRST_BENCH: Duration = Duration::from_secs(2);
 const LONGEST_BENCH: Duration = Duration::from_secs(60);
@@ -40,12 +48,26 @@ pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
     /// Not worked out from `nodes`, which forgets one that is silent for long, as the sickest are.
     shunned_until: BTreeMap<MachineId, Time>,
+    /// The last final tick, and since when.
+    progress: (Tick, Time),
+}
+
+/// How far the show has got, as the director knows it.
+#[derive(Clone, Copy)]
+pub struct Front<'a> {
+    pub cast: &'a Cast,
+    pub last_final: Tick,
+    pub last_orders: Tick,
 }
 
 #[derive(Default)]
 struct Node {
     machine: MachineId,
     heard: Time,
+    /// Since when it has said nothing but that it is busy.
+    busy_since: Option<Time>,
+    /// The last tick that each of its running lanes had stepped, at its last pulse.
+    done: BTreeMap<LotId, Tick>,
     /// It had no lanes at its last pulse, so the next is not due for a while.
     spare: bool,
     dozes: bool,
@@ -61,36 +83,41 @@ struct Node {
 }
 
 impl Health {
-    /// `last_final` and `last_orders` are the director's own.
-    pub fn hear(
-        &mut self,
-        now: Time,
-        id: NodeId,
-        pulse: &Pulse,
-        cast: &Cast,
-        last_final: Tick,
-        last_orders: Tick,
-    ) {
+    pub fn hear(&mut self, now: Time, id: NodeId, pulse: &Pulse, front: Front) {
+        if self.progress.0 != front.last_final {
+            self.progress = (front.last_final, now);
+        }
         let node = self.nodes.entry(id).or_default();
         (node.machine, node.heard, node.draining) = (pulse.machine, now, pulse.draining);
-        (node.spare, node.dozes) = (pulse.orders.is_none(), pulse.dozes);
+        (node.spare, node.dozes, node.busy_since) = (pulse.orders.is_none(), pulse.dozes, None);
+        node.done = pulse.lanes.iter().copied().collect();
+        node.follow(now, id, front.cast);
 
-        let lots = cast.lots().filter(|(_, role)| role.has(id)).map(|(lot, _)| lot);
-        node.cast_since = lots.map(|lot| (lot, node.cast_since.get(&lot).copied().unwrap_or(now))).collect();
-        let done = |lot| pulse.lanes.iter().find(|lane| lane.0 == lot).map(|lane| lane.1);
-        let keeps_up = |lot| done(lot).is_some_and(|done| done + BEHIND_TICKS > last_final);
-        node.ready.retain(|&lot| done(lot).is_some());
-        node.ready.extend(node.cast_since.keys().filter(|&&lot| keeps_up(lot)));
+        // To have reached the tick that everyone is held up by is no proof of being able to get through it.
+        let is_held_up = now.since(self.progress.1) > HELD_UP;
+        let caught_up = |done: Tick| done + if is_held_up { 0 } else { BEHIND_TICKS } > front.last_final;
+        node.ready.retain(|lot| node.done.contains_key(lot));
+        node.ready
+            .extend(node.cast_since.keys().filter(|lot| node.done.get(lot).copied().is_some_and(caught_up)));
 
-        let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < last_orders);
-        // Lanes that replay together wait on each other's halos. Replacing one would send its successor back to
-        // the checkpoint, and all its neighbours would wait again.
-        let replaying = last_final + REPLAYING_TICKS < last_orders;
-        let lags = node.cast_since.iter().any(|(lot, &since)| {
-            (node.ready.contains(lot) || now.since(since) > TO_CATCH_UP)
-                && (deaf || !replaying && !keeps_up(*lot))
-        });
-        node.trouble.add(now, pulse.stalled.max(if lags { PULSE_EVERY } else { Duration::ZERO }));
+        let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < front.last_orders);
+        let lost = pulse.stalled.max(node.lag(now, front, deaf));
+        self.charge(now, id, lost);
+    }
+
+    /// A busy node is alive. It is ill only if ticks become final without it, which shows that they can be quicker.
+    pub fn hear_busy(&mut self, now: Time, id: NodeId, front: Front) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        node.heard = now;
+        node.busy_since.get_or_insert(now);
+        node.follow(now, id, front.cast);
+        let lost = node.lag(now, front, false);
+        self.charge(now, id, lost);
+    }
+
+    fn charge(&mut self, now: Time, id: NodeId, lost: Duration) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        node.trouble.add(now, lost);
         if node.trouble.is_grave(now) {
             node.bench(now);
             self.shunned_until.insert(node.machine, now + SHUNNED_FOR);
@@ -107,12 +134,13 @@ impl Health {
     /// The nodes that are alive.
     pub fn candidates(&self, now: Time) -> BTreeMap<NodeId, Candidate<'_>> {
         let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
-        let fit = |node: &Node| !node.draining && now >= node.benched_until;
+        let fit = |node: &Node| !node.draining && now >= node.benched_until && !node.is_overdue(now);
         let shunned = |machine| self.shunned_until.get(&machine).is_some_and(|&until| now < until);
         alive
             .map(|(&id, node)| {
                 let Node { machine, dozes, ref ready, .. } = *node;
-                (id, Candidate { machine, fit: fit(node), shunned: shunned(machine), dozes, ready })
+                let busy = node.busy_since.is_some();
+                (id, Candidate { machine, fit: fit(node), busy, shunned: shunned(machine), dozes, ready })
             })
             .collect()
     }
@@ -126,6 +154,30 @@ impl Health {
 }
 
 impl Node {
+    fn follow(&mut self, now: Time, id: NodeId, cast: &Cast) {
+        let lots = cast.lots().filter(|(_, role)| role.has(id)).map(|(lot, _)| lot);
+        self.cast_since = lots.map(|lot| (lot, self.cast_since.get(&lot).copied().unwrap_or(now))).collect();
+    }
+
+    /// The time that is held against it for not keeping up, since its last word.
+    fn lag(&self, now: Time, front: Front, deaf: bool) -> Duration {
+        let keeps_up = |lot| self.done.get(lot).is_some_and(|&done| done + BEHIND_TICKS > front.last_final);
+        // Lanes that replay together wait on each other's halos. Replacing one would send its successor back to
+        // the checkpoint, and all its neighbours would wait again.
+        let replaying = front.last_final + REPLAYING_TICKS < front.last_orders;
+        let lags = self.cast_since.iter().any(|(lot, &since)| {
+            (self.ready.contains(lot) || now.since(since) > TO_CATCH_UP)
+                && (deaf || !replaying && !keeps_up(lot))
+        });
+        if lags { PULSE_EVERY } else { Duration::ZERO }
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        let has_caught_up = self.cast_since.keys().all(|lot| self.ready.contains(lot));
+        self.busy_since
+            .is_some_and(|since| now.since(since) > if has_caught_up { OVERDUE } else { OVERDUE_CATCHING_UP })
+    }
+
     fn patience(&self) -> Duration {
         let spare_every = if self.dozes { DOZING_PULSE_EVERY } else { SPARE_PULSE_EVERY };
         PULSE_EVERY * MISSED_PULSES + if self.spare { spare_every } else { Duration::ZERO }

@@ -5,6 +5,7 @@
 
 mod casting;
 mod contact;
+mod crosscheck;
 mod health;
 mod keeper;
 mod overload;
@@ -20,7 +21,8 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use self::contact::Contact;
-use self::health::Health;
+use self::crosscheck::Crosscheck;
+use self::health::{Front, Health};
 use self::keeper::Keeper;
 use self::overload::Overload;
 use self::placing::Placing;
@@ -59,6 +61,7 @@ pub struct Director {
     cast: (CastId, BTreeSet<NodeId>),
     health: Health,
     overload: Overload,
+    crosscheck: Crosscheck,
     keeper: Keeper,
     placing: Placing,
     succession: Succession,
@@ -86,6 +89,7 @@ impl Director {
             cast: Default::default(),
             health: Health::default(),
             overload: Overload::default(),
+            crosscheck: Crosscheck::default(),
             keeper: Keeper::default(),
             placing: Placing::default(),
             succession: Succession::default(),
@@ -114,6 +118,7 @@ impl Director {
         let kept = notice.kept.tick;
         self.tally.take_if(|tally| tally.last() < kept);
         self.tally.get_or_insert_with(|| Tally::start(&notice.kept)).forget_before(kept);
+        self.crosscheck.forget_through(kept);
         self.control.keep_from(Some(kept.next()));
         if std::mem::replace(&mut self.leads, notice.director == self.me) != self.leads {
             out.note(Event::Leads(self.leads));
@@ -134,7 +139,8 @@ impl Director {
     fn hear_report(&mut self, node: NodeId, report: Report, out: &mut Outbox<Brief>) {
         let role = self.control.notice().and_then(|notice| notice.cast.role(report.lot));
         if let Some(tally) = self.tally.as_mut().filter(|_| role.is_some_and(|role| role.has(node)))
-            && let Err(alarm) = tally.hear(report)
+            && let Err(alarm) =
+                self.crosscheck.hear(node, &report, tally.last()).and_then(|()| tally.hear(report))
         {
             self.raise(alarm, out);
         }
@@ -172,7 +178,7 @@ impl Director {
                 out.note(Event::HandedOff { tick: next, bodies });
             }
             self.overload.announced(now.since(notice.schedule.start_of(next)));
-            checkpoint.into_iter().for_each(|checkpoint| self.keeper.add(checkpoint));
+            checkpoint.into_iter().for_each(|checkpoint| self.crosscheck.add(checkpoint));
         }
     }
 
@@ -197,7 +203,15 @@ impl Director {
     fn lead_or_stand_by(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
         let fit = !self.draining && !self.trouble.is_grave(now);
         let since = self.contact.unbroken_since(now, self.control.last_orders());
+        if !self.leads || since.is_none() {
+            self.crosscheck.pause();
+        }
         if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
+            while !self.alarmed
+                && let Some(checkpoint) = self.crosscheck.release(now, &notice.cast, out)
+            {
+                self.keeper.add(checkpoint);
+            }
             self.keeper.wake(now, tally, &self.control, self.layout, out);
             // Nodes that fall silent together with the log may be well, and this director deaf.
             let hears = self.contact.silence(now) < health::SHORTEST_FATAL_SILENCE;
@@ -233,6 +247,10 @@ impl Director {
     }
 }
 
+fn front(control: &Follower, last_final: Tick) -> Option<Front<'_>> {
+    Some(Front { cast: &control.notice()?.cast, last_final, last_orders: control.last_orders()? })
+}
+
 impl Part for Director {
     type Job = Brief;
     type Done = Plan;
@@ -244,12 +262,15 @@ impl Part for Director {
             (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
             (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),
             (Address::Sim(node), Message::Pulse(pulse)) => {
-                let Some((notice, orders)) = self.control.notice().zip(self.control.last_orders()) else {
-                    return;
-                };
-                self.health.hear(now, node, &pulse, &notice.cast, last_final, orders);
+                let Some(front) = front(&self.control, last_final) else { return };
+                self.health.hear(now, node, &pulse, front);
                 self.overload.hear(&pulse);
             }
+            (Address::Sim(node), Message::Busy(_)) => {
+                let Some(front) = front(&self.control, last_final) else { return };
+                self.health.hear_busy(now, node, front);
+            }
+            (Address::Log(Group::Control, _), Message::Waiting(_)) => self.contact.hear(now),
             (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
             (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {

@@ -13,7 +13,7 @@ use crate::message::Report;
 /// A report is kept this long after its tick, to compare the slower lane's with it.
 const COMPARED_TICKS: u64 = 60;
 /// Reports further ahead than this are dropped, and chased when their turn comes.
-const HELD_TICKS: u64 = 300;
+pub const HELD_TICKS: u64 = 300;
 
 pub struct Tally {
     last: Tick,
@@ -31,6 +31,12 @@ pub struct Tally {
 pub struct Alarm {
     pub tick: Tick,
     pub what: String,
+}
+
+impl Alarm {
+    pub fn lanes_differ(tick: Tick, lot: LotId) -> Alarm {
+        Alarm { tick, what: format!("two lanes of lot {} came to different states", lot.0) }
+    }
 }
 
 /// A tick that has just become final, and its checkpoint if it has one.
@@ -59,7 +65,7 @@ impl Tally {
             return Ok(());
         }
         if self.reports.entry((tick, lot)).or_insert_with(|| report.clone()) != &report {
-            return Err(Alarm { tick, what: format!("two lanes of lot {} came to different states", lot.0) });
+            return Err(Alarm::lanes_differ(tick, lot));
         }
         Ok(())
     }

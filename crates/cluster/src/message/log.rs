@@ -161,6 +161,11 @@ pub struct Inputs {
     pub leader: Option<ReplicaId>,
 }
 
+/// The control group's leader to every director, several times a second while it may seal no more. It tells a log
+/// that waits from one that cannot be heard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting;
+
 /// Anyone to any control replica. It is answered once there is a newer notice or `from` is sealed, or
 /// dropped after a second. A new pull replaces the asker's last one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -79,6 +79,8 @@ messages! {
     Chase: Director => Sim;
     Recap: Sim => Director;
     Pulse: Sim => Director;
+    Busy: Sim => Director;
+    Waiting: Control => Director;
     Beat: Director => Director | Control;
 
     // Between sim nodes.

@@ -73,6 +73,11 @@ pub struct Pulse {
     pub frames_missed: u32,
 }
 
+/// A sim node to every director, in place of pulses, while one turn of its loop goes on and on. Its process runs
+/// and can be reached. Whether the turn will ever end, nobody can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Busy;
+
 /// A director to the others, several times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beat {

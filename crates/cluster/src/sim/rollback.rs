@@ -14,23 +14,24 @@ use crate::control::{LotId, Orders};
 use crate::{Event, Worker};
 
 /// One frame's work: from the last final state up to the present, however many inputs came late.
+#[derive(Clone)]
 pub struct Pass {
-    pub(super) lot: LotId,
-    pub(super) stint: Time,
-    pub(super) basis: Basis,
-    pub(super) frame: Tick,
+    pub lot: LotId,
+    pub stint: Time,
+    pub basis: Basis,
+    pub frame: Tick,
     /// As many as are sealed.
-    pub(super) orders: Vec<Arc<Orders>>,
-    pub(super) inputs: Batches,
+    pub orders: Vec<Arc<Orders>>,
+    pub inputs: Batches,
 }
 
 /// The provisional state of one lot.
 pub struct Forecast {
-    pub(super) lot: LotId,
-    pub(super) frame: Tick,
+    pub lot: LotId,
+    pub frame: Tick,
     /// By id.
-    pub(super) bodies: Vec<Body>,
-    pub(super) event: Event,
+    pub bodies: Vec<Body>,
+    pub event: Event,
 }
 
 #[derive(Default)]

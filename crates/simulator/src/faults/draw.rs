@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use quayside_cluster::address::{ArchiveId, Group, ShardId};
+use quayside_cluster::address::{ArchiveId, DirectorId, Group, NodeId, ShardId};
 use quayside_cluster::{Address, Layout};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -62,6 +62,28 @@ impl Fault {
             |id| Fault::plain(SETTLED, Harm::Kill, Victim::Part(Address::Archive(ArchiveId(id))), SIEGE);
         let blow = |&(harm, victim)| Fault::plain(SETTLED + SIEGE - 2 * second, harm, victim, second);
         (0..2).map(away).chain(blows.iter().map(blow)).collect()
+    }
+
+    /// No tick can be final for longer than the log goes on sealing. Meanwhile some nodes and directors go for good.
+    pub(crate) fn long_wait(nodes: u16, dice: &mut Dice) -> Vec<Fault> {
+        let absent = *[Victim::AllDirectors, Victim::AllSims].choose(dice).expect("some victims");
+        let nodes = (0..nodes).map(|node| Address::Sim(NodeId(node)));
+        let directors = (0..3).map(|director| Address::Director(DirectorId(director)));
+        let mut faults = vec![Fault::plain(SETTLED, Harm::Kill, absent, SIEGE)];
+        for mut team in [Vec::from_iter(nodes), Vec::from_iter(directors)] {
+            team.shuffle(dice);
+            team.truncate(dice.random_range(0..team.len()));
+            let destroy =
+                |part| Fault::plain(SETTLED + up_to(SIEGE, dice), Harm::Destroy, Victim::Part(part), SIEGE);
+            faults.extend(team.into_iter().map(destroy));
+        }
+        faults
+    }
+
+    pub(crate) fn hangs(length: Duration, dice: &mut Dice) -> Vec<Fault> {
+        let victims = vec![Victim::Owner, Victim::Understudies, Victim::WholeRole];
+        let menu = Menu { cues: vec![Cue::None, Cue::Recovery], harms: vec![Harm::Hang], victims };
+        (0..dice.random_range(0..3)).map(|_| menu.fault(up_to(length, dice), length / 3, dice)).collect()
     }
 
     pub fn plain(at: Duration, harm: Harm, victim: Victim, lasts: Duration) -> Fault {

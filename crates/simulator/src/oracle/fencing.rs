@@ -1,6 +1,6 @@
 //! P6: a deposed owner is ignored, provisional output included.
 //!
-//! Provisional state has no right answer to compare with. So when a node sends a gate a provisional scene of
+//! A deposed owner's provisional state may be as good as its successor's. So when a node sends a gate a provisional scene of
 //! a lot that the gate has been told is no longer that node's, the scene is dyed on its way, by raising its
 //! bodies far above the venue. No player may ever see one.
 

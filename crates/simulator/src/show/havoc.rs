@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use quayside_cluster::address::{DirectorId, GateId, Group, NodeId};
 use quayside_cluster::control::Proposal;
-use quayside_cluster::{Address, Event};
-use quayside_world::{Bounds, Place};
+use quayside_cluster::{Address, Event, Message};
+use quayside_world::{Bounds, Input, Intent, Place, Stance};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -49,6 +49,18 @@ impl Havoc {
                 _ => true,
             }
         })
+    }
+
+    /// A node that miscomputes takes every input for one to run north.
+    pub fn garble(&self, to: Address, message: &mut Message) {
+        let miscomputes =
+            |(harm, victims): &(Harm, BTreeSet<_>)| *harm == Harm::Miscompute && victims.contains(&to);
+        if let Message::Inputs(answer) = message
+            && self.struck.values().any(miscomputes)
+        {
+            let misread = |input: &Input| Input { intent: Intent::new(Stance::Walk, 64, 255), ..*input };
+            answer.inputs.iter_mut().for_each(|(_, inputs)| *inputs = inputs.iter().map(misread).collect());
+        }
     }
 
     /// A queue grows by half of the time that passes, so the words that come out of it never stop.
@@ -106,6 +118,13 @@ impl Show {
                     host.kill(&mut self.dice);
                     self.havoc.leaders.remove(&address);
                 }
+                Harm::Destroy => {
+                    host.kill(&mut self.dice);
+                    host.destroyed = true;
+                    self.havoc.leaders.remove(&address);
+                }
+                Harm::Hang => host.hung += 1,
+                Harm::Miscompute => {}
                 Harm::Pause => host.paused += 1,
                 Harm::Slow => host.slow += 1,
                 Harm::Stutter { ms } => host.stutter += Duration::from_millis(ms),
@@ -193,6 +212,8 @@ impl Show {
         for address in victims {
             let host = self.hosts.get_mut(&address).expect("a known part");
             match harm {
+                Harm::Destroy | Harm::Miscompute => {}
+                Harm::Hang => host.hung -= 1,
                 Harm::Pause => host.paused -= 1,
                 Harm::Slow => host.slow -= 1,
                 Harm::Stutter { ms } => host.stutter -= Duration::from_millis(ms),
@@ -248,6 +269,9 @@ impl Show {
             Victim::Any => [anyone].into(),
             Victim::Part(address) => [address].into(),
             Victim::Owner => role.map(|role| Address::Sim(role.owner)).into_iter().collect(),
+            Victim::Understudies => {
+                role.into_iter().flat_map(|role| role.nodes().skip(1)).map(Address::Sim).collect()
+            }
             Victim::WholeRole => role.into_iter().flat_map(|role| role.nodes()).map(Address::Sim).collect(),
             Victim::Gate => {
                 all().filter(|one| matches!(one, Address::Gate(_))).sample(dice, 1).into_iter().collect()

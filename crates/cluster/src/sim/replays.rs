@@ -1,0 +1,94 @@
+//! Steps a lot again from the kept checkpoint, for a director or a neighbour that needs ticks which the live lane
+//! has forgotten. That can only be because no checkpoint was kept for a long time.
+//!
+//! A replay is a second lane beside the live one, which is never given up for it: the checkpoint may be out of
+//! reach, and the asker may be somebody whom the show is not waiting for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use super::lane::Lane;
+use super::{Stage, TICKS_A_TURN};
+use crate::control::LotId;
+
+/// A replay begins only once no tick has become final for this long.
+const STUCK: Duration = Duration::from_secs(3);
+/// It ends when ticks become final again, and nobody has asked for it for this long.
+const UNWANTED: Duration = Duration::from_secs(1);
+/// It goes no further than this beyond what was asked for, or it would forget ticks before they are wanted.
+const AHEAD_TICKS: u64 = 150;
+
+#[derive(Default)]
+pub struct Replays {
+    replays: BTreeMap<LotId, Replay>,
+    /// The last final tick, and since when.
+    progress: (Tick, Time),
+}
+
+struct Replay {
+    /// None until its first turn.
+    lane: Option<Lane>,
+    through: Tick,
+    asked: Time,
+}
+
+impl Replays {
+    /// The lane that has the state of `tick` or will come to it: the live one, or a replay.
+    pub fn lane_for<'a>(
+        &'a mut self,
+        now: Time,
+        live: &'a mut Lane,
+        kept: Tick,
+        tick: Tick,
+    ) -> Option<&'a mut Lane> {
+        let Some(remembered) = live.history.first().filter(|&first| (kept..first).contains(&tick)) else {
+            return Some(live);
+        };
+        let has_forgotten = |lane: &Lane| lane.history.first().is_some_and(|first| tick < first);
+        let known = self.replays.get(&live.lot);
+        if self.is_stuck(now) && known.is_none_or(|replay| replay.lane.as_ref().is_some_and(has_forgotten)) {
+            self.replays.insert(live.lot, Replay { lane: None, through: tick, asked: now });
+        }
+        let replay = self.replays.get_mut(&live.lot)?;
+        (replay.through, replay.asked) = (replay.through.max(tick + AHEAD_TICKS).min(remembered), now);
+        replay.lane.as_mut()
+    }
+
+    pub fn lane(&mut self, lot: LotId) -> Option<&mut Lane> {
+        self.replays.get_mut(&lot)?.lane.as_mut()
+    }
+
+    /// Those that have ticks to step.
+    pub fn lanes(&self) -> impl Iterator<Item = &Lane> {
+        self.replays
+            .values()
+            .filter_map(|replay| replay.lane.as_ref().filter(|lane| lane.done < replay.through))
+    }
+
+    /// Runs each as far as it can go in one turn, and says whether any could go further.
+    pub fn run(&mut self, stage: &mut Stage) -> bool {
+        if stage.charts.last_final() > self.progress.0 {
+            self.progress = (stage.charts.last_final(), stage.now);
+        }
+        let (is_stuck, notice) = (self.is_stuck(stage.now), stage.notice);
+        self.replays.retain(|&lot, replay| {
+            let is_cast = notice.cast.role(lot).is_some_and(|role| role.has(stage.me));
+            let is_overtaken = replay.lane.as_ref().is_some_and(|lane| lane.done < notice.kept.tick);
+            is_cast && !is_overtaken && (is_stuck || stage.now.since(replay.asked) < UNWANTED)
+        });
+        let mut unfinished = false;
+        for (&lot, replay) in &mut self.replays {
+            let lane = replay.lane.get_or_insert_with(|| Lane::start(lot, &notice.kept, stage));
+            unfinished |= (0..TICKS_A_TURN).all(|_| lane.done < replay.through && lane.advance(stage));
+            lane.halos.serve(lane.done, &lane.history, stage);
+        }
+        unfinished
+    }
+
+    fn is_stuck(&self, now: Time) -> bool {
+        now.since(self.progress.1) > STUCK
+    }
+}

@@ -1,0 +1,45 @@
+//! Rollback is real. Provisional state has a right answer, given the inputs that the node had seen: the last
+//! final state, stepped up to the frame with each of those inputs at its own tick.
+
+use std::collections::BTreeSet;
+
+use quayside_cluster::sim::Pass;
+use quayside_world::{Body, BodyId, Bounds, Digest, Events, Input, Venue, World};
+
+use super::{Breach, promise};
+
+/// `venue` is that of the pass's final state, and `shown` what the node made of the pass. Returns how many of the
+/// inputs were for ticks before the frame.
+pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
+    let Pass { lot, basis, frame, .. } = pass;
+    let mut own = BTreeSet::<BodyId>::from_iter(basis.own.iter().map(|body| body.id));
+    let mut world =
+        World::restore(basis.tick, Digest::default(), venue, [&basis.own[..], &basis.rim].concat());
+    let region = Bounds::around(world.bodies().iter().map(Body::place));
+    let mut late = 0;
+    for tick in basis.tick.next().through(*frame) {
+        let (mut joins, mut leaves) = (Vec::new(), Vec::new());
+        if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
+            for join in &orders.joins {
+                if join.lot == *lot || region.is_some_and(|region| region.contains(join.place)) {
+                    joins.push((join.body, join.place));
+                }
+                own.extend((join.lot == *lot).then_some(join.body));
+            }
+            leaves.extend(orders.leaves.iter().map(|&(body, _)| body));
+        }
+        let batches = pass.inputs.get(&tick).into_iter().flatten();
+        let mut inputs: Vec<Input> = batches.flat_map(|batch| batch.iter().copied()).collect();
+        inputs.sort();
+        inputs.dedup();
+        late += if tick < *frame { inputs.len() as u64 } else { 0 };
+        world.step(Events { joins: &joins, leaves: &leaves, venue: None, inputs: &inputs });
+    }
+    let right = world.bodies().iter().filter(|body| own.contains(&body.id));
+    promise!(
+        2,
+        right.eq(shown),
+        "frame {frame} of {lot:?} is not what the inputs that its owner had seen make it"
+    );
+    Ok(late)
+}

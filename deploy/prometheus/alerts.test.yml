@@ -10,7 +10,11 @@ tests:
       - { series: 'up{job="quayside", role="shard", team="shard0", part="shard0-1"}', values: 1x60 }
       - { series: 'up{job="quayside", role="shard", team="shard0", part="shard0-2"}', values: 1x60 }
       - { series: 'quayside_healthy{job="quayside", role="shard", team="shard0", part="shard0-1"}', values: 1x24 0x36 }
+      - { series: 'quayside_ready{job="quayside", role="shard", team="shard0", part="shard0-1"}', values: 1x24 0x36 }
+      - { series: 'quayside_draining{job="quayside", role="shard", team="shard0", part="shard0-1"}', values: 0x60 }
       - { series: 'quayside_healthy{job="quayside", role="shard", team="shard0", part="shard0-2"}', values: 1x60 }
+      - { series: 'quayside_ready{job="quayside", role="shard", team="shard0", part="shard0-2"}', values: 1x60 }
+      - { series: 'quayside_draining{job="quayside", role="shard", team="shard0", part="shard0-2"}', values: 0x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="QuaysidePartDown", alertstate="firing"}) or vector(0)
         eval_time: 30s
@@ -91,7 +95,8 @@ tests:
     interval: 5s
     input_series:
       - { series: 'up{job="quayside", role="gate"}', values: 1x5 0x9 }
-      - { series: 'quayside_healthy{job="quayside", role="gate"}', values: 1x5 stale }
+      - { series: 'quayside_ready{job="quayside", role="gate"}', values: 1x5 stale }
+      - { series: 'quayside_cut_off{job="quayside", role="gate"}', values: 0x5 stale }
     promql_expr_test:
       - expr: count(ALERTS{alertname="QuaysideNoGate", alertstate="firing"}) or vector(0)
         eval_time: 25s
@@ -151,3 +156,56 @@ tests:
       - expr: count(ALERTS{alertname="QuaysideInputsLate", alertstate="firing"}) or vector(0)
         eval_time: 5m
         exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: a gate that the cluster refuses, and another that is cut off, serve nobody
+    interval: 5s
+    input_series:
+      - { series: 'quayside_healthy{job="quayside", role="gate", part="gate-0"}', values: 1x24 }
+      - { series: 'quayside_ready{job="quayside", role="gate", part="gate-0"}', values: 0x24 }
+      - { series: 'quayside_draining{job="quayside", role="gate", part="gate-0"}', values: 0x24 }
+      - { series: 'quayside_cut_off{job="quayside", role="gate", part="gate-0"}', values: 0x24 }
+      - { series: 'quayside_ready{job="quayside", role="gate", part="gate-1"}', values: 1x24 }
+      - { series: 'quayside_cut_off{job="quayside", role="gate", part="gate-1"}', values: 0x5 1x18 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideNoGate", alertstate="firing"}) or vector(0)
+        eval_time: 25s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideGateCutOff", alertstate="firing"}) or vector(0)
+        eval_time: 25s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideNoGate", alertstate="firing"}) or vector(0)
+        eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: count(ALERTS{alertname="QuaysideGateCutOff", alertstate="firing"}) or vector(0)
+        eval_time: 90s
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: count(ALERTS{alertname="QuaysidePartDown", alertstate="firing"}) or vector(0)
+        eval_time: 90s
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: the last sim node is a page
+    interval: 5s
+    input_series:
+      - { series: 'up{job="quayside", role="sim"}', values: 1x5 0x9 }
+      - { series: 'quayside_healthy{job="quayside", role="sim"}', values: 1x5 stale }
+      - { series: 'quayside_ready{job="quayside", role="sim"}', values: 1x5 stale }
+      - { series: 'quayside_draining{job="quayside", role="sim"}', values: 0x5 stale }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideNoSimNode", alertstate="firing"}) or vector(0)
+        eval_time: 25s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideNoSimNode", alertstate="firing"}) or vector(0)
+        eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: wall clocks that are two days ahead are a page until they are put right
+    interval: 5s
+    input_series:
+      - { series: 'quayside_ticket_time_seconds{part="gate-0"}', values: 172800+5x5 30+5x9 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideWrongClock", alertstate="firing"}) or vector(0)
+        eval_time: 25s
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - expr: count(ALERTS{alertname="QuaysideWrongClock", alertstate="firing"}) or vector(0)
+        eval_time: 45s
+        exp_samples: [{ labels: "{}", value: 0 }]

@@ -2,9 +2,10 @@
 groups:
   - name: quayside
     rules:
-      # 1 if a part answers and its loop turns. A hung part still answers, from another thread.
+      # 1 if a part answers, its loop turns, and it has been let into the cluster. A hung part still answers, from
+      # another thread, and so does one that the others refuse.
       - record: quayside:working
-        expr: quayside_healthy or up{job="quayside"} * 0
+        expr: clamp_max(quayside_ready + quayside_draining * quayside_healthy, 1) or up{job="quayside"} * 0
 
       - alert: QuaysideMajorityLost
         expr: avg by (team) (quayside:working{role=~"control|shard|archive"}) <= 0.5
@@ -46,12 +47,29 @@ groups:
           runbook: docs/operating.md#ticks-are-late
 
       - alert: QuaysideNoGate
-        expr: sum(quayside:working{role="gate"}) == 0
+        expr: (sum(quayside_ready{role="gate"} * (1 - quayside_cut_off)) or vector(0)) == 0
         for: 5s
         labels: { severity: page }
         annotations:
           summary: "No gate is serving players"
           runbook: docs/operating.md#a-part-is-down
+
+      # An empty venue's ticks are final with no sim node, and nobody can join it.
+      - alert: QuaysideNoSimNode
+        expr: sum(quayside:working{role="sim"}) == 0
+        for: 5s
+        labels: { severity: page }
+        annotations:
+          summary: "No sim node is running"
+          runbook: docs/operating.md#a-part-is-down
+
+      - alert: QuaysideWrongClock
+        expr: abs(quantile(0.5, quayside_ticket_time_seconds - timestamp(quayside_ticket_time_seconds))) > 60
+        for: 5s
+        labels: { severity: page }
+        annotations:
+          summary: "Tickets are judged by wall clocks that are over a minute from Prometheus's"
+          runbook: docs/operating.md#a-clock-is-wrong
 
       - alert: QuaysideCheckpointsStale
         expr: max(quayside_tick{role="director"}) - max(quayside_kept_tick) > 10 * 30
@@ -66,7 +84,15 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.part }} on machine {{ $labels.machine }} is down or hung"
+          summary: "{{ $labels.part }} on machine {{ $labels.machine }} is down, hung or refused"
+          runbook: docs/operating.md#a-part-is-down
+
+      - alert: QuaysideGateCutOff
+        expr: quayside_cut_off == 1
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.part }} is out of touch with the log or the directors"
           runbook: docs/operating.md#a-part-is-down
 
       - alert: QuaysideArchiveBehind

@@ -98,11 +98,19 @@ impl Address {
     }
 }
 
+impl fmt::Display for Group {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Group::Control => write!(f, "control"),
+            Group::Shard(shard) => write!(f, "shard{}", shard.0),
+        }
+    }
+}
+
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Address::Log(Group::Control, replica) => write!(f, "control-{}", replica.0),
-            Address::Log(Group::Shard(shard), replica) => write!(f, "shard{}-{}", shard.0, replica.0),
+            Address::Log(group, replica) => write!(f, "{group}-{}", replica.0),
             Address::Sim(node) => write!(f, "sim-{}", node.0),
             Address::Gate(gate) => write!(f, "gate-{}", gate.0),
             Address::Director(director) => write!(f, "director-{}", director.0),

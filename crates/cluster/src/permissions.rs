@@ -109,6 +109,7 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
         Message::Caucus(_) => {
             matches!((from, to), (Address::Log(theirs, _), Address::Log(ours, _)) if theirs == ours)
         }
+        Message::WallOffset(_) => from == to,
         Message::Proposal(proposal) => proposer(proposal).includes(from),
         _ => true,
     }

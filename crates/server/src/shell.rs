@@ -215,7 +215,10 @@ impl Shell {
 
     /// Sends the messages and records the events. Jobs are left in the outbox. Call it in every turn.
     pub fn dispatch<Job>(&mut self, out: &mut Outbox<Job>) {
-        self.clock.wake(self.local(), &mut self.outbox);
+        let local = self.local();
+        self.clock.wake(local, &mut self.outbox);
+        self.monitor.compare_clocks(self.clock.now(local.uptime), self.clock.wall_offset(), local.wall);
+        self.monitor.oversee(&out.messages);
         // Events first: a tick that others have heard of must not be missing from the record after a kill.
         self.record(&mut out.events);
         self.monitor.metrics.messages_sent.inc_by((out.messages.len() + self.outbox.messages.len()) as u64);
@@ -304,7 +307,7 @@ impl Shell {
             {
                 continue;
             }
-            self.monitor.overhear(&message);
+            self.monitor.overhear(from, &message);
             let others = self.clock.handle(local, from, message, &mut self.outbox);
             self.arrivals.extend(others.map(|message| (from, message)));
         }

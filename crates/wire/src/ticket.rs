@@ -59,7 +59,10 @@ pub struct TicketIssuer(SigningKey);
 
 /// Checks tickets, and cannot make one.
 #[derive(Clone, Debug)]
-pub struct TicketChecker(VerifyingKey);
+pub struct TicketChecker {
+    key: VerifyingKey,
+    wall_offset_us: i64,
+}
 
 impl TicketIssuer {
     /// Outside of tests, `secret` must come from the operating system's source of randomness.
@@ -79,7 +82,7 @@ impl TicketIssuer {
     }
 
     pub fn checker(&self) -> TicketChecker {
-        TicketChecker(self.0.verifying_key())
+        TicketChecker::new(self.0.verifying_key())
     }
 
     pub fn issue(&self, ticket: &Ticket) -> String {
@@ -89,13 +92,23 @@ impl TicketIssuer {
 }
 
 impl TicketChecker {
+    fn new(key: VerifyingKey) -> TicketChecker {
+        TicketChecker { key, wall_offset_us: 0 }
+    }
+
     /// Reads what `openssl pkey -pubout` writes.
     pub fn from_pem(pem: &str) -> Result<TicketChecker, BadKey> {
-        VerifyingKey::from_public_key_pem(pem).map(TicketChecker).map_err(|_| BadKey("public"))
+        VerifyingKey::from_public_key_pem(pem).map(TicketChecker::new).map_err(|_| BadKey("public"))
     }
 
     pub fn to_pem(&self) -> String {
-        self.0.to_public_key_pem(LineEnding::LF).expect("a key can be encoded")
+        self.key.to_public_key_pem(LineEnding::LF).expect("a key can be encoded")
+    }
+
+    /// A login service dates tickets by its wall clock. This is how far that is ahead of the times given to
+    /// [`TicketChecker::check`].
+    pub fn set_wall_offset(&mut self, micros: i64) {
+        self.wall_offset_us = micros;
     }
 
     pub fn check(&self, token: &str, now: Time) -> Result<Ticket, BadTicket> {
@@ -103,14 +116,14 @@ impl TicketChecker {
             return Err(BadTicket::Malformed);
         }
         let token = UntrustedToken::new(token).map_err(|_| BadTicket::Malformed)?;
-        let token = Ed25519.validator::<Read>(&self.0).validate(&token).map_err(|error| match error {
+        let token = Ed25519.validator::<Read>(&self.key).validate(&token).map_err(|error| match error {
             ValidationError::MalformedClaims(_) => BadTicket::Malformed,
             _ => BadTicket::Forged,
         })?;
         let claims = token.claims();
         let expiry = claims.expiration.ok_or(BadTicket::Malformed)?;
         let expires = Time(u64::try_from(expiry.timestamp_micros()).unwrap_or(0));
-        if expires <= now {
+        if expires.0 <= now.0.saturating_add_signed(self.wall_offset_us) {
             return Err(BadTicket::Expired);
         }
         let player = PlayerId(claims.custom.sub.parse().map_err(|_| BadTicket::Malformed)?);

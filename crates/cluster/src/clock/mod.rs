@@ -8,6 +8,10 @@
 //! Keepers that all restart set it anew, while others may still have the old time. Nobody's clock can go back,
 //! so of two settings the later wins.
 //!
+//! Wall clocks that were wrong at a cold start leave the venue's clock wrong for as long as any process runs. A
+//! show needs only that all agree, so that is left alone. Only tickets are dated by the world outside, and they are
+//! judged by the median of the keepers' wall clocks, which an operator can put right at any time.
+//!
 //! An answer says only that the time was read between question and answer, and a clock that lies in that
 //! span is left alone. A slow answer, or a pause, therefore makes a wide span and never a wrong one.
 
@@ -19,7 +23,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::address::Group;
-use crate::message::{AskTime, Setting, TellTime};
+use crate::message::{AskTime, Setting, TellTime, WallOffset};
 use crate::{Address, Layout, Message, Outbox};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -40,6 +44,9 @@ const FALL_BACK_ONE_IN: i64 = 10;
 const APART: Duration = Duration::from_millis(100);
 /// The wall clocks steer by one part in this many: twice the drift of a poor crystal.
 const STEER_ONE_IN: i64 = 5000;
+
+/// Wall clocks that are nearer than this to the venue's clock are taken to say the same.
+const WALLS_APART: Duration = Duration::from_secs(5);
 
 /// A machine's two clocks, read together.
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +101,7 @@ pub struct Clock {
     /// How far ahead the wall clocks were at `corrected`. It is steered that far and no further.
     steering: i64,
     corrected: Duration,
+    wall_offset: WallOffset,
     majority_since: Option<Duration>,
     hasty_rounds: u32,
     next_round: Duration,
@@ -112,6 +120,7 @@ impl Clock {
             excess: 0,
             steering: 0,
             corrected: Duration::ZERO,
+            wall_offset: WallOffset::default(),
             majority_since: None,
             hasty_rounds: HASTY_ROUNDS,
             next_round: Duration::ZERO,
@@ -121,6 +130,11 @@ impl Clock {
     /// None until the clock is first set.
     pub fn now(&self, uptime: Duration) -> Option<Time> {
         Some(Time(self.offset_at(uptime)?.saturating_add(micros(uptime)).max(0) as u64))
+    }
+
+    /// From the venue's clock to the one by which tickets are judged.
+    pub fn wall_offset(&self) -> WallOffset {
+        self.wall_offset
     }
 
     /// Takes the messages that are about the time, and gives any other back.
@@ -148,6 +162,11 @@ impl Clock {
             return;
         }
         self.correct(local);
+        let before = self.wall_offset;
+        self.wall_offset = self.measure_walls(local).unwrap_or(before);
+        if before.micros != 0 || self.wall_offset.micros != 0 {
+            out.send(self.me, self.wall_offset);
+        }
         self.hasty_rounds = self.hasty_rounds.saturating_sub(self.offset.is_some().into());
         self.next_round = local.uptime + if self.hasty_rounds > 0 { ASK_EVERY_AT_FIRST } else { ASK_EVERY };
         let has = self.now(local.uptime).map(|now| (now, self.setting));
@@ -229,6 +248,17 @@ impl Clock {
             sorted(self.recent(local).map(|reading| reading.nearest(reading.wall, ours, local)).chain([own]));
         (self.is_keeper() && 2 * offsets.len() > self.readings.len())
             .then(|| offsets[(offsets.len() - 1) / 2])
+    }
+
+    /// The median of a majority of the keepers' wall clocks. Of two, the one that is nearer to the venue's clock.
+    fn measure_walls(&self, local: Local) -> Option<WallOffset> {
+        let ours = self.offset_at(local.uptime)?;
+        let told = self.recent(local).map(|reading| reading.nearest(reading.wall, Some(ours), local));
+        let offsets = sorted(told.chain(self.is_keeper().then(|| local.wall_offset())));
+        let middle = offsets.get(offsets.len().checked_sub(1)? / 2..=offsets.len() / 2)?;
+        let ahead = middle.iter().map(|walls| walls - ours).min_by_key(|ahead| ahead.abs())?;
+        let micros = if ahead.abs() > micros(WALLS_APART) { ahead } else { 0 };
+        (2 * offsets.len() > self.readings.len()).then_some(WallOffset { micros })
     }
 
     fn first_setting(&mut self, local: Local) -> Option<Offset> {

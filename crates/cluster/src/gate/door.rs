@@ -58,7 +58,7 @@ struct Joining {
 
 #[derive(Debug)]
 pub struct Door {
-    tickets: TicketChecker,
+    pub tickets: TicketChecker,
     /// One with no hello only stands by.
     unchecked: VecDeque<(Caller, Option<Hello>, Arc<str>)>,
     checks: Checks,

@@ -252,6 +252,7 @@ impl Part for Gate {
                 self.door.follow(replica);
                 self.hear_ushered(ushered);
             }
+            (_, Message::WallOffset(offset)) => self.door.tickets.set_wall_offset(offset.micros),
             (_, Message::Bulletin(bulletin)) => {
                 bulletin.leader.into_iter().for_each(|leader| self.door.follow(leader));
                 self.follower.hear(bulletin);

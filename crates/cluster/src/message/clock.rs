@@ -29,3 +29,11 @@ pub struct TellTime {
     pub venue: Option<Time>,
     pub setting: Setting,
 }
+
+/// A process's clock to its own part, while the control replicas' wall clocks are far from the venue's clock, and
+/// once when they no longer are. Tickets are judged by the wall clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WallOffset {
+    /// How far they are ahead.
+    pub micros: i64,
+}

@@ -103,6 +103,7 @@ messages! {
     // About the time.
     AskTime: Any => Control;
     TellTime: Control => Any;
+    WallOffset: Any => Any;
 }
 
 /// A gate to every director, a few times a second: send me each [`Announcement`].

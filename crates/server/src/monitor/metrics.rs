@@ -101,6 +101,10 @@ impl Metrics {
         {
             registry.register(name, help, ConstGauge::new(value));
         }
+        if let Some(time) = status.ticket_time {
+            let (help, seconds) = ("The Unix time by which it judges tickets", (time.0 / 1_000_000) as i64);
+            registry.register_with_unit("ticket_time", help, Unit::Seconds, ConstGauge::new(seconds));
+        }
         if let Some(bytes) = resident_bytes() {
             registry.register_with_unit(
                 "resident",
@@ -128,7 +132,7 @@ impl Metrics {
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 10] {
+fn own_gauges(status: &Status) -> [Reading; 11] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),
@@ -140,6 +144,11 @@ fn own_gauges(status: &Status) -> [Reading; 10] {
         ("tick", "The last tick that it sealed, stepped or knows to be final", tick),
         ("bodies", "Bodies that this node owns", status.bodies.into()),
         ("players", "Players that this gate serves", status.players.into()),
+        (
+            "cut_off",
+            "1 if this gate is out of touch with the log or the directors",
+            status.cut_off.is_some().into(),
+        ),
         ("strained", "1 if this gate thins its frames and refuses joins", status.strained.into()),
     ]
 }

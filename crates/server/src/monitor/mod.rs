@@ -9,6 +9,7 @@ mod glimpses;
 mod http;
 mod listener;
 mod metrics;
+mod touch;
 mod vitals;
 
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -17,6 +18,7 @@ use std::time::Instant;
 
 use mio::Waker;
 use quayside_cluster::control::Proposal;
+use quayside_cluster::message::WallOffset;
 use quayside_cluster::permissions::Denial;
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
@@ -25,11 +27,14 @@ pub use self::ask::{Refused, ask, ask_status, call};
 pub use self::glimpses::Diary;
 use self::glimpses::Glimpses;
 use self::metrics::Metrics;
+use self::touch::Touch;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::{Launch, keys};
 
 const MOST_CALLS_WAITING: usize = 16;
+/// Clocks that are further apart than this are complained of.
+const CLOCKS_APART_US: i64 = 60_000_000;
 
 /// What an operator asks of a part.
 #[derive(Clone, Debug)]
@@ -58,6 +63,7 @@ impl Monitor {
     ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
         let (calls, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
         let monitor = Monitor { me: *me, calls, waker, vitals: Arc::default(), metrics: Metrics::default() };
+        monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Touch::default);
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Some(address) = &config.post(*me)?.monitor {
             let listener = crate::mesh::listen(address, &format!("parts.{me}.monitor"))?;
@@ -72,7 +78,8 @@ impl Monitor {
     }
 
     /// Call it with every message that the part receives.
-    pub fn overhear(&self, message: &Message) {
+    pub fn overhear(&self, from: Address, message: &Message) {
+        self.keep_in_touch(from, message);
         self.metrics.messages_received.inc();
         if Glimpses::cares_for(self.me, message) {
             self.vitals().glimpses.overhear(message);
@@ -84,6 +91,39 @@ impl Monitor {
         let count = self.metrics.messages_denied.inc() + 1;
         if count.is_power_of_two() {
             tracing::warn!(%from, count, "dropped a message: {denial}");
+        }
+    }
+
+    /// Call it with all that the part is about to send.
+    pub fn oversee(&self, messages: &[(Address, Message)]) {
+        messages.iter().for_each(|(to, message)| self.keep_in_touch(*to, message));
+    }
+
+    fn keep_in_touch(&self, peer: Address, message: &Message) {
+        if matches!(self.me, Address::Gate(_)) && Touch::cares_for(message) {
+            self.vitals().touch.iter_mut().for_each(|touch| touch.note(Instant::now(), peer, message));
+        }
+    }
+
+    /// Complains, once, when the venue's clock, the keepers' wall clocks and this machine's come apart.
+    pub fn compare_clocks(&self, venue: Option<Time>, keepers: WallOffset, own: Time) {
+        let Some(venue) = venue else { return };
+        let own_ahead = (own.0 as i64 - venue.0 as i64).saturating_sub(keepers.micros);
+        let apart = [keepers.micros, own_ahead].map(|micros| micros.abs() > CLOCKS_APART_US);
+        let mut vitals = self.vitals();
+        vitals.wall_offset = keepers;
+        let were_apart = std::mem::replace(&mut vitals.clocks_apart, apart);
+        drop(vitals);
+        if apart[0] && !were_apart[0] {
+            tracing::error!(
+                ahead_s = keepers.micros / 1_000_000,
+                "the control replicas' wall clocks are far from the venue's clock: they are wrong, or were at the \
+                 cold start. Tickets are judged by them, so see that they are right now"
+            );
+        }
+        if apart[1] && !were_apart[1] {
+            let ahead_s = own_ahead / 1_000_000;
+            tracing::error!(ahead_s, "this machine's wall clock is far from the control replicas'");
         }
     }
 

@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::Event;
 use quayside_cluster::control::LotId;
+use quayside_cluster::message::WallOffset;
 use quayside_wire::Time;
 use quayside_world::Tick;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::glimpses::Glimpses;
+use super::touch::{OUT_OF_TOUCH, Touch};
 
 /// An idle part's loop turns once a second.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
@@ -36,12 +38,24 @@ pub struct Status {
     /// For a director or a gate: the worst finality lag of the last few seconds, counting the tick that it
     /// is still waiting for.
     pub worst_lag_ms: Option<f64>,
+    /// For a director or a gate: how long ago the tick that it is waiting for started.
+    pub awaited_ms: Option<f64>,
     /// For a sim node: the bodies that it owns.
     pub bodies: u32,
     /// For a gate: the players that it serves.
     pub players: u32,
     /// For a gate: it cannot keep up, so it thins its frames and refuses joins.
     pub strained: bool,
+    /// For a gate: which of the parts that its players need it is out of touch with.
+    pub cut_off: Option<String>,
+    /// For a log replica: what it last said that it waits for, unless it has got further since.
+    pub waits: Option<String>,
+    /// The time by which it judges tickets: the median of the control replicas' wall clocks.
+    pub ticket_time: Option<Time>,
+    /// From the latest notice that it has: the kept checkpoint, and why joins are refused, if they are.
+    pub kept_tick: Option<Tick>,
+    pub overloaded: bool,
+    pub closed: bool,
     /// Why finality has stopped, if this part raised the alarm.
     pub alarm: Option<String>,
     /// For an archive: why it will not write to the object store.
@@ -54,6 +68,11 @@ pub struct Status {
 pub(super) struct Vitals {
     pub glimpses: Glimpses,
     pub status: Status,
+    /// For a gate.
+    pub touch: Option<Touch>,
+    pub wall_offset: WallOffset,
+    /// Whether the keepers' wall clocks are far from the venue's clock, and this machine's from theirs.
+    pub clocks_apart: [bool; 2],
     /// When the part's loop last turned, and the venue's time then.
     pub turned: Option<(Instant, Option<Time>)>,
     /// When each recent tick became final, and its lag.
@@ -68,10 +87,11 @@ impl Vitals {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
             Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
-            Event::Trusted => self.status.unproven = false,
+            Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
+            Event::Waits(ref what) => self.status.waits = Some(what.clone()),
             Event::Served { players, .. } => self.status.players = players,
             Event::Strained(strained) => self.status.strained = strained,
-            Event::Sealed { tick, .. } => self.status.tick = Some(tick),
+            Event::Sealed { tick, .. } => (self.status.tick, self.status.waits) = (Some(tick), None),
             Event::Stepped { tick, lot, bodies, owner, .. } => {
                 self.status.tick = Some(tick);
                 self.owned.insert(lot, (if owner { bodies } else { 0 }, now));
@@ -94,14 +114,25 @@ impl Vitals {
     }
 
     pub fn status(&self) -> Status {
-        let Some((turned, _)) = self.turned else { return self.status.clone() };
+        let Some((turned, time)) = self.turned else { return self.status.clone() };
         let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
         let awaited = self.status.tick.and_then(|tick| self.age_of(tick.next(), now));
         let worst =
             self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
         let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
+        let hears_ticks = awaited.is_some_and(|awaited| awaited < OUT_OF_TOUCH);
+        let lack = |touch: &Touch| {
+            touch.lack(Instant::now()).or((!hears_ticks).then(|| "hears of no final tick".into()))
+        };
+        let notice = self.glimpses.notice.as_deref();
         Status {
             healthy,
+            awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
+            cut_off: self.touch.as_ref().and_then(lack),
+            ticket_time: time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros))),
+            kept_tick: notice.map(|notice| notice.kept.tick),
+            overloaded: notice.is_some_and(|notice| notice.overloaded),
+            closed: notice.is_some_and(|notice| notice.closed),
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),

@@ -1,3 +1,5 @@
+mod diagnosis;
+
 use std::collections::BTreeMap;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -6,11 +8,14 @@ use std::process::ExitCode;
 use quayside_cluster::Address;
 use quayside_server::config::by_name;
 use quayside_server::monitor::Status;
+use quayside_server::recorder::wall_time;
 use quayside_server::{Config, Operator};
-use quayside_wire::FINAL_WITHIN;
 use serde::Serialize;
 
-/// Asks every part of a running cluster how it is. Exits 1 unless ticks are becoming final in time.
+use self::diagnosis::Diagnosis;
+
+/// Asks every part of a running cluster how it is. Exits 1, and says why, unless ticks are becoming final in time
+/// and players can join. A venue that is full, or closed on purpose, is well.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside status --config show/cluster.toml --json")]
 pub struct Options {
@@ -34,8 +39,9 @@ impl Options {
                 writeln!(stdout(), "{name:<12} machine {machine:<4} {}", answer.describe())?;
             }
             writeln!(stdout(), "{}", survey.summary())?;
+            survey.problems.iter().try_for_each(|problem| writeln!(stdout(), "PROBLEM: {problem}"))?;
         }
-        Ok(if survey.is_on_time() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if survey.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
@@ -45,6 +51,8 @@ pub struct Survey {
     /// Of the last few seconds, at the director that did best.
     worst_lag_ms: Option<f64>,
     bodies: u32,
+    /// Why players cannot play, with causes before effects.
+    problems: Vec<String>,
     #[serde(with = "by_name")]
     parts: BTreeMap<Address, Answer>,
 }
@@ -64,7 +72,9 @@ impl Survey {
         });
         let config = &operator.config;
         let directors = || config.layout.directors().filter_map(|director| parts.get(&director)?.status());
+        let statuses = parts.iter().map(|(&part, answer)| (part, answer.status())).collect();
         Survey {
+            problems: Diagnosis { config, parts: statuses, wall: wall_time() }.problems(),
             final_tick: directors().filter_map(|status| Some(status.tick?.0)).max(),
             worst_lag_ms: directors().filter_map(|status| status.worst_lag_ms).min_by(f64::total_cmp),
             bodies: parts.values().filter_map(Answer::status).map(|status| status.bodies).sum(),
@@ -81,10 +91,6 @@ impl Survey {
             None => "no tick is final yet".to_owned(),
         };
         format!("{ready} of {} parts ready; {finality}", self.parts.len())
-    }
-
-    fn is_on_time(&self) -> bool {
-        self.worst_lag_ms.is_some_and(|lag| lag <= FINAL_WITHIN.as_millis() as f64)
     }
 }
 
@@ -116,6 +122,7 @@ impl Answer {
             (status.bodies > 0).then(|| format!("{} bodies", status.bodies)),
             (status.players > 0).then(|| format!("{} players", status.players)),
             status.strained.then(|| "strained".to_owned()),
+            status.cut_off.clone(),
             status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),
         ];
         Vec::from_iter(facts.into_iter().flatten()).join(", ")

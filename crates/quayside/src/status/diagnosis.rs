@@ -1,0 +1,270 @@
+//! Why players cannot play, from what the parts say of themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_cluster::address::Group;
+use quayside_server::Config;
+use quayside_server::monitor::Status;
+use quayside_wire::{FINAL_WITHIN, Time};
+use quayside_world::TICKS_PER_SECOND;
+
+/// A tick that has been awaited for this long is no longer merely late.
+const STOPPED_AFTER_MS: f64 = 2000.0;
+/// Tickets last minutes, so a clock that is further off than this refuses fresh ones, or takes expired ones.
+const WRONG_CLOCK: Duration = Duration::from_secs(60);
+const STALE_CHECKPOINT_TICKS: u64 = 10 * TICKS_PER_SECOND;
+
+pub struct Diagnosis<'a> {
+    pub config: &'a Config,
+    /// Of every part that has a monitor: what it said, if it answered.
+    pub parts: BTreeMap<Address, Option<&'a Status>>,
+    /// This machine's wall clock.
+    pub wall: Time,
+}
+
+impl Diagnosis<'_> {
+    /// Causes come before their effects. There is none if ticks are final in time, and players can join or are
+    /// meant not to.
+    pub fn problems(&self) -> Vec<String> {
+        let mut problems = self.alarms();
+        let finality = self.finality();
+        if finality.is_some() {
+            let groups = [Group::Control].into_iter().chain(self.config.layout.shards().map(Group::Shard));
+            problems.extend(groups.filter_map(|group| self.group(group)));
+            problems.extend(self.none_runs("director", |part| matches!(part, Address::Director(_))));
+        }
+        problems.extend(self.none_runs("sim node", |part| matches!(part, Address::Sim(_))));
+        problems.extend(finality.iter().filter_map(|_| self.checkpoint()));
+        problems.extend(self.clock());
+        // While finality is stopped the gates hear of no tick and the doors are shut, which is no news.
+        problems.extend(self.doors().filter(|_| self.awaited_ms().is_some_and(|ms| ms <= STOPPED_AFTER_MS)));
+        problems.extend(finality);
+        problems
+    }
+
+    fn alarms(&self) -> Vec<String> {
+        let alarms = self.running(|_| true).filter_map(|(part, status)| Some((status.alarm.as_ref()?, part)));
+        by_words(alarms).map(|(alarm, parts)| format!("alarm at {parts}: {alarm}")).collect()
+    }
+
+    /// The least that any director says.
+    fn best(&self, of: fn(&Status) -> Option<f64>) -> Option<f64> {
+        let directors = self.running(|part| matches!(part, Address::Director(_)));
+        directors.filter_map(|(_, status)| of(status)).min_by(f64::total_cmp)
+    }
+
+    fn awaited_ms(&self) -> Option<f64> {
+        self.best(|status| status.awaited_ms)
+    }
+
+    fn finality(&self) -> Option<String> {
+        match (self.awaited_ms(), self.best(|status| status.worst_lag_ms)) {
+            (Some(ms), _) if ms > STOPPED_AFTER_MS => {
+                Some(format!("no tick has become final for {:.0} s", ms / 1e3))
+            }
+            (_, Some(ms)) if ms <= FINAL_WITHIN.as_millis() as f64 => None,
+            (_, Some(ms)) => Some(format!("ticks have lately been final up to {ms:.0} ms after their start")),
+            (_, None) => Some("no tick is becoming final".into()),
+        }
+    }
+
+    fn group(&self, group: Group) -> Option<String> {
+        let is_member = |part| matches!(part, Address::Log(its, _) if its == group);
+        let size = usize::from(self.config.layout.replicas);
+        // One that has no monitor may well be running.
+        let unseen = size - self.parts.keys().filter(|&&part| is_member(part)).count();
+        let running = self.running(is_member).count() + unseen;
+        let trusted = self.running(is_member).filter(|(_, status)| !status.unproven).count() + unseen;
+        let problem = if 2 * running <= size {
+            format!("{group} has no majority: {running} of its {size} replicas run")
+        } else if 2 * trusted <= size {
+            format!(
+                "{group} has no majority: {trusted} of its {size} replicas have shown that they lack no entry"
+            )
+        } else if unseen == 0 && !self.running(is_member).any(|(_, status)| status.leads) {
+            format!("{group} has no leader")
+        } else {
+            return None;
+        };
+        let waits = self.running(is_member).filter_map(|(part, status)| Some((status.waits.as_ref()?, part)));
+        Some(
+            by_words(waits)
+                .fold(problem, |problem, (words, parts)| format!("{problem}; from {parts}: {words}")),
+        )
+    }
+
+    fn none_runs(&self, kind: &str, is_one: impl Fn(Address) -> bool + Copy) -> Option<String> {
+        let all_are_seen =
+            self.config.parts.keys().all(|part| !is_one(*part) || self.parts.contains_key(part));
+        let has_time = |status: &Status| status.ready || status.draining;
+        let works = self.running(is_one).any(|(_, status)| has_time(status));
+        let how =
+            if self.running(is_one).next().is_some() { "has heard from the control group" } else { "runs" };
+        (all_are_seen && !works).then(|| format!("no {kind} {how}"))
+    }
+
+    fn checkpoint(&self) -> Option<String> {
+        let layout = self.config.layout;
+        let kept = self.running(|_| true).filter_map(|(_, status)| status.kept_tick).max()?;
+        let sealed =
+            self.running(|part| matches!(part, Address::Log(..))).filter_map(|(_, status)| status.tick).max();
+        let away =
+            |part: &Address| self.parts.get(part).is_some_and(|status| !status.is_some_and(|it| it.healthy));
+        let running = usize::from(layout.archives) - layout.archives().filter(away).count();
+        let last_final =
+            self.running(|part| matches!(part, Address::Director(_))).filter_map(|(_, it)| it.tick).max();
+        let is_stale = last_final.is_some_and(|tick| tick.since(kept) > STALE_CHECKPOINT_TICKS);
+        (is_stale || 2 * running <= layout.archives.into()).then(|| {
+            let since = sealed.map(|sealed| format!(", and the log is at {sealed}")).unwrap_or_default();
+            format!(
+                "no checkpoint has been kept since tick {kept}{since}; {running} of {} archives run",
+                layout.archives
+            )
+        })
+    }
+
+    fn clock(&self) -> Option<String> {
+        let mut times = Vec::from_iter(self.running(|_| true).filter_map(|(_, status)| status.ticket_time));
+        times.sort();
+        let theirs = *times.get(times.len() / 2)?;
+        let (off, way) = (theirs.since(self.wall), "ahead of").max((self.wall.since(theirs), "behind"));
+        (off > WRONG_CLOCK).then(|| {
+            let seconds = off.as_secs();
+            format!("tickets are judged by the control replicas' wall clocks, which are {seconds} s {way} this machine's")
+        })
+    }
+
+    fn doors(&self) -> Option<String> {
+        let directors = self.running(|part| matches!(part, Address::Director(_))).map(|(_, status)| status);
+        let informed = directors.max_by_key(|status| status.tick)?;
+        let bodies: u32 = self.running(|_| true).map(|(_, status)| status.bodies).sum();
+        let is_meant = informed.closed || self.config.capacity.is_some_and(|capacity| bodies >= capacity);
+        let refusals = self.config.gates().map(|(gate, _)| {
+            let why = match *self.parts.get(&gate)? {
+                None => "does not answer",
+                Some(status) if !status.healthy => "is hung",
+                Some(status) if status.draining => "is draining",
+                Some(status) if !status.ready => "has not heard from the control group; see its log",
+                Some(Status { cut_off: Some(lack), .. }) => lack,
+                Some(status) if status.strained && !is_meant => "is strained",
+                Some(_) => return None,
+            };
+            Some((why, gate))
+        });
+        if let Some(refusals) = refusals.collect::<Option<Vec<_>>>() {
+            let whys = Vec::from_iter(by_words(refusals).map(|(why, gates)| format!("{gates}: {why}")));
+            return Some(format!("no gate takes players ({})", whys.join("; ")));
+        }
+        (informed.overloaded && !is_meant).then(|| "the venue is overloaded, and refuses joins".into())
+    }
+
+    /// Those of a kind whose loops turn.
+    fn running(&self, is_one: impl Fn(Address) -> bool) -> impl Iterator<Item = (Address, &Status)> {
+        let answered = self.parts.iter().filter_map(|(&part, status)| Some((part, (*status)?)));
+        answered.filter(move |&(part, status)| is_one(part) && status.healthy)
+    }
+}
+
+/// Each thing that is said, with the names of all who say it.
+fn by_words<W: Ord>(said: impl IntoIterator<Item = (W, Address)>) -> impl Iterator<Item = (W, String)> {
+    let mut speakers = BTreeMap::<W, BTreeSet<Address>>::new();
+    said.into_iter().for_each(|(words, part)| _ = speakers.entry(words).or_default().insert(part));
+    let names = |parts: BTreeSet<Address>| Vec::from_iter(parts.iter().map(Address::to_string)).join(", ");
+    speakers.into_iter().map(move |(words, parts)| (words, names(parts)))
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_server::config::{Ports, Size};
+    use quayside_world::Tick;
+
+    use super::*;
+
+    const NOW: Time = Time(1_800_000_000_000_000);
+
+    /// The parts whose names begin so are changed, and those that are then not healthy do not answer.
+    type Change = (&'static str, fn(&mut Status));
+
+    const STOPPED: Change = ("director", |it| (it.awaited_ms, it.worst_lag_ms) = (Some(9e3), Some(9e3)));
+
+    fn gone(parts: &'static str) -> Change {
+        (parts, |it| it.healthy = false)
+    }
+
+    fn problems(changes: &[Change]) -> String {
+        let size = Size { nodes: 2, gates: 2, shards: 1, machines: 3 };
+        let mut config = Config::new("".into(), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        config.capacity = Some(100);
+        let status = |&part: &Address| {
+            let name = part.to_string();
+            let mut status =
+                Status { healthy: true, ready: true, leads: name.ends_with('0'), ..Status::default() };
+            (status.awaited_ms, status.worst_lag_ms) = (Some(290.0), Some(320.0));
+            (status.tick, status.kept_tick, status.ticket_time) =
+                (Some(Tick(1000)), Some(Tick(990)), Some(NOW));
+            changes
+                .iter()
+                .filter(|(parts, _)| name.starts_with(parts))
+                .for_each(|(_, change)| change(&mut status));
+            (part, status)
+        };
+        let statuses = Vec::from_iter(config.parts.keys().map(status));
+        let parts = statuses.iter().map(|(part, status)| (*part, status.healthy.then_some(status))).collect();
+        Diagnosis { config: &config, parts, wall: NOW }.problems().join("\n")
+    }
+
+    #[test]
+    fn a_venue_that_plays_has_no_problem_though_it_lacks_a_part_of_each_kind_or_is_full_or_closed() {
+        assert_eq!(
+            problems(&["control-1", "shard0-2", "director-0", "archive", "sim-0", "gate-1"].map(gone)),
+            ""
+        );
+        let refusing: [Change; 2] =
+            [("gate", |it| it.strained = true), ("director", |it| it.overloaded = true)];
+        for meant in [("sim", |it| it.bodies = 50), ("director", |it| it.closed = true)] as [Change; 2] {
+            assert_eq!(problems(&[refusing[0], refusing[1], meant]), "");
+        }
+    }
+
+    #[test]
+    fn the_cause_is_named_first() {
+        let lost: Change =
+            ("shard0", |it| (it.unproven, it.waits) = (true, Some("it may have lost entries".into())));
+        let cases: &[(&[Change], &str)] = &[
+            (&[STOPPED], "no tick has become final for 9 s"),
+            (&[("director", |it| it.worst_lag_ms = Some(450.0))], "up to 450 ms"),
+            (&[STOPPED, gone("shard0-0"), gone("shard0-1")], "shard0 has no majority: 1 of its 3"),
+            (&[STOPPED, lost], "shard0-2: it may have lost entries"),
+            (&[STOPPED, ("control", |it| it.leads = false)], "control has no leader"),
+            (&[gone("director")], "no director runs"),
+            (&[gone("sim")], "no sim node runs"),
+            (&[STOPPED, gone("archive")], "0 of 3 archives run"),
+            (
+                &[STOPPED, ("", |it| it.kept_tick = Some(Tick(30)))],
+                "no checkpoint has been kept since tick 30",
+            ),
+            (
+                &[("director-1", |it| it.alarm = Some("lanes differ".into()))],
+                "alarm at director-1: lanes differ",
+            ),
+            (&[("", |it| it.ticket_time = Some(NOW + Duration::from_secs(90)))], "90 s ahead"),
+            (&[("gate", |it| it.ready = false)], "gate-0, gate-1: has not heard from the control group"),
+            (
+                &[gone("gate-0"), ("gate-1", |it| it.cut_off = Some("hears nothing".into()))],
+                "gate-1: hears nothing",
+            ),
+            (&[("gate", |it| it.strained = true)], "is strained"),
+            (&[("director", |it| it.overloaded = true)], "overloaded"),
+        ];
+        for (changes, cause) in cases {
+            let problems = problems(changes);
+            assert!(
+                problems.lines().next().is_some_and(|first| first.contains(cause)),
+                "{cause}: {problems}"
+            );
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! `quayside status` names what keeps players out, and a wrong clock is cured with no restart.
+
+use std::path::Path;
+use std::time::Duration;
+
+use quayside_client::Client;
+use quayside_cluster::Address;
+use quayside_server::config::{Ports, Size};
+use quayside_server::launcher::{Home, Launcher, Signal};
+use quayside_server::recorder::wall_time;
+use quayside_server::sabotage::Sabotage;
+use quayside_server::{Config, gate, keys};
+use quayside_wire::{Area, PlayerId, Ticket};
+
+use crate::{PROGRAM, quayside, take_turn, wait_until};
+
+fn a_fresh_ticket_gets_in(config: &Config) -> bool {
+    let expires = wall_time() + Duration::from_secs(600);
+    let ticket = keys::ticket_issuer(config).unwrap().issue(&Ticket {
+        player: PlayerId(1),
+        area: Area::Anywhere,
+        expires,
+    });
+    let (gates, trust) =
+        (Vec::from_iter(config.gates().map(|(_, address)| address)), gate::trust(config).unwrap());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(Client::join(&gates, &trust, &ticket)).is_ok()
+}
+
+#[test]
+fn status_names_what_keeps_players_out() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let (home, harms) = (Home(folder.path().to_owned()), folder.path().join("harms"));
+    home.occupy().unwrap();
+    std::fs::create_dir(&harms).unwrap();
+    let size = Size { nodes: 3, gates: 2, shards: 1, machines: 3 };
+    let mut config = Config::new(home.config(), size.layout());
+    config.place(size, Ports::local()).unwrap();
+    config.save().unwrap();
+    keys::make_missing(&config).unwrap();
+
+    let named = |prefix: &str| {
+        Vec::from_iter(config.parts.keys().copied().filter(|part| part.to_string().starts_with(prefix)))
+    };
+    let status_says = |cause: &str| {
+        wait_until(&format!("status says {cause}"), || {
+            let output = quayside(folder.path(), "status --config cluster.toml");
+            let said = String::from_utf8(output.stdout).unwrap();
+            let names_it = said.lines().any(|line| line.starts_with("PROBLEM") && line.contains(cause));
+            names_it && output.status.code() == Some(1)
+        });
+    };
+    let harm = |launcher: &Launcher, parts: Vec<Address>, sabotage: Sabotage| {
+        for part in parts {
+            sabotage.write(&harms, part).unwrap();
+            launcher.signal(part, Signal::USR1);
+        }
+    };
+
+    let mut launcher = Launcher::new(Path::new(PROGRAM), config.clone(), home).sabotaged(Some(harms.clone()));
+    for part in named("") {
+        Sabotage { skew_us: 2 * 86_400_000_000, ..Sabotage::default() }.write(&harms, part).unwrap();
+        launcher.start(part).unwrap();
+    }
+    status_says("s ahead of this machine's");
+    let operator = quayside_server::Operator::new(config.clone()).unwrap();
+    wait_until("all are ready", || {
+        named("").into_iter().all(|part| operator.status(part).is_ok_and(|it| it.ready))
+    });
+    assert!(!a_fresh_ticket_gets_in(&config));
+    harm(&launcher, named(""), Sabotage::default());
+    wait_until("a fresh ticket gets in", || a_fresh_ticket_gets_in(&config));
+
+    harm(&launcher, named("gate"), Sabotage { deaf: true, spared: named("director"), ..Sabotage::default() });
+    status_says("hears no control replica");
+    for (victims, cause) in [
+        (named("sim"), "no sim node runs"),
+        (named("shard0").split_off(1), "shard0 has no majority"),
+        (named("director"), "no director runs"),
+    ] {
+        victims.into_iter().for_each(|part| launcher.kill(part));
+        status_says(cause);
+    }
+}

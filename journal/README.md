@@ -25,7 +25,9 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Keeping islands whole, and cutting the rest](keeping-islands-whole.md): the planner.
 - [What has lasted a second](what-has-lasted-a-second.md): the guard on islands, whose reading was changed after it was missed.
 - [Halos and understudies](halos-and-understudies.md): what lanes send each other, and why a lot is stepped twice.
-- [Rollback](rollback.md): one pass a frame, what it skips, and its rim.
+- [Rollback](rollback.md): one pass a frame, why it skips nothing, and its rim.
+- [Busy, hung or dead](busy-hung-or-dead.md): one slow tick that froze the venue, and a wait that never ended.
+- [A wrong result](a-wrong-result.md): why a checkpoint waits for a second lane, and a tick does not.
 - [One way to recover](one-way-to-recover.md): every loss is mended from the kept checkpoint.
 
 ## The log, the archive and the clock

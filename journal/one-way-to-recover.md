@@ -45,3 +45,11 @@ Sim nodes and directors could forget them, and pull or work them out again. But 
 window with one that is replaying, and the director takes a node with old orders for deaf. Long replays are where the simulator last found faults,
 so we did not build it. **The venue waits instead**, after 20 minutes, as it does for any other lost majority, and goes on by itself. The
 price is a show that stops where it would have gone on, with a recovery that was by then minutes long.
+
+## A replay beside the live lane
+
+A lane remembers 20 s. When no checkpoint had been kept for longer, and somebody who started from the old one asked for an early tick while finality was held up, the lane
+used to give itself up and go back with them. With the archives away it then had neither state. A standby director that had restarted, and a pause of 4 s in the log, stopped the venue until they returned.
+
+To fetch the checkpoint first and then swap would leave a gap: one lot could swap, and the archives go before its neighbour had. So the lot is now stepped again by a second lane,
+and the live one is never touched. That costs a second history for as long as the replay lasts. The same story now stands still for under 6 s, 4 of them the log's.

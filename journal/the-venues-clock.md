@@ -48,3 +48,16 @@ of another setting can win.
 At first the keeper took the asker's name with its time. Seed 287 showed why not: the first question to arrive had been
 three seconds on its way. The keepers were then three seconds behind everyone under the same name, so nobody could put
 them right, and the others took half a minute to fall back. What a keeper takes from a question is now a new setting.
+
+## Wall clocks that were wrong at a cold start
+
+With every wall clock two days ahead at a cold start, the venue's clock was too, and it stayed so through a restart of each part in turn: any process
+that still had it taught it to the rest. Tickets were judged by it, so nobody got in until everything was stopped at once, and nothing warned.
+
+| Cure | For | Against |
+|---|---|---|
+| Set the venue's clock back, while it runs or in a rolling restart | It would tell the date again | Every part relies on a clock that never runs backwards. While some had each setting, their inputs would be refused and their seals disagree |
+| **Judge tickets by the keepers' wall clocks, and leave the venue's clock alone** | No restart, and no tick is touched. Every process already hears those clocks each second | The venue's clock stays wrong until the next cold start. A majority of wall clocks that step during a show now refuses joins, where before it did nothing |
+
+Only the second was built. Tickets are the one thing that is dated by the world outside, and of the two clocks the wall clocks are the ones that an operator can mend.
+Nothing inside can know that all machines are wrong together, so the alarm is raised from outside: `status` and Prometheus compare with their own clocks.

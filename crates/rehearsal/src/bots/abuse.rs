@@ -12,9 +12,11 @@ use quayside_world::{BodyId, InputNumber, Intent, TICKS_PER_SECOND, Tick};
 use crate::scenario::Abuse;
 
 const FLOOD_PER_S: u64 = 1000;
+/// Of sixty inputs each: all that a gate takes from a player at once.
+pub const PACKETS_IN_A_BURST: u32 = 5;
 
 /// The first player's ticket, signed with a key that is not the venue's.
-static FORGED_TICKET: LazyLock<String> = LazyLock::new(|| {
+pub static FORGED_TICKET: LazyLock<String> = LazyLock::new(|| {
     let ticket = Ticket { player: PlayerId(1), area: Area::Anywhere, expires: Time::NEVER };
     TicketIssuer::from_secret([7; 32]).issue(&ticket)
 });
@@ -68,6 +70,19 @@ pub fn forge(own: BodyId, next: InputNumber, present: Tick, rng: &mut Rng, out: 
                 .encode(Seat(1), out)
         }
         _ => replay(body, InputNumber(next.0 + rng.u32(..100)), present, rng, out),
+    }
+}
+
+/// The `nth` packet of a burst. Its stamps are long gone, so that the log applies nothing that is not on record.
+pub fn scatter(body: BodyId, present: Tick, nth: u32, rng: &mut Rng, out: &mut Vec<u8>) {
+    let first = (present.0 as u32 % 100_000 * PACKETS_IN_A_BURST + nth) * 60;
+    let input = |place| Stamped { number: InputNumber(place * 64), tick: Tick(1), intent: any_intent(rng) };
+    Up::encode_inputs(Seat(0), body, (first..first + 60).map(input), out);
+}
+
+pub fn pry(present: Tick, rng: &mut Rng, out: &mut Vec<u8>) {
+    for _ in 0..5 {
+        Up::AskExact { tick: present - rng.u64(15..60), body: BodyId(rng.u32(..)) }.encode(Seat(0), out);
     }
 }
 

@@ -14,6 +14,7 @@ mod huddle;
 mod link;
 mod mind;
 mod player;
+mod raid;
 mod role;
 mod steering;
 mod switchboard;
@@ -37,6 +38,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::record::Record;
 use crate::scenario::Scenario;
+use raid::Raid;
 use role::Role;
 use troupe::Troupe;
 use watch::Scribe;
@@ -75,7 +77,8 @@ impl Performance {
                 thread::Builder::new().name("bots".into()).spawn_scoped(scope, perform)
             };
             let shares = cast.chunks(cast.len().div_ceil(self.threads_for(cast.len())).max(1));
-            let threads = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
+            let mut threads = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
+            threads.extend(Raid::new(self, &cast).map(|raid| scope.spawn(move || raid.perform(clock))));
             let (mut second, mut cpu) = (0, cpu_micros());
             while !threads.iter().all(|thread| thread.is_finished()) {
                 thread::sleep(Duration::from_millis(20));

@@ -84,9 +84,21 @@ pub enum Abuse {
     Forge,
     /// Stops reading.
     Deaf,
+    /// Says hello again after each burst of inputs, whose numbers are scattered.
+    Rehello,
+    /// Asks for exact states as fast as it can.
+    Pry,
+    /// Opens connections with no ticket, and asks on each for far more than it sends.
+    Pester,
+    /// Shows its one ticket on connection after connection, on hundreds of seats of each.
+    Hoard,
+    /// Shows forged and empty tickets without a pause.
+    Knock,
+    /// Opens connections, and says nothing.
+    Idle,
 }
 
-const ABUSES: [(&str, Abuse); 7] = [
+const ABUSES: [(&str, Abuse); 13] = [
     ("flood", Abuse::Flood),
     ("garbage", Abuse::Garbage),
     ("future", Abuse::Future),
@@ -94,6 +106,12 @@ const ABUSES: [(&str, Abuse); 7] = [
     ("replay", Abuse::Replay),
     ("forge", Abuse::Forge),
     ("deaf", Abuse::Deaf),
+    ("rehello", Abuse::Rehello),
+    ("pry", Abuse::Pry),
+    ("pester", Abuse::Pester),
+    ("hoard", Abuse::Hoard),
+    ("knock", Abuse::Knock),
+    ("idle", Abuse::Idle),
 ];
 
 /// A cue's table, and what its keys are read against.

@@ -168,10 +168,24 @@ impl Player {
                     old.inspect(|&number| abuse::replay(ledger.body(), number, present, rng, packet));
                 }
                 Abuse::Deaf => self.go_deaf(board),
+                Abuse::Pry => abuse::pry(present, rng, packet),
+                Abuse::Rehello => self.burst_and_say_hello(now, ledger.body(), present, backstage),
                 Abuse::Flood | Abuse::Future | Abuse::Stale => {}
+                // These are the raid's.
+                Abuse::Pester | Abuse::Hoard | Abuse::Knock | Abuse::Idle => {}
             }
             self.send_packet(now, self.call, backstage);
         }
+    }
+
+    fn burst_and_say_hello(&mut self, now: Time, body: BodyId, present: Tick, backstage: &mut Backstage) {
+        for nth in 0..abuse::PACKETS_IN_A_BURST {
+            abuse::scatter(body, present, nth, &mut self.rng, &mut backstage.packet);
+            self.send_packet(now, self.call, backstage);
+            backstage.packet.clear();
+        }
+        self.session.connected(uptime(now));
+        self.session.opened(uptime(now));
     }
 
     fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, backstage: &mut Backstage) {

@@ -22,10 +22,18 @@ impl<const RATE: u64, const BURST: u64> TokenBucket<RATE, BURST> {
         self.full_at = self.full_at.max(now) + Duration::from_micros(tokens as u64 * 1_000_000 / RATE);
     }
 
+    pub fn is_full(self, now: Time) -> bool {
+        self.full_at <= now
+    }
+
     pub fn take(&mut self, now: Time) -> bool {
-        let allowed = self.left(now) > 0;
+        self.take_many(now, 1)
+    }
+
+    pub fn take_many(&mut self, now: Time, tokens: usize) -> bool {
+        let allowed = self.left(now) >= tokens;
         if allowed {
-            self.spend(now, 1);
+            self.spend(now, tokens);
         }
         allowed
     }

@@ -11,7 +11,7 @@ use slotmap::{DefaultKey, Key, KeyData};
 use crate::allowance::Turn;
 use crate::websocket::{self, WebSockets};
 use crate::webtransport::WebTransports;
-use crate::{Ending, Event, Identity, Pages, Prefix, Route, Transport, Trust};
+use crate::{Ending, Event, Identity, Pages, Route, Transport, Trust};
 
 /// Names one connection of one hub. Using it after the connection has ended does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,14 +104,6 @@ impl Hub {
     /// Which of this computer's addresses to dial from. It must be said before the first [`Hub::dial`].
     pub fn dial_from(&mut self, source: IpAddr) {
         self.source = Some(source);
-    }
-
-    /// The network from which a connection to a gate came.
-    pub fn caller(&self, id: ConnectionId) -> Option<Prefix> {
-        match id.transport() {
-            Transport::WebTransport => self.webtransports.caller(id.key()),
-            Transport::WebSocket => self.websockets.caller(id.key()),
-        }
     }
 
     /// Starts to connect. Messages may be sent at once, and the first few wait for the handshake.

@@ -1,16 +1,19 @@
 //! Coming in and going out: tickets, and what is asked of the control group.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{
-    PlayerId, Purpose, Reason, Seat, SessionId, TicketChecker, Time, Turnaway, TurnedAway, VERSION,
+    MAX_TICKET_BYTES, PlayerId, Purpose, Reason, Seat, SessionId, TicketChecker, Time, Turnaway, TurnedAway,
+    VERSION,
 };
 use quayside_world::BodyId;
 
 use super::allowance::Allowance;
-use super::line::Outlet;
+use super::fair_queue::FairQueue;
+use super::line::{ConnectionId, Outlet};
+use super::meters::Showing;
 use super::player::Player;
 use super::seats::{Ending, Line, Sitting, State};
 use super::{DRAINING, Gate, Out};
@@ -23,7 +26,6 @@ use crate::message::{Admitted, JoinRequest, SessionEnd, SessionKey, Usher, Usher
 type Checks = Allowance<6_000, 48>;
 const CHECK_EVERY: Duration = Duration::from_millis(1);
 /// Hellos beyond these are dropped, and their senders repeat them.
-const MOST_UNCHECKED: usize = 2048;
 const MOST_JOINING: usize = 16_384;
 const USHER_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -60,7 +62,7 @@ struct Joining {
 pub struct Door {
     pub tickets: TicketChecker,
     /// One with no hello only stands by.
-    unchecked: VecDeque<(Caller, Option<Hello>, Arc<str>)>,
+    unchecked: FairQueue<(Caller, Option<Hello>, Arc<str>)>,
     checks: Checks,
     /// One for each player, or a ticket would be good for any amount of memory (P11).
     joining: BTreeMap<PlayerId, Joining>,
@@ -75,7 +77,7 @@ impl Door {
     pub fn new(tickets: TicketChecker) -> Door {
         Door {
             tickets,
-            unchecked: VecDeque::new(),
+            unchecked: FairQueue::new(),
             checks: Checks::default(),
             joining: BTreeMap::new(),
             leaving: BTreeMap::new(),
@@ -128,15 +130,13 @@ impl Gate {
     ) {
         let connection = outlet.connection;
         let (version, attempt) = hello.map_or((VERSION, 0), |hello| (hello.version, hello.attempt));
-        let crowded = self.door.unchecked.len() >= MOST_UNCHECKED || self.door.joining.len() >= MOST_JOINING;
+        let crowded =
+            !self.door.unchecked.has_room_for(connection) || self.door.joining.len() >= MOST_JOINING;
         if crowded || self.posted.is_none() {
             return;
         }
-        let stood_by = self.stands_by(connection, seat);
         self.end_seat(connection, seat, Ending::Bye);
-        let Line { seats, tickets, .. } = self.lines.get_mut(&connection).expect("the hello came over it");
-        // The same ticket, shown again, does not make it a shared connection.
-        *tickets -= usize::from(stood_by);
+        let Line { seats, .. } = self.lines.get_mut(&connection).expect("the hello came over it");
         let former = seats.get(&seat).and_then(|sitting| sitting.former);
         seats.insert(seat, Sitting { attempt, former, greeted: arrived, ..Sitting::default() });
 
@@ -147,7 +147,9 @@ impl Gate {
         } else if self.drain.is_some() {
             self.close_seat(connection, seat, Reason::Draining, DRAINING);
         } else {
-            self.door.unchecked.push_back((Caller { outlet, seat, attempt }, hello, ticket.into()));
+            // One that is too long stays so, and is refused when its turn comes.
+            let ticket = &ticket[..ticket.ceil_char_boundary(MAX_TICKET_BYTES + 1)];
+            self.door.unchecked.push(connection, (Caller { outlet, seat, attempt }, hello, ticket.into()));
         }
     }
 
@@ -178,7 +180,7 @@ impl Gate {
     pub(super) fn wake_door(&mut self, now: Time, out: &mut Out) {
         if now >= self.door.next_check {
             self.door.next_check = now + CHECK_EVERY;
-            while !self.door.unchecked.is_empty() && self.door.checks.take(now) {
+            while !self.door.unchecked.is_empty() && self.door.checks.left(now) > 0 {
                 self.check_ticket(now);
             }
         }
@@ -208,14 +210,20 @@ impl Gate {
     }
 
     fn check_ticket(&mut self, now: Time) {
-        let Some((caller, hello, token)) = self.door.unchecked.pop_front() else { return };
+        let holders = |connection| self.lines.get(&connection).map_or(0, |line| line.meter.holders);
+        let Some((caller, hello, token)) = self.door.unchecked.pop(holders) else { return };
         if !self.is_waiting(caller) {
             return;
         }
+        self.door.checks.spend(now, 1);
         match self.door.tickets.check(&token, now) {
+            Ok(ticket) if !self.credit(now, ticket.player, caller.outlet.connection) => self.expel(
+                caller.outlet.connection,
+                caller.seat,
+                Reason::Flood,
+                "this ticket is shown far too often",
+            ),
             Ok(ticket) => {
-                self.lines.get_mut(&caller.outlet.connection).expect("the caller waits on it").tickets += 1;
-                self.recounted.insert(caller.outlet.connection);
                 let Some(Hello { session: id, purpose, .. }) = hello else {
                     return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
                 };
@@ -225,6 +233,31 @@ impl Gate {
             Err(bad) => {
                 self.expel(caller.outlet.connection, caller.seat, Reason::BadTicket, &bad.to_string())
             }
+        }
+    }
+
+    /// Has a player's ticket pay for a connection, unless it is shown too often.
+    fn credit(&mut self, now: Time, player: PlayerId, connection: ConnectionId) -> bool {
+        let showing = self.holders.show(now, player, connection, |other| self.lines.contains_key(&other));
+        if let Showing::First { instead_of } = showing {
+            self.lines.get_mut(&connection).expect("the ticket came over it").meter.holders += 1;
+            instead_of.into_iter().for_each(|oldest| self.debit(oldest));
+        }
+        self.recounted.extend((showing != Showing::TooOften).then_some(connection));
+        showing != Showing::TooOften
+    }
+
+    fn debit(&mut self, connection: ConnectionId) {
+        let meter = &mut self.lines.get_mut(&connection).expect("it is open").meter;
+        meter.holders -= 1;
+        if meter.holders == 0 {
+            self.hang_up(
+                connection,
+                Reason::Displaced,
+                "the same player has opened several newer connections",
+            );
+        } else {
+            self.recounted.insert(connection);
         }
     }
 

@@ -54,7 +54,7 @@ impl Gate {
     pub(super) fn ask_exact(&mut self, now: Time, asker: BodyId, tick: Tick, body: BodyId) {
         let player = self.players.get(asker).expect("a seat's player is in");
         let finding = match (self.announcements.digest(tick), self.announcements.lots(tick)) {
-            _ if !player.queries.take(now) => {
+            _ if !player.meter.queries.take(now) => {
                 if !player.warnings.take(now) {
                     return;
                 }

@@ -42,7 +42,7 @@ impl Gate {
                 }
             } else if relay.awaits(body, number) {
                 continue;
-            } else if relay.is_full() || !player.new_inputs.take(now) {
+            } else if relay.is_full_for(body) || !player.meter.new_inputs.take(now) {
                 player.slow_down(now, &mut self.outgoing);
             } else if number <= player.answers.after {
                 // Whatever the log has under this number is an earlier session's.
@@ -74,7 +74,7 @@ impl Gate {
         sitting.age = 0;
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
-            if !relay.awaits(body, number) && !relay.is_full() && self.retired.may_ask(now, session) {
+            if !relay.awaits(body, number) && !relay.is_full_for(body) && self.retired.may_ask(now, session) {
                 let (input, objection) = (Input { body, number, intent }, Some(Refusal::Absent));
                 relay.submit(now, Time::NEVER, Submitted { tick, input, epoch, objection });
             }

@@ -8,8 +8,10 @@ mod answers;
 mod door;
 mod egress;
 mod exact;
+mod fair_queue;
 mod inputs;
 mod line;
+mod meters;
 mod player;
 mod players;
 mod relay;
@@ -32,6 +34,7 @@ use self::egress::Egress;
 use self::exact::Queries;
 use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
+use self::meters::Holders;
 use self::player::Player;
 use self::players::Players;
 use self::relay::Relay;
@@ -74,6 +77,7 @@ pub struct Gate {
     /// The connections whose number of players the shell has yet to be told.
     recounted: BTreeSet<ConnectionId>,
     players: Players,
+    holders: Holders,
     door: Door,
     retired: Retired,
     standbys: BTreeMap<PlayerId, (ConnectionId, Seat)>,
@@ -122,6 +126,7 @@ impl Gate {
             lines: FxHashMap::default(),
             recounted: BTreeSet::new(),
             players: Players::default(),
+            holders: Holders::default(),
             door: Door::new(tickets),
             retired: Retired::default(),
             standbys: BTreeMap::new(),

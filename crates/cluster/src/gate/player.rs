@@ -7,6 +7,7 @@ use super::allowance::Allowance;
 use super::answers::Answers;
 use super::egress::{Sight, Traffic};
 use super::line::{Outgoing, Outlet};
+use super::meters::PlayerMeter;
 use crate::message::{Admitted, Epoch, SessionKey};
 
 /// So that no backlog of answers is too large ever to be sent.
@@ -16,9 +17,7 @@ const MOST_OWED_BYTES: usize = 8_000;
 #[derive(Debug)]
 #[repr(C, align(64))]
 pub struct Player {
-    /// The bursts are for a line that has stalled, and lets go of all that it held.
-    pub messages: Allowance<200, 400>,
-    pub new_inputs: Allowance<60, 300>,
+    pub meter: PlayerMeter,
     /// When its next frame is expected.
     pub next_frame: Time,
     /// When what is owed stops waiting to share a packet with that frame.
@@ -41,7 +40,6 @@ pub struct Player {
     pub sight: Sight,
     pub traffic: Traffic,
     pub session: SessionKey,
-    pub queries: Allowance<5, 10>,
     pub warnings: Allowance<4, 1>,
 }
 
@@ -63,9 +61,7 @@ impl Player {
             hushed: false,
             silent: 0,
             traffic: Traffic::new(now, outlet.carrier),
-            messages: Allowance::default(),
-            new_inputs: Allowance::default(),
-            queries: Allowance::default(),
+            meter: PlayerMeter::default(),
             warnings: Allowance::default(),
             answers: Answers::new(admitted.since, admitted.last_input),
             owed_by: Time::NEVER,

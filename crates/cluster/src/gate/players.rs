@@ -1,10 +1,11 @@
 //! All who are in, through this gate: where each is kept, and the order in which they get their frames.
 
-use quayside_wire::{Seat, Time};
+use quayside_wire::{PlayerId, Seat, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use super::line::ConnectionId;
+use super::meters::PlayerMeter;
 use super::player::Player;
 use crate::warm::warm_first;
 
@@ -28,6 +29,8 @@ pub struct Players {
     free: Vec<Slot>,
     by_body: FxHashMap<BodyId, Slot>,
     by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
+    /// Of those who have just gone, so that coming back earns them nothing.
+    meters: FxHashMap<PlayerId, PlayerMeter>,
 }
 
 impl Players {
@@ -92,7 +95,8 @@ impl Players {
         self.owed_by.iter().copied().fold(Time::NEVER, Time::min)
     }
 
-    pub fn insert(&mut self, player: Player) -> &mut Player {
+    pub fn insert(&mut self, mut player: Player) -> &mut Player {
+        player.meter = self.meters.remove(&player.session.player).unwrap_or_default();
         let slot = self.free.pop().unwrap_or(Slot(self.slots.len() as u32));
         self.order.push(slot);
         assert!(self.by_body.insert(player.body, slot).is_none(), "one body has two seats");
@@ -114,6 +118,11 @@ impl Players {
         assert!(std::mem::take(&mut self.taken[slot.0 as usize]), "a body's slot is taken");
         let player = &self.slots[slot.0 as usize];
         self.by_seat.remove(&(player.outlet.connection, player.seat));
+        self.meters.insert(player.session.player, player.meter);
+    }
+
+    pub fn forget_rested_meters(&mut self, now: Time) {
+        self.meters.retain(|_, meter| !meter.is_rested(now));
     }
 
     /// Those who share a connection follow each other, so that it is written to once or twice in a round

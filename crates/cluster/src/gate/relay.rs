@@ -1,5 +1,6 @@
 //! Carries inputs to one shard's leader, and goes on until each has its answer.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use quayside_wire::Time;
@@ -29,6 +30,8 @@ const MOST_RESENT: usize = 4096;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// Beyond this many unanswered, players are told to slow down. They keep their inputs and repeat them.
 const MOST_UNANSWERED: usize = 32_768;
+/// One body may hold this fraction of the places that are still free, so that the greedy always leave some.
+const SHARE_OF_THE_FREE: usize = 64;
 
 #[derive(Debug)]
 struct Unanswered {
@@ -47,6 +50,8 @@ pub struct Relay {
     /// The leader has changed, so the old one has dropped whatever it was sent.
     redirected: bool,
     unanswered: FxHashMap<(BodyId, InputNumber), Unanswered>,
+    /// How many of those are each body's.
+    shares: FxHashMap<BodyId, usize>,
     batch: Vec<Submitted>,
     /// Since when there has been something to answer, and no answer.
     waiting_since: Time,
@@ -63,6 +68,7 @@ impl Relay {
             leader: ReplicaId(0),
             redirected: false,
             unanswered: FxHashMap::default(),
+            shares: FxHashMap::default(),
             batch: Vec::new(),
             waiting_since: Time::default(),
             last_answer: Time::default(),
@@ -75,8 +81,9 @@ impl Relay {
         self.unanswered.contains_key(&(body, number))
     }
 
-    pub fn is_full(&self) -> bool {
-        self.unanswered.len() >= MOST_UNANSWERED
+    pub fn is_full_for(&self, body: BodyId) -> bool {
+        let free = MOST_UNANSWERED.saturating_sub(self.unanswered.len());
+        self.shares.get(&body).is_some_and(|&share| share * SHARE_OF_THE_FREE >= free)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -94,14 +101,18 @@ impl Relay {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
         }
         let key = (submitted.input.body, submitted.input.number);
-        self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived, urgent });
+        if self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived, urgent }).is_none() {
+            *self.shares.entry(key.0).or_default() += 1;
+        }
         self.batch.push(submitted);
     }
 
     /// Returns when the input first arrived and from which session, unless it had been answered already.
     pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<(Time, Epoch)> {
         (self.waiting_since, self.last_answer) = (now, now);
-        self.unanswered.remove(&(body, number)).map(|input| (input.arrived, input.submitted.epoch))
+        let input = self.unanswered.remove(&(body, number))?;
+        release(&mut self.shares, body);
+        Some((input.arrived, input.submitted.epoch))
     }
 
     pub fn follow(&mut self, leader: ReplicaId) {
@@ -128,7 +139,8 @@ impl Relay {
         }
         if now >= self.next_check && !self.is_idle() {
             self.next_check = now + CHECK_EVERY;
-            self.unanswered.retain(|_, input| now < input.arrived + GIVE_UP_AFTER);
+            let given_up = self.unanswered.extract_if(|_, input| now >= input.arrived + GIVE_UP_AFTER);
+            given_up.for_each(|((body, _), _)| release(&mut self.shares, body));
             self.resend(
                 now,
                 |input| now >= input.sent + RESEND_AFTER.max(input.sent.since(input.arrived)),
@@ -185,6 +197,15 @@ impl Relay {
         let leader = Address::Log(self.group, self.leader);
         for replica in self.layout.replicas_of(self.group).filter(|&replica| replica != leader) {
             out.send(replica, Submit { inputs: inputs.clone() });
+        }
+    }
+}
+
+fn release(shares: &mut FxHashMap<BodyId, usize>, body: BodyId) {
+    if let Entry::Occupied(mut share) = shares.entry(body) {
+        *share.get_mut() -= 1;
+        if *share.get() == 0 {
+            share.remove();
         }
     }
 }

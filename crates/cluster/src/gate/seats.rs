@@ -8,9 +8,9 @@ use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use super::Gate;
-use super::allowance::Allowance;
 use super::door::Hello;
 use super::line::{Carrier, ConnectionId, Outlet};
+use super::meters::{ConnectionMeter, Verdict};
 use crate::message::Epoch;
 
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
@@ -21,10 +21,7 @@ const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
 pub struct Line {
     pub outlet: Outlet,
     pub seats: FxHashMap<Seat, Sitting>,
-    /// How many valid tickets have been shown on it.
-    pub tickets: usize,
-    /// Seats that are ended for a fault. Each may have cost the check of a signature.
-    faults: Allowance<50, 500>,
+    pub meter: ConnectionMeter,
     /// For how many seconds it has had no seat at all.
     vacant: u8,
 }
@@ -88,8 +85,7 @@ impl Ending {
 impl Gate {
     pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
         let outlet = Outlet { connection, carrier };
-        let line =
-            Line { outlet, seats: FxHashMap::default(), tickets: 0, faults: Allowance::default(), vacant: 0 };
+        let line = Line { outlet, seats: FxHashMap::default(), meter: ConnectionMeter::default(), vacant: 0 };
         self.closed(connection);
         self.lines.insert(connection, line);
     }
@@ -128,7 +124,7 @@ impl Gate {
     pub fn poll_recount(&mut self) -> Option<(ConnectionId, usize)> {
         let connection = self.recounted.pop_first()?;
         let line = &self.lines[&connection];
-        Some((connection, line.tickets.min(line.seats.len()).max(1)))
+        Some((connection, line.meter.holders.min(line.seats.len()).max(1)))
     }
 
     fn read(&mut self, now: Time, arrived: Time, connection: ConnectionId, envelope: Envelope) {
@@ -136,7 +132,7 @@ impl Gate {
         if let Some(slot) = self.players.slot_at(connection, seat) {
             let player = self.players.at(slot).expect("a seat's player is in");
             player.silent = 0;
-            if !player.messages.take(now) {
+            if !player.meter.messages.take(now) {
                 return player.slow_down(now, &mut self.outgoing);
             }
             // Nearly every message ends here, having needed nothing but its player.
@@ -145,7 +141,18 @@ impl Gate {
             }
             own = Some(player.body);
         }
-        let Some(line) = self.lines.get(&connection) else { return };
+        let Some(line) = self.lines.get_mut(&connection) else { return };
+        match own.map_or_else(|| line.meter.charge_unseated(now, envelope.bytes.len()), |_| Verdict::Read) {
+            Verdict::Read => {}
+            Verdict::Drop => return,
+            Verdict::HangUp => {
+                return self.hang_up(
+                    connection,
+                    Reason::Flood,
+                    "far too much was sent for seats that are not in",
+                );
+            }
+        }
         let (outlet, former) = (line.outlet, line.seats.get(&seat).and_then(|sitting| sitting.former));
         match (Up::decode(envelope), own) {
             (Err(fault), _) => self.expel(connection, seat, Reason::Malformed, &fault.to_string()),
@@ -204,6 +211,10 @@ impl Gate {
     fn bye(&mut self, connection: ConnectionId, seat: Seat, attempt: u32) {
         if self.sitting(connection, seat).is_some_and(|sitting| sitting.attempt == attempt) {
             self.end_seat(connection, seat, Ending::Bye);
+            // No ticket would pay for remembering it.
+            if let Some(line) = self.lines.get_mut(&connection).filter(|line| line.meter.holders == 0) {
+                line.seats.remove(&seat);
+            }
         }
     }
 
@@ -256,10 +267,10 @@ impl Gate {
             return;
         }
         // Only tickets tell a shared connection from a stranger's, whose garbage names seats at random.
-        if reason != Reason::BadTicket && line.tickets <= 1 {
+        if reason != Reason::BadTicket && line.meter.holders <= 1 {
             self.close_seat(connection, seat, reason, why);
             self.hang_up(connection, reason, why);
-        } else if line.faults.take(self.now) {
+        } else if line.meter.charge_fault(self.now) {
             self.close_seat(connection, seat, reason, why);
         } else {
             self.hang_up(connection, Reason::Flood, "too many of this connection's seats were at fault");
@@ -287,7 +298,7 @@ impl Gate {
                     State::Ended(_) => sitting.age <= ENDING_KEPT,
                 }
             });
-            self.recounted.extend((line.tickets > 1 && line.seats.len() < seats).then_some(connection));
+            self.recounted.extend((line.meter.holders > 1 && line.seats.len() < seats).then_some(connection));
             line.vacant = if line.seats.is_empty() { line.vacant + 1 } else { 0 };
             vacant.extend((line.vacant > IDLE_SECONDS).then_some(connection));
         }
@@ -295,6 +306,8 @@ impl Gate {
             self.hang_up(connection, Reason::Idle, "nobody has said hello on this connection for 30 seconds");
         }
 
+        self.holders.sweep(self.now, |connection| self.lines.contains_key(&connection));
+        self.players.forget_rested_meters(self.now);
         self.players.iter_mut().for_each(|player| player.silent += 1);
         let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
         self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);

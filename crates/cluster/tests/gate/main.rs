@@ -1,5 +1,6 @@
 //! What a gate promises its players.
 
+mod abuse;
 mod crowd;
 mod door;
 mod frames;

@@ -20,7 +20,7 @@ pub use self::http::{Page, Pages};
 use crate::allowance::Turn;
 use crate::hub::TCP_LISTENER;
 use crate::lobby::Lobby;
-use crate::strangers::{Prefix, Strangers, Verdict};
+use crate::strangers::{Strangers, Verdict};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
 const HTTP1: &[u8] = b"http/1.1";
@@ -127,10 +127,6 @@ impl WebSockets {
                 self.strangers.leave(key);
             }
         }
-    }
-
-    pub fn caller(&self, key: DefaultKey) -> Option<Prefix> {
-        self.connections.get(key)?.caller
     }
 
     pub fn send(&mut self, key: DefaultKey, message: &[u8]) {

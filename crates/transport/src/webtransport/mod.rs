@@ -30,7 +30,7 @@ pub use self::warmth::with_noted_keys;
 use self::warmth::{Spot, Way};
 use crate::allowance::Turn;
 use crate::lobby::Lobby;
-use crate::strangers::{Prefix, Strangers, Verdict};
+use crate::strangers::{Strangers, Verdict};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
 /// With more strangers than this, a newcomer must first show that its address is its own. That costs it
@@ -129,10 +129,6 @@ impl WebTransports {
                 self.strangers.leave(key);
             }
         }
-    }
-
-    pub fn caller(&self, key: DefaultKey) -> Option<Prefix> {
-        self.connections.get(key)?.caller
     }
 
     pub fn send(&mut self, key: DefaultKey, message: &[u8]) {

@@ -240,13 +240,3 @@ fn a_stranger_that_keeps_talking_is_cut_off_however_slowly_it_talks() {
         assert!(pair.gate.messages.len() <= 1_000, "{transport:?}: {}", pair.gate.messages.len());
     }
 }
-
-#[test]
-fn a_gate_knows_which_network_a_connection_came_from() {
-    let mut pair = Pair::new();
-    pair.players.hub.dial_from([127, 0, 9, 1].into());
-    for transport in BOTH {
-        let (_, far) = pair.connect(transport);
-        assert_eq!(pair.gate.hub.caller(far), Some(std::net::SocketAddr::from(([127, 0, 9, 7], 1)).into()));
-    }
-}

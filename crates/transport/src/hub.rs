@@ -1,7 +1,7 @@
 //! All of one thread's connections, behind one thing to wait on.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant};
 
@@ -9,9 +9,9 @@ use mio::{Events, Poll, Token, Waker};
 use slotmap::{DefaultKey, Key, KeyData};
 
 use crate::allowance::Turn;
-use crate::websocket::{self, WebSockets};
+use crate::websocket::WebSockets;
 use crate::webtransport::WebTransports;
-use crate::{Ending, Event, Identity, Pages, Route, Transport, Trust};
+use crate::{Ending, Event, Identity, Pages, Port, Route, Transport, Trust};
 
 /// Names one connection of one hub. Using it after the connection has ended does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,12 +63,17 @@ impl Hub {
         identity: &Identity,
         pages: Pages,
     ) -> io::Result<(Hub, SocketAddr)> {
-        let (tcp, udp) = bind_both(address)?;
-        let address = tcp.local_addr()?;
+        let port = Port::bind(address, 1)?.remove(0);
+        let address = port.address()?;
+        Ok((Hub::listening_on(port, identity, pages)?, address))
+    }
+
+    /// The same, for one of several threads.
+    pub fn listening_on(port: Port, identity: &Identity, pages: Pages) -> io::Result<Hub> {
         let poll = Poll::new()?;
-        let webtransports = WebTransports::listening(poll.registry(), udp, identity)?;
-        let websockets = WebSockets::listening(poll.registry(), tcp, identity, pages)?;
-        Ok((Hub::new(poll, webtransports, websockets), address))
+        let webtransports = WebTransports::listening(poll.registry(), port.udp, port.share, identity)?;
+        let websockets = WebSockets::listening(poll.registry(), port.tcp, identity, pages)?;
+        Ok(Hub::new(poll, webtransports, websockets))
     }
 
     /// A player's end.
@@ -236,15 +241,4 @@ impl AsRawFd for Hub {
     fn as_raw_fd(&self) -> RawFd {
         self.poll.as_raw_fd()
     }
-}
-
-/// With port 0, looks for a number that is free for both TCP and UDP.
-fn bind_both(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
-    let bind = || {
-        let tcp = websocket::bind(address)?;
-        let udp = UdpSocket::bind(tcp.local_addr()?)?;
-        Ok((tcp, udp))
-    };
-    let retries = if address.port() == 0 { 20 } else { 0 };
-    (0..retries).find_map(|_| bind().ok()).map_or_else(bind, Ok)
 }

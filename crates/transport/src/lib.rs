@@ -8,6 +8,7 @@ mod allowance;
 mod arrival;
 mod hub;
 mod lobby;
+mod port;
 mod strangers;
 mod tls;
 mod websocket;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use hub::{ConnectionId, Hub};
 pub use mio::Waker;
+pub use port::Port;
 pub use tls::{BadCertificate, CertificateHash, Identity, Trust};
 pub use websocket::{Page, Pages};
 

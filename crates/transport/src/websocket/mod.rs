@@ -30,16 +30,6 @@ const READ_BYTES: usize = 128 << 10;
 const MOST_WAITING: usize = 4_096;
 const ACCEPTS_IN_A_TURN: usize = 64;
 
-pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
-    socket.bind(&address.into())?;
-    // As long a queue as the system allows: a dead gate's players all come at once.
-    socket.listen(i32::MAX)?;
-    Ok(socket.into())
-}
-
 fn connect(to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpStream> {
     let Some(from) = from else { return TcpStream::connect(to) };
     let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;

@@ -17,8 +17,8 @@ use std::{io, mem};
 
 use mio::Registry;
 use quinn_proto::{
-    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming,
-    ServerConfig, Transmit,
+    ClientConfig, ConnectionEvent, ConnectionHandle, DatagramEvent, Endpoint, EndpointConfig, EndpointEvent,
+    Incoming, ServerConfig, Transmit,
 };
 use slotmap::{DefaultKey, SecondaryMap, SlotMap};
 
@@ -30,6 +30,7 @@ pub use self::warmth::with_noted_keys;
 use self::warmth::{Spot, Way};
 use crate::allowance::Turn;
 use crate::lobby::Lobby;
+use crate::port::{OwnIds, Share};
 use crate::strangers::{Strangers, Verdict};
 use crate::{ConnectionId, Ending, Event, Identity, Listener, Route, Transport, Trust};
 
@@ -70,20 +71,27 @@ struct Routed {
 }
 
 impl WebTransports {
-    pub fn listening(registry: &Registry, socket: UdpSocket, identity: &Identity) -> io::Result<Self> {
-        let mut this = WebTransports::new(Some(tuning::server(identity)), None);
+    pub fn listening(
+        registry: &Registry,
+        socket: UdpSocket,
+        share: Share,
+        identity: &Identity,
+    ) -> io::Result<Self> {
+        let mut config = EndpointConfig::default();
+        config.cid_generator(move || Box::new(OwnIds::new(share)));
+        let mut this = WebTransports::new(config, Some(tuning::server(identity)), None);
         let family = family(socket.local_addr()?);
         this.sockets[family] = Some(Udp::new(registry, socket)?);
         Ok(this)
     }
 
     pub fn dialling(trust: &Trust) -> io::Result<Self> {
-        Ok(WebTransports::new(None, Some(tuning::client(trust)?)))
+        Ok(WebTransports::new(EndpointConfig::default(), None, Some(tuning::client(trust)?)))
     }
 
-    fn new(server: Option<ServerConfig>, dial_with: Option<ClientConfig>) -> Self {
+    fn new(config: EndpointConfig, server: Option<ServerConfig>, dial_with: Option<ClientConfig>) -> Self {
         WebTransports {
-            endpoint: Endpoint::new(Arc::default(), server.map(Arc::new), false, None),
+            endpoint: Endpoint::new(Arc::new(config), server.map(Arc::new), false, None),
             dial_with,
             holds_acks: true,
             sockets: [None, None],

@@ -1,6 +1,7 @@
 //! Both transports, over real loopback sockets.
 
 mod pair;
+mod threads;
 
 use std::net::{TcpStream, UdpSocket};
 use std::time::{Duration, Instant};

@@ -15,7 +15,7 @@ pub struct End {
 }
 
 impl End {
-    fn new(hub: Hub) -> End {
+    pub fn new(hub: Hub) -> End {
         End { hub, opened: Vec::new(), messages: Vec::new(), closed: Vec::new() }
     }
 

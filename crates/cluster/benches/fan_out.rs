@@ -47,7 +47,7 @@ fn measure(name: &str, crowd: Crowd, players: u32) {
     rig.keep_packets = false;
     for player in 1..=players {
         if player % PER_CONNECTION == 1 {
-            rig.gate.opened(rig.now, ConnectionId(line(player).into()), Carrier::Stream);
+            rig.gate.frontends[0].opened(rig.now, ConnectionId(line(player).into()), Carrier::Stream);
             rig.run(ms(100));
         }
         rig.hello(line(player), Seat(player as u16), 1, player);

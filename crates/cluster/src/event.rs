@@ -105,6 +105,13 @@ pub struct Verdicts {
 }
 
 impl Verdicts {
+    pub fn add(&mut self, more: Verdicts) {
+        self.accepted += more.accepted;
+        self.late += more.late;
+        self.unfit += more.unfit;
+        self.turned_away += more.turned_away;
+    }
+
     pub fn count(&mut self, answer: Answer) {
         match answer {
             Answer::Accepted(_) => self.accepted += 1,

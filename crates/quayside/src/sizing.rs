@@ -9,6 +9,9 @@ pub struct Sizing {
     /// How many gates to run [default: by the number of players]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     gates: Option<u16>,
+    /// How many threads of each gate serve players [default: on one computer by the number of players, else one a core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=64))]
+    gate_threads: Option<u16>,
     /// How many shards a new world's log has [default: by the number of players]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     shards: Option<u8>,
@@ -16,6 +19,8 @@ pub struct Sizing {
 
 impl Sizing {
     pub fn or(&self, size: Size) -> Size {
-        Size { gates: self.gates.unwrap_or(size.gates), shards: self.shards.unwrap_or(size.shards), ..size }
+        let gates = self.gates.unwrap_or(size.gates);
+        let gate_threads = self.gate_threads.map(|each| each * gates).or(size.gate_threads);
+        Size { gates, gate_threads, shards: self.shards.unwrap_or(size.shards), ..size }
     }
 }

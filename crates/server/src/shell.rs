@@ -53,13 +53,6 @@ pub struct Launch {
     pub build: &'static str,
 }
 
-/// Whether an arrival ends it.
-#[derive(Clone, Copy)]
-enum Sleep {
-    Light,
-    Deep,
-}
-
 pub struct Shell {
     pub launch: Launch,
     poll: Poll,
@@ -72,7 +65,6 @@ pub struct Shell {
     permissions: Permissions,
     clock: Clock,
     started: Instant,
-    rested: Duration,
     recorder: Option<Recorder>,
     monitor: Monitor,
     calls: Receiver<Call>,
@@ -102,7 +94,7 @@ impl Shell {
             }
             shell.arrivals.clear();
             shell.dispatch(&mut Outbox::<()>::default());
-            shell.sleep(Duration::MAX, Sleep::Light)?;
+            shell.sleep(Duration::MAX)?;
         }
         let stamper = shell.membership.stamper();
         let Some(stamper) = shell.wait_for_space(stamper)? else { return Ok(None) };
@@ -130,7 +122,7 @@ impl Shell {
             while let Some(span) = again.checked_duration_since(Instant::now()) {
                 self.arrivals.clear();
                 self.dispatch(&mut out);
-                self.sleep(span, Sleep::Light)?;
+                self.sleep(span)?;
             }
         }
         Ok(None)
@@ -159,7 +151,6 @@ impl Shell {
             permissions: Permissions::new(launch.me),
             clock: Clock::new(launch.config.layout, launch.me, wall_time().0),
             started: Instant::now(),
-            rested: Duration::ZERO,
             recorder: recorder.transpose()?,
             monitor,
             calls,
@@ -196,17 +187,7 @@ impl Shell {
 
     /// Sleeps until something arrives, or `until`. It may return sooner.
     pub fn wait(&mut self, until: Time) -> io::Result<()> {
-        self.sleep(until.since(self.now()), Sleep::Light)
-    }
-
-    /// Sleeps for `span` whatever arrives, and then takes all that has.
-    pub fn nap(&mut self, span: Duration) -> io::Result<()> {
-        self.sleep(span, Sleep::Deep)
-    }
-
-    /// How long it has slept in all, not counting sleep beyond what it asked for.
-    pub fn rested(&self) -> Duration {
-        self.rested
+        self.sleep(until.since(self.now()))
     }
 
     pub fn arrivals(&mut self) -> vec::Drain<'_, (Address, Message)> {
@@ -254,23 +235,17 @@ impl Shell {
         &self.sabotage
     }
 
-    fn sleep(&mut self, span: Duration, sleep: Sleep) -> io::Result<()> {
+    fn sleep(&mut self, span: Duration) -> io::Result<()> {
         let now = Instant::now();
         let span = if self.arrivals.is_empty() { span.min(LONG_ABSENCE) } else { Duration::ZERO };
         let until = (now + span).min(self.started + self.clock.next_wake());
         let until = self.mesh.next_wake().map_or(until, |mesh| mesh.min(until));
-        let timeout = match sleep {
-            Sleep::Light if until > now => self.alarm.set(now, until).map(|()| None)?,
-            Sleep::Light | Sleep::Deep => {
-                std::thread::sleep(until.saturating_duration_since(now));
-                Some(Duration::ZERO)
-            }
-        };
+        let timeout =
+            if until > now { self.alarm.set(now, until).map(|()| None)? } else { Some(Duration::ZERO) };
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.events.clear(),
             result => result?,
         }
-        self.rested += until.min(Instant::now()).saturating_duration_since(now);
         if until.max(now).elapsed() > LONG_ABSENCE {
             tracing::warn!(ms = now.elapsed().as_millis() as u64, "this process was not run for a while");
             self.mesh.hang_up();

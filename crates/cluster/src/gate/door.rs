@@ -16,7 +16,7 @@ use super::line::{ConnectionId, Outlet};
 use super::meters::Showing;
 use super::player::Player;
 use super::seats::{Ending, Line, Sitting, State};
-use super::{DRAINING, Gate, Out};
+use super::{DRAINING, Frontend, Out};
 use crate::Address;
 use crate::address::{Group, ReplicaId};
 use crate::message::{Admitted, JoinRequest, SessionEnd, SessionKey, Usher, Ushered};
@@ -105,7 +105,7 @@ impl Door {
     }
 }
 
-impl Gate {
+impl Frontend {
     pub(super) fn hello(&mut self, arrived: Time, outlet: Outlet, seat: Seat, hello: Hello, ticket: &str) {
         let (connection, attempt) = (outlet.connection, hello.attempt);
         if let Some(sitting) = self.sitting(connection, seat).filter(|sitting| attempt <= sitting.attempt) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quayside_wire::{Down, Finding, KEPT_TICKS, Time};
 use quayside_world::{BodyId, Tick};
 
-use super::{Gate, Out};
+use super::{Frontend, Out};
 use crate::Address;
 use crate::address::NodeId;
 use crate::control::{Cast, LotId};
@@ -50,7 +50,7 @@ impl Queries {
     }
 }
 
-impl Gate {
+impl Frontend {
     pub(super) fn ask_exact(&mut self, now: Time, asker: BodyId, tick: Tick, body: BodyId) {
         let player = self.players.get(asker).expect("a seat's player is in");
         let finding = match (self.announcements.digest(tick), self.announcements.lots(tick)) {

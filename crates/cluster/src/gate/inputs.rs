@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Seat, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
-use super::Gate;
+use super::Frontend;
 use super::line::ConnectionId;
 use super::player::Player;
 use super::players::Slot;
@@ -22,7 +22,7 @@ const SHARED_BEAT_MICROS: u64 = 8_000;
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
 
-impl Gate {
+impl Frontend {
     pub(super) fn take_inputs(
         &mut self,
         now: Time,
@@ -89,12 +89,14 @@ impl Gate {
     ) {
         let Some(relay) = self.relays.get_mut(shard.index()) else { return };
         relay.follow(leader);
-        let slots: Vec<_> = answers.iter().map(|&(body, ..)| self.players.slot_of(body)).collect();
-        slots.iter().flatten().for_each(|&slot| self.players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
-        for ((body, number, answer), slot) in answers.into_iter().zip(slots) {
-            let Some((arrived, epoch)) = self.relays[shard.index()].settle(now, body, number) else {
-                continue;
-            };
+        // The rest are other frontends'.
+        let settle = |(body, number, answer)| {
+            Some((body, number, answer, relay.settle(now, body, number)?, self.players.slot_of(body)))
+        };
+        let ours: Vec<_> = answers.into_iter().filter_map(settle).collect();
+        let slots = ours.iter().filter_map(|&(.., slot)| slot);
+        slots.for_each(|slot| self.players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
+        for (body, number, answer, (arrived, epoch), slot) in ours {
             self.verdicts.count(answer);
             let seated = slot.and_then(|slot| Some((slot, self.players.at(slot)?)));
             let Some((slot, player)) = seated.filter(|(_, player)| player.epoch == epoch) else {

@@ -1,14 +1,18 @@
 //! A gate: where players meet the cluster. It keeps nothing that matters, and decides nothing that lasts.
 //!
-//! Inwards: `seats` reads each message, `door` lets players in, `inputs` and `relay` take their inputs to
-//! the log. Outwards: `view` follows the whole crowd, and `egress` cuts each player's frames from it.
+//! It is one [`Backend`], which talks to the cluster and follows the whole crowd (`view`), and a [`Frontend`] for each
+//! core, which holds players' connections. In a frontend, `seats` reads each message, `door` lets players in, `inputs`
+//! and `relay` take their inputs to the log, and `egress` cuts each player's frames from the crowd.
 
 mod allowance;
 mod answers;
+mod backend;
+mod batcher;
 mod door;
 mod egress;
 mod exact;
 mod fair_queue;
+mod inline;
 mod inputs;
 mod line;
 mod meters;
@@ -29,9 +33,11 @@ use std::time::Duration;
 use quayside_wire::{Down, PlayerId, Reason, Seat, Terms, TicketChecker, Time, describe_venue, venue_tag};
 use rustc_hash::FxHashMap;
 
+pub use self::backend::{Backend, Status, Update};
 use self::door::Door;
 use self::egress::Egress;
 use self::exact::Queries;
+pub use self::inline::Gate;
 use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
 use self::meters::Holders;
@@ -41,20 +47,15 @@ use self::relay::Relay;
 use self::relief::Burden;
 use self::retired::Retired;
 use self::seats::Line;
-use self::view::{Announcements, CrowdView};
-use crate::address::{GateId, Group};
+use self::view::Announcements;
+use crate::address::Group;
 use crate::control::Notice;
 use crate::event::Verdicts;
-use crate::finality::Announcement;
-use crate::follower::Follower;
-use crate::message::{NotLeader, Subscribe};
-use crate::{Address, Event, Layout, Message, Outbox, Part};
+use crate::message::NotLeader;
+use crate::{Address, Event, Layout, Message, Outbox};
 
-type Out = Outbox<Infallible>;
+pub type Out = Outbox<Infallible>;
 
-const SUBSCRIBE_EVERY: Duration = Duration::from_millis(200);
-/// When an announcement seems to have been lost.
-const SUBSCRIBE_AGAIN: Duration = Duration::from_millis(30);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const ROLL_EVERY_SWEEPS: u64 = 3;
 
@@ -63,14 +64,13 @@ const NUDGE_EVERY: Duration = Duration::from_millis(300);
 const NUDGES: u32 = 8;
 const DRAINING: &str = "this gate is leaving; connect to another, and say hello there";
 
-/// Its shell hands over all that has arrived from players and from the cluster, calls [`Part::wake`], and
-/// then empties the outbox and [`Gate::poll_transmit`].
+/// One thread's players. Its shell hands over all that has arrived from them and from the backend, calls
+/// [`Frontend::wake`], gives the outbox to the backend, and then empties [`Frontend::poll_transmit`].
 #[derive(Debug)]
-pub struct Gate {
+pub struct Frontend {
     layout: Layout,
     /// The latest time that the gate has been told.
     now: Time,
-    follower: Follower,
     posted: Option<Posted>,
 
     lines: FxHashMap<ConnectionId, Line>,
@@ -88,12 +88,10 @@ pub struct Gate {
     /// No player's answers stop waiting for a frame before this.
     answers_due: Time,
 
-    crowd: CrowdView,
     announcements: Announcements,
     egress: Egress,
     queries: Queries,
 
-    subscribed: Time,
     next_sweep: Time,
     sweeps: u64,
     /// Since the last sweep.
@@ -116,12 +114,11 @@ struct Drain {
     next_nudge: Time,
 }
 
-impl Gate {
-    pub fn new(layout: Layout, id: GateId, tickets: TicketChecker) -> Gate {
-        Gate {
+impl Frontend {
+    pub fn new(layout: Layout, tickets: TicketChecker) -> Frontend {
+        Frontend {
             layout,
             now: Time::default(),
-            follower: Follower::new(layout, id.index()),
             posted: None,
             lines: FxHashMap::default(),
             recounted: BTreeSet::new(),
@@ -133,11 +130,9 @@ impl Gate {
             outgoing: Outgoing::default(),
             relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
             answers_due: Time::NEVER,
-            crowd: CrowdView::default(),
             announcements: Announcements::default(),
             egress: Egress::default(),
             queries: Queries::default(),
-            subscribed: Time::default(),
             next_sweep: Time::default(),
             sweeps: 0,
             verdicts: Verdicts::default(),
@@ -176,17 +171,18 @@ impl Gate {
         }
     }
 
-    pub fn players(&self) -> usize {
-        self.players.count()
+    pub fn status(&self) -> Status {
+        let players = self.players.count() as u32;
+        // An input that is still unanswered is safe with its player, but may have come here first.
+        let idle = players == 0 && self.relays.iter().all(Relay::is_idle) && self.door.is_idle();
+        Status { players, busy_percent: self.burden.busy_percent, overloaded: self.is_overloaded(), idle }
     }
 
-    /// Whether it is thinning provisional updates and refusing joins, because it cannot keep up (P9).
-    pub fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self) -> bool {
         self.egress.is_overloaded()
     }
 
-    fn post_notice(&mut self) {
-        let Some(notice) = self.follower.notice().cloned() else { return };
+    fn post_notice(&mut self, notice: Arc<Notice>) {
         let old = self.posted.as_ref().map(|posted| &*posted.notice);
         if let Some(old) = old.filter(|old| old.cast.id != notice.cast.id) {
             self.queries.recast(&old.cast, &notice.cast, self.announcements.latest());
@@ -202,17 +198,6 @@ impl Gate {
         for player in self.players.iter_mut() {
             player.send(self.now, player.welcome(terms), &mut self.outgoing);
         }
-    }
-
-    fn hear_announcement(&mut self, now: Time, announcement: Announcement, out: &mut Out) {
-        self.announcements.hear(now, &announcement);
-        if self.crowd.hear_announcement(now, &announcement) {
-            out.note(Event::HeardFinal { tick: announcement.tick, digest: announcement.digest });
-        }
-    }
-
-    fn next_subscribe(&self) -> Time {
-        self.subscribed + if self.crowd.has_gap() { SUBSCRIBE_AGAIN } else { SUBSCRIBE_EVERY }
     }
 
     fn sweep(&mut self, now: Time, out: &mut Out) {
@@ -237,14 +222,18 @@ impl Gate {
             player.send(now, Down::Move { address: "" }, &mut self.outgoing);
         }
     }
-}
 
-impl Part for Gate {
-    type Job = Infallible;
-    type Done = Infallible;
+    pub fn hear(&mut self, now: Time, update: Update, out: &mut Out) {
+        self.now = self.now.max(now);
+        match update {
+            Update::Message(from, message) => self.handle(now, from, message, out),
+            Update::Notice(notice) => self.post_notice(notice),
+            Update::Snapshot(snapshot) => self.egress.snapshots.add(snapshot),
+            Update::Drain => _ = self.drain.get_or_insert_default(),
+        }
+    }
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Out) {
-        self.now = self.now.max(now);
         match (from, message) {
             (Address::Log(Group::Shard(shard), replica), Message::Answers(answers)) => {
                 self.hear_answers(now, (shard, replica), answers.answers);
@@ -260,34 +249,17 @@ impl Part for Gate {
             (_, Message::WallOffset(offset)) => self.door.tickets.set_wall_offset(offset.micros),
             (_, Message::Bulletin(bulletin)) => {
                 bulletin.leader.into_iter().for_each(|leader| self.door.follow(leader));
-                self.follower.hear(bulletin);
-                self.post_notice();
             }
-            (_, Message::Announcement(announcement)) => self.hear_announcement(now, announcement, out),
-            (Address::Sim(node), Message::Scene(scene)) => {
-                if let Some(posted) = &self.posted {
-                    self.crowd.hear_scene(now, node, scene, &posted.notice.cast, out);
-                }
-            }
+            (_, Message::Announcement(announcement)) => _ = self.announcements.hear(now, &announcement),
             (Address::Director(_), Message::Relief(relief)) => out.note(self.send_players_on(now, &relief)),
             (_, Message::ExactReply(reply)) => self.hear_exact(reply),
             _ => {}
         }
     }
 
-    fn finish(&mut self, _: Time, done: Infallible, _: &mut Out) {
-        match done {}
-    }
-
-    fn wake(&mut self, now: Time, out: &mut Out) {
+    pub fn wake(&mut self, now: Time, out: &mut Out) {
         self.now = self.now.max(now);
         self.relays.iter_mut().for_each(|relay| relay.wake(now, out));
-        self.follower.wake(now, out);
-        if now >= self.next_subscribe() {
-            self.subscribed = now;
-            let subscribe = Subscribe { next: self.crowd.awaited(), load: self.load() };
-            self.layout.directors().for_each(|director| out.send(director, subscribe.clone()));
-        }
         if now >= self.next_sweep {
             self.sweep(now, out);
         }
@@ -295,39 +267,19 @@ impl Part for Gate {
 
         let Some(notice) = self.posted.as_ref().map(|posted| Arc::clone(&posted.notice)) else { return };
         self.wake_door(now, out);
-        let was_overloaded = self.is_overloaded();
-        self.crowd.wake(now, &notice, was_overloaded, out, |snapshot| self.egress.snapshots.add(snapshot));
         self.egress.wake(now, notice.schedule, &mut self.players, &mut self.outgoing);
-        if self.is_overloaded() != was_overloaded {
-            out.note(Event::Strained(!was_overloaded));
-        }
         self.send_due_answers(now);
         self.wake_queries(now, &notice.cast, out);
     }
 
-    fn next_wake(&self) -> Time {
+    pub fn next_wake(&self) -> Time {
         let nudge = self.drain.as_ref().map_or(Time::NEVER, |drain| drain.next_nudge);
-        let always = self.follower.next_wake().min(self.next_subscribe()).min(self.next_sweep).min(nudge);
+        let always = self.next_sweep.min(nudge);
         let Some(posted) = &self.posted else { return always };
         let rounds = self.egress.next_wake(posted.terms.schedule);
-        [
-            rounds,
-            self.crowd.next_wake(&posted.notice, self.is_overloaded()),
-            self.door.next_wake(),
-            self.next_answer_due(),
-            self.queries.next_wake(),
-        ]
-        .into_iter()
-        .chain(self.relays.iter().map(Relay::next_wake))
-        .fold(always, Time::min)
-    }
-
-    fn drain(&mut self) {
-        self.drain.get_or_insert_default();
-    }
-
-    /// An input that is still unanswered is safe with its player, but may have come here first.
-    fn is_drained(&self) -> bool {
-        self.players.count() == 0 && self.relays.iter().all(Relay::is_idle) && self.door.is_idle()
+        [rounds, self.door.next_wake(), self.next_answer_due(), self.queries.next_wake()]
+            .into_iter()
+            .chain(self.relays.iter().map(Relay::next_wake))
+            .fold(always, Time::min)
     }
 }

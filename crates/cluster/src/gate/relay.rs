@@ -12,10 +12,6 @@ use crate::address::{Group, ReplicaId, ShardId};
 use crate::message::{Epoch, Submit, Submitted};
 use crate::{Address, Layout};
 
-/// A batch waits this long after the last one. A leader hears from every gate, and pays for each packet.
-const BATCH_EVERY: Duration = Duration::from_millis(5);
-/// But nothing waits from this long before its window closes.
-const LAST_CALL: Duration = Duration::from_millis(2);
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
 /// They are also given the inputs whose windows close within this long. A new leader seals what is overdue
@@ -56,7 +52,6 @@ pub struct Relay {
     /// Since when there has been something to answer, and no answer.
     waiting_since: Time,
     last_answer: Time,
-    next_batch: Time,
     next_check: Time,
 }
 
@@ -72,7 +67,6 @@ impl Relay {
             batch: Vec::new(),
             waiting_since: Time::default(),
             last_answer: Time::default(),
-            next_batch: Time::default(),
             next_check: Time::default(),
         }
     }
@@ -90,13 +84,8 @@ impl Relay {
         self.unanswered.is_empty()
     }
 
-    /// An input whose window is about to close does not wait for others to make up a batch.
     pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
-        let mut urgent = Time::NEVER;
-        if submitted.objection.is_none() {
-            urgent = window_closes - URGENT_WITHIN;
-            self.next_batch = self.next_batch.min(window_closes - LAST_CALL);
-        }
+        let urgent = if submitted.objection.is_none() { window_closes - URGENT_WITHIN } else { Time::NEVER };
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
         }
@@ -121,8 +110,7 @@ impl Relay {
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {
-        if now >= self.next_batch && (self.redirected || !self.batch.is_empty()) {
-            self.next_batch = now + BATCH_EVERY;
+        if self.redirected || !self.batch.is_empty() {
             if std::mem::take(&mut self.redirected) {
                 self.batch.clear();
                 self.resend(now, |_| true, out);
@@ -153,7 +141,7 @@ impl Relay {
     }
 
     pub fn next_wake(&self) -> Time {
-        let batch = if self.redirected || !self.batch.is_empty() { self.next_batch } else { Time::NEVER };
+        let batch = if self.redirected || !self.batch.is_empty() { Time::default() } else { Time::NEVER };
         batch.min(if self.is_idle() { Time::NEVER } else { self.next_check })
     }
 

@@ -7,7 +7,7 @@ use quayside_wire::{
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use super::Gate;
+use super::Frontend;
 use super::door::Hello;
 use super::line::{Carrier, ConnectionId, Outlet};
 use super::meters::{ConnectionMeter, Verdict};
@@ -82,7 +82,7 @@ impl Ending {
     }
 }
 
-impl Gate {
+impl Frontend {
     pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
         let outlet = Outlet { connection, carrier };
         let line = Line { outlet, seats: FxHashMap::default(), meter: ConnectionMeter::default(), vacant: 0 };
@@ -91,7 +91,7 @@ impl Gate {
     }
 
     /// Starts to bring into the cache those whom a packet is from. It pays to do this for several packets
-    /// before any of them is [`Gate::received`].
+    /// before any of them is [`Frontend::received`].
     pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
         let slots = envelopes(packet).flatten().filter_map(|it| self.players.slot_at(connection, it.seat));
         slots.for_each(|slot| self.players.warm(slot, super::Player::BYTES_FOR_AN_INPUT));

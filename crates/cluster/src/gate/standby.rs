@@ -7,13 +7,13 @@ use quayside_wire::{Down, PlayerId, Reason, Seat, Time};
 
 use super::line::{ConnectionId, Outlet};
 use super::seats::{Sitting, State};
-use super::{DRAINING, Gate};
+use super::{DRAINING, Frontend};
 
 /// A gate whose last final tick is older than this is cut off, or the venue has stopped. Either way nobody
 /// would gain by coming to it.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(1);
 
-impl Gate {
+impl Frontend {
     pub(super) fn stand_by(&mut self, now: Time, outlet: Outlet, seat: Seat, ticket: &str) {
         match self.sitting(outlet.connection, seat) {
             None => self.knock(now, outlet, seat, None, ticket),

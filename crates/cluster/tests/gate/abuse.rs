@@ -13,7 +13,7 @@ fn venue() -> Rig {
 }
 
 fn open(rig: &mut Rig, connection: u32) {
-    rig.gate.opened(rig.now, ConnectionId(connection.into()), Carrier::Stream);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Stream);
 }
 
 fn burst(rig: &mut Rig, player: u32, first: u32) {
@@ -44,7 +44,7 @@ fn one_ticket_earns_one_players_allowance_on_a_few_connections() {
         open(&mut rig, connection);
         (0..3).for_each(|seat| rig.say(connection, Seat(seat), Up::StandBy { ticket: &ticket }));
         rig.run(ms(400));
-        while let Some((_, players)) = rig.gate.poll_recount() {
+        while let Some((_, players)) = rig.gate.frontends[0].poll_recount() {
             assert_eq!(players, 1);
         }
     }
@@ -102,5 +102,8 @@ fn hundreds_who_share_a_connection_come_in_on_their_first_hello() {
         (0..4).for_each(|echo| rig.say(0, Seat(player as u16), Up::Ping { echo }));
     }
     rig.run(ms(150));
-    assert_eq!((rig.gate.players(), rig.gate.poll_recount()), (600, Some((ConnectionId(0), 600))));
+    assert_eq!(
+        (rig.gate.players(), rig.gate.frontends[0].poll_recount()),
+        (600, Some((ConnectionId(0), 600)))
+    );
 }

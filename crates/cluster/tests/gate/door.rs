@@ -31,7 +31,7 @@ fn each_offence_gets_its_reason_and_ends_only_its_own_connection() {
     rig.say_bytes(4, &[3, 0, 0, 200, 0, 1]);
     rig.say_bytes(5, &[99, 0, 0, 0, 0]);
     for (connection, version, ticket) in [(6, VERSION + 1, ticket(6)), (7, VERSION, ticket(7) + "A")] {
-        rig.gate.opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
         rig.say(connection, Seat(0), input(1, 1, rig.tick()));
         rig.say(connection, Seat(0), hello(version, 1, &ticket));
     }
@@ -47,7 +47,7 @@ fn each_offence_gets_its_reason_and_ends_only_its_own_connection() {
 #[test]
 fn a_hostile_seat_does_not_harm_those_who_share_its_connection() {
     let mut rig = small_venue();
-    rig.gate.opened(rig.now, ConnectionId(0), Carrier::Stream);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(0), Carrier::Stream);
     (1..=30).for_each(|player| rig.hello(0, Seat(player as u16), 1, player));
     rig.run(ms(500));
     for number in 1..2000 {
@@ -93,7 +93,7 @@ fn stray_copies_of_old_messages_neither_bring_a_player_back_nor_throw_them_out()
 fn a_player_who_connects_again_replaces_their_old_seat() {
     let mut rig = small_venue();
     rig.admit([1]);
-    rig.gate.opened(rig.now, ConnectionId(9), Carrier::Datagrams);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(9), Carrier::Datagrams);
     rig.hello(9, Seat(0), 2, 1);
     assert!(gets_frames(&mut rig, 9, Seat(0)));
     assert_eq!(rig.closes, [(ConnectionId(1), Reason::Displaced)]);
@@ -113,7 +113,7 @@ fn a_player_who_is_turned_away_is_told_why_each_time_they_ask() {
 fn the_silent_and_the_bodiless_are_closed_but_a_pause_of_the_gate_closes_nobody() {
     let mut rig = small_venue();
     rig.admit(1..=3);
-    rig.gate.opened(rig.now, ConnectionId(9), Carrier::Stream);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(9), Carrier::Stream);
     rig.now = rig.now + ms(40_000);
     rig.run(ms(1000));
     assert!(rig.closes.is_empty());
@@ -142,7 +142,7 @@ fn a_draining_gate_asks_players_to_move_and_serves_them_until_they_do() {
             && rig.heard(1).any(|(_, message)| matches!(message, Down::Move { .. }))
     );
     rig.say(1, Seat(0), input(1, 1, rig.tick()));
-    rig.gate.closed(ConnectionId(1));
+    rig.gate.frontends[0].closed(ConnectionId(1));
     rig.admit([3]);
     assert!(rig.answered.len() == 1 && !rig.gate.is_drained());
     rig.run(ms(2000));
@@ -160,7 +160,9 @@ fn is_ready(rig: &mut Rig, connection: u32, player: u32) -> bool {
 #[test]
 fn a_ticket_keeps_one_standby_which_gets_no_frames_until_it_says_hello() {
     let mut rig = small_venue();
-    (8..=9).for_each(|connection| rig.gate.opened(rig.now, ConnectionId(connection), Carrier::Datagrams));
+    (8..=9).for_each(|connection| {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection), Carrier::Datagrams)
+    });
     assert!(is_ready(&mut rig, 8, 1) && is_ready(&mut rig, 9, 1));
     assert_eq!(rig.closes, [(ConnectionId(8), Reason::Displaced)]);
     for _ in 0..3 {
@@ -168,7 +170,10 @@ fn a_ticket_keeps_one_standby_which_gets_no_frames_until_it_says_hello() {
         assert!(is_ready(&mut rig, 9, 1) && !gets_frames(&mut rig, 9, Seat(0)));
     }
     assert_eq!(rig.gate.players(), 0);
-    assert!(std::iter::from_fn(|| rig.gate.poll_recount()).any(|count| count == (ConnectionId(9), 1)));
+    assert!(
+        std::iter::from_fn(|| rig.gate.frontends[0].poll_recount())
+            .any(|count| count == (ConnectionId(9), 1))
+    );
     rig.hello(9, Seat(0), 2, 1);
     assert!(gets_frames(&mut rig, 9, Seat(0)));
 }
@@ -176,7 +181,9 @@ fn a_ticket_keeps_one_standby_which_gets_no_frames_until_it_says_hello() {
 #[test]
 fn a_gate_that_is_cut_off_or_leaving_is_not_ready_and_a_forger_cannot_stand_by() {
     let mut rig = small_venue();
-    (1..=2).for_each(|connection| rig.gate.opened(rig.now, ConnectionId(connection), Carrier::Datagrams));
+    (1..=2).for_each(|connection| {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection), Carrier::Datagrams)
+    });
     rig.say(2, Seat(0), Up::StandBy { ticket: &(ticket(2) + "A") });
     assert!(is_ready(&mut rig, 1, 1));
     rig.lose = Box::new(|_, _| true);
@@ -254,7 +261,7 @@ fn no_bytes_from_a_player_crash_the_gate_or_touch_another_player() {
     for step in 0..60_000 {
         let connection = random.u32(2..5);
         if random.u8(..) < 2 {
-            rig.gate.opened(rig.now, ConnectionId(connection.into()), Carrier::Stream);
+            rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Stream);
         }
         let wild = [0, 1, 2, 3, 4, rig.tick().0 - 12, u64::from(u32::MAX), u64::MAX, random.u64(..)];
         let [a, b] = [(); 2].map(|()| wild[random.usize(..wild.len())]);

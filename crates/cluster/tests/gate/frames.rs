@@ -372,7 +372,7 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
 fn nobody_on_a_shared_connection_is_sent_more_for_sitting_where_its_packets_end() {
     let mut rig = Rig::new(Crowd::scattered(10, 70_000, &[(1500, [2.0, 2.0, 30.0, 20.0])]), 2);
     let players = (0..128).map(|seat| (Seat(seat), 70_000 + u32::from(seat)));
-    rig.gate.opened(rig.now, ConnectionId(0), Carrier::Stream);
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(0), Carrier::Stream);
     players.clone().for_each(|(seat, player)| rig.hello(0, seat, 1, player));
     rig.run(ms(1000));
     rig.packets.clear();

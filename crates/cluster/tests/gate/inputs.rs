@@ -49,7 +49,7 @@ fn the_window_is_judged_by_arrival_and_not_by_when_the_gate_reads() {
     for (number, arrived) in [(1, closes), (2, Time(closes.0 + 1))] {
         let mut packet = Vec::new();
         input(1, number, tick).encode(Seat(0), &mut packet);
-        rig.gate.received(rig.now, arrived, ConnectionId(1), &packet);
+        rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
     }
     rig.run(ms(100));
     assert_eq!(answers(&rig, 1, 1)[0].1, Answer::Accepted(tick));

@@ -13,7 +13,7 @@ const TO_A_CONNECTION: u32 = 10;
 fn play_a_set(rig: &mut Rig, set: u32, random: &mut fastrand::Rng) {
     let place = |player| (set * PLAYERS + player / TO_A_CONNECTION, Seat((player % TO_A_CONNECTION) as u16));
     let connections = || (0..PLAYERS).map(|player| ConnectionId(place(player).0.into()));
-    connections().for_each(|connection| rig.gate.opened(rig.now, connection, Carrier::Stream));
+    connections().for_each(|connection| rig.gate.frontends[0].opened(rig.now, connection, Carrier::Stream));
     (0..PLAYERS).for_each(|player| rig.hello(place(player).0, place(player).1, 1, player));
     rig.run(ms(500));
     assert_eq!(rig.gate.players(), PLAYERS as usize);
@@ -30,8 +30,8 @@ fn play_a_set(rig: &mut Rig, set: u32, random: &mut fastrand::Rng) {
         }
         rig.run(ms(100));
     }
-    connections().for_each(|connection| rig.gate.closed(connection));
-    while rig.gate.poll_recount().is_some() {}
+    connections().for_each(|connection| rig.gate.frontends[0].closed(connection));
+    while rig.gate.frontends[0].poll_recount().is_some() {}
     rig.run(ms(500));
     (rig.answered, rig.events, rig.closes) = Default::default();
 }

@@ -18,7 +18,7 @@ fn an_overloaded_gate_thins_provisional_state_refuses_joins_keeps_final_state_an
     rig.packet_cost = ms(1) / 2;
     rig.packets.clear();
     rig.run(ms(2000));
-    assert!(rig.gate.is_overloaded());
+    assert!(rig.gate.backend.is_overloaded());
     rig.admit([500]);
 
     let refused = |message| matches!(message, Down::TurnedAway(it) if it.reason == Turnaway::Overloaded);
@@ -31,7 +31,7 @@ fn an_overloaded_gate_thins_provisional_state_refuses_joins_keeps_final_state_an
 
     rig.packet_cost = ms(0);
     rig.run(ms(7000));
-    assert!(!rig.gate.is_overloaded());
+    assert!(!rig.gate.backend.is_overloaded());
     assert_eq!(rig.gate.players(), 100);
 }
 
@@ -46,7 +46,7 @@ fn overloaded_and_stalled(packet_cost: Duration) -> Rig {
     rig.packets.clear();
     rig.announce_after = |_| ms(320);
     rig.run(ms(3000));
-    assert!(rig.gate.is_overloaded());
+    assert!(rig.gate.backend.is_overloaded());
     rig
 }
 
@@ -147,7 +147,7 @@ fn frames_give_way_while_players_packets_wait_to_be_read() {
 
     let mut turn = || {
         let began = rig.now;
-        rig.gate.received(began, began - ms(20), ConnectionId(1), &[]);
+        rig.gate.frontends[0].received(began, began - ms(20), ConnectionId(1), &[]);
         rig.run(ms(1) / 1000);
         rig.now.since(began)
     };

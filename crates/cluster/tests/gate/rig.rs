@@ -96,7 +96,7 @@ impl Rig {
             closed: false,
         };
         let mut rig = Rig {
-            gate: Gate::new(LAYOUT, GATE, TicketIssuer::from_secret([7; 32]).checker()),
+            gate: Gate::new(LAYOUT, GATE, "here:1".into(), &TicketIssuer::from_secret([7; 32]).checker(), 1),
             now: SCHEDULE.starts,
             crowd,
             notice,
@@ -125,7 +125,7 @@ impl Rig {
     /// Each player gets a connection of their own, with their own number.
     pub fn admit(&mut self, players: impl IntoIterator<Item = u32>) {
         for player in players {
-            self.gate.opened(self.now, ConnectionId(player.into()), Carrier::Datagrams);
+            self.gate.frontends[0].opened(self.now, ConnectionId(player.into()), Carrier::Datagrams);
             self.hello(player, Seat(0), 1, player);
         }
         self.run(ms(1000));
@@ -143,8 +143,8 @@ impl Rig {
 
     pub fn say_bytes(&mut self, connection: u32, packet: &[u8]) {
         let started = Instant::now();
-        self.gate.expect(ConnectionId(connection.into()), packet);
-        self.gate.received(self.now, self.now, ConnectionId(connection.into()), packet);
+        self.gate.frontends[0].expect(ConnectionId(connection.into()), packet);
+        self.gate.frontends[0].received(self.now, self.now, ConnectionId(connection.into()), packet);
         self.spent[0] += started.elapsed();
     }
 
@@ -187,7 +187,7 @@ impl Rig {
                 Transmit::Close(connection, reason, _) => self.closes.push((connection, reason)),
             }
         }
-        self.gate.transmitted(self.now);
+        self.gate.frontends[0].transmitted(self.now);
         self.spent[0] += started.elapsed();
         out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
     }

@@ -11,7 +11,7 @@ use crate::small_venue;
 impl Rig {
     /// Player 1 says hello on a new connection.
     fn connect(&mut self, connection: u32, session: u64, attempt: u32, purpose: Purpose) {
-        self.gate.opened(self.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        self.gate.frontends[0].opened(self.now, ConnectionId(connection.into()), Carrier::Datagrams);
         let (session, ticket) = (SessionId(session), &ticket(1));
         self.say(connection, Seat(0), Up::Hello { version: VERSION, attempt, session, purpose, ticket });
     }

@@ -194,7 +194,7 @@ mod tests {
     }
 
     fn problems(changes: &[Change]) -> String {
-        let size = Size { nodes: 2, gates: 2, shards: 1, machines: 3 };
+        let size = Size { nodes: 2, gates: 2, gate_threads: None, shards: 1, machines: 3 };
         let mut config = Config::new("".into(), size.layout());
         config.place(size, Ports::local()).unwrap();
         config.capacity = Some(100);

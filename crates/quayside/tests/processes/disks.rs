@@ -15,7 +15,8 @@ fn wait_for_words(show: &Show, part: Address, words: &str, times: usize) {
 /// Every replica of a shard in turn, so that none is left that has never been full.
 #[test]
 fn parts_start_on_full_disks_and_nothing_is_lost_when_all_are_killed_later() {
-    let (mut show, config) = Show::open(Size { nodes: 2, gates: 1, shards: 1, machines: 3 }, &[]);
+    let (mut show, config) =
+        Show::open(Size { nodes: 2, gates: 1, gate_threads: Some(2), shards: 1, machines: 3 }, &[]);
     let turns = [["shard0-0", "control-1"], ["shard0-1", "archive-2"], ["shard0-2", "archive-0"]];
     for turn in turns.map(|names| names.map(part)) {
         for part in turn {
@@ -47,7 +48,8 @@ fn parts_start_on_full_disks_and_nothing_is_lost_when_all_are_killed_later() {
 
 #[test]
 fn a_new_disk_that_is_full_is_waited_for() {
-    let (mut show, _) = Show::open(Size { nodes: 2, gates: 1, shards: 1, machines: 3 }, &[]);
+    let (mut show, _) =
+        Show::open(Size { nodes: 2, gates: 1, gate_threads: Some(2), shards: 1, machines: 3 }, &[]);
     let parts = ["shard0-1", "archive-1"].map(part);
     for part in parts {
         show.launcher.kill(part);

@@ -15,7 +15,7 @@ use quayside_world::RULES_VERSION;
 use crate::show::Show;
 use crate::{quayside, wait_until};
 
-const SIZE: Size = Size { nodes: 3, gates: 2, shards: 1, machines: 3 };
+const SIZE: Size = Size { nodes: 3, gates: 2, gate_threads: Some(4), shards: 1, machines: 3 };
 
 fn part(name: &str) -> Address {
     name.parse().unwrap()

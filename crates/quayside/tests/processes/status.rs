@@ -33,7 +33,7 @@ fn status_names_what_keeps_players_out() {
     let (home, harms) = (Home(folder.path().to_owned()), folder.path().join("harms"));
     home.occupy().unwrap();
     std::fs::create_dir(&harms).unwrap();
-    let size = Size { nodes: 3, gates: 2, shards: 1, machines: 3 };
+    let size = Size { nodes: 3, gates: 2, gate_threads: Some(2), shards: 1, machines: 3 };
     let mut config = Config::new(home.config(), size.layout());
     config.place(size, Ports::local()).unwrap();
     config.save().unwrap();

@@ -33,7 +33,7 @@ fn main() -> anyhow::Result<()> {
     };
     let home = Home(folder.into());
     let _lock = home.occupy()?;
-    let size = Size { nodes: LANES, gates: GATES, shards: shards.parse()?, machines: 15 };
+    let size = Size { nodes: LANES, gates: GATES, gate_threads: None, shards: shards.parse()?, machines: 15 };
     let mut config = Config::new(home.config(), size.layout());
     config.place(size, Ports::local())?;
     config.save()?;

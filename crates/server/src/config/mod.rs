@@ -5,6 +5,7 @@ mod venue;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use quayside_cluster::address::{Group, MachineId};
@@ -46,6 +47,8 @@ pub struct Post {
     pub inner: String,
     /// For a gate: `host:port`, at which players reach it, over both UDP and TCP.
     pub public: Option<String>,
+    /// For a gate: how many threads serve players. Without it, one for each of its machine's cores.
+    pub threads: Option<NonZeroU8>,
     /// `host:port`, at which it serves its health, readiness, metrics and status.
     pub monitor: Option<String>,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::num::NonZeroU8;
 use std::ops::Range;
 use std::ops::RangeInclusive;
 
@@ -14,9 +15,12 @@ use crate::{Misuse, misuse};
 /// Below those that Linux usually hands to outgoing connections, so that a part's port is still free when it
 /// comes back from a crash.
 const LOCAL_PORTS: Range<u16> = 10_240..32_768;
-const PLAYERS_PER_GATE: u32 = 800;
-/// On one computer a gate also pays for its players' side of loopback.
-const LOCAL_PLAYERS_PER_GATE: u32 = 400;
+/// For a machine of four cores, with room to cover for a partner.
+const PLAYERS_PER_GATE: u32 = 1600;
+/// On one computer a gate's thread also pays for its players' side of loopback.
+const LOCAL_PLAYERS_PER_THREAD: u32 = 400;
+/// Each gate decodes the whole crowd. This many give each its four partners.
+const MOST_LOCAL_GATES: u16 = 5;
 const PLAYERS_PER_SHARD: u32 = 8000;
 const MOST_SHARDS: u16 = 64;
 const NODES_PER_MACHINE: u16 = 4;
@@ -25,6 +29,8 @@ const NODES_PER_MACHINE: u16 = 4;
 pub struct Size {
     pub nodes: u16,
     pub gates: u16,
+    /// Of all gates together. Without it, each has one for each of its machine's cores.
+    pub gate_threads: Option<u16>,
     pub shards: u8,
     pub machines: u16,
 }
@@ -32,21 +38,27 @@ pub struct Size {
 impl Size {
     pub fn for_machines(machines: u16, nodes: u16, players: u32) -> Size {
         let gates = gates_for(players, PLAYERS_PER_GATE, machines);
-        Size { nodes, gates, shards: shards_for(players, MOST_SHARDS), machines }
+        Size { nodes, gates, gate_threads: None, shards: shards_for(players, MOST_SHARDS), machines }
     }
 
-    /// On one computer a machine is only a label, and more gates than its cores can serve would not help.
+    /// On one computer a machine is only a label, and more threads than its cores can serve would not help.
     /// Nor would many shards: they share one disk, and each has every lane and every gate to talk to.
     pub fn for_this_computer(nodes: u16, players: u32) -> Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
-        let gates = gates_for(players, LOCAL_PLAYERS_PER_GATE, cores * 3 / 8);
+        let threads = gates_for(players, LOCAL_PLAYERS_PER_THREAD, cores * 3 / 8);
+        let gates = threads.min(machines).min(MOST_LOCAL_GATES);
         let shards = shards_for(players, (cores / 8).clamp(2, MOST_SHARDS));
-        Size { nodes, gates, shards, machines }
+        Size { nodes, gates, gate_threads: Some(threads), shards, machines }
     }
 
     pub fn layout(self) -> Layout {
         Layout { shards: self.shards, replicas: 3, directors: 3, archives: 3 }
+    }
+
+    fn threads_of_a_gate(self) -> Option<NonZeroU8> {
+        let each = (self.gate_threads? + self.gates / 2) / self.gates;
+        NonZeroU8::new(each.clamp(1, u8::MAX.into()) as u8)
     }
 
     /// Deals the parts round the machines: teams first, so that no machine has two of one team, and none
@@ -139,7 +151,8 @@ impl Config {
             let public = matches!(part, Address::Gate(_))
                 .then(|| ports.next(machine, earlier.and_then(|post| post.public.as_deref())));
             let monitor = Some(ports.next(machine, earlier.and_then(|post| post.monitor.as_deref()))?);
-            self.parts.insert(part, Post { machine, inner, public: public.transpose()?, monitor });
+            let threads = size.threads_of_a_gate().filter(|_| public.is_some());
+            self.parts.insert(part, Post { machine, inner, public: public.transpose()?, threads, monitor });
         }
         Ok(())
     }

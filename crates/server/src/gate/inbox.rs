@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use quayside_cluster::gate::{Carrier, ConnectionId, Gate};
+use quayside_cluster::gate::{Carrier, ConnectionId, Frontend};
 use quayside_transport::{Event, Hub, Transport};
 use quayside_wire::Time;
 
-use crate::Shell;
+use super::shared::Shared;
 
 /// A few dozen players' worth. More would push the first of them out of the cache again.
 const BATCH_BYTES: usize = 4 << 10;
@@ -21,13 +21,13 @@ pub struct Inbox {
 
 impl Inbox {
     /// Gives the gate all that the hub has, in order. Returns how many packets came.
-    pub fn hear(&mut self, shell: &Shell, hub: &mut Hub, gate: &mut Gate) -> u32 {
-        let (now, mut count) = (shell.now(), 0);
+    pub fn hear(&mut self, now: Time, shared: &Shared, hub: &mut Hub, gate: &mut Frontend) -> u32 {
+        let (deaf, mut count) = (shared.is_deaf(), 0);
         hub.receive(|id, event| {
             let connection = ConnectionId(id.0);
             match event {
                 Event::Opened => gate.opened(now, connection, carrier(id.transport())),
-                Event::Message(..) if shell.sabotage().deaf => {}
+                Event::Message(..) if deaf => {}
                 Event::Message(packet, arrived) => {
                     if self.bytes.len() >= BATCH_BYTES {
                         self.deliver(now, gate);
@@ -35,7 +35,7 @@ impl Inbox {
                     gate.expect(connection, packet);
                     let start = self.bytes.len();
                     self.bytes.extend_from_slice(packet);
-                    self.packets.push((connection, shell.time_at(arrived), start..self.bytes.len()));
+                    self.packets.push((connection, shared.time_at(arrived), start..self.bytes.len()));
                     count += 1;
                 }
                 Event::Closed(ending) => {
@@ -50,7 +50,7 @@ impl Inbox {
         count
     }
 
-    fn deliver(&mut self, now: Time, gate: &mut Gate) {
+    fn deliver(&mut self, now: Time, gate: &mut Frontend) {
         for (connection, arrived, packet) in self.packets.drain(..) {
             gate.received(now.max(arrived), arrived, connection, &self.bytes[packet]);
         }

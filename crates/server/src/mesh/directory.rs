@@ -150,7 +150,7 @@ mod tests {
     #[test]
     fn a_name_server_that_never_answers_delays_only_the_names_that_need_it() {
         let folder = tempfile::tempdir().unwrap();
-        let size = Size { nodes: 3, gates: 1, shards: 1, machines: 3 };
+        let size = Size { nodes: 3, gates: 1, gate_threads: None, shards: 1, machines: 3 };
         let mut config = Config::new(folder.path().join("cluster.toml"), size.layout());
         config.place(size, Ports::on_hosts(&["dead", "dead", "dead"].map(String::from), 7000)).unwrap();
         let [named, neighbour, moved] = [0, 1, 2].map(|node| Address::Sim(NodeId(node)));

@@ -1,0 +1,199 @@
+//! The cluster's side of a gate. There is one in each process, however many threads serve players.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use super::Out;
+use super::batcher::Batcher;
+use super::view::{CrowdView, Snapshot};
+use crate::address::GateId;
+use crate::control::Notice;
+use crate::event::Verdicts;
+use crate::follower::Follower;
+use crate::message::{Load, Subscribe};
+use crate::{Address, Event, Layout, Message, Part};
+
+const SUBSCRIBE_EVERY: Duration = Duration::from_millis(200);
+/// When an announcement seems to have been lost.
+const SUBSCRIBE_AGAIN: Duration = Duration::from_millis(30);
+const TELL_SERVED_EVERY: Duration = Duration::from_secs(1);
+
+/// From the backend to every frontend. None is lost, and they come in order.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
+pub enum Update {
+    /// Each frontend takes from it what concerns its own players.
+    Message(Address, Message),
+    Notice(Arc<Notice>),
+    Snapshot(Snapshot),
+    Drain,
+}
+
+/// How a frontend is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub players: u32,
+    /// How much of the time its thread has lately had no rest.
+    pub busy_percent: u8,
+    pub overloaded: bool,
+    /// It has no players, and nothing that still needs the log.
+    pub idle: bool,
+}
+
+/// Follows the cluster once for all of a gate's frontends, and speaks for them in one stream of messages.
+#[derive(Debug)]
+pub struct Backend {
+    layout: Layout,
+    /// Where players can reach this gate.
+    address: String,
+    control: Follower,
+    crowd: CrowdView,
+    batcher: Batcher,
+    frontends: Vec<Status>,
+    updates: Vec<Update>,
+    subscribed: Time,
+    /// Since they were last told, and when they next are.
+    served: (Verdicts, Time),
+    draining: bool,
+}
+
+impl Backend {
+    pub fn new(layout: Layout, id: GateId, address: String, frontends: usize) -> Backend {
+        Backend {
+            layout,
+            address,
+            control: Follower::new(layout, id.index()),
+            crowd: CrowdView::default(),
+            batcher: Batcher::default(),
+            frontends: vec![Status::default(); frontends],
+            updates: Vec::new(),
+            subscribed: Time::default(),
+            served: Default::default(),
+            draining: false,
+        }
+    }
+
+    /// Each goes to every frontend.
+    pub fn updates(&mut self) -> impl ExactSizeIterator<Item = Update> {
+        self.updates.drain(..)
+    }
+
+    /// Takes what the `nth` frontend has `said`.
+    pub fn hear_frontend(&mut self, nth: usize, status: Status, said: &mut Out, out: &mut Out) {
+        let was_overloaded = self.is_overloaded();
+        self.frontends[nth] = status;
+        if self.is_overloaded() != was_overloaded {
+            out.note(Event::Strained(!was_overloaded));
+        }
+        let schedule = self.control.notice().map(|notice| notice.schedule);
+        for (to, message) in said.messages.drain(..) {
+            match (message, schedule) {
+                (Message::Submit(submit), Some(schedule)) => self.batcher.add(to, submit, schedule),
+                (other, _) => out.send(to, other),
+            }
+        }
+        for event in said.events.drain(..) {
+            match event {
+                Event::Served { verdicts, .. } => self.served.0.add(verdicts),
+                other => out.note(other),
+            }
+        }
+    }
+
+    /// The part of a wake that is urgent, and takes no time.
+    pub fn hurry(&mut self, now: Time, out: &mut Out) {
+        self.batcher.wake(now, out);
+    }
+
+    pub fn players(&self) -> u32 {
+        self.frontends.iter().map(|frontend| frontend.players).sum()
+    }
+
+    /// Whether it is thinning provisional updates and refusing joins, because it cannot keep up (P9).
+    pub fn is_overloaded(&self) -> bool {
+        self.frontends.iter().any(|frontend| frontend.overloaded)
+    }
+
+    fn load(&self) -> Load {
+        let busiest = self.frontends.iter().map(|frontend| frontend.busy_percent).max().unwrap_or(0);
+        // An overloaded gate sends half of its frames. If it would have time for all, what overloaded
+        // it is over, and it will be itself again sooner than its players could move.
+        let busy_percent = busiest.saturating_mul(1 + u8::from(self.is_overloaded())).min(100);
+        Load { busy_percent, address: (!self.draining).then(|| self.address.clone()) }
+    }
+
+    fn next_subscribe(&self) -> Time {
+        self.subscribed + if self.crowd.has_gap() { SUBSCRIBE_AGAIN } else { SUBSCRIBE_EVERY }
+    }
+}
+
+impl Part for Backend {
+    type Job = Infallible;
+    type Done = Infallible;
+
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Out) {
+        match (from, message) {
+            (Address::Sim(node), Message::Scene(scene)) => {
+                if let Some(notice) = self.control.notice() {
+                    self.crowd.hear_scene(now, node, scene, &notice.cast, out);
+                }
+            }
+            (_, Message::Announcement(announcement)) => {
+                if self.crowd.hear_announcement(now, &announcement) {
+                    out.note(Event::HeardFinal { tick: announcement.tick, digest: announcement.digest });
+                    self.updates.push(Update::Message(from, announcement.into()));
+                }
+            }
+            (_, Message::Bulletin(bulletin)) => {
+                let known = self.control.notice().map(|notice| notice.version);
+                self.control.hear(bulletin.clone());
+                let news = self.control.notice().filter(|notice| Some(notice.version) != known);
+                self.updates.extend(news.cloned().map(Update::Notice));
+                self.updates.push(Update::Message(from, bulletin.into()));
+            }
+            (_, other) => self.updates.push(Update::Message(from, other)),
+        }
+    }
+
+    fn finish(&mut self, _: Time, done: Infallible, _: &mut Out) {
+        match done {}
+    }
+
+    fn wake(&mut self, now: Time, out: &mut Out) {
+        self.hurry(now, out);
+        self.control.wake(now, out);
+        if now >= self.next_subscribe() {
+            self.subscribed = now;
+            let subscribe = Subscribe { next: self.crowd.awaited(), load: self.load() };
+            self.layout.directors().for_each(|director| out.send(director, subscribe.clone()));
+        }
+        if now >= self.served.1 {
+            let (verdicts, _) =
+                std::mem::replace(&mut self.served, (Verdicts::default(), now + TELL_SERVED_EVERY));
+            out.note(Event::Served { players: self.players(), verdicts });
+        }
+        let overloaded = self.is_overloaded();
+        if let Some(notice) = self.control.notice() {
+            self.crowd.wake(now, notice, overloaded, out, |it| self.updates.push(Update::Snapshot(it)));
+        }
+    }
+
+    fn next_wake(&self) -> Time {
+        let crowd = self.control.notice().map(|notice| self.crowd.next_wake(notice, self.is_overloaded()));
+        let own = [self.batcher.next_wake(), self.control.next_wake(), self.next_subscribe(), self.served.1];
+        own.into_iter().chain(crowd).min().expect("never empty")
+    }
+
+    fn drain(&mut self) {
+        if !std::mem::replace(&mut self.draining, true) {
+            self.updates.push(Update::Drain);
+        }
+    }
+
+    fn is_drained(&self) -> bool {
+        self.frontends.iter().all(|frontend| frontend.idle)
+    }
+}

@@ -38,6 +38,8 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [A leader out of touch](a-leader-out-of-touch.md): one that reaches its own group, and not the others, or not the gates.
 - [Old disks](old-disks.md): a replica that may have forgotten its promises.
 - [A disk that rots](a-disk-that-rots.md): the bytes that no checksum covers.
+- [A full disk](a-full-disk.md): our worst loss of data, and faults under the real storage engine.
+- [Slow disks and slow names](slow-disks-and-slow-names.md): two queues that did only work that nobody wanted any more.
 - [Archiving history](archiving-history.md): the layout of a segment, and carrying inputs out of the log.
 - [The venue's clock](the-venues-clock.md): why one wrong clock cannot move it.
 

@@ -19,7 +19,7 @@ version. It used to be a panic. Calling it corruption would be worse: after a ba
 aside at once. It is now a refusal to start.
 
 **What is still silent.** Damage to a batch's framing in the newest file cannot be told from a torn write. The engine's strict
-mode would refuse torn writes too, which every power cut may leave.
+mode would refuse torn writes too, which every power cut may leave. ([Later](a-full-disk.md) this was narrowed to the last write.)
 
 The target for whole files opens the engine for each input, which starts two threads and makes files. It first did about 1,000 a second, and we thought that
 it needed a file system in memory. Held to one core, with its folder in `/dev/shm`, the same target does 3,900. Four of those ran 10 million inputs in 11 minutes, and found nothing more.

@@ -144,6 +144,18 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: a disk that goes on refusing writes
+    interval: 5s
+    input_series:
+      - { series: 'quayside_disk_refuses{part="shard0-0"}', values: 0x8 1x24 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuaysideDiskRefuses", alertstate="firing"}) or vector(0)
+        eval_time: 30s
+        exp_samples: [{ labels: "{}", value: 0 }]
+      - expr: count(ALERTS{alertname="QuaysideDiskRefuses", alertstate="firing"}) or vector(0)
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: a few late inputs are normal
     interval: 5s
     input_series:

@@ -111,6 +111,14 @@ groups:
           summary: "The venue is overloaded, and refuses joins"
           runbook: docs/operating.md#overload
 
+      - alert: QuaysideDiskRefuses
+        expr: quayside_disk_refuses == 1
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.part }} is full or failing"
+          runbook: docs/operating.md#a-disk-is-full
+
       - alert: QuaysideGateStrained
         expr: quayside_strained == 1
         for: 30s

@@ -72,8 +72,6 @@ pub struct Shell {
     arrivals: Vec<(Address, Message)>,
     /// The clock's, to go out with the part's.
     outbox: Outbox<()>,
-    /// It cannot start until its disk has room.
-    lacks_space: bool,
     asked_to_drain: bool,
     asked_to_leave: Option<Instant>,
 }
@@ -105,16 +103,19 @@ impl Shell {
     /// Tries something that a part cannot start without, until the disk has room for it. Gives none if the
     /// process is told to stop before that. Meanwhile it serves the clock and the monitor.
     pub fn wait_for_space<T>(&mut self, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
-        let mut out = Outbox::<()>::default();
+        let (mut out, mut has_said) = (Outbox::<()>::default(), false);
         while self.asked_to_leave.is_none() {
             match attempt() {
                 Err(error) if is_out_of_space(&error) => {}
                 done => {
-                    self.lacks_space = false;
+                    if has_said {
+                        self.record(&mut vec![Event::DiskRefuses(false)]);
+                    }
                     return done.map(Some);
                 }
             }
-            if !std::mem::replace(&mut self.lacks_space, true) {
+            if !std::mem::replace(&mut has_said, true) {
+                out.note(Event::DiskRefuses(true));
                 let data = self.launch.data.display();
                 tracing::error!("the disk of {data} is full; free some space, and this part will start");
             }
@@ -157,7 +158,6 @@ impl Shell {
             sabotage: Sabotage::default(),
             arrivals: Vec::new(),
             outbox: Outbox::default(),
-            lacks_space: false,
             asked_to_drain: false,
             asked_to_leave: None,
             poll,
@@ -328,9 +328,7 @@ impl Shell {
             }
         }
         events.iter().for_each(log);
-        // Without the time, a part is not ready.
-        let now = self.clock.now(self.started.elapsed()).filter(|_| !self.lacks_space);
-        self.monitor.turn(now, self.is_draining(), events);
+        self.monitor.turn(self.clock.now(self.started.elapsed()), self.is_draining(), events);
         match &self.recorder {
             Some(recorder) if !events.is_empty() => recorder.record(self.now(), events.drain(..)),
             _ => events.clear(),

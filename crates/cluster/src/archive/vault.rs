@@ -13,7 +13,7 @@ use crate::control::{LotId, Notice, Role};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
 use crate::message::{Deposit, Stored, Withdraw};
 use crate::packed::Packed;
-use crate::{Address, Layout, Outbox};
+use crate::{Address, Event, Layout, Outbox};
 
 /// How many checkpoints are held in memory. One that is pushed out stays on disk.
 pub(super) const MOST_SHELVES: usize = 6;
@@ -35,6 +35,7 @@ pub(super) struct Vault {
     uses: u64,
     /// One job at a time, so that a slow disk grows no queue.
     disk_busy: bool,
+    disk_refuses: bool,
     landmark: Option<Snapshot>,
     next_wake: Time,
 }
@@ -64,6 +65,7 @@ impl Vault {
             shelves,
             uses: 0,
             disk_busy: false,
+            disk_refuses: false,
             landmark: None,
             next_wake: Time::NEVER,
         }
@@ -95,6 +97,9 @@ impl Vault {
     }
 
     pub fn saved(&mut self, now: Time, tick: Tick, synced: bool, out: &mut Outbox<Job>) {
+        if std::mem::replace(&mut self.disk_refuses, !synced) == synced {
+            out.note(Event::DiskRefuses(!synced));
+        }
         self.disk_busy = false;
         if let Some(shelf) = self.shelves.get_mut(&tick) {
             // One that was pushed out and begun again meanwhile must still be filled, or it could give nothing back.

@@ -173,6 +173,10 @@ impl Part for Replica {
     }
 
     fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
+        let refuses = matches!(done, Done::NotWritten(_));
+        if (refuses || matches!(done, Done::Written)) && refuses != self.log.disk_refuses() {
+            out.note(Event::DiskRefuses(refuses));
+        }
         match done {
             Done::Written => self.log.written(now, out),
             Done::NotWritten(write) => self.log.not_written(now, write),

@@ -31,6 +31,7 @@ impl Diagnosis<'_> {
         let mut problems = self.alarms();
         let finality = self.finality();
         if finality.is_some() {
+            problems.extend(self.disks());
             let groups = [Group::Control].into_iter().chain(self.config.layout.shards().map(Group::Shard));
             problems.extend(groups.filter_map(|group| self.group(group)));
             problems.extend(self.none_runs("director", |part| matches!(part, Address::Director(_))));
@@ -47,6 +48,12 @@ impl Diagnosis<'_> {
     fn alarms(&self) -> Vec<String> {
         let alarms = self.running(|_| true).filter_map(|(part, status)| Some((status.alarm.as_ref()?, part)));
         by_words(alarms).map(|(alarm, parts)| format!("alarm at {parts}: {alarm}")).collect()
+    }
+
+    fn disks(&self) -> impl Iterator<Item = String> {
+        let refused = self.running(|_| true).filter(|(_, status)| status.disk_refuses);
+        by_words(refused.map(|(part, _)| ((), part)))
+            .map(|((), parts)| format!("the disk is full or failing at {parts}; free some space"))
     }
 
     /// The least that any director says.
@@ -239,6 +246,7 @@ mod tests {
             (&[STOPPED, gone("shard0-0"), gone("shard0-1")], "shard0 has no majority: 1 of its 3"),
             (&[STOPPED, lost], "shard0-2: it may have lost entries"),
             (&[STOPPED, ("control", |it| it.leads = false)], "control has no leader"),
+            (&[STOPPED, ("shard0", |it| it.disk_refuses = true)], "full or failing at shard0-0, shard0-1"),
             (&[gone("director")], "no director runs"),
             (&[gone("sim")], "no sim node runs"),
             (&[STOPPED, gone("archive")], "0 of 3 archives run"),

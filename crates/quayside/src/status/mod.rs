@@ -110,6 +110,7 @@ impl Answer {
         let state = match (status.ready, status.healthy) {
             (true, _) => "ready",
             (false, true) if status.draining => "draining",
+            (false, true) if status.disk_refuses => "disk is full or failing",
             (false, true) if status.unproven => "not yet trusted",
             (false, true) => "starting",
             (false, false) => "hung",

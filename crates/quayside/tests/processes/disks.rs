@@ -32,6 +32,8 @@ fn parts_start_on_full_disks_and_nothing_is_lost_when_all_are_killed_later() {
         }
         show.play_on();
         for part in turn {
+            let status = show.status(part);
+            assert!(status.disk_refuses && !status.ready, "{part} does not show it: {status:?}");
             show.set_disk_full(part, false);
             wait_until(&format!("{part} is ready"), || show.status(part).ready);
         }

@@ -24,7 +24,7 @@ const OWNING_LASTS: Duration = Duration::from_secs(1);
 pub struct Status {
     /// Its loop turns.
     pub healthy: bool,
-    /// It is healthy, has the venue's time, has not been asked to leave, and is not `unproven`.
+    /// It is healthy, has the venue's time, has not been asked to leave, and is neither `unproven` nor `disk_refuses`.
     pub ready: bool,
     /// For a log replica: it has not yet shown, since it started, that its disk lacks nothing. Until it has, no
     /// other disk of its group may be replaced.
@@ -60,6 +60,8 @@ pub struct Status {
     pub alarm: Option<String>,
     /// For an archive: why it will not write to the object store.
     pub store_refused: Option<String>,
+    /// For a log replica or an archive: its disk is full or failing.
+    pub disk_refuses: bool,
     /// Used by its process so far.
     pub cpu_s: f64,
 }
@@ -87,6 +89,7 @@ impl Vitals {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
             Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
+            Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),
             Event::Served { players, .. } => self.status.players = players,
@@ -136,7 +139,7 @@ impl Vitals {
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),
-            ready: healthy && self.status.ready && !self.status.unproven,
+            ready: healthy && self.status.ready && !self.status.unproven && !self.status.disk_refuses,
             worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
             bodies: owned.map(|(bodies, _)| bodies).sum(),
             ..self.status.clone()

@@ -137,6 +137,11 @@ impl Consensus {
         self.send_outgoing(now, out);
     }
 
+    /// The last write that ended was refused.
+    pub fn disk_refuses(&self) -> bool {
+        self.raft.is_disk_failing()
+    }
+
     pub fn not_written(&mut self, now: Time, write: Write) {
         self.raft.not_written(now, write);
     }

@@ -28,7 +28,7 @@ def sweep(row, reports, along, label):
     for kind in KINDS:
         draw(cores, kind, lambda report: report["cluster"]["costs"][kind]["cores"])
     cores.set(title="Server cores", ylim=0)
-    for what, unit, name in (("messages", 1e3, "1,000 messages"), ("packets", 1e3, "1,000 packets"), ("bytes", 1e6, "MB")):
+    for what, unit, name in (("packets", 1e3, "1,000 packets"), ("bytes", 1e6, "MB")):
         draw(network, name, lambda report: report["cluster"]["network_per_s"][what] / unit)
     network.set(title="Between machines, a second", ylim=0)
     for axes in row:

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_client::transport::{Route, Transport};
-use quayside_rehearsal::bots::Performance;
+use quayside_rehearsal::bots::{Performance, Witnesses};
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::process::Precedence;
 use quayside_server::recorder::wall_time;
@@ -48,9 +48,24 @@ pub struct Options {
     /// Lets this many players share a connection
     #[arg(long, value_name = "K", default_value = "1")]
     players_per_connection: NonZero<u16>,
+    /// The gates on this machine, by their places in the configuration, from 0
+    #[arg(long, value_name = "I,...", value_delimiter = ',')]
+    near_gates: Vec<usize>,
+    /// In place of --players-per-connection, for connections to any other gate
+    #[arg(long, value_name = "K")]
+    players_per_far_connection: Option<NonZero<u16>>,
+    /// Takes this many players, from all gates, out of the other parts and gives them to the last --witness-parts
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "witness_parts")]
+    witnesses: u32,
+    /// How many of the parts play only witnesses
+    #[arg(long, value_name = "N")]
+    witness_parts: Option<NonZero<u32>>,
     /// [default: webtransport, or websocket for shared connections, whose packets it can send together]
     #[arg(long, value_parser = ["webtransport", "websocket"])]
     transport: Option<String>,
+    /// Changes nothing: players always pick their gates whatever their place
+    #[arg(long, hide = true)]
+    gates_in_turn: bool,
     /// [default: by the number of players]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -60,7 +75,7 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         quayside_server::process::start_again_with_huge_pages();
         let performance = self.performance()?;
-        Precedence::Players.assume();
+        Precedence::Bots.assume();
         let cannot_write =
             || misuse!("cannot make the folder {}; name another with --out", self.out.display());
         std::fs::create_dir_all(&self.out).with_context(cannot_write)?;
@@ -80,16 +95,19 @@ impl Options {
                 misuse!("--part counts from 0, so make it less than --of, which is {}", self.of).into()
             );
         }
+        let witnesses =
+            Witnesses { players: self.witnesses, parts: self.witness_parts.map_or(0, NonZero::get) };
+        if witnesses.parts >= self.of.get() {
+            return Err(misuse!("make --witness-parts less than --of, which counts them too").into());
+        }
         let scenario = Scenario::load(&self.scenario).map_err(|error| misuse!("{error}"))?;
         let config = Config::load(&self.config)?;
         let gates = config.gates().map(|(_, address)| route(address)).collect::<anyhow::Result<Vec<_>>>()?;
         if gates.is_empty() {
             return Err(misuse!("{} has no gate; add one under [parts]", self.config.display()).into());
         }
-        let transport = match (self.transport.as_deref(), self.players_per_connection.get()) {
-            (Some("webtransport"), _) | (None, 1) => Transport::WebTransport,
-            _ => Transport::WebSocket,
-        };
+        let transport =
+            |name| if name == "websocket" { Transport::WebSocket } else { Transport::WebTransport };
         Ok(Performance {
             scenario: Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
             gates,
@@ -99,7 +117,9 @@ impl Options {
             part: self.part,
             of: self.of,
             players_per_connection: self.players_per_connection,
-            transport,
+            far_sharing: self.players_per_far_connection.map(|players| (self.near_gates.clone(), players)),
+            transport: self.transport.as_deref().map(transport),
+            witnesses,
             threads: self.threads,
         })
     }

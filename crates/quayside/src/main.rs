@@ -6,6 +6,7 @@ mod check;
 mod claim;
 mod console;
 mod demo;
+mod fleet;
 mod init;
 mod keys;
 mod operate;
@@ -45,6 +46,7 @@ enum Command {
     Demo(demo::Options),
     Up(up::Options),
     Rehearse(rehearse::Options),
+    Fleet(fleet::Options),
     Check(check::Options),
     Replay(replay::Options),
     Claim(claim::Options),
@@ -68,6 +70,7 @@ fn main() -> ExitCode {
         Command::Demo(options) => options.run(),
         Command::Up(options) => options.run(),
         Command::Rehearse(options) => options.run(),
+        Command::Fleet(options) => options.run(),
         Command::Check(options) => options.run(),
         Command::Replay(options) => options.run(),
         Command::Claim(options) => options.run(),

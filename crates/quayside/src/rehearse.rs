@@ -26,6 +26,9 @@ pub struct Options {
     /// Let K players share a connection, each still with its own delay, inputs and view
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     players_per_connection: u32,
+    /// [default: webtransport, or websocket for shared connections]
+    #[arg(long, value_parser = ["webtransport", "websocket"])]
+    transport: Option<String>,
     /// In place of the scenario's seed
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
@@ -40,6 +43,7 @@ impl Options {
             folder: RunFolder(self.out),
             size: self.sizing.or(Size::for_this_computer(self.sizing.nodes, scenario.players())),
             players_per_connection: self.players_per_connection,
+            transport: self.transport,
             scenario,
         };
         rehearsal.play(&self.file, &mut Progress::new())?;

@@ -13,6 +13,7 @@ use quayside_server::{Config, Misuse, misuse};
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::fleet;
 use crate::record::Record;
 use crate::scenario::{Fault, Scenario};
 
@@ -41,16 +42,30 @@ pub struct Manifest {
     /// Only where the machines are real ones.
     #[serde(default)]
     pub network: Option<Network>,
+    #[serde(default)]
+    pub probes: Option<Probes>,
 }
 
-/// What is sent in a second, over the same time as the cores.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// What machines send to other machines in a second, over the same time as the cores, and what goes wrong with that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Network {
-    /// From any part to any other, a few of which are on its own machine.
-    pub messages: f64,
-    /// From one machine to another, like the bytes.
     pub packets: f64,
     pub bytes: f64,
+    /// These two also count what stays on a machine.
+    pub tcp_segments_resent: f64,
+    pub udp_datagrams_dropped: f64,
+}
+
+/// How the rehearsal's own small datagrams fared, from every machine to every other, after warm-up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Probes {
+    pub sent: u64,
+    pub lost: u64,
+    /// Those that took over 50 ms more than the quickest on their way: the network or a machine stood still.
+    pub stalled: u64,
+    pub worst_stall_ms: f64,
+    /// The furthest that the quickest seemed to be from taking no time. Two machines' clocks differ by no more.
+    pub clocks_apart_ms: f64,
 }
 
 /// One occurrence of a scenario's fault.
@@ -120,6 +135,16 @@ impl RunFolder {
         self.0.join("bots")
     }
 
+    /// Those of the bots that had machines of their own.
+    pub fn witnesses(&self) -> PathBuf {
+        self.bots().join("witnesses")
+    }
+
+    /// After a rehearsal on several machines: the manifest of each, as `NUMBER.json`.
+    pub fn machines(&self) -> PathBuf {
+        self.0.join("machines")
+    }
+
     /// What the parts are told to suffer, and copies of their disks.
     pub fn sabotage(&self) -> PathBuf {
         self.0.join("sabotage")
@@ -145,14 +170,16 @@ impl RunFolder {
 
     pub fn manifest(&self) -> anyhow::Result<Manifest> {
         let path = self.manifest_file();
-        if !path.exists() && self.bots().exists() {
+        if !path.exists() && self.machines().exists() {
+            self.save(&fleet::joined_manifest(self)?)?;
+        } else if !path.exists() && self.bots().exists() {
             self.save(&self.infer_manifest()?)?;
         }
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
         read().with_context(|| misuse!("cannot read {}; name a folder that `rehearse` wrote", path.display()))
     }
 
-    /// For a show on several machines, which no `rehearse` watched. The scenario's faults are listed as
+    /// For bots that played against a cluster which no rehearsal had started. The scenario's faults are listed as
     /// never struck, for whoever struck them to fill in.
     fn infer_manifest(&self) -> anyhow::Result<Manifest> {
         let (scenario, record) = (self.script()?, Record::load_all(&self.bots())?);

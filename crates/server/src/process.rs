@@ -21,8 +21,10 @@ const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1677
 pub enum Precedence {
     /// The log, the directors and the final lanes: every tick waits for all of them.
     Finality = 0,
-    /// Provisional lanes, gates, and the bots that play through them: a frame waits for each in turn.
+    /// Provisional lanes and gates: a frame waits for each in turn.
     Players = 3,
+    /// Real players take no time from their gate, so bots give way to it.
+    Bots = 6,
     /// What can be put off: plans and archives.
     Spare = 8,
 }

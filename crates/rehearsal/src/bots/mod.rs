@@ -59,9 +59,21 @@ pub struct Performance {
     pub part: u32,
     pub of: NonZero<u32>,
     pub players_per_connection: NonZero<u16>,
-    pub transport: Transport,
+    /// If some gates are on this machine and others are not: which are, by their places in `gates`, and how many
+    /// players share a connection to any other.
+    pub far_sharing: Option<(Vec<usize>, NonZero<u16>)>,
+    /// Without one: WebTransport, or WebSocket for a shared connection, whose packets it can send together.
+    pub transport: Option<Transport>,
+    pub witnesses: Witnesses,
     /// Without one, it follows from the number of players.
     pub threads: Option<NonZero<usize>>,
+}
+
+/// Some of the crowd, from every gate, that are played apart from the rest: by the last so many `parts`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Witnesses {
+    pub players: u32,
+    pub parts: u32,
 }
 
 impl Performance {
@@ -97,19 +109,37 @@ impl Performance {
 
     /// Before a first message can be sent: QUIC's, or those of TCP, TLS and the upgrade. A connection is
     /// shared only to save the rehearsal work, and stands for each player's own by WebTransport.
-    fn handshake_round_trips(&self) -> u32 {
-        if self.transport == Transport::WebSocket && self.players_per_connection.get() == 1 { 3 } else { 1 }
+    fn handshake_round_trips(&self, gate: usize) -> u32 {
+        if self.transport_to(gate) == Transport::WebSocket && self.sharing_to(gate) == 1 { 3 } else { 1 }
+    }
+
+    /// How many players share a connection to this gate.
+    fn sharing_to(&self, gate: usize) -> u16 {
+        match &self.far_sharing {
+            Some((near, players)) if !near.contains(&gate) => players.get(),
+            _ => self.players_per_connection.get(),
+        }
+    }
+
+    fn transport_to(&self, gate: usize) -> Transport {
+        self.transport.unwrap_or(if self.sharing_to(gate) == 1 {
+            Transport::WebTransport
+        } else {
+            Transport::WebSocket
+        })
     }
 
     /// This part's players, with those who first dial the same gate next to each other.
     fn cast(&self) -> Vec<Role> {
-        let (of, gates) = (self.of.get() as usize, self.gates.len());
+        let (of, gates) = ((self.of.get() - self.witnesses.parts) as usize, self.gates.len());
         let mut cast = role::deal(&self.scenario);
         cast.sort_by_key(|role| (role.first_gate(gates), role.player));
 
-        let players = cast.len();
-        let part_of = |nth: usize, role: &Role| match gates % of {
-            0 => role.first_gate(gates) * of / gates,
+        let (players, witnesses) = (cast.len(), (self.witnesses.players as usize).min(cast.len()));
+        let witnesses_before = |nth: usize| nth * witnesses / players;
+        let part_of = |nth: usize, role: &Role| match witnesses_before(nth) {
+            before if before < witnesses_before(nth + 1) => of + before % self.witnesses.parts as usize,
+            _ if gates % of == 0 => role.first_gate(gates) * of / gates,
             _ => nth * of / players,
         };
         let ours =
@@ -141,7 +171,13 @@ impl Performance {
             parts: vec![self.part],
             of: self.of.get(),
             start: self.start,
-            transport: format!("{:?}", self.transport).to_lowercase(),
+            transport: format!(
+                "{:?}",
+                self.transport_to(
+                    self.far_sharing.as_ref().and_then(|(near, _)| near.first().copied()).unwrap_or(0)
+                )
+            )
+            .to_lowercase(),
             players_per_connection: self.players_per_connection.get().into(),
             players_wanted: players as u32,
             lists_every_input: inputs_per_s * self.scenario.duration.as_secs_f64() <= MOST_INPUTS_LISTED,

@@ -78,7 +78,7 @@ impl<'a> Switchboard<'a> {
         gate: usize,
         alone: bool,
     ) -> io::Result<(Hookup, bool)> {
-        let room = self.performance.players_per_connection.get();
+        let room = self.performance.sharing_to(gate);
         let shared = !alone && room > 1;
         let has_room = |line: &Line| {
             let serves = line.gate == gate && now.since(line.heard) < SUSPECT_AFTER;
@@ -97,8 +97,8 @@ impl<'a> Switchboard<'a> {
     }
 
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
-        let connection = self.hub.dial(&self.performance.gates[gate], self.performance.transport)?;
-        let (players, turn_ms) = (self.performance.players_per_connection.get(), self.performance.turn_ms());
+        let connection = self.hub.dial(&self.performance.gates[gate], self.performance.transport_to(gate))?;
+        let (players, turn_ms) = (self.performance.sharing_to(gate), self.performance.turn_ms());
         let jitters = self.performance.scenario.crowds.iter().map(|crowd| crowd.link.jitter);
         let jitter = jitters.min().unwrap_or_default();
         let timetable = if shared {
@@ -125,7 +125,8 @@ impl<'a> Switchboard<'a> {
 
     /// Says whether it went.
     pub fn send(&mut self, hookup: Hookup, packet: &[u8]) -> bool {
-        let most = if self.performance.transport == Transport::WebSocket { MAX_BATCH } else { MAX_DATAGRAM };
+        let most =
+            if hookup.connection.transport() == Transport::WebSocket { MAX_BATCH } else { MAX_DATAGRAM };
         let Some(line) = self.lines.get_mut(&hookup.connection) else { return false };
         if line.seats[usize::from(hookup.seat.0)].is_none() {
             return false;

@@ -56,6 +56,8 @@ struct Evidence {
     layout: Layout,
     parts: BTreeMap<Address, MachineId>,
     record: Record,
+    /// The share of `record` from bots on machines of their own.
+    witnesses: Option<Record>,
     events: BTreeMap<Address, Vec<Recorded>>,
     history: History,
     /// What was done to the events' times, if anything.
@@ -81,6 +83,7 @@ impl Evidence {
             layout: config.layout,
             parts: config.parts.iter().map(|(&part, post)| (part, post.machine)).collect(),
             record,
+            witnesses: Record::load_some(&folder.witnesses()).ok(),
             events,
             history: History::of(&config).map_err(|error| misuse!("{error}"))?,
         })

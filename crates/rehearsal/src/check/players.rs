@@ -8,7 +8,7 @@ use quayside_cluster::Event;
 use super::faults::{Troubles, struck};
 use super::{Evidence, RECOVERY, overlap, share};
 use crate::record::Band;
-use crate::report::{DelayBand, Inputs, Players, Violations};
+use crate::report::{DelayBand, Inputs, Players, Violations, Witnesses};
 use crate::scenario::Harm;
 
 pub fn players(evidence: &Evidence) -> Players {
@@ -20,6 +20,18 @@ pub fn players(evidence: &Evidence) -> Players {
         connections: record.connections,
         sent_on: evidence.events.values().flatten().map(|recorded| sent_on(&recorded.event)).sum(),
     }
+}
+
+pub fn witnesses(evidence: &Evidence) -> Option<Witnesses> {
+    let record = evidence.witnesses.as_ref()?;
+    let bots = record.total(|from, to| overlap(&(from..to), &evidence.after_warmup()));
+    Some(Witnesses {
+        players: record.players_wanted,
+        in_window_accepted_share: share(bots.all_inputs().in_window_accepted, bots.all_inputs().in_window),
+        ack_extra_ms: (&bots.ack_extra_ms).into(),
+        provisional_age_ms: (&bots.provisional_age_ms).into(),
+        final_age_ms: (&bots.final_age_ms).into(),
+    })
 }
 
 fn sent_on(event: &Event) -> u64 {

@@ -40,6 +40,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
+        witnesses: players::witnesses(evidence),
         doors: doors::figures(evidence),
         cluster: cluster(evidence, &walk),
         inputs: players::inputs(evidence),
@@ -189,6 +190,7 @@ fn cluster(evidence: &Evidence, walk: &Walk) -> Cluster {
         bot_cores: evidence.manifest.bot_cores,
         costs: costs(evidence),
         network_per_s: evidence.manifest.network,
+        probes: evidence.manifest.probes,
     }
 }
 

@@ -1,13 +1,15 @@
 //! Choosing whom a fault hits.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::address::NodeId;
-use quayside_wire::Time;
+use quayside_server::Config;
+use quayside_server::config::teams;
 
-use crate::run::Stage;
+use crate::run::PartState;
 use crate::scenario::{Fault, Harm, Pick, Target};
 
 /// What counts as one of a fault's `count`: a process, or all those of a machine.
@@ -17,27 +19,28 @@ pub type Victim = Vec<Address>;
 /// that the fault waited for, and `is_out` tells the parts that another fault has stopped or cut off.
 pub fn choose(
     fault: &Fault,
-    stage: &Stage,
-    now: Time,
+    config: &Config,
+    parts: &BTreeMap<Address, PartState>,
     involved: &[NodeId],
     is_out: impl Fn(Address) -> bool,
     random: &mut fastrand::Rng,
 ) -> Option<Vec<Victim>> {
-    let mut victims = candidates(fault.target, stage);
+    let state = |part: &Address| parts.get(part).copied().unwrap_or_default();
+    let mut victims = candidates(fault.target, config, parts);
     if fault.target == Target::All {
         return Some(victims);
     }
     random.shuffle(&mut victims);
-    victims.retain(|victim| victim.iter().any(|&part| stage.is_running(part)));
+    victims.retain(|victim| victim.iter().any(|part| state(part).is_running));
     let nodes = |victim: &Victim| Vec::from_iter(victim.iter().filter_map(node_of));
     let in_handoff = |victim: &Victim| nodes(victim).iter().any(|node| involved.contains(node));
     let is_of_disks = matches!(fault.harm, Harm::Wipe | Harm::Rewind | Harm::Full);
     // A fault that hits an idle node, one that is out already, or a disk that is not there, would show nothing.
     victims.sort_by_cached_key(|victim| {
         let in_play = !victim.iter().all(|&part| is_out(part));
-        let owns = nodes(victim).iter().any(|&node| stage.watch.bodies_of(node, now) > 0);
+        let owns = victim.iter().any(|part| state(part).bodies > 0);
         let has_disk = is_of_disks && victim.iter().any(|part| part.has_disk());
-        let load: Duration = victim.iter().map(|&part| stage.cpu_lately(part)).sum();
+        let load: Duration = victim.iter().map(|part| state(part).cpu_lately).sum();
         let load = (fault.pick == Pick::Busiest).then_some(load);
         Reverse((in_play, in_handoff(victim), has_disk, owns && fault.target == Target::Sim, load))
     });
@@ -46,15 +49,22 @@ pub fn choose(
     victims.first().is_some_and(|first| !must_be_involved || in_handoff(first)).then_some(victims)
 }
 
-fn candidates(target: Target, stage: &Stage) -> Vec<Victim> {
-    let config = &stage.launcher.config;
-    let each = |is: fn(&Address) -> bool| stage.parts().filter(is).map(|part| vec![part]).collect();
+fn candidates(target: Target, config: &Config, parts: &BTreeMap<Address, PartState>) -> Vec<Victim> {
+    // Of each team, the part that took the lead last.
+    let leaders = |is: fn(&Address) -> bool| {
+        let leader = |team: Vec<Address>| {
+            team.into_iter().filter(is).filter_map(|part| Some((parts.get(&part)?.leads_since?, part))).max()
+        };
+        teams(config.layout).into_iter().filter_map(leader).map(|(_, part)| vec![part]).collect()
+    };
+    let each =
+        |is: fn(&Address) -> bool| config.parts.keys().copied().filter(is).map(|part| vec![part]).collect();
     match target {
         Target::Sim => each(|part| matches!(part, Address::Sim(_))),
         Target::Gate => each(|part| matches!(part, Address::Gate(_))),
         Target::Log => each(|part| matches!(part, Address::Log(..))),
-        Target::LogLeader => stage.watch.log_leaders().into_iter().map(|leader| vec![leader]).collect(),
-        Target::Director => stage.watch.leading_director().into_iter().map(|leader| vec![leader]).collect(),
+        Target::LogLeader => leaders(|part| matches!(part, Address::Log(..))),
+        Target::Director => leaders(|part| matches!(part, Address::Director(_))),
         Target::Machine => {
             config.machines().into_iter().map(|machine| config.parts_on(machine).collect()).collect()
         }

@@ -81,7 +81,7 @@ impl Patient {
     /// Starts, stops or wakes the process as is due, and says when to be called again.
     pub fn tend(&mut self, part: Address, now: Time, stage: &mut Stage) -> anyhow::Result<Time> {
         if !stage.is_running(part) {
-            if self.condition.away || now < self.not_before {
+            if self.condition.away || !stage.ours.contains(&part) || now < self.not_before {
                 return Ok(Time::NEVER);
             }
             stage.launcher.start(part)?;

@@ -2,6 +2,8 @@
 //!
 //! Faults overlap in any way, so none is undone as such. Each part's [`Condition`] is worked out afresh
 //! from the faults that hold, and its process is brought to that.
+//!
+//! On several machines each works out every fault alike, and does to its own processes what falls to them.
 
 mod aim;
 mod condition;
@@ -38,6 +40,7 @@ struct Blow {
     victims: Vec<Victim>,
     copies: Option<Copies>,
     random: fastrand::Rng,
+    has_looked: bool,
 }
 
 pub(crate) struct Saboteur {
@@ -53,7 +56,13 @@ pub(crate) struct Saboteur {
 impl Saboteur {
     pub fn new(scenario: &Scenario, start: Time) -> Saboteur {
         let mut random = fastrand::Rng::with_seed(scenario.seed);
-        let blow = |strike| Blow { strike, victims: Vec::new(), copies: None, random: random.fork() };
+        let blow = |strike| Blow {
+            strike,
+            victims: Vec::new(),
+            copies: None,
+            random: random.fork(),
+            has_looked: false,
+        };
         let blows = Strike::all_due(scenario).into_iter().map(blow).collect();
         let end = start + scenario.duration;
         Saboteur { start, end, blows, patients: BTreeMap::new(), deaths: Vec::new(), news: Vec::new() }
@@ -129,19 +138,26 @@ impl Saboteur {
     }
 
     fn aim(&mut self, index: usize, stage: &mut Stage) -> anyhow::Result<Option<Vec<Victim>>> {
-        let Blow { strike: Strike { fault, due, .. }, random, .. } = &mut self.blows[index];
-        stage.watch.follow(|part| matches!(part, Address::Director(_)))?;
-        let now = wall_time();
-        let earliest = (self.start + *due).max(now - PROPOSAL_IS_FRESH);
-        let involved = match &stage.watch.proposal {
-            _ if !fault.in_handoff => Vec::new(),
-            Some((at, involved)) if *at >= earliest => involved.clone(),
+        let Blow { strike: Strike { fault, due, .. }, random, has_looked, .. } = &mut self.blows[index];
+        let (proposal, now, due) = (stage.proposal()?, wall_time(), self.start + *due);
+        // Every machine has to look at the same moment, however late it comes to do so.
+        let (at, involved) = match proposal {
+            _ if !fault.in_handoff => {
+                (if std::mem::replace(has_looked, true) { now } else { due }, Vec::new())
+            }
+            Some((at, involved)) if at >= due.max(now - PROPOSAL_IS_FRESH) => (at, involved),
             _ => return Ok(None),
         };
-        stage.watch.follow(|part| matches!(part, Address::Log(..)))?;
         let is_out = |part| self.patients.get(&part).is_some_and(|patient| patient.condition.is_out());
         // A copy of the dice, so that the choice does not depend on how often we had to look.
-        Ok(aim::choose(fault, stage, now, &involved, is_out, &mut random.clone()))
+        Ok(aim::choose(
+            fault,
+            &stage.launcher.config,
+            &stage.survey(at),
+            &involved,
+            is_out,
+            &mut random.clone(),
+        ))
     }
 
     fn strike(&mut self, index: usize, victims: Vec<Victim>, stage: &mut Stage) -> anyhow::Result<()> {
@@ -198,7 +214,7 @@ fn copy_disks(target: Target, index: usize, stage: &Stage) -> Copies {
         Address::Log(..) => !matches!(target, Target::Sim | Target::Gate | Target::Director),
         _ => part.has_disk() && matches!(target, Target::Machine | Target::All),
     };
-    let disks = stage.parts().filter(may_be_hit).map(|part| stage.launcher.home.disk(part));
+    let disks = stage.ours.iter().copied().filter(may_be_hit).map(|part| stage.launcher.home.disk(part));
     Copies::begin(disks.collect(), stage.backstage.join(format!("copies-{index}")))
 }
 

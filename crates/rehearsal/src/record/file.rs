@@ -45,6 +45,15 @@ impl Record {
 
     /// Joins the records in `folder` and below it. They must be of one run, and hold each part once.
     pub fn load_all(folder: &Path) -> Result<Record, RecordError> {
+        let whole = Record::load_some(folder)?;
+        if !whole.parts.iter().copied().eq(0..whole.of) {
+            return Err(RecordError::Incomplete { of: whole.of, found: whole.parts });
+        }
+        Ok(whole)
+    }
+
+    /// The same, though parts may be missing.
+    pub fn load_some(folder: &Path) -> Result<Record, RecordError> {
         let mut paths = find(folder)?.into_iter();
         let mut whole = Record::load(&paths.next().ok_or_else(|| RecordError::None(folder.to_owned()))?)?;
         for path in paths {
@@ -55,9 +64,6 @@ impl Record {
             whole.join(part);
         }
         whole.parts.sort_unstable();
-        if !whole.parts.iter().copied().eq(0..whole.of) {
-            return Err(RecordError::Incomplete { of: whole.of, found: whole.parts });
-        }
         Ok(whole)
     }
 }

@@ -1,6 +1,7 @@
 //! The report's figures in words, for the terminal and the page alike.
 
-use super::{Cluster, Doors, Inputs, Islands, Players, Report, Restart, Spread, Stage, Ticks};
+use super::{Cluster, Doors, Inputs, Islands, Players, Report, Restart, Spread, Stage, Ticks, Witnesses};
+use crate::manifest::{Network, Probes};
 
 /// A figure to a sensible number of digits, or a dash.
 pub(super) fn figure(value: impl Into<Option<f64>>) -> String {
@@ -53,6 +54,9 @@ impl Report {
             ("placing", placing(&self.islands)),
             ("replay", self.replay_in_words()),
         ];
+        facts.extend(self.witnesses.map(|it| ("afar", witnesses(it))));
+        facts.extend(self.cluster.network_per_s.map(|it| ("network", network(it))));
+        facts.extend(self.cluster.probes.map(|it| ("probes", probes(it))));
         facts.extend(self.doors.returns.iter().map(|wave| ("returns", wave.to_string())));
         facts.extend(self.schedule_restarts.iter().map(|it| ("schedule", restart(it))));
         for [from, to] in &self.overloaded_s {
@@ -100,6 +104,30 @@ fn ticks(
     format!(
         "{total} in all, {late} late ({late_outside_faults} outside faults, {late_at_a_player} at a player); \
          {late_at_last_gate} late as timed to the last gate"
+    )
+}
+
+fn witnesses(
+    Witnesses { players, in_window_accepted_share, ack_extra_ms, final_age_ms, .. }: Witnesses,
+) -> String {
+    let (accepted, ack, age) =
+        (percent(in_window_accepted_share), ack_extra_ms.in_words(), final_age_ms.in_words());
+    format!("{players} witnesses: {accepted} accepted, acknowledged after {ack}, final state after {age}")
+}
+
+fn network(
+    Network { packets, bytes, tcp_segments_resent: resent, udp_datagrams_dropped: dropped }: Network,
+) -> String {
+    let [megabytes, packets, resent, dropped] = [bytes / 1e6, packets, resent, dropped].map(figure);
+    format!(
+        "{megabytes} MB and {packets} packets a second; {resent} TCP segments resent, {dropped} datagrams dropped"
+    )
+}
+
+fn probes(Probes { sent, lost, stalled, worst_stall_ms, clocks_apart_ms }: Probes) -> String {
+    format!(
+        "{sent} between machines, {lost} lost, {stalled} held up for over 50 ms (at worst {worst_stall_ms:.0}); \
+         clocks within {clocks_apart_ms:.1} ms"
     )
 }
 

@@ -15,7 +15,7 @@ use std::{fmt, fs};
 use quayside_world::{Tick, Venue};
 use serde::Serialize;
 
-use crate::manifest::Network;
+use crate::manifest::{Network, Probes};
 use crate::replay::Outcome;
 pub use spread::Spread;
 pub use violations::{Exercised, Violations};
@@ -26,6 +26,7 @@ pub struct Report {
     pub verdict: Verdict,
     pub violations: Violations,
     pub players: Players,
+    pub witnesses: Option<Witnesses>,
     pub doors: Doors,
     pub cluster: Cluster,
     pub inputs: Inputs,
@@ -103,6 +104,16 @@ pub struct Players {
     pub sent_on: u64,
 }
 
+/// The players who had machines of their own, and a connection each, after warm-up. They are in every other figure too.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Witnesses {
+    pub players: u32,
+    pub in_window_accepted_share: Option<f64>,
+    pub ack_extra_ms: Spread,
+    pub provisional_age_ms: Spread,
+    pub final_age_ms: Spread,
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Doors {
     /// Let in or turned away. A player who tries again counts again.
@@ -134,6 +145,7 @@ pub struct Cluster {
     /// By kind of part.
     pub costs: BTreeMap<&'static str, Costs>,
     pub network_per_s: Option<Network>,
+    pub probes: Option<Probes>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]

@@ -30,9 +30,17 @@ pub fn make_ready(folder: &RunFolder, script: &[u8]) -> anyhow::Result<()> {
 }
 
 /// Where a rehearsal keeps its world and its record.
-fn world(folder: &RunFolder) -> [PathBuf; 6] {
+fn world(folder: &RunFolder) -> [PathBuf; 7] {
     let (home, beside) = (folder.home(), |name| folder.0.join(name));
-    [home.config(), home.disks(), beside("keys"), beside("history"), folder.events(), folder.bots()]
+    [
+        home.config(),
+        home.disks(),
+        beside("keys"),
+        beside("history"),
+        folder.events(),
+        folder.bots(),
+        folder.machines(),
+    ]
 }
 
 /// Something that this rehearsal would write over, or the next would remove.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use quayside_cluster::Address;
 use quayside_server::launcher::Usage;
 
+use crate::fleet::Counters;
 use crate::manifest::{Cost, Manifest};
 
 #[derive(Clone)]
@@ -13,6 +14,8 @@ pub struct Reading {
     pub at: Instant,
     pub parts: BTreeMap<Address, Usage>,
     pub bots: Duration,
+    /// Only on one of several machines.
+    pub network: Option<Counters>,
 }
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ impl Meter {
             manifest.parts.insert(*part, cost);
         }
         manifest.server_cores = Some(manifest.parts.values().map(|cost| cost.cores).sum());
+        manifest.network =
+            first.network.zip(last.network).map(|(before, after)| after.since(before, last.at - first.at));
         manifest.bot_cores = Some(cores(first.bots, last.bots));
     }
 }

@@ -1,17 +1,39 @@
 //! A cluster under rehearsal: its processes, what they record, and what they cost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_cluster::address::NodeId;
 use quayside_server::Config;
 use quayside_server::launcher::{Launcher, Usage};
+use quayside_server::recorder::wall_time;
+use quayside_wire::Time;
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::Watch;
+use crate::fleet::{Peers, Phase};
 use crate::manifest::RunFolder;
 
+/// What a fault is aimed by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartState {
+    pub is_running: bool,
+    /// If it believes that it leads. One that is cut off may believe so still.
+    pub leads_since: Option<Time>,
+    /// That it owns.
+    pub bodies: u32,
+    /// CPU time between the last two measurements.
+    pub cpu_lately: Duration,
+}
+
 pub struct Stage {
+    /// The parts that this machine runs.
+    pub ours: BTreeSet<Address>,
+    /// The machines that run the rest, if there are any.
+    pub peers: Option<Peers>,
     pub launcher: Launcher,
     pub watch: Watch,
     /// For the parts' sabotage, and for copies of their disks.
@@ -23,18 +45,27 @@ pub struct Stage {
 
 impl Stage {
     /// Starts nothing.
-    pub fn new(program: &Path, config: Config, folder: &RunFolder) -> anyhow::Result<Stage> {
+    pub fn new(
+        program: &Path,
+        config: Config,
+        ours: BTreeSet<Address>,
+        folder: &RunFolder,
+    ) -> anyhow::Result<Stage> {
         let backstage = folder.sabotage();
         std::fs::create_dir_all(&backstage)?;
-        let watch = Watch::new(&config, &folder.events());
+        let watch = Watch::new(&ours, &folder.events());
         let launcher = Launcher::new(program, config, folder.home())
             .recording(Some(folder.events()))
             .sabotaged(Some(backstage.clone()));
-        Ok(Stage { launcher, watch, backstage, usage: BTreeMap::new(), lately: BTreeMap::new() })
-    }
-
-    pub fn parts(&self) -> impl Iterator<Item = Address> + use<> {
-        Vec::from_iter(self.launcher.config.parts.keys().copied()).into_iter()
+        Ok(Stage {
+            ours,
+            peers: None,
+            launcher,
+            watch,
+            backstage,
+            usage: BTreeMap::new(),
+            lately: BTreeMap::new(),
+        })
     }
 
     pub fn is_running(&self, part: Address) -> bool {
@@ -49,8 +80,47 @@ impl Stage {
         &self.usage
     }
 
-    pub fn cpu_lately(&self, part: Address) -> Duration {
-        self.lately.get(&part).copied().unwrap_or_default()
+    /// Reads what the parts have recorded, and tells the other machines how they stand.
+    pub fn follow(&mut self) -> anyhow::Result<()> {
+        self.watch.follow(|_| true)?;
+        self.peers
+            .as_ref()
+            .inspect(|peers| peers.tell(self.our_states(wall_time()), self.watch.last_final()));
+        Ok(())
+    }
+
+    /// How every part stands. On several machines it is how they stood a moment before `at`, so that all agree.
+    pub fn survey(&self, at: Time) -> BTreeMap<Address, PartState> {
+        self.peers.as_ref().map_or_else(|| self.our_states(wall_time()), |peers| peers.survey(at))
+    }
+
+    fn our_states(&self, now: Time) -> BTreeMap<Address, PartState> {
+        let state = |part| PartState {
+            is_running: self.is_running(part),
+            leads_since: self.watch.leads_since(part),
+            bodies: self.watch.bodies_of(part, now),
+            cpu_lately: self.lately.get(&part).copied().unwrap_or_default(),
+        };
+        self.ours.iter().map(|&part| (part, state(part))).collect()
+    }
+
+    /// The latest plan that moves bodies: when it was proposed, and whom it involves.
+    pub fn proposal(&mut self) -> anyhow::Result<Option<(Time, Vec<NodeId>)>> {
+        self.watch.follow(|part| matches!(part, Address::Director(_) | Address::Log(..)))?;
+        let ours = self.watch.proposal.clone();
+        Ok(match &self.peers {
+            Some(peers) => peers.proposal(ours),
+            None => ours,
+        })
+    }
+
+    pub fn last_final(&self) -> Tick {
+        self.peers.as_ref().map_or(self.watch.last_final(), Peers::last_final)
+    }
+
+    /// Says that this machine has come so far, and whether all have.
+    pub fn meet(&self, phase: Phase) -> bool {
+        self.peers.as_ref().is_none_or(|peers| peers.meet(phase))
     }
 
     /// Reads all that a part's last process recorded, and then forgets what it claimed.

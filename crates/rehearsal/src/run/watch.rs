@@ -1,13 +1,12 @@
 //! How the cluster stands, as far as its parts' records tell while they are being written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use quayside_cluster::address::{Group, NodeId};
+use quayside_cluster::address::NodeId;
 use quayside_cluster::{Address, Event};
-use quayside_server::Config;
 use quayside_server::recorder::{Reader, Recorded};
 use quayside_wire::Time;
 use quayside_world::Tick;
@@ -20,7 +19,7 @@ pub struct Watch {
     /// When each part that believes that it leads began to.
     claims: BTreeMap<Address, Time>,
     /// How many bodies each node owned, and when.
-    owned: BTreeMap<NodeId, (u32, Time)>,
+    owned: BTreeMap<Address, (u32, Time)>,
     /// The last final tick that each gate has heard of.
     pub heard: BTreeMap<Address, Tick>,
     /// The latest plan that moves bodies: when it was proposed, and whom it involves.
@@ -29,12 +28,16 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(config: &Config, folder: &Path) -> Watch {
+    pub fn new(parts: &BTreeSet<Address>, folder: &Path) -> Watch {
         Watch {
-            readers: config.parts.keys().map(|&part| (part, Reader::new(folder, part))).collect(),
+            readers: parts.iter().map(|&part| (part, Reader::new(folder, part))).collect(),
             claims: BTreeMap::new(),
             owned: BTreeMap::new(),
-            heard: config.gates().map(|(gate, _)| (gate, Tick::OPENING)).collect(),
+            heard: parts
+                .iter()
+                .filter(|part| matches!(part, Address::Gate(_)))
+                .map(|&gate| (gate, Tick::OPENING))
+                .collect(),
             proposal: None,
             alarms: Vec::new(),
         }
@@ -57,30 +60,12 @@ impl Watch {
         self.claims.remove(&part);
     }
 
-    /// Of each group, the replica that took the lead last. One that is cut off may still believe it leads.
-    pub fn log_leaders(&self) -> Vec<Address> {
-        let mut leaders = BTreeMap::<Group, (Time, Address)>::new();
-        for (&part, &since) in &self.claims {
-            if let Address::Log(group, _) = part {
-                let latest = leaders.entry(group).or_insert((since, part));
-                *latest = (since, part).max(*latest);
-            }
-        }
-        leaders.into_values().map(|(_, part)| part).collect()
+    pub fn leads_since(&self, part: Address) -> Option<Time> {
+        self.claims.get(&part).copied()
     }
 
-    pub fn leading_director(&self) -> Option<Address> {
-        let directors = self.claims.iter().filter(|(part, _)| matches!(part, Address::Director(_)));
-        directors.max_by_key(|(_, since)| **since).map(|(&part, _)| part)
-    }
-
-    pub fn bodies_of(&self, node: NodeId, now: Time) -> u32 {
-        self.owned.get(&node).filter(|(_, at)| now.since(*at) < OWNING_LASTS).map_or(0, |&(bodies, _)| bodies)
-    }
-
-    /// How many nodes own bodies.
-    pub fn owners(&self, now: Time) -> usize {
-        self.owned.keys().filter(|&&node| self.bodies_of(node, now) > 0).count()
+    pub fn bodies_of(&self, part: Address, now: Time) -> u32 {
+        self.owned.get(&part).filter(|(_, at)| now.since(*at) < OWNING_LASTS).map_or(0, |&(bodies, _)| bodies)
     }
 
     pub fn last_final(&self) -> Tick {
@@ -91,8 +76,8 @@ impl Watch {
         match (event, part) {
             (Event::Leads(true), _) => drop(self.claims.insert(part, at)),
             (Event::Leads(false), _) => self.forget(part),
-            (Event::Stepped { bodies, owner: true, .. }, Address::Sim(node)) => {
-                self.owned.insert(node, (bodies, at));
+            (Event::Stepped { bodies, owner: true, .. }, _) => {
+                self.owned.insert(part, (bodies, at));
             }
             (Event::HeardFinal { tick, .. }, _) => drop(self.heard.insert(part, tick)),
             (Event::Proposed { involves, .. }, _) if !involves.is_empty() => {

@@ -169,7 +169,7 @@ impl Player {
 
     /// The connection has opened at the socket. The link is above that, so the player now pays its share.
     pub fn shake_hands(&mut self, now: Time, hookup: Hookup, backstage: &mut Backstage) {
-        let takes = self.link.handshake(backstage.performance.handshake_round_trips());
+        let takes = self.link.handshake(backstage.performance.handshake_round_trips(hookup.gate.into()));
         backstage.schedule(now + takes, self.index, Due::Opened(hookup), &[]);
     }
 

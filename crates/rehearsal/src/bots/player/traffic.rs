@@ -123,7 +123,7 @@ impl Player {
             }
         }
         if let Some(witness) = &mut self.witness {
-            let overhead = overhead_bytes(backstage.performance.transport);
+            let overhead = overhead_bytes(hookup.connection.transport());
             let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead;
             witness.add_bytes(arrived, bytes, &mut backstage.watch);
         }

@@ -1,0 +1,144 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quayside_cluster::address::MachineId;
+use quayside_rehearsal::fleet::{Machines, Plan, Share};
+use quayside_rehearsal::manifest::RunFolder;
+use quayside_rehearsal::scenario::Scenario;
+use quayside_server::config::Size;
+use quayside_server::misuse;
+use quayside_wire::Time;
+
+use crate::progress::Progress;
+use crate::sizing::Sizing;
+
+/// Plays a scenario, with its faults, on many machines, and checks every promise.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  quayside fleet plan scenarios/club.toml --hosts a,b,c,d,e,f,g --nodes 8 --out plan\n  \
+                        quayside fleet play plan --machine 0 --start 1800000000 --out run    # on each, with its number"
+)]
+pub struct Options {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    Plan(PlanOptions),
+    Play(PlayOptions),
+}
+
+/// Writes the folder that every machine is given. It holds all of the cluster's keys, so use it for nothing else.
+#[derive(clap::Args)]
+struct PlanOptions {
+    /// The scenario
+    file: PathBuf,
+    /// The machines, in this order: the log's, the sim nodes', the gates', the witnesses'. One may be named more than once
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// The new folder
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    sizing: Sizing,
+    /// How many machines run the log, the directors and the archives
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    log_machines: u16,
+    /// How many run gates, and the bots that first dial those gates. There is one gate on each, unless --gates says more
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    gate_machines: u16,
+    /// How many run only witnesses: bots of every gate, each with a connection of its own
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    witness_machines: u16,
+    /// How many of the scenario's players are witnesses
+    #[arg(long, value_name = "N", default_value_t = 300)]
+    witnesses: u32,
+    /// Let K players share a connection to a gate on their own machine
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    players_per_connection: u16,
+    /// The same, to a gate on another machine
+    #[arg(long, value_name = "K", default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..))]
+    players_per_far_connection: u16,
+    /// [default: webtransport, or websocket for shared connections]
+    #[arg(long, value_parser = ["webtransport", "websocket"])]
+    transport: Option<String>,
+    /// Each host's ports are taken from this one up
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    first_port: u16,
+    /// Where the archives put history, such as s3://bucket/prefix [default: each in its own machine's --out]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+}
+
+/// Plays one machine's share. Start it on every machine at about the same time; their clocks must agree.
+///
+/// Machine 0 shows how the whole rehearsal goes, is sent every record, and writes DIR/report.json and DIR/report.html.
+#[derive(clap::Args)]
+struct PlayOptions {
+    /// The folder that `fleet plan` wrote
+    plan: PathBuf,
+    /// This machine's place among the hosts, from 0
+    #[arg(long, value_name = "N")]
+    machine: u16,
+    /// When the script begins, in seconds since 1970, as `date +%s` prints. Leave half a minute for the cluster to open
+    #[arg(long, value_name = "SECONDS")]
+    start: u32,
+    /// The folder for this machine's disks and record. An earlier rehearsal in it is replaced
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// In place of the scenario's seed
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self.step {
+            Step::Plan(options) => options.run(),
+            Step::Play(options) => options.run(),
+        }
+    }
+}
+
+impl PlanOptions {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        let players = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?.players();
+        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes, players);
+        let size = self.sizing.or(Size { gates: self.gate_machines, ..size });
+        let plan = Plan {
+            witness_machines: self.witness_machines,
+            witnesses: self.witnesses,
+            players_per_connection: self.players_per_connection,
+            players_per_far_connection: self.players_per_far_connection,
+            transport: self.transport,
+            ..Plan::default()
+        };
+        let machines = Machines {
+            hosts: self.hosts,
+            log: self.log_machines,
+            gates: self.gate_machines,
+            first_port: self.first_port,
+        };
+        let config = plan.write(&self.out, &self.file, size, &machines, self.store)?;
+        let (folder, parts, hosts) = (self.out.display(), config.parts.len(), machines.hosts.len());
+        println!("Wrote {folder}, with {parts} parts for {hosts} machines. Copy it to each, and there:");
+        println!("  quayside fleet play {folder} --machine NUMBER --start SECONDS --out DIR");
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl PlayOptions {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        let share = Share {
+            program: &std::env::current_exe()?,
+            plan: &self.plan,
+            folder: RunFolder::new(&self.out),
+            machine: MachineId(self.machine),
+            start: Time(u64::from(self.start) * 1_000_000),
+            seed: self.seed,
+        };
+        share.play(&mut Progress::new())?;
+        if self.machine == 0 { crate::check::check(&self.out) } else { Ok(ExitCode::SUCCESS) }
+    }
+}

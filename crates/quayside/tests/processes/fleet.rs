@@ -1,0 +1,86 @@
+use std::net::{TcpListener, UdpSocket};
+use std::thread;
+
+use quayside_rehearsal::manifest::RunFolder;
+use quayside_server::recorder::wall_time;
+use serde_json::Value;
+
+use crate::faults::SAFETY;
+use crate::{processes_in, quayside, take_turn};
+
+const MACHINES: usize = 8;
+const SCENARIO: &str = r#"
+duration_s = 9
+warmup_s = 1
+fault = [
+  { at_s = 0, do = "pause", target = "sim", when = "handoff", for_s = 0.5 },
+  { at_s = 3, do = "kill", target = "log-leader", count = 2, for_s = 1 },
+  { at_s = 5, do = "kill", target = "gate", for_s = 1 },
+  { at_s = 7, do = "pause", target = "director", for_s = 0.5 },
+]
+
+[[crowd]]
+count = 1000
+spawn = [90, 90, 110, 110]
+join_s = [0, 1]
+retry_s = 1
+inputs_per_s = 5
+link = { delay_ms = [15, 100], jitter_ms = 15, loss = 0.01 }
+cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
+"#;
+
+/// A run of free ports, below those that rehearsals on one computer draw from.
+fn first_port() -> u16 {
+    let is_free =
+        |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
+    let offset = std::process::id() as u16 % 80;
+    (0..80)
+        .map(|nth| 2000 + (nth + offset) % 80 * 100)
+        .find(|&first| (first..first + 100).all(is_free))
+        .unwrap()
+}
+
+#[test]
+fn machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, hosts, port) = (folder.path(), ["127.0.0.1"; MACHINES].join(","), first_port());
+    std::fs::write(folder.join("scenario.toml"), SCENARIO).unwrap();
+    let options = "--nodes 5 --witnesses 20 --players-per-connection 10 --out plan";
+    assert!(
+        quayside(folder, &format!("fleet plan scenario.toml --hosts {hosts} --first-port {port} {options}"))
+            .status
+            .success()
+    );
+
+    let start = wall_time().0 / 1_000_000 + 12;
+    let said = thread::scope(|scope| {
+        let play = |machine| {
+            let line = format!(
+                "fleet play plan --machine {machine} --start {start} --out {}/{machine}",
+                folder.display()
+            );
+            scope.spawn(move || quayside(folder, &line))
+        };
+        let outputs =
+            Vec::from_iter((0..MACHINES).map(play)).into_iter().map(|thread| thread.join().unwrap());
+        String::from_iter(
+            outputs.map(|it| String::from_utf8_lossy(&[it.stderr, it.stdout].concat()).into_owned()),
+        )
+    });
+    let run = RunFolder(folder.join("0"));
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(run.0.join("report.json")).expect(&said)).unwrap();
+    let manifest = run.manifest().unwrap();
+    let victims = Vec::from_iter(manifest.strikes.iter().map(|strike| strike.victims.len()));
+
+    assert_eq!(processes_in(folder), 0);
+    assert!(manifest.mishaps.is_empty() && victims == [1, 2, 1, 1], "{victims:?}\n{said}");
+    assert!(
+        report["witnesses"]["players"] == 20 && report["inputs"]["acknowledged"].as_u64() > Some(1000),
+        "{said}"
+    );
+    assert!(report["cluster"]["probes"]["sent"].as_u64() > Some(0), "{said}");
+    for promise in SAFETY {
+        assert_eq!(report["violations"][promise], 0, "{promise} was broken:\n{said}");
+    }
+}

@@ -1,0 +1,139 @@
+//! What every machine of a rehearsal is given: the cluster, its keys, the scenario, and who plays which bots.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use quayside_cluster::Address;
+use quayside_cluster::address::MachineId;
+use quayside_server::config::{Ports, Post, Size, teams};
+use quayside_server::{Config, keys, misuse};
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::RunFolder;
+use crate::scenario::Scenario;
+
+const FILE: &str = "fleet.toml";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// `host:port` of each, at which it hears the others.
+    pub machines: Vec<String>,
+    /// The last so many run no part, and only play witnesses.
+    pub witness_machines: u16,
+    pub witnesses: u32,
+    /// To a gate on the bots' own machine, and to any other. Witnesses share nothing.
+    pub players_per_connection: u16,
+    pub players_per_far_connection: u16,
+    /// As the bots' `--transport` takes it.
+    pub transport: Option<String>,
+    /// Marks what the machines send each other. It keeps out accidents, not an attacker.
+    pub secret: u64,
+}
+
+/// The hosts, in the order of their work: the log, directors and archives; sim nodes; gates; witnesses. Each kind
+/// has machines of its own, so that no tick waits behind a busy gate.
+pub struct Machines {
+    pub hosts: Vec<String>,
+    pub log: u16,
+    pub gates: u16,
+    /// Each host's ports are taken from this one up.
+    pub first_port: u16,
+}
+
+impl Plan {
+    pub fn load(folder: &Path) -> anyhow::Result<Plan> {
+        let path = folder.join(FILE);
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&path)?)?);
+        read()
+            .with_context(|| misuse!("cannot read {}; name a folder that `fleet plan` wrote", path.display()))
+    }
+
+    /// Lays the cluster out, fills in `machines` and `secret`, and writes everything into a new folder.
+    pub fn write(
+        mut self,
+        folder: &Path,
+        script: &Path,
+        size: Size,
+        machines: &Machines,
+        store: Option<String>,
+    ) -> anyhow::Result<Config> {
+        let scenario = Scenario::load(script).map_err(|error| misuse!("{error}"))?;
+        let folder = RunFolder::new(folder);
+        let mut config = Config::new(folder.home().config(), size.layout());
+        ensure!(
+            !config.path.exists(),
+            misuse!("{} exists; give --out another folder", config.path.display())
+        );
+        (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
+        config.store = store.unwrap_or(config.store);
+        self.place(&mut config, size, machines)?;
+        self.secret = fastrand::u64(..i64::MAX as u64);
+
+        fs::create_dir_all(&folder.0)?;
+        config.save()?;
+        keys::make_missing(&config)?;
+        fs::write(folder.scenario_file(), fs::read(script)?)?;
+        fs::write(folder.0.join(FILE), toml::to_string(&self)?)?;
+        Ok(config)
+    }
+
+    fn place(&mut self, config: &mut Config, size: Size, machines: &Machines) -> anyhow::Result<()> {
+        let servers = machines.hosts.len().saturating_sub(self.witness_machines.into());
+        let (log, first_gate) = (usize::from(machines.log), servers.saturating_sub(machines.gates.into()));
+        ensure!(log >= 3, misuse!("three replicas need three machines; raise --log-machines"));
+        ensure!(
+            log < first_gate && first_gate < servers,
+            misuse!("no machine is left for sim nodes or for gates; add to --hosts")
+        );
+
+        // One host may stand for several machines, as when a plan is tried out on one computer.
+        let mut ports = BTreeMap::new();
+        let mut address = |machine: usize| {
+            let host = &machines.hosts[machine];
+            let next = ports.entry(host).or_insert(u32::from(machines.first_port));
+            *next += 1;
+            format!("{host}:{}", *next - 1)
+        };
+        self.machines = (0..machines.hosts.len()).map(&mut address).collect();
+
+        config.place(Size { machines: 1, ..size }, Ports::on_hosts(&machines.hosts, 0))?;
+        let kind = |is: fn(&Address) -> bool| Vec::from_iter(config.parts.keys().copied().filter(is));
+        let pools: [(Vec<Address>, Range<usize>); 3] = [
+            (teams(config.layout).concat(), 0..log),
+            (kind(|part| matches!(part, Address::Sim(_))), log..first_gate),
+            (kind(|part| matches!(part, Address::Gate(_))), first_gate..servers),
+        ];
+        for (part, machine) in pools.into_iter().flat_map(|(parts, pool)| parts.into_iter().zip(pool.cycle()))
+        {
+            let post: &mut Post = config.parts.get_mut(&part).expect("every team was placed");
+            (post.machine, post.inner) = (MachineId(machine as u16), address(machine));
+            post.public = post.public.as_ref().map(|_| address(machine));
+            post.monitor = Some(address(machine));
+        }
+        Ok(())
+    }
+
+    pub(super) fn nth_witness_machine(&self, machine: MachineId) -> Option<u32> {
+        (machine.index() + usize::from(self.witness_machines))
+            .checked_sub(self.machines.len())
+            .map(|nth| nth as u32)
+    }
+
+    /// If so, a host's counters of traffic say nothing about one machine.
+    pub(super) fn shares_a_host(&self) -> bool {
+        let hosts = self.machines.iter().filter_map(|address| Some(address.rsplit_once(':')?.0));
+        BTreeSet::from_iter(hosts).len() < self.machines.len()
+    }
+
+    pub(super) fn address(&self, machine: usize) -> anyhow::Result<SocketAddr> {
+        let name = &self.machines[machine];
+        let found =
+            name.to_socket_addrs().ok().and_then(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
+        found.with_context(|| misuse!("cannot find {name}; check its name in {FILE}"))
+    }
+}

@@ -1,0 +1,187 @@
+//! One machine's way through a rehearsal: opening, the script with its faults, and the wait for the archive.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use quayside_cluster::finality::CHECKPOINT_EVERY;
+use quayside_server::archive::History;
+use quayside_server::launcher::Interrupt;
+use quayside_server::recorder::wall_time;
+use quayside_wire::Time;
+use quayside_world::{TICKS_PER_SECOND, Tick};
+
+use super::meter::{Meter, Reading};
+use super::{Onlooker, Stage, Troupe};
+use crate::faults::Saboteur;
+use crate::fleet::{Counters, Phase};
+use crate::manifest::Manifest;
+use crate::scenario::Scenario;
+
+const CURTAIN: Duration = Duration::from_secs(1);
+const CURTAIN_PER_PLAYER: Duration = Duration::from_micros(50);
+/// After the script, for the bots' last answers and for writing their record.
+const BOTS_END_WITHIN: Duration = Duration::from_secs(120);
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(30);
+const ROUND: Duration = Duration::from_millis(100);
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+
+/// How long the bots need to read their script and sign their tickets.
+pub fn curtain(scenario: &Scenario) -> Duration {
+    CURTAIN + CURTAIN_PER_PLAYER * scenario.players()
+}
+
+/// Dropping it kills every process that it started.
+pub struct Show<'a> {
+    scenario: &'a Scenario,
+    stage: Stage,
+    manifest: Manifest,
+    interrupt: Interrupt,
+    onlooker: &'a mut dyn Onlooker,
+}
+
+impl<'a> Show<'a> {
+    pub fn new(
+        scenario: &'a Scenario,
+        stage: Stage,
+        onlooker: &'a mut dyn Onlooker,
+    ) -> anyhow::Result<Show<'a>> {
+        let manifest = Manifest { seed: scenario.seed, ..Manifest::default() };
+        Ok(Show { scenario, stage, manifest, interrupt: Interrupt::catch()?, onlooker })
+    }
+
+    /// Starts this machine's parts, and waits until each of its gates has heard ticks become final at their proper pace.
+    pub fn open(&mut self, deadline: Time) -> anyhow::Result<()> {
+        self.stage.ours.clone().into_iter().try_for_each(|part| self.stage.launcher.start(part))?;
+        loop {
+            let (before, since) = (self.stage.watch.heard.clone(), Instant::now());
+            self.onlooker.standing(format!("Opening: {} parts started", self.stage.launcher.running()));
+            self.rest(Duration::from_millis(500))?;
+            if let Some(&(part, status)) = self.stage.launcher.reap().first() {
+                bail!("{part} ended at the start ({status}):\n{}", self.stage.launcher.last_words(part));
+            }
+            self.stage.follow()?;
+            let due = (since.elapsed().as_secs_f64() * TICKS_PER_SECOND as f64) as u64;
+            let keeps_pace =
+                |(gate, now): (_, &Tick)| before[gate].0 > 0 && now.since(before[gate]).abs_diff(due) <= 2;
+            if self.stage.watch.heard.iter().all(keeps_pace) {
+                return Ok(());
+            }
+            let logs = self.stage.launcher.home.logs();
+            ensure!(wall_time() < deadline, "ticks do not become final; see {}", logs.display());
+        }
+    }
+
+    /// Stops the parts when it is over.
+    pub fn perform(&mut self, start: Time, mut troupe: Troupe) -> anyhow::Result<Manifest> {
+        self.manifest.start = start;
+        let (mut saboteur, mut meter) = (Saboteur::new(self.scenario, start), Meter::default());
+        let (mut round, mut measure) = (Time::default(), start);
+        loop {
+            let now = wall_time();
+            if now >= measure {
+                measure = self.measure(now, &mut troupe, &mut meter);
+            }
+            if now >= round {
+                round = now + ROUND;
+                saboteur.reap(&mut self.stage)?;
+                self.tell(now, &mut saboteur)?;
+                if self.is_over(now, &mut troupe) {
+                    break;
+                }
+            }
+            let next = saboteur.tend(&mut self.stage)?;
+            self.rest(next.min(round).min(measure).since(wall_time()))?;
+        }
+        drop(troupe);
+        self.manifest.end = wall_time();
+        saboteur.relent(&mut self.stage)?;
+        self.let_archive_catch_up(&mut saboteur)?;
+        meter.settle(self.stage.measure(), &mut self.manifest);
+        saboteur.settle(&mut self.manifest);
+        self.stage.launcher.stop();
+        Ok(std::mem::take(&mut self.manifest))
+    }
+
+    pub fn into_stage(self) -> Stage {
+        self.stage
+    }
+
+    /// Says when to measure next.
+    fn measure(&mut self, now: Time, troupe: &mut Troupe, meter: &mut Meter) -> Time {
+        let (warm, end) =
+            (self.manifest.start + self.scenario.warmup, self.manifest.start + self.scenario.duration);
+        let network = self.stage.peers.as_ref().map(|_| Counters::read());
+        let reading =
+            Reading { at: Instant::now(), bots: troupe.cpu(), parts: self.stage.measure().clone(), network };
+        if now >= warm {
+            meter.note(reading);
+        }
+        let edge = [warm, end].into_iter().find(|&edge| edge > now);
+        edge.map_or(Time::NEVER, |edge| edge.min(now + MEASURE_EVERY))
+    }
+
+    fn tell(&mut self, now: Time, saboteur: &mut Saboteur) -> anyhow::Result<()> {
+        self.stage.follow()?;
+        let played = now.since(self.manifest.start).as_secs_f64();
+        for news in saboteur.take_news().into_iter().chain(self.stage.watch.alarms.drain(..)) {
+            self.onlooker.news(format!("{played:6.1} s  {news}"));
+        }
+        let (length, tick, parts) =
+            (self.scenario.duration.as_secs_f64(), self.stage.last_final(), self.stage.survey(now));
+        let bodies: u32 = parts.values().map(|part| part.bodies).sum();
+        let (owners, running) = (
+            parts.values().filter(|part| part.bodies > 0).count(),
+            parts.values().filter(|part| part.is_running).count(),
+        );
+        let machines = self.stage.peers.as_ref().map(|peers| format!(" on {} machines", peers.in_touch()));
+        self.onlooker.standing(format!(
+            "{played:6.1} s  of {length}: tick {tick} is final, {owners} nodes own {bodies} bodies, {running} parts run{}",
+            machines.unwrap_or_default()
+        ));
+        Ok(())
+    }
+
+    fn is_over(&mut self, now: Time, troupe: &mut Troupe) -> bool {
+        let end = self.manifest.start + self.scenario.duration;
+        let mishap = match troupe.has_ended() {
+            Ok(true) if now < end => return false,
+            Ok(true) => return self.stage.meet(Phase::Played) || now >= end + BOTS_END_WITHIN,
+            Ok(false) if now < end + BOTS_END_WITHIN => return false,
+            Ok(false) => "the bots did not end".to_owned(),
+            Err(name) => format!("{name} failed: {}", self.stage.launcher.last_words(&name)),
+        };
+        self.onlooker.news(mishap.clone());
+        self.manifest.mishaps.push(mishap);
+        true
+    }
+
+    fn let_archive_catch_up(&mut self, saboteur: &mut Saboteur) -> anyhow::Result<()> {
+        // A tick's digest is logged with the next checkpoint, once that has been kept.
+        let wanted = self.stage.last_final() + 2 * CHECKPOINT_EVERY;
+        let history = History::of(&self.stage.launcher.config)?;
+        let deadline = Instant::now() + ARCHIVED_WITHIN;
+        loop {
+            let ours = history.segments()?.last().map_or(Tick::OPENING, |&(last, _)| last);
+            let archived = self.stage.peers.as_ref().map_or(ours, |peers| peers.archived(ours));
+            if archived >= wanted && self.stage.meet(Phase::Archived) {
+                return Ok(());
+            }
+            if Instant::now() > deadline {
+                self.onlooker.news(format!("the archive did not reach tick {wanted}"));
+                self.stage.meet(Phase::Archived);
+                return Ok(());
+            }
+            self.onlooker.standing(format!("Waiting for the archive to reach tick {wanted}"));
+            self.rest(ROUND)?;
+            saboteur.reap(&mut self.stage)?;
+            saboteur.tend(&mut self.stage)?;
+        }
+    }
+
+    fn rest(&self, span: Duration) -> anyhow::Result<()> {
+        sleep(span);
+        ensure!(!self.interrupt.has_come(), "interrupted");
+        Ok(())
+    }
+}

@@ -57,6 +57,8 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
+- [One ticket in one place](one-ticket-in-one-place.md): sessions in the log, and a fence between their input numbers.
+- [When an intent ends](when-an-intent-ends.md): players who vanish, and inputs from before an outage.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.

@@ -2,6 +2,7 @@
 
 import bisect
 from collections import defaultdict
+from itertools import accumulate
 
 from . import wire
 from .record import VIEW
@@ -23,6 +24,11 @@ def applied(record):
 
 def count_by(entries, tick):
     return bisect.bisect(entries, (tick + 1,))
+
+
+def holding(entries):
+    """Of the inputs that have been applied, the intent of the one with the highest number holds."""
+    return max(entries, key=lambda entry: entry[1])
 
 
 def found(record):
@@ -47,11 +53,12 @@ def answers_are_stable(record):
 def final_views_show_just_the_accepted_inputs(record):
     """A lost, moved, doubled or refused input leaves its body facing the wrong way."""
     bodies, at_first = applied(record), {}
+    held = {body: list(accumulate(entries, lambda *both: holding(both))) for body, entries in bodies.items()}
     for tick in sorted(record.views):
         for body, _, _, _, facing, _ in VIEW.iter_unpack(record.views[tick]):
             if body in bodies:
                 count = count_by(bodies[body], tick)
-                due = bodies[body][count - 1][2][1] if count else at_first.setdefault(body, facing)
+                due = held[body][count - 1][2][1] if count else at_first.setdefault(body, facing)
                 if facing != due:
                     yield f"body {body} faces {facing} in tick {tick}, not {due}; inputs {bodies[body][max(count - 2, 0):count + 1]}"
 
@@ -68,8 +75,8 @@ def exact_state_shows_just_the_accepted_inputs(record):
             so_far = bodies[body][: count_by(bodies[body], tick)]
             if state.last_input != max((number for _, number, _ in so_far), default=0):
                 yield f"body {body} has had input {state.last_input} in tick {tick}, after {so_far[-2:]}"
-            if so_far and state.intent[:2] != so_far[-1][2][:2]:
-                yield f"body {body} intends {state.intent} in tick {tick}, after {so_far[-1]}"
+            if so_far and state.intent[:2] != holding(so_far)[2][:2]:
+                yield f"body {body} intends {state.intent} in tick {tick}, after {holding(so_far)}"
             if before and (before[0] == len(so_far)) != (before[1] == state.trail):
                 yield f"body {body} has had {len(so_far) - before[0]} inputs by tick {tick}, and its trail disagrees"
             before = len(so_far), state.trail

@@ -22,7 +22,7 @@ pub struct Input {
     pub intent: Intent,
 }
 
-/// What a player wants. It holds until their next input, except for a jump, a shove or an emote, which
+/// What a player wants. It holds until an input with a higher number, except for a jump, a shove or an emote, which
 /// happen once. Every bit pattern is a valid intent, so there is nothing for a player to get wrong.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable, Serialize, Deserialize,
@@ -37,6 +37,18 @@ pub struct Intent {
     pub pace: u8,
     /// Bits 0 and 1: the [`Stance`]. Bit 2: jump. Bit 3: shove. Bits 4 to 7: an emote, or 0 for none.
     pub deeds: u8,
+}
+
+impl Input {
+    /// What the log writes for a player who has fallen silent: the body stops trying to move. No player can
+    /// use its number, and it comes first in its tick, so any input of theirs overrules it.
+    pub fn lapse(body: BodyId) -> Input {
+        Input { body, number: InputNumber(0), intent: Intent::default() }
+    }
+
+    pub fn is_lapse(&self) -> bool {
+        self.number == InputNumber(0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +103,11 @@ impl Intent {
 
     pub fn emote(self) -> u8 {
         self.deeds >> Self::EMOTE_SHIFT
+    }
+
+    /// Whether it asks for anything but to stand still, once its jump, shove and emote are over.
+    pub fn is_active(self) -> bool {
+        self.pace != 0 || self.stance() != Stance::Walk
     }
 
     /// The part that holds until the next input.

@@ -80,6 +80,11 @@ impl Inputs {
         self.due = now;
     }
 
+    /// Whether the latest input asks the body to move.
+    pub fn is_active(&self) -> bool {
+        self.last.intent.is_active()
+    }
+
     pub fn last_number(&self) -> InputNumber {
         self.last.number
     }

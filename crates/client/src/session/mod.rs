@@ -33,6 +33,8 @@ const PING_EVERY: Duration = Duration::from_millis(1_500);
 /// A far player has to notice soon when they no longer are.
 const FAR_PING_EVERY: Duration = Duration::from_millis(300);
 const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
+/// A body stops trying to move when its player has not been heard for 2 s. So two of these may be lost.
+const KEEPALIVE_AFTER: Duration = Duration::from_millis(500);
 /// Beyond the round trip, before a question or a leave is sent again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// Until one has been measured.
@@ -58,6 +60,7 @@ pub struct Session {
     clock: Clock,
     clock_error_us: i64,
     ping_due: Duration,
+    last_sent: Duration,
     watch: Watch,
     standby: Standby,
     /// When the present gate first asked.
@@ -114,6 +117,7 @@ impl Session {
             clock: Clock::default(),
             clock_error_us: 0,
             ping_due: NEVER,
+            last_sent: Duration::ZERO,
             watch: Watch::default(),
             standby: Standby::default(),
             asked_to_move: None,
@@ -249,7 +253,13 @@ impl Session {
             Line::Seated => self.write_play(now, seat, out),
             _ => {}
         }
+        if out.len() == start && self.keepalive_due() <= now {
+            self.ping_due = now;
+        }
         self.write_ping(now, tardiness, seat, out);
+        if out.len() > start {
+            self.last_sent = now;
+        }
         out.len() > start
     }
 
@@ -276,9 +286,18 @@ impl Session {
         match (&self.line, &self.inputs) {
             (Line::Greeting { hello_due, .. }, _) => self.ping_due.min(*hello_due),
             (Line::Seated, Some(inputs)) => {
-                self.ping_due.min(inputs.due()).min(self.questions.due()).min(self.leave_due())
+                let ping_due = self.ping_due.min(self.keepalive_due());
+                ping_due.min(inputs.due()).min(self.questions.due()).min(self.leave_due())
             }
             _ => NEVER,
+        }
+    }
+
+    fn keepalive_due(&self) -> Duration {
+        if self.inputs.as_ref().is_some_and(Inputs::is_active) {
+            self.last_sent + KEEPALIVE_AFTER
+        } else {
+            NEVER
         }
     }
 

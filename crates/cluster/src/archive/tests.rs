@@ -199,7 +199,14 @@ impl Rig {
             (_, Message::PullOrders(pull)) => {
                 let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
                 let orders = ticks.map(|tick| Arc::new(Orders { tick, ..Orders::default() })).collect();
-                Bulletin { notice: Some(self.notice.clone().into()), orders, sealed, leader: None }.into()
+                Bulletin {
+                    version: self.notice.version,
+                    notice: Some(self.notice.clone().into()),
+                    orders,
+                    sealed,
+                    leader: None,
+                }
+                .into()
             }
             (Address::Log(Group::Shard(shard), _), Message::PullInputs(pull)) => {
                 let Whose::Sealed { through, .. } = pull.bodies else { panic!("an archive wants all") };

@@ -333,6 +333,7 @@ impl Frontend {
         if let Purpose::Resume { last_input } = purpose {
             player.answers.resume_at(last_input);
         }
+        player.heard.note(self.now);
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;
         self.welcome(admitted.body);
     }

@@ -21,6 +21,8 @@ const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(25);
 const SHARED_BEAT_MICROS: u64 = 8_000;
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
+/// Of a player's allowance: a second's worth, which only inputs that are in their window may use.
+const KEPT_FOR_NEW_INPUTS: usize = 30;
 
 impl Frontend {
     pub(super) fn take_inputs(
@@ -34,6 +36,11 @@ impl Frontend {
         let (body, epoch) = (player.body, player.epoch);
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
+            // After an outage a client has a backlog of inputs that can only be refused. New ones go first.
+            let objection = || objection(posted.terms.schedule, tick, arrived);
+            let has_tokens = |player: &Player| {
+                objection().is_none() || player.meter.new_inputs.left(now) > KEPT_FOR_NEW_INPUTS
+            };
             if player.answers.knows(number) {
                 // What is repeated by a player who is over their traffic is answered once they are not.
                 if !player.over_pace {
@@ -42,7 +49,7 @@ impl Frontend {
                 }
             } else if relay.awaits(body, number) {
                 continue;
-            } else if relay.is_full_for(body) || !player.meter.new_inputs.take(now) {
+            } else if relay.is_full_for(body) || !has_tokens(player) || !player.meter.new_inputs.take(now) {
                 player.slow_down(now, &mut self.outgoing);
             } else if number <= player.answers.after {
                 // Whatever the log has under this number is an earlier session's.
@@ -51,7 +58,7 @@ impl Frontend {
             } else {
                 // A shard does not know when a body joined, and would accept an input that nobody applies.
                 let absent = (tick < player.answers.since).then_some(Refusal::Absent);
-                let objection = objection(posted.terms.schedule, tick, arrived).or(absent);
+                let objection = objection().or(absent);
                 let submitted = Submitted { tick, input: Input { body, number, intent }, epoch, objection };
                 relay.submit(now, posted.terms.schedule.window_closes(tick), submitted);
             }

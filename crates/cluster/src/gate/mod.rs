@@ -12,6 +12,7 @@ mod door;
 mod egress;
 mod exact;
 mod fair_queue;
+mod heard;
 mod inline;
 mod inputs;
 mod line;
@@ -37,6 +38,7 @@ pub use self::backend::{Backend, Status, Update};
 use self::door::Door;
 use self::egress::Egress;
 use self::exact::Queries;
+use self::heard::HeardReports;
 pub use self::inline::Gate;
 use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
@@ -80,6 +82,7 @@ pub struct Frontend {
     holders: Holders,
     door: Door,
     retired: Retired,
+    heard: HeardReports,
     standbys: BTreeMap<PlayerId, (ConnectionId, Seat)>,
     outgoing: Outgoing,
 
@@ -126,6 +129,7 @@ impl Frontend {
             holders: Holders::default(),
             door: Door::new(tickets),
             retired: Retired::default(),
+            heard: HeardReports::default(),
             standbys: BTreeMap::new(),
             outgoing: Outgoing::default(),
             relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
@@ -260,6 +264,7 @@ impl Frontend {
     pub fn wake(&mut self, now: Time, out: &mut Out) {
         self.now = self.now.max(now);
         self.relays.iter_mut().for_each(|relay| relay.wake(now, out));
+        self.heard.wake(now, self.layout, self.players.iter_mut().map(|it| (it.body, &mut it.heard)), out);
         if now >= self.next_sweep {
             self.sweep(now, out);
         }
@@ -277,9 +282,15 @@ impl Frontend {
         let always = self.next_sweep.min(nudge);
         let Some(posted) = &self.posted else { return always };
         let rounds = self.egress.next_wake(posted.terms.schedule);
-        [rounds, self.door.next_wake(), self.next_answer_due(), self.queries.next_wake()]
-            .into_iter()
-            .chain(self.relays.iter().map(Relay::next_wake))
-            .fold(always, Time::min)
+        [
+            rounds,
+            self.door.next_wake(),
+            self.heard.next_wake(),
+            self.next_answer_due(),
+            self.queries.next_wake(),
+        ]
+        .into_iter()
+        .chain(self.relays.iter().map(Relay::next_wake))
+        .fold(always, Time::min)
     }
 }

@@ -6,6 +6,7 @@ use quayside_world::BodyId;
 use super::allowance::Allowance;
 use super::answers::Answers;
 use super::egress::{Sight, Traffic};
+use super::heard::LastHeard;
 use super::line::{Outgoing, Outlet};
 use super::meters::PlayerMeter;
 use crate::message::{Admitted, Epoch, SessionKey};
@@ -13,7 +14,7 @@ use crate::message::{Admitted, Epoch, SessionKey};
 /// So that no backlog of answers is too large ever to be sent.
 const MOST_OWED_BYTES: usize = 8_000;
 
-/// Its fields are in this order so that an input needs only its first cache line, and an answer three.
+/// Its fields are in this order so that an input needs only its first two cache lines, and an answer four.
 #[derive(Debug)]
 #[repr(C, align(64))]
 pub struct Player {
@@ -32,6 +33,7 @@ pub struct Player {
     pub hushed: bool,
     /// In the last round, its traffic had nothing to spare.
     pub over_pace: bool,
+    pub heard: LastHeard,
     pub answers: Answers,
 
     pub outlet: Outlet,
@@ -44,8 +46,8 @@ pub struct Player {
 }
 
 impl Player {
-    pub const BYTES_FOR_AN_INPUT: usize = 64;
-    pub const BYTES_FOR_AN_ANSWER: usize = 3 * 64;
+    pub const BYTES_FOR_AN_INPUT: usize = 2 * 64;
+    pub const BYTES_FOR_AN_ANSWER: usize = 4 * 64;
 
     pub fn new(now: Time, admitted: Admitted, outlet: Outlet, seat: Seat, attempt: u32) -> Player {
         Player {
@@ -60,6 +62,7 @@ impl Player {
             shares: false,
             hushed: false,
             silent: 0,
+            heard: LastHeard::default(),
             traffic: Traffic::new(now, outlet.carrier),
             meter: PlayerMeter::default(),
             warnings: Allowance::default(),

@@ -132,6 +132,7 @@ impl Frontend {
         if let Some(slot) = self.players.slot_at(connection, seat) {
             let player = self.players.at(slot).expect("a seat's player is in");
             player.silent = 0;
+            player.heard.note(arrived);
             if !player.meter.messages.take(now) {
                 return player.slow_down(now, &mut self.outgoing);
             }

@@ -27,6 +27,13 @@ pub struct Submitted {
     pub objection: Option<Refusal>,
 }
 
+/// A gate to every replica of a shard, a few times a second: the players that it has lately had a packet from.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heard {
+    /// Each with how many milliseconds ago.
+    pub bodies: Vec<(BodyId, u16)>,
+}
+
 /// A shard to a gate. Each of these is committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answers {
@@ -177,6 +184,8 @@ pub struct PullOrders {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bulletin {
+    /// That of the notice which goes with `sealed`. The asker may have restarted since, and have an older one.
+    pub version: u64,
     /// If it is newer than the asker's.
     pub notice: Option<Arc<Notice>>,
     /// Of consecutive ticks, starting at `from`. There may be more to come. None if `from` is no longer kept.

@@ -52,6 +52,7 @@ macro_rules! messages {
 messages! {
     // With the log.
     Submit: Gate => Shard;
+    Heard: Gate => Shard;
     Answers: Shard => Gate;
     NotLeader: Control | Shard => Gate | Director | Archive;
     Usher: Gate => Control;

@@ -150,6 +150,8 @@ pub struct Inquiry {
     pub close: Vec<BodyId>,
     /// These have been taken over. Accept no more inputs from their earlier epochs.
     pub fence: Vec<(BodyId, Epoch)>,
+    /// No gate has named these to the control group for long. Has any to the shard?
+    pub missed: Vec<BodyId>,
 }
 
 /// The answer to an [`Inquiry`], once it is committed.
@@ -159,6 +161,8 @@ pub struct Findings {
     pub closed: Vec<(BodyId, Tick)>,
     /// Each with the number after which that epoch's inputs begin. It never changes, so a late copy is harmless.
     pub fenced: Vec<(BodyId, Epoch, InputNumber)>,
+    /// Each with whether the shard has long had no word of its player either.
+    pub missed: Vec<(BodyId, bool)>,
 }
 
 /// A replica of a group that has no logs, to every other replica and archive: has a world been opened here?

@@ -139,3 +139,32 @@ fn all_that_a_stalled_line_lets_go_of_is_answered() {
     assert!((1..=240).all(|number| answers(&rig, 1, number).len() == 1));
     assert!(matches!(answers(&rig, 1, 235)[0].1, Answer::Accepted(_)));
 }
+
+#[test]
+fn a_backlog_from_an_outage_does_not_keep_new_inputs_waiting() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    for fresh in 1001..1090 {
+        let unanswered =
+            (1..=1000).filter(|&number| !rig.answered.contains_key(&(BodyId(1), InputNumber(number))));
+        let stale =
+            |number| Stamped { number: InputNumber(number), tick: Tick(500), intent: Intent::default() };
+        rig.say(1, Seat(0), Up::Inputs { body: BodyId(1), inputs: unanswered.take(64).map(stale).collect() });
+        rig.say(1, Seat(0), input(1, fresh, rig.tick()));
+        rig.run(ms(33));
+        assert!(matches!(rig.answered.get(&(BodyId(1), InputNumber(fresh))), Some(Answer::Accepted(_))));
+    }
+    assert!(rig.answered.len() > 400, "the backlog is answered too");
+}
+
+#[test]
+fn every_replica_of_a_shard_is_told_of_any_packet_of_a_player_and_of_its_age() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    rig.heard_reports.clear();
+    rig.say(1, Seat(0), Up::Ping { echo: 0 });
+    let sent = rig.now;
+    rig.run(ms(3000));
+    assert_eq!(rig.heard_reports.len(), 3 * 3);
+    assert!(rig.heard_reports.iter().all(|&(body, when)| body == BodyId(1) && when.since(sent) <= ms(2)));
+}

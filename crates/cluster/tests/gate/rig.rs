@@ -68,6 +68,8 @@ pub struct Rig {
     pub events: Vec<Event>,
     pub answered: BTreeMap<(BodyId, InputNumber), Answer>,
     pub submitted: usize,
+    /// Whom the gate has told a replica that it heard, and when it says that was.
+    pub heard_reports: Vec<(BodyId, Time)>,
     /// Real time, in the gate and in the publishers.
     pub spent: [Duration; 2],
 
@@ -111,6 +113,7 @@ impl Rig {
             events: Vec::new(),
             answered: BTreeMap::new(),
             submitted: 0,
+            heard_reports: Vec::new(),
             spent: Default::default(),
             publishers: (0..lots).map(|_| Publisher::default()).collect(),
             committing: VecDeque::new(),
@@ -247,12 +250,26 @@ impl Rig {
         match (to, message) {
             (_, Message::PullOrders(pull)) if pull.notice < self.notice.version => {
                 let notice = Some(Arc::new(self.notice.clone()));
-                self.tell(to, Bulletin { notice, orders: Vec::new(), sealed: Tick(0), leader: None }.into());
+                self.tell(
+                    to,
+                    Bulletin {
+                        version: self.notice.version,
+                        notice,
+                        orders: Vec::new(),
+                        sealed: Tick(0),
+                        leader: None,
+                    }
+                    .into(),
+                );
             }
             (Address::Log(_, replica), Message::Submit(_) | Message::Usher(_)) if replica != self.leader => {
                 self.tell(to, NotLeader { leader: Some(self.leader) }.into());
             }
             (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),
+            (_, Message::Heard(heard)) if self.keep_packets => {
+                let when = |(body, millis): (_, u16)| (body, self.now - ms(millis.into()));
+                self.heard_reports.extend(heard.bodies.into_iter().map(when));
+            }
             (_, Message::Usher(usher)) => self.usher(to, usher),
             (_, Message::Subscribe(subscribe)) => {
                 let first = subscribe.next.unwrap_or(self.next_announced);

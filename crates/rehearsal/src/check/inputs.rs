@@ -51,6 +51,8 @@ impl<'a> InputAudit<'a> {
                 None => self
                     .violations
                     .note(11, 1, || format!("{} is logged, but no player had that body", name(tick, input))),
+                // The log's own, for a player who fell silent.
+                Some(_) if input.is_lapse() => {}
                 Some((life, _)) if life.unsettled.contains(input.number.0) => self.settle(tick, input),
                 Some((_, tally)) => {
                     let one = Tally::of(tick, input);
@@ -63,7 +65,7 @@ impl<'a> InputAudit<'a> {
         if logged != accepted {
             self.surplus.insert(tick, logged.count as i64 - accepted.count as i64);
         }
-        self.logged += frame.entry.inputs.len() as u64;
+        self.logged += frame.entry.inputs.iter().filter(|input| !input.is_lapse()).count() as u64;
     }
 
     /// Its sender never learnt its fate, so the log may hold it: once, and as it was sent.

@@ -177,7 +177,13 @@ mod tests {
             overloaded: false,
             closed: false,
         };
-        Bulletin { notice: Some(notice.into()), orders: Vec::new(), sealed: Tick::OPENING, leader: None }
+        Bulletin {
+            version,
+            notice: Some(notice.into()),
+            orders: Vec::new(),
+            sealed: Tick::OPENING,
+            leader: None,
+        }
     }
 
     #[test]

@@ -22,6 +22,8 @@ interface Unanswered {
 export class Inputs {
   readonly body: number;
   readonly since: number;
+  /** Whether the latest input asks the body to move. */
+  isActive = false;
   #lastNumber: number;
   #lastTick = 0;
   #due = Infinity;
@@ -63,6 +65,7 @@ export class Inputs {
     // A newer intent must not apply before an older one, unless the older stamp came of a wrong clock.
     this.#lastTick = this.#lastTick <= tick + MAX_LEAD_TICKS ? Math.max(tick, this.#lastTick) : tick;
     const input = { number: ++this.#lastNumber, tick: this.#lastTick, intent };
+    this.isActive = intent.pace !== 0 || [1, 2].includes(intent.deeds & 3);
     this.#unanswered.set(input.number, { input, acted: now, again: 0 });
     [this.#due, this.#lastChance] = [now, Math.min(this.#lastChance, lastChance(input.tick))];
     return input;

@@ -21,6 +21,8 @@ const FAR_PING_EVERY_MS = 300;
 const HURRIED_PING_EVERY_MS = 100;
 /** It shares a packet with each ping. */
 const HELLO_EVERY_MS = HURRIED_PING_EVERY_MS;
+/** A body stops trying to move when its player has not been heard for 2 s. So two of these may be lost. */
+const KEEPALIVE_AFTER_MS = 500;
 const ASK_AGAIN_AFTER_MS = 200;
 /** How long a session that the venue has ended goes on asking for its answers. */
 const SETTLE_WITHIN_MS = 10_000;
@@ -68,6 +70,7 @@ export class Session {
   /** The venue has ended the session, which stays only for the answers that it lacks. */
   #settling: { ended: Event; until: number } | undefined;
   #pingDue = 0;
+  #lastSent = 0;
   #askedToMove: number | undefined;
   #oldSeat: { attempt: number; hushDue: number } | undefined;
   #leaving: { since: number; due: number } | undefined;
@@ -155,11 +158,14 @@ export class Session {
     }
     const atEase = this.#clock.isSettled && line.is === "seated";
     const every = !atEase ? HURRIED_PING_EVERY_MS : this.path!.isFar ? FAR_PING_EVERY_MS : PING_EVERY_MS;
+    const isQuiet = messages.length === 0 && now >= this.#lastSent + KEEPALIVE_AFTER_MS;
+    if (isQuiet && this.#inputs?.isActive) this.#pingDue = Math.min(this.#pingDue, now);
     // A ping goes early if that lets it share a packet.
     if (this.#pingDue <= now + (atEase && messages.length > 0 ? every / 3 : 0)) {
       messages.push({ kind: "Ping", echo: this.#clock.ping(now, now - this.#pingDue - PUMP_EVERY_MS) });
       this.#pingDue = now + every;
     }
+    if (messages.length > 0) this.#lastSent = now;
     return messages;
   }
 

@@ -207,9 +207,12 @@ impl Door {
         self.joins.next_check()
     }
 
-    /// Asks the shards about bodies that are leaving or were taken over, and returns when it will next.
+    /// Asks the shards about bodies that are leaving, missed or taken over, and returns when it will next.
     pub fn inquire(&mut self, now: Time, layout: Layout, state: &State, out: &mut Outbox<Job>) -> Time {
-        if state.leaving.len() <= self.closed.len() && self.fencing.is_empty() {
+        if state.leaving.len() <= self.closed.len()
+            && self.fencing.is_empty()
+            && self.presence.missed.is_empty()
+        {
             return Time::NEVER;
         } else if now < self.next_inquiry {
             return self.next_inquiry;
@@ -224,6 +227,9 @@ impl Door {
         for &body in self.fencing.keys().take(most) {
             inquiries[layout.shard_of(body).index()].fence.push((body, state.members[&body].epoch));
         }
+        for &body in self.presence.missed.iter().take(most) {
+            inquiries[layout.shard_of(body).index()].missed.push(body);
+        }
         for (shard, inquiry) in
             layout.shards().zip(inquiries).filter(|(_, asked)| *asked != Inquiry::default())
         {
@@ -235,6 +241,7 @@ impl Door {
 
     pub fn hear(&mut self, findings: Findings, state: &State) {
         self.closed.extend(findings.closed.into_iter().filter(|(body, _)| state.leaving.contains(body)));
+        findings.missed.into_iter().for_each(|(body, too)| self.presence.hear_shard(body, too));
         for (body, epoch, last_input) in findings.fenced {
             if state.members.get(&body).is_none_or(|member| member.epoch != epoch) {
                 continue;
@@ -257,6 +264,8 @@ struct Dealer<'a> {
     landings: &'a mut Landings,
     /// Each with its cursor, or none if it has turned out to have no ground.
     areas: FxHashMap<Bounds, Option<(Lattice, u64)>>,
+    /// Those that have turned out to have no room in this tick.
+    full: FxHashSet<Bounds>,
 }
 
 impl<'a> Dealer<'a> {
@@ -266,13 +275,16 @@ impl<'a> Dealer<'a> {
             landings.recount(&Headcount::of(state.sealed.next(), []));
         }
         landings.begin(state.sealed.next(), &state.open_notice().venue);
-        Dealer { state, landings, areas: FxHashMap::default() }
+        Dealer { state, landings, areas: FxHashMap::default(), full: FxHashSet::default() }
     }
 
     /// None if there is no room for now.
     fn deal(&mut self, area: &Area, body: BodyId) -> Result<Option<Join>, Turnaway> {
         let venue = &self.state.open_notice().venue;
         let area = bounds(area, venue).ok_or(Turnaway::NoSuchArea)?;
+        if self.full.contains(&area) {
+            return Ok(None);
+        }
         let dealt = self
             .areas
             .entry(area)
@@ -280,7 +292,10 @@ impl<'a> Dealer<'a> {
         let (lattice, cursor) = dealt.as_mut().ok_or(Turnaway::NoSuchArea)?;
         match self.landings.land(lattice, cursor) {
             Landing::At(place) => Ok(Some(Join { body, place, lot: self.state.landing(place) })),
-            Landing::NoRoom => Ok(None),
+            Landing::NoRoom => {
+                self.full.insert(area);
+                Ok(None)
+            }
             Landing::NoGround => {
                 *dealt = None;
                 Err(Turnaway::NoSuchArea)

@@ -1,4 +1,7 @@
-//! Finds the bodies whose players have been gone for long.
+//! Finds the bodies whose players have been gone for long. A gate that is cut off from the control group may still be
+//! serving, so a body that is missed here is shown out only if its shard has missed it too.
+
+use std::collections::BTreeSet;
 
 use quayside_world::{BodyId, TICKS_PER_SECOND};
 use rustc_hash::FxHashMap;
@@ -20,6 +23,9 @@ pub struct Presence {
     gate_spoke: u64,
     named: FxHashMap<BodyId, u64>,
     sweep_from: BodyId,
+    /// Those that their shards are being asked about, and those that the shards have missed too.
+    pub missed: BTreeSet<BodyId>,
+    absent: BTreeSet<BodyId>,
 }
 
 impl Presence {
@@ -29,28 +35,35 @@ impl Presence {
 
     pub fn name(&mut self, body: BodyId) {
         self.named.entry(body).and_modify(|named| *named = self.clock);
+        self.missed.remove(&body);
+        self.absent.remove(&body);
+    }
+
+    pub fn hear_shard(&mut self, body: BodyId, missed_too: bool) {
+        if !missed_too {
+            self.name(body);
+        } else if self.missed.remove(&body) {
+            self.absent.insert(body);
+        }
     }
 
     pub fn forget(&mut self, body: BodyId) {
         self.named.remove(&body);
+        self.missed.remove(&body);
     }
 
-    /// Counts one seal, and returns some of the bodies that are to be shown out.
-    pub fn sweep(&mut self, state: &State) -> Vec<BodyId> {
+    /// Counts one seal, and returns the bodies that are to be shown out.
+    pub fn sweep(&mut self, state: &State) -> BTreeSet<BodyId> {
         if self.clock - self.gate_spoke >= GATES_SILENT_AFTER {
-            return Vec::new();
+            return BTreeSet::new();
         }
         self.clock += 1;
         let mut bodies = state.members.range(self.sweep_from..).map(|(&body, _)| body);
         let is_absent =
             |body: &BodyId| self.clock - *self.named.entry(*body).or_insert(self.clock) > SHOWN_OUT_AFTER;
-        let absent = bodies
-            .by_ref()
-            .take(SWEEP)
-            .filter(|body| !state.leaving.contains(body))
-            .filter(is_absent)
-            .collect();
+        let staying = bodies.by_ref().take(SWEEP).filter(|body| !state.leaving.contains(body));
+        self.missed.extend(staying.filter(is_absent));
         self.sweep_from = bodies.next().unwrap_or_default();
-        absent
+        std::mem::take(&mut self.absent)
     }
 }

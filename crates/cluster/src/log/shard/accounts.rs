@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 use quayside_world::{BodyId, InputNumber, Tick};
 use rustc_hash::FxHashMap;
 
-use super::ledger::Ledger;
+use super::ledger::{Age, Ledger};
 use super::recent::Position;
 use crate::message::Epoch;
 use crate::warm::warm;
@@ -23,8 +23,10 @@ pub struct Account {
     /// No accepted input is for a later tick.
     pub reach: Tick,
     pub closed: bool,
-    /// The last seal when it was last answered, or closed.
-    pub touched: Tick,
+    /// Since its last lapse, an input has asked it to move.
+    pub active: bool,
+    /// When it was last answered, or closed.
+    pub touched: Age,
 }
 
 /// Where a body that was taken over passed from its earlier sessions to the present one.

@@ -19,6 +19,7 @@ pub const MOST_TICKS_IN_AN_ANSWER: u64 = 30;
 /// What the leader has decided. No input in it has been answered before.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
+    /// Among them the lapses, which the leader makes itself.
     pub accepted: Vec<(Tick, Packed<Input>)>,
     pub refused: Vec<(BodyId, InputNumber, Refusal)>,
     /// No later entry accepts an input of these.
@@ -27,6 +28,8 @@ pub struct Batch {
     pub fenced: Vec<(BodyId, Epoch)>,
     /// No later entry accepts an input for this tick or an earlier one.
     pub sealed: Tick,
+    /// By how many ticks' time the shard grows older without a seal, as it does while the venue waits.
+    pub waited: u8,
 }
 
 impl Batch {

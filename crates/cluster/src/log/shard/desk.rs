@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::MOST_TICKS_AHEAD;
 use super::accounts::Account;
 use super::batch::Batch;
+use super::held::Held;
 use super::state::State;
 use crate::log::Job;
 use crate::message::{Answers, Epoch, Findings, Inquiry, Submitted};
@@ -25,6 +26,7 @@ const ROOM_KEPT: usize = 1 << 14;
 struct Replies {
     answers: BTreeMap<Address, Vec<(BodyId, InputNumber, Answer)>>,
     inquiries: Vec<(Address, Inquiry)>,
+    lapses: Vec<BodyId>,
 }
 
 #[derive(Debug)]
@@ -40,6 +42,8 @@ pub struct Desk {
     closing: BTreeSet<BodyId>,
     /// The fences that are on their way.
     fencing: BTreeMap<BodyId, Epoch>,
+    lapsing: BTreeSet<BodyId>,
+    pub held: Held,
     accepted: BTreeMap<Tick, Vec<Input>>,
     draft: Batch,
     replies: Replies,
@@ -56,6 +60,8 @@ impl Desk {
             owed: 0,
             closing: BTreeSet::new(),
             fencing: BTreeMap::new(),
+            lapsing: BTreeSet::new(),
+            held: Held::default(),
             accepted: BTreeMap::new(),
             draft: Batch::default(),
             replies: Replies::default(),
@@ -67,16 +73,18 @@ impl Desk {
     pub fn decide(
         &mut self,
         gate: Address,
-        Submitted { tick, input, epoch, objection }: Submitted,
+        submitted @ Submitted { tick, input, epoch, objection }: Submitted,
         account: Option<&Account>,
     ) {
         let key = (input.body, input.number);
+        let is_open = (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick);
         let answer = match self.decided.get(&key).copied() {
             _ if self.owed >= MOST_UNCOMMITTED => return,
             // Whose number this is will not be known until the fence is committed. Its gate sends it again.
             _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => return,
             Some((first, _)) if first == gate => return,
             Some((_, answer)) => answer,
+            None if objection == Some(Refusal::Late) && is_open => return self.held.hold(gate, submitted),
             None if !self.make_room(input, account) => return,
             None => {
                 let answer = match self.refusal(tick, input.body, objection, account) {
@@ -125,6 +133,14 @@ impl Desk {
         }
     }
 
+    /// Ends a body's intent in the oldest open tick, unless it has an input for that tick or a later one.
+    pub fn lapse(&mut self, body: BodyId, account: &Account) {
+        if account.reach <= self.sealed && !self.closing.contains(&body) && self.lapsing.insert(body) {
+            self.accepted.entry(self.sealed.next()).or_default().push(Input::lapse(body));
+            self.replies.lapses.push(body);
+        }
+    }
+
     pub fn inquire(&mut self, asker: Address, inquiry: Inquiry, state: &State) {
         for &(body, epoch) in inquiry.fence.iter().filter(|&&(body, epoch)| epoch > state.fence(body).epoch) {
             self.fencing.entry(body).and_modify(|newest| *newest = epoch.max(*newest)).or_insert(epoch);
@@ -135,7 +151,9 @@ impl Desk {
     }
 
     pub fn has_draft(&self) -> bool {
-        !self.replies.answers.is_empty() || !self.replies.inquiries.is_empty()
+        !self.replies.answers.is_empty()
+            || !self.replies.inquiries.is_empty()
+            || !self.replies.lapses.is_empty()
     }
 
     pub fn entries_in_flight(&self) -> usize {
@@ -143,11 +161,11 @@ impl Desk {
     }
 
     /// Hands all that has been decided to `propose`, which returns its entry's index.
-    pub fn propose(&mut self, sealed: Tick, propose: impl FnOnce(&Batch) -> u64) {
+    pub fn propose(&mut self, sealed: Tick, waited: u8, propose: impl FnOnce(&Batch) -> u64) {
         self.sealed = self.sealed.max(sealed);
         let accepted = std::mem::take(&mut self.accepted).into_iter();
         let accepted = accepted.map(|(tick, inputs)| (tick, inputs.into())).collect();
-        let batch = Batch { accepted, sealed: self.sealed, ..std::mem::take(&mut self.draft) };
+        let batch = Batch { accepted, sealed: self.sealed, waited, ..std::mem::take(&mut self.draft) };
         self.proposed.push_back((propose(&batch), std::mem::take(&mut self.replies)));
     }
 
@@ -156,6 +174,7 @@ impl Desk {
         let (index, replies) = self.proposed.pop_front().expect("a leader's entries are all its own");
         assert_eq!(index, state.applied.0, "a leader's entries are all its own");
         self.new_pages.clear();
+        replies.lapses.iter().for_each(|body| _ = self.lapsing.remove(body));
         for (gate, answers) in replies.answers {
             for &(body, number, _) in &answers {
                 self.decided.remove(&(body, number));
@@ -178,7 +197,7 @@ impl Desk {
                 let fence = state.fence(body);
                 fenced.extend((fence.epoch == epoch).then_some((body, epoch, fence.last_input)));
             }
-            out.send(asker, Findings { closed, fenced });
+            out.send(asker, Findings { closed, fenced, ..Findings::default() });
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use quayside_wire::{Answer, Refusal};
 use quayside_world::{InputNumber, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::{MOST_TICKS_AHEAD, REMEMBERED_TICKS, SUMMARY_EVERY};
 use crate::warm::warm;
@@ -22,12 +23,18 @@ const FIRST_TICK_CODE: u16 = 1 + REFUSALS.len() as u16;
 const TICK_CODES: u64 = (1 << 16) - FIRST_TICK_CODE as u64;
 const _: () = assert!(4 * (REMEMBERED_TICKS + SUMMARY_EVERY + MOST_TICKS_AHEAD) < TICK_CODES);
 
+/// The clock by which a shard forgets, in ticks: those that it has sealed, and those that it has waited for. It
+/// is a fact of the log, so every replica forgets alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Age(pub u64);
+
 #[derive(Debug)]
 struct Page {
     /// Its numbers, divided by [`PAGE_NUMBERS`].
     key: u32,
-    /// The last seal when it got its latest answer.
+    /// The last seal, and the shard's age, when it got its latest answer.
     written: Tick,
+    touched: Age,
     codes: [u16; PAGE_NUMBERS as usize],
 }
 
@@ -76,40 +83,41 @@ impl Ledger {
         (is_next && self.pages_left() > 2) || self.find(number).is_ok()
     }
 
-    pub fn accept(&mut self, number: InputNumber, tick: Tick, sealed: Tick) {
-        self.write(number, FIRST_TICK_CODE + (tick.0 % TICK_CODES) as u16, sealed);
+    pub fn accept(&mut self, number: InputNumber, tick: Tick, now: (Tick, Age)) {
+        self.write(number, FIRST_TICK_CODE + (tick.0 % TICK_CODES) as u16, now);
     }
 
-    pub fn refuse(&mut self, number: InputNumber, refusal: Refusal, sealed: Tick) {
+    pub fn refuse(&mut self, number: InputNumber, refusal: Refusal, now: (Tick, Age)) {
         let code = match refusal {
             Refusal::Late => 1,
             Refusal::Early => 2,
             Refusal::Absent => 3,
         };
-        self.write(number, code, sealed);
+        self.write(number, code, now);
     }
 
-    /// Forgets the pages that have had no answer since `sealed` was sealed. `floor` is the highest number
+    /// Forgets the pages that have had no answer since the shard was of this `age`. `floor` is the highest number
     /// that had been answered by then.
-    pub fn forget(&mut self, sealed: Tick, floor: InputNumber) {
+    pub fn forget(&mut self, age: Age, floor: InputNumber) {
         self.floor = self.floor.max(floor);
         // Those who count up have their oldest pages first. Looking at all of everyone's would cost a tick.
-        while self.pages.pop_front_if(|page| page.written < sealed).is_some() {}
+        while self.pages.pop_front_if(|page| page.touched < age).is_some() {}
         if self.pages.len() > MOST_PAGES / 2 {
-            self.pages.retain(|page| page.written >= sealed);
+            self.pages.retain(|page| page.touched >= age);
         }
         if self.pages.capacity() > 4 * self.pages.len() {
             self.pages.shrink_to(2 * self.pages.len());
         }
     }
 
-    fn write(&mut self, number: InputNumber, code: u16, sealed: Tick) {
+    fn write(&mut self, number: InputNumber, code: u16, (sealed, age): (Tick, Age)) {
         let at = self.find(number).unwrap_or_else(|at| {
             if self.pages.len() == self.pages.capacity() {
                 self.pages.reserve_exact(1 + self.pages.len() / 4);
             }
             let codes = [UNANSWERED; PAGE_NUMBERS as usize];
-            self.pages.insert(at, Page { key: number.0 / PAGE_NUMBERS, written: sealed, codes });
+            self.pages
+                .insert(at, Page { key: number.0 / PAGE_NUMBERS, written: sealed, touched: age, codes });
             at
         });
         let page = &mut self.pages[at];
@@ -118,7 +126,7 @@ impl Ledger {
             let stale = |code| code >= FIRST_TICK_CODE && sealed.since(page.tick(code)) > TICK_CODES / 4;
             page.codes = page.codes.map(|code| if stale(code) { UNANSWERED } else { code });
         }
-        page.written = sealed;
+        (page.written, page.touched) = (sealed, age);
         let slot = &mut page.codes[(number.0 % PAGE_NUMBERS) as usize];
         assert_eq!(*slot, UNANSWERED, "one input was answered twice");
         *slot = code;
@@ -144,8 +152,9 @@ mod tests {
         let mut ledger = Ledger::default();
         let tick_of = |number: u32| Tick(u64::from(number) * (REMEMBERED_TICKS + SUMMARY_EVERY));
         for number in 1..200 {
-            ledger.forget(tick_of(number - 1) - 5, InputNumber(number.saturating_sub(2)));
-            ledger.accept(InputNumber(number), tick_of(number), tick_of(number) - 5);
+            let sealed = |number| tick_of(number) - 5;
+            ledger.forget(Age(sealed(number - 1).0), InputNumber(number.saturating_sub(2)));
+            ledger.accept(InputNumber(number), tick_of(number), (sealed(number), Age(sealed(number).0)));
             for earlier in 1..=number {
                 let answer = ledger.answer(InputNumber(earlier)).unwrap();
                 let forgotten = answer == Answer::TooOldToTell && earlier + 1 < number;

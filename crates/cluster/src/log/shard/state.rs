@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::{Account, Accounts, Fence, Folio};
 use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
 use super::closed::Closed;
+use super::ledger::Age;
 use super::recent::Recent;
 use super::{REMEMBERED_TICKS, SUMMARY_EVERY};
 use crate::log::bookmarks::Bookmarks;
@@ -26,17 +27,31 @@ const NUMBERS_BETWEEN_SESSIONS: u32 = 1 << 16;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Summary {
     sealed: Tick,
+    age: Age,
     /// The last tick that had been sealed or had an input.
     reach: Tick,
-    highest: Vec<(BodyId, InputNumber)>,
+    accounts: Vec<AccountSummary>,
     closed: Closed,
     fences: BTreeMap<BodyId, Fence>,
+}
+
+/// All of an account but its answers.
+#[derive(Debug, Serialize, Deserialize)]
+struct AccountSummary {
+    body: BodyId,
+    /// No higher number has had an answer, or ever will have if it is the floor of a closed account.
+    highest: InputNumber,
+    /// Both are counted back from the summary's own, so most take a byte.
+    reach_before: u64,
+    touched_before: u64,
+    active: bool,
 }
 
 #[derive(Debug)]
 pub struct State {
     pub applied: LogIndex,
     pub sealed: Tick,
+    age: Age,
     reach: Tick,
     pub accounts: Accounts,
     closed: Closed,
@@ -47,7 +62,7 @@ pub struct State {
     in_memory_from: Tick,
     pub bookmarks: Bookmarks,
     /// Of the seals whose answers are still remembered, oldest first.
-    summaries: VecDeque<(Tick, Base)>,
+    summaries: VecDeque<(Age, Base)>,
     /// It is made in the entry after the seal that calls for it, since a tick is waiting for that one.
     summary_is_due: bool,
 }
@@ -57,6 +72,7 @@ impl State {
         State {
             applied: LogIndex(0),
             sealed: Tick::OPENING,
+            age: Age(0),
             reach: Tick::OPENING,
             accounts: Accounts::default(),
             closed: Closed::new(shards),
@@ -70,16 +86,18 @@ impl State {
     }
 
     pub fn restore(base: &Base) -> State {
-        let Summary { sealed, reach, highest, closed, fences } = decode(&base.summary);
+        let Summary { sealed, age, reach, accounts: summaries, closed, fences } = decode(&base.summary);
         let mut accounts = Accounts::default();
-        for (body, highest) in highest {
-            let folio = accounts.find_or_open(body);
-            accounts[folio] = Account { reach, closed: closed.contains(body), ..Account::default() };
+        for AccountSummary { body, highest, reach_before, touched_before, active } in summaries {
+            let (folio, closed) = (accounts.find_or_open(body), closed.contains(body));
+            let (reach, touched) = (reach - reach_before, Age(age.0 - touched_before));
+            accounts[folio] = Account { reach, closed, active, touched, ..Account::default() };
             (accounts[folio].ledger.highest, accounts[folio].ledger.floor) = (highest, highest);
         }
         State {
             applied: LogIndex(base.index),
             sealed,
+            age,
             reach,
             accounts,
             closed,
@@ -87,7 +105,7 @@ impl State {
             recent: Recent::default(),
             in_memory_from: reach.next(),
             bookmarks: Bookmarks::after(reach),
-            summaries: [(sealed, base.clone())].into(),
+            summaries: [(age, base.clone())].into(),
             summary_is_due: false,
         }
     }
@@ -110,35 +128,53 @@ impl State {
         let batch = Batch::of(entry);
         self.applied = LogIndex(entry.index);
         let inputs = batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter());
-        let folios: Vec<_> = inputs.map(|input| self.accounts.find_or_open(input.body)).collect();
+        let folios: Vec<_> = inputs.map(|input| self.open(input.body)).collect();
         let mut coming = &folios[..];
         for (tick, inputs) in &batch.accepted {
             self.accept(*tick, inputs, coming);
             coming = &coming[inputs.len()..];
         }
         for &(body, number, refusal) in &batch.refused {
-            let folio = self.accounts.find_or_open(body);
-            self.accounts[folio].ledger.refuse(number, refusal, self.sealed);
-            self.accounts[folio].touched = self.sealed;
+            let folio = self.open(body);
+            self.accounts[folio].ledger.refuse(number, refusal, (self.sealed, self.age));
+            self.accounts[folio].touched = self.age;
         }
         for &body in &batch.closed {
             if !self.closed.contains(body) {
                 let folio = self.accounts.find_or_open(body);
-                (self.accounts[folio].closed, self.accounts[folio].touched) = (true, self.sealed);
+                (self.accounts[folio].closed, self.accounts[folio].touched) = (true, self.age);
                 self.closed.insert(body);
             }
         }
         batch.fenced.iter().for_each(|&(body, epoch)| self.raise_fence(body, epoch));
-        let summarise = self.summary_is_due;
+        let summarise = std::mem::take(&mut self.summary_is_due);
+        let age = Age(self.age.0 + batch.sealed.since(self.sealed) + u64::from(batch.waited));
+        self.summary_is_due = !summarise && self.age.0 / SUMMARY_EVERY != age.0 / SUMMARY_EVERY;
+        self.age = age;
         if batch.sealed > self.sealed {
             self.seal(batch.sealed);
         }
         if summarise {
-            self.summary_is_due = false;
             self.forget_old_answers();
             let summary = encode(&self.summary()).into();
-            self.summaries.push_back((self.sealed, Base { index: entry.index, term: entry.term, summary }));
+            self.summaries.push_back((self.age, Base { index: entry.index, term: entry.term, summary }));
         }
+    }
+
+    /// A refusal may have been on its way while a closed account was forgotten. The account that it opens is
+    /// closed too, and knows nothing of any other number.
+    #[inline]
+    fn open(&mut self, body: BodyId) -> Folio {
+        self.accounts.find(body).unwrap_or_else(|| {
+            let folio = self.accounts.find_or_open(body);
+            if self.closed.contains(body) {
+                let account = &mut self.accounts[folio];
+                (account.ledger.highest, account.ledger.floor) =
+                    (InputNumber(u32::MAX), InputNumber(u32::MAX));
+                account.closed = true;
+            }
+            folio
+        })
     }
 
     /// `folios` are those of `inputs`, and then of the rest of their batch.
@@ -151,9 +187,14 @@ impl State {
             self.accounts.warm(&folios[nth..]);
             let account = &mut self.accounts[folios[nth]];
             assert!(!account.closed, "an input was accepted for a body that has left");
-            account.ledger.accept(input.number, tick, self.sealed);
+            if input.is_lapse() {
+                account.active &= tick <= account.reach;
+            } else {
+                account.ledger.accept(input.number, tick, (self.sealed, self.age));
+                account.active |= input.intent.is_active();
+            }
             account.reach = account.reach.max(tick);
-            account.touched = self.sealed;
+            account.touched = self.age;
             self.accounts.link(folios[nth], |latest| self.recent.push(tick, input, latest));
         }
     }
@@ -169,41 +210,47 @@ impl State {
     }
 
     fn seal(&mut self, tick: Tick) {
-        self.summary_is_due = self.sealed.0 / SUMMARY_EVERY != tick.0 / SUMMARY_EVERY;
         (self.sealed, self.reach) = (tick, self.reach.max(tick));
         self.bookmarks.note(tick, self.applied.0);
         self.release_before(tick - MOST_TICKS_IN_MEMORY);
     }
 
     fn summary(&self) -> Summary {
-        let highest = self.accounts.iter().map(|(body, account)| (body, account.ledger.highest)).collect();
-        Summary {
-            sealed: self.sealed,
-            reach: self.reach,
-            highest,
-            closed: self.closed.clone(),
-            fences: self.fences.clone(),
-        }
+        let &State { sealed, age, reach, .. } = self;
+        let summarise = |(body, account): (BodyId, &Account)| AccountSummary {
+            body,
+            highest: account.ledger.highest,
+            reach_before: reach.since(account.reach),
+            touched_before: age.0 - account.touched.0,
+            active: account.active,
+        };
+        let accounts = self.accounts.iter().map(summarise).collect();
+        Summary { sealed, age, reach, accounts, closed: self.closed.clone(), fences: self.fences.clone() }
     }
 
     /// Every replica does this at the same entry, and so has the same floors: a number that one leader
     /// calls too old is not taken by the next.
     fn forget_old_answers(&mut self) {
-        while let Some((sealed, base)) = self.summaries.front()
-            && self.sealed.since(*sealed) >= REMEMBERED_TICKS
-        {
+        let is_old = |then: Age| self.age.0 - then.0 >= REMEMBERED_TICKS;
+        while let Some((_, base)) = self.summaries.pop_front_if(|(age, _)| is_old(*age)) {
             let summary: Summary = decode(&base.summary);
-            for (body, highest) in summary.highest {
-                let Some(folio) = self.accounts.find(body) else { continue };
-                let account = &mut self.accounts[folio];
-                account.ledger.forget(summary.sealed, highest);
-                if account.closed && account.touched < summary.sealed {
-                    self.accounts.forget(body);
-                    self.fences.remove(&body);
+            for AccountSummary { body, highest, .. } in summary.accounts {
+                if let Some(folio) = self.accounts.find(body) {
+                    self.accounts[folio].ledger.forget(summary.age, highest);
                 }
             }
-            self.bookmarks.offer_base(summary.reach, base.clone());
-            self.summaries.pop_front();
+            self.bookmarks.offer_base(summary.reach, base);
+        }
+        // By the account alone. A replica that has restarted lacks the summaries before its base.
+        let is_spent = |it: &Account| {
+            it.closed
+                && self.age.0 - it.touched.0 >= REMEMBERED_TICKS + SUMMARY_EVERY
+                && it.reach <= self.sealed
+        };
+        for body in Vec::from_iter(self.accounts.iter().filter(|(_, it)| is_spent(it)).map(|(body, _)| body))
+        {
+            self.accounts.forget(body);
+            self.fences.remove(&body);
         }
     }
 

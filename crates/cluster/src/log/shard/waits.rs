@@ -1,0 +1,28 @@
+//! How long a shard's leader has had nothing to seal. Refusals go on coming meanwhile, and answers have to age
+//! without seals, or the ledgers would fill.
+
+use std::time::Duration;
+
+use quayside_wire::{TICK, Time};
+
+/// A shorter wait is made up for by seals that catch up, which age the answers themselves.
+const COUNTED_AFTER: Duration = Duration::from_secs(4);
+/// So a clock that jumps makes no answer old before its time. Those who send so seldom fill no ledger.
+const MOST_TICKS_IN_A_BATCH: u32 = 3;
+
+#[derive(Debug, Default)]
+pub struct Waits {
+    /// The time up to here has been counted, or is not to be.
+    counted: Option<Time>,
+}
+
+impl Waits {
+    /// The ticks' time to log with a batch that is proposed now.
+    pub fn take(&mut self, now: Time, seals: bool) -> u8 {
+        let counted = self.counted.filter(|_| !seals).unwrap_or(now + COUNTED_AFTER);
+        let counted = counted.max(now - TICK * MOST_TICKS_IN_A_BATCH);
+        let ticks = now.since(counted).as_micros().div_euclid(TICK.as_micros()) as u32;
+        self.counted = Some(counted + TICK * ticks);
+        ticks as u8
+    }
+}

@@ -1,0 +1,111 @@
+//! What a shard makes of hearing a player, and of not hearing them (P3, P6).
+
+use std::time::Duration;
+
+use quayside_wire::{Answer, PlayerId, Refusal, Time};
+use quayside_world::{BodyId, Input, InputNumber, Intent, Stance, Tick};
+
+use super::rig::Rig;
+use super::witness::Player;
+use super::{SHARD, ms, seconds};
+use crate::Address;
+use crate::address::{GateId, Group};
+use crate::message::{Bulletin, Heard, Submit};
+
+fn running_player() -> (Rig, BodyId) {
+    let mut rig = Rig::small(1);
+    rig.witness.chatter = 0.0;
+    let mut rig = rig.with_players(1);
+    let body = rig.witness.admitted(0).body;
+    rig.witness.intent = Intent::new(Stance::Walk, 0, 200);
+    assert!(matches!(rig.ask(body, 1, 0), Some(Answer::Accepted(_))));
+    (rig, body)
+}
+
+impl Rig {
+    /// A packet comes once in `every`. Returns when the last did.
+    fn hear_for(&mut self, span: Duration, every: Duration, gate: u16, body: BodyId) -> Time {
+        let (end, mut last) = (self.now + span, self.now);
+        while self.now < end {
+            last = self.now;
+            self.witness.tell_all(
+                Address::Gate(GateId(gate)),
+                SHARD,
+                Heard { bodies: vec![(body, 0)] }.into(),
+            );
+            self.run_for(every);
+        }
+        last
+    }
+
+    fn lapses(&self) -> Vec<Tick> {
+        let ticks = self.witness.history.inputs.values().flat_map(|ticks| (1..).zip(ticks));
+        ticks.filter(|(_, inputs)| inputs.iter().any(Input::is_lapse)).map(|(tick, _)| Tick(tick)).collect()
+    }
+}
+
+#[test]
+fn an_intent_holds_while_any_gate_hears_its_player_and_ends_once_within_two_seconds_of_the_last() {
+    let (mut rig, body) = running_player();
+    rig.hear_for(seconds(5), ms(1700), 0, body);
+    rig.kill(rig.leader(SHARD).unwrap());
+    let last = rig.hear_for(seconds(5), ms(1700), 1, body);
+    rig.run_for(seconds(10));
+    let [lapse] = rig.lapses()[..] else { panic!("it lapsed in {:?}", rig.lapses()) };
+    let after = rig.witness.notice().schedule.start_of(lapse).since(last);
+    assert!((ms(1500)..ms(2000)).contains(&after), "{after:?}");
+}
+
+#[test]
+fn an_intent_ends_though_no_gate_lived_to_tell_of_its_player_and_every_replica_restarts() {
+    let (mut rig, _) = running_player();
+    rig.addresses().into_iter().for_each(|address| rig.kill(address));
+    rig.addresses().into_iter().for_each(|address| rig.start(address));
+    rig.run_for(seconds(6));
+    assert_eq!(rig.lapses().len(), 1);
+}
+
+#[test]
+fn a_player_whose_gate_reaches_only_the_shards_keeps_their_body() {
+    let (mut rig, body) = running_player();
+    rig.witness.players.insert(PlayerId(0), Player::Away(body));
+    rig.hear_for(seconds(200), ms(1500), 1, body);
+    assert!(rig.witness.history.left.is_empty());
+    rig.run_for(seconds(100));
+    assert!(rig.witness.history.left.contains_key(&body));
+}
+
+#[test]
+fn a_late_copy_is_refused_only_once_no_copy_that_was_in_time_can_come() {
+    let (mut rig, body) = running_player();
+    let tick = rig.witness.notice().schedule.tick_at(rig.now) - 5;
+    let mut send = |number, objections: &[Option<Refusal>]| {
+        let copy = rig.witness.make(body, InputNumber(number), tick);
+        for (gate, &objection) in (0..).zip(objections) {
+            let inputs = vec![crate::message::Submitted { objection, ..copy }];
+            rig.witness.tell_all(Address::Gate(GateId(gate)), SHARD, Submit { inputs }.into());
+            rig.run_for(ms(20));
+        }
+    };
+    send(2, &[Some(Refusal::Late), None]);
+    send(3, &[Some(Refusal::Late)]);
+    rig.run_for(ms(150));
+    let answers = [2, 3].map(|number| rig.witness.sendings[&(body, InputNumber(number))].last_answer);
+    assert_eq!(answers, [Some(Answer::Accepted(tick)), Some(Answer::Refused(Refusal::Late))]);
+}
+
+/// A bulletin leaves out a notice that its asker had, and the asker may have restarted and heard an older one.
+#[test]
+fn a_bulletin_that_goes_with_a_newer_schedule_seals_nothing_by_the_older() {
+    let (mut rig, _) = running_player();
+    let control: Vec<_> = rig.layout.replicas_of(Group::Control).collect();
+    control.iter().for_each(|&replica| rig.kill(replica));
+    rig.run_for(seconds(5));
+    let (seals, notice) = (rig.seals.len(), rig.witness.notice());
+    let (version, schedule) = (notice.version + 100, notice.schedule);
+    let sealed = schedule.tick_at(rig.now) - 60;
+    let bulletin = Bulletin { version, notice: None, orders: Vec::new(), sealed, leader: None };
+    rig.witness.tell_all(control[0], SHARD, bulletin.into());
+    rig.run_for(seconds(1));
+    assert_eq!(rig.seals.len(), seals);
+}

@@ -1,0 +1,33 @@
+//! Players who open a second tab, vanish, or play on through an outage.
+
+use std::time::Duration;
+
+use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use rayon::prelude::*;
+
+fn shows(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
+    let show = |seed| play(&script(seed)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+    (0..seeds).into_par_iter().map(show).collect()
+}
+
+#[test]
+fn a_second_tab_takes_over_with_no_wrong_answer_and_a_vanished_players_body_stops() {
+    for weather in [Weather::Calm, Weather::Squalls] {
+        let shows =
+            shows(8, |seed| Script { homes: true, capacity: u32::MAX, ..Script::in_weather(weather, seed) });
+        assert!(shows.iter().all(|show| show.takeovers >= 3 && show.lapses >= 1));
+    }
+}
+
+/// Shards accept inputs for 4 s beyond their last seal, and the new schedule puts those ticks in the future.
+#[test]
+fn an_input_from_an_outage_does_not_undo_a_newer_one() {
+    let four = Duration::from_secs(4);
+    let shows = shows(4, |seed| Script {
+        weather: Weather::Storm,
+        length: Duration::from_secs(14),
+        faults: vec![Fault::plain(four, Harm::Kill, Victim::Keepers, four)],
+        ..Script::in_weather(Weather::Calm, seed)
+    });
+    assert!(shows.iter().all(|show| show.overtaken > 100), "the danger did not arise");
+}

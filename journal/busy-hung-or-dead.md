@@ -39,4 +39,7 @@ A director judges nobody unless it hears the log, and it took only new orders fo
 one in which nobody would, nor would a standby ask to lead. The control group's leader now says that it waits, twenty times a second. No test had seen this, because every fault in the simulator was
 healed in the end: the dead came back to their old lots. Now some never do.
 
+The new seeds found one more fault (seed 1,000,984). When the last two nodes were on one machine, no lot had an understudy, and only lots with one were ever moved to even out the load. So one node owned
+everything and kept the doors shut for overload, while the other stood idle.
+
 One limit showed on the way. With a round trip of 3 s to the control replicas a restarted archive never learns the time, as an answer that takes over 500 ms is not believed. We left that.

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 /// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
 const ONCE_FAILED: &[u64] = &[
     121, 144, 259, 287, 387, 394, 557, 588, 605, 654, 658, 815, 837, 839, 1011, 1018, 1038, 1124, 1229, 1697,
-    1727, 2305, 17793, 20306, 31488, 46787, 48984, 49467, 54727, 57027, 79494, 84187, 92695, 97686,
+    1727, 2305, 17793, 20306, 31488, 46787, 48984, 49467, 54727, 57027, 79494, 84187, 92695, 97686, 1000984,
 ];
 
 fn keep_their_promises(scripts: impl Iterator<Item = Script> + Send) -> Vec<Summary> {

@@ -103,14 +103,15 @@ impl Desk<'_> {
 
     /// A node that would do the owner's or the understudy's work at less cost to the rest of the cast.
     fn relief(&self, role: &Role) -> Option<NodeId> {
-        let understudy = *role.understudies.first()?;
-        if self.load(role.owner) + self.load(understudy) == 0 {
+        // A lot has none while all nodes are on one machine.
+        let understudy_load = role.understudies.first().map_or(0, |&understudy| self.load(understudy));
+        if self.load(role.owner) + understudy_load == 0 {
             return None;
         }
         let others = self.nodes.iter().filter(|&(&node, other)| other.fit && !role.has(node));
         let helps = |&node: &NodeId| {
             self.owned(node) < self.owned(role.owner)
-                || self.load(node) < self.load(understudy) && self.machine(node) != self.machine(role.owner)
+                || self.load(node) < understudy_load && self.machine(node) != self.machine(role.owner)
         };
         self.idlest(others.map(|(&node, _)| node).filter(helps))
     }
@@ -272,6 +273,14 @@ mod tests {
         company.unfit.insert(ill);
         company.settle();
         assert!(company.cast.roles.iter().flat_map(Role::nodes).all(|node| node.0 / 2 != ill / 2));
+    }
+
+    #[test]
+    fn nodes_that_are_all_on_one_machine_still_share_the_lots() {
+        let mut company = Company::of(1, 2);
+        company.alive.insert(1);
+        company.settle();
+        assert_eq!([0, 1].map(|node| company.owned(node)), [1, 1]);
     }
 
     #[test]

@@ -1,14 +1,17 @@
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quayside_rehearsal::replay;
+use anyhow::Context;
+use quayside_rehearsal::replay::{self, Export};
 use quayside_server::misuse;
 use quayside_world::Tick;
 
 use crate::console::{self, Recording};
 
 /// Recomputes a history from its archived log in one process, and compares every tick's digest.
+///
+/// It splits the history at its checkpoints, and uses every core. Set RAYON_NUM_THREADS for fewer.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  quayside replay runs/club --pieces 37\n  quayside replay runs/club --serve"
@@ -22,8 +25,14 @@ pub struct Options {
     /// Start from the last archived checkpoint at or before this tick
     #[arg(long, value_name = "TICK", default_value_t = 0)]
     from: u64,
+    /// Also write final state to this file, as CSV: tick,body,x,y,z,surfing
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
+    /// Export only every Nth tick
+    #[arg(long, value_name = "N", default_value = "1", requires = "export")]
+    every: NonZeroU64,
     /// Open it in the console's page, with seeking
-    #[arg(long, conflicts_with_all = ["pieces", "from"])]
+    #[arg(long, conflicts_with_all = ["pieces", "from", "export"])]
     serve: bool,
     #[command(flatten)]
     page: console::Page,
@@ -35,8 +44,14 @@ impl Options {
             return self.page.serve(|| Ok((Recording::open(&self.dir)?, None)));
         }
         let options = replay::Options { pieces: self.pieces.map(|n| n.get().into()), from: Tick(self.from) };
-        let outcome = replay::open(&self.dir).and_then(|history| replay::replay(&history, options, |_| ()));
-        let outcome = outcome.map_err(|error| misuse!("{error}"))?;
+        let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;
+        let create = |path: &PathBuf| {
+            Export::create(path, self.every)
+                .with_context(|| misuse!("cannot write {}; name another file with --export", path.display()))
+        };
+        let export = self.export.as_ref().map(create).transpose()?;
+        let outcome =
+            replay::replay_side_by_side(&history, options, export).map_err(|error| misuse!("{error}"))?;
         outcome.notes.iter().for_each(|note| eprintln!("{note}"));
         if let Some(tick) = outcome.first_mismatch {
             eprintln!("The first tick that differs from what was announced is {tick}.");

@@ -1,6 +1,8 @@
 //! Recomputes a history from its archived log, in one process, and compares every tick's digest (P8).
 
 mod difference;
+mod export;
+mod legs;
 mod projector;
 
 use std::collections::VecDeque;
@@ -16,6 +18,8 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 pub use difference::Difference;
+pub use export::Export;
+pub use legs::replay_side_by_side;
 pub use projector::{Projector, Still};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,6 +36,8 @@ pub enum ReplayError {
     NoHistory(String),
     #[error(transparent)]
     History(#[from] HistoryError),
+    #[error("cannot write the export: {0}")]
+    Export(#[from] std::io::Error),
     #[error("the archived log has no sound entry for tick {0}")]
     Gap(Tick),
     #[error(
@@ -94,11 +100,22 @@ pub fn locate(place: &Path) -> Result<StorePlace, ReplayError> {
     folder.map(StorePlace::Folder).ok_or_else(|| ReplayError::NoHistory(place.display().to_string()))
 }
 
-/// Replays all that is archived under this program's rules, and shows each tick to `watch`.
+/// Replays all that is archived under this program's rules, in order, and shows each tick to `watch`.
 pub fn replay(
     history: &History,
     options: Options,
     mut watch: impl FnMut(Step),
+) -> Result<Outcome, ReplayError> {
+    each_stretch(history, options, |stretch, landmarks, ledger| {
+        replay_stretch(history, stretch, landmarks, options, ledger, &mut watch)
+    })
+}
+
+/// `replay` takes a stretch on from the tick that the ledger has come to, and says how many ticks it has stepped.
+fn each_stretch(
+    history: &History,
+    options: Options,
+    mut replay: impl FnMut(&Stretch, &[Tick], &mut Ledger) -> Result<u64, ReplayError>,
 ) -> Result<Outcome, ReplayError> {
     let began = Instant::now();
     let landmarks = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
@@ -112,8 +129,7 @@ pub fn replay(
             let is_start = |tick: &Tick| (stretch.start.0..=options.from.min(stretch.last)).contains(tick);
             let start = landmarks.iter().copied().rfind(is_start).unwrap_or(stretch.start.0);
             let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome };
-            let world = world_at(history, stretch, start)?;
-            stepped += replay_stretch(history, stretch, world, &landmarks, options, &mut ledger, &mut watch)?;
+            stepped += replay(stretch, &landmarks, &mut ledger)?;
             outcome = ledger.outcome;
         } else if nth + 1 < stretches.len() {
             outcome.notes.push(format!("{}.", ReplayError::rules_of(stretch)));
@@ -125,25 +141,22 @@ pub fn replay(
     Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..outcome })
 }
 
-/// Says how many ticks it has stepped.
 fn replay_stretch(
     history: &History,
     stretch: &Stretch,
-    mut world: World,
     landmarks: &[Tick],
     options: Options,
     ledger: &mut Ledger,
     watch: &mut impl FnMut(Step),
 ) -> Result<u64, ReplayError> {
-    let start = world.tick();
+    let (start, mut world) = (ledger.compared, world_at(history, stretch, ledger.compared)?);
     std::thread::scope(|scope| {
         let (ahead, segments) = mpsc::sync_channel(1);
         scope.spawn(move || history.follow(stretch, start).try_for_each(|read| ahead.send(read).ok()));
         for segment in segments {
             for entry in segment?.0.entries {
                 let touches = step(&mut world, &entry, options.pieces)?;
-                ledger.waiting.push_back(world.digest());
-                entry.orders.announced.iter().for_each(|&(tick, digest)| ledger.compare(tick, digest));
+                ledger.enter(world.digest(), &entry.orders.announced);
                 if landmarks.binary_search(&world.tick()).is_ok() {
                     ledger.note(Difference::between(&history.state(stretch, world.tick())?, &world));
                 }
@@ -197,6 +210,12 @@ struct Ledger {
 }
 
 impl Ledger {
+    /// Takes the next tick's digest, and the earlier ones that its orders record.
+    fn enter(&mut self, replayed: Digest, announced: &[(Tick, Digest)]) {
+        self.waiting.push_back(replayed);
+        announced.iter().for_each(|&(tick, digest)| self.compare(tick, digest));
+    }
+
     fn compare(&mut self, tick: Tick, announced: Digest) {
         while self.compared < tick {
             let Some(ours) = self.waiting.pop_front() else { return self.mismatch(tick) };

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::BodyId;
 
 use super::Out;
+use super::players::Players;
 use crate::Layout;
 use crate::address::Group;
 use crate::message::Heard;
@@ -15,7 +15,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(200);
 const REPORTS: u8 = 3;
 
 /// One player's latest packet.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct LastHeard {
     arrived: Time,
     reports_left: u8,
@@ -26,6 +26,10 @@ impl LastHeard {
     pub fn note(&mut self, arrived: Time) {
         *self = LastHeard { arrived: self.arrived.max(arrived), reports_left: REPORTS };
     }
+
+    pub fn is_reported(&self) -> bool {
+        self.reports_left == 0
+    }
 }
 
 #[derive(Debug, Default)]
@@ -35,19 +39,13 @@ pub struct HeardReports {
 
 impl HeardReports {
     /// They go to every replica: nothing would tell a quiet gate that a shard's leader has changed.
-    pub fn wake<'a>(
-        &mut self,
-        now: Time,
-        layout: Layout,
-        players: impl Iterator<Item = (BodyId, &'a mut LastHeard)>,
-        out: &mut Out,
-    ) {
+    pub fn wake(&mut self, now: Time, layout: Layout, players: &mut Players, out: &mut Out) {
         if now < self.next {
             return;
         }
         self.next = now + REPORT_EVERY;
         let mut reports = vec![Heard::default(); layout.shards.into()];
-        for (body, last) in players.filter(|(_, last)| last.reports_left > 0) {
+        for (body, last) in players.last_heard().filter(|(_, last)| !last.is_reported()) {
             last.reports_left -= 1;
             let millis = now.since(last.arrived).as_millis().try_into().unwrap_or(u16::MAX);
             reports[layout.shard_of(body).index()].bodies.push((body, millis));

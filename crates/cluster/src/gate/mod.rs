@@ -264,7 +264,7 @@ impl Frontend {
     pub fn wake(&mut self, now: Time, out: &mut Out) {
         self.now = self.now.max(now);
         self.relays.iter_mut().for_each(|relay| relay.wake(now, out));
-        self.heard.wake(now, self.layout, self.players.iter_mut().map(|it| (it.body, &mut it.heard)), out);
+        self.heard.wake(now, self.layout, &mut self.players, out);
         if now >= self.next_sweep {
             self.sweep(now, out);
         }

@@ -4,6 +4,7 @@ use quayside_wire::{PlayerId, Seat, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
+use super::heard::LastHeard;
 use super::line::ConnectionId;
 use super::meters::PlayerMeter;
 use super::player::Player;
@@ -28,6 +29,8 @@ pub struct Players {
     /// Those that are neither taken nor in the order.
     free: Vec<Slot>,
     by_body: FxHashMap<BodyId, Slot>,
+    /// Of those who have given up their seats, until the shards have been told of their last packets.
+    unseated: Vec<(BodyId, LastHeard)>,
     by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
     /// Of those who have just gone, so that coming back earns them nothing.
     meters: FxHashMap<PlayerId, PlayerMeter>,
@@ -44,6 +47,13 @@ impl Players {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Player> {
         self.slots.iter_mut().zip(&self.taken).filter_map(|(player, taken)| taken.then_some(player))
+    }
+
+    pub fn last_heard(&mut self) -> impl Iterator<Item = (BodyId, &mut LastHeard)> {
+        self.unseated.retain(|(_, heard)| !heard.is_reported());
+        let seated = self.slots.iter_mut().zip(&self.taken).filter(|(_, taken)| **taken);
+        let seated = seated.map(|(player, _)| (player.body, &mut player.heard));
+        seated.chain(self.unseated.iter_mut().map(|(body, heard)| (*body, heard)))
     }
 
     pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {
@@ -117,6 +127,7 @@ impl Players {
         let slot = self.by_body.remove(&body).expect("a seat's player is in");
         assert!(std::mem::take(&mut self.taken[slot.0 as usize]), "a body's slot is taken");
         let player = &self.slots[slot.0 as usize];
+        self.unseated.push((body, player.heard));
         self.by_seat.remove(&(player.outlet.connection, player.seat));
         self.meters.insert(player.session.player, player.meter);
     }

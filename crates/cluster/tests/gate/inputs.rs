@@ -158,12 +158,13 @@ fn a_backlog_from_an_outage_does_not_keep_new_inputs_waiting() {
 }
 
 #[test]
-fn every_replica_of_a_shard_is_told_of_any_packet_of_a_player_and_of_its_age() {
+fn every_replica_of_a_shard_is_told_when_a_players_last_packet_came_though_they_hang_up() {
     let mut rig = small_venue();
     rig.admit([1, 2]);
     rig.heard_reports.clear();
     rig.say(1, Seat(0), Up::Ping { echo: 0 });
     let sent = rig.now;
+    ConnectionId(1));
     rig.run(ms(3000));
     assert_eq!(rig.heard_reports.len(), 3 * 3);
     assert!(rig.heard_reports.iter().all(|&(body, when)| body == BodyId(1) && when.since(sent) <= ms(2)));

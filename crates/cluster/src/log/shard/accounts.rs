@@ -23,7 +23,7 @@ pub struct Account {
     /// No accepted input is for a later tick.
     pub reach: Tick,
     pub closed: bool,
-    /// Since its last lapse, an input has asked it to move.
+    /// It may be trying to move: no lapse or newer input is known to have stopped it.
     pub active: bool,
     /// When it was last answered, or closed.
     pub touched: Age,

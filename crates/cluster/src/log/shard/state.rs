@@ -190,8 +190,10 @@ impl State {
             if input.is_lapse() {
                 account.active &= tick <= account.reach;
             } else {
+                // The highest number holds. A lower one may too, if all above it were refused.
+                let may_hold_on = account.active && input.number < account.ledger.highest;
+                account.active = input.intent.is_active() || may_hold_on;
                 account.ledger.accept(input.number, tick, (self.sealed, self.age));
-                account.active |= input.intent.is_active();
             }
             account.reach = account.reach.max(tick);
             account.touched = self.age;

@@ -109,3 +109,15 @@ fn a_bulletin_that_goes_with_a_newer_schedule_seals_nothing_by_the_older() {
     rig.run_for(seconds(1));
     assert_eq!(rig.seals.len(), seals);
 }
+
+#[test]
+fn only_a_body_that_may_be_moving_gets_a_lapse() {
+    for (stop, lapses) in [(9, 0), (2, 1)] {
+        let (mut rig, body) = running_player();
+        rig.ask(body, 5, 0);
+        rig.witness.intent = Intent::default();
+        rig.ask(body, stop, 0);
+        rig.run_for(seconds(4));
+        assert_eq!(rig.lapses().len(), lapses);
+    }
+}

@@ -164,7 +164,7 @@ fn every_replica_of_a_shard_is_told_when_a_players_last_packet_came_though_they_
     rig.heard_reports.clear();
     rig.say(1, Seat(0), Up::Ping { echo: 0 });
     let sent = rig.now;
-    ConnectionId(1));
+    rig.gate.frontends[0].closed(ConnectionId(1));
     rig.run(ms(3000));
     assert_eq!(rig.heard_reports.len(), 3 * 3);
     assert!(rig.heard_reports.iter().all(|&(body, when)| body == BodyId(1) && when.since(sent) <= ms(2)));

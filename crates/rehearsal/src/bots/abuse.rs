@@ -23,7 +23,7 @@ pub static FORGED_TICKET: LazyLock<String> = LazyLock::new(|| {
 
 /// Whether these abuses need inputs that the client library would not number or stamp so.
 pub fn writes_own_inputs(abuses: &[Abuse]) -> bool {
-    abuses.iter().any(|abuse| matches!(abuse, Abuse::Flood | Abuse::Future | Abuse::Stale))
+    abuses.iter().any(|abuse| matches!(abuse, Abuse::Flood | Abuse::Future | Abuse::Stale | Abuse::Rehello))
 }
 
 /// How many inputs a flood has in this tick.

@@ -20,6 +20,15 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const PATIENCE_WHEN_CROWDED: Duration = Duration::from_millis(1_500);
 /// Likewise, for one whose hello is overdue. It covers a lost packet, or a wait for the ticket's check.
 const GRACE_WHEN_CROWDED: Duration = Duration::from_millis(400);
+/// Closing thousands in one turn would keep the players waiting.
+const MOST_SENT_AWAY_AT_ONCE: usize = 64;
+
+/// A network may waste one handshake in this long, on a connection that never shows a ticket, and 2,048 at once.
+const WASTE_EVERY: Duration = Duration::from_millis(10);
+const MOST_WASTE: Duration = WASTE_EVERY.saturating_mul(2_048);
+/// All the networks that waste more share one handshake in this long, which is about a tenth of a thread.
+const WASTEFUL_ENTER_EVERY: Duration = Duration::from_micros(2_500);
+const WASTEFUL_BURST: Duration = Duration::from_millis(12);
 
 /// The network that an address is in: an IPv4 /24 or an IPv6 /48, which is what one customer can get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,54 +75,108 @@ impl Verdict {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Member {
+    since: Instant,
+    prefix: Prefix,
+    /// It is only closing.
+    had_ticket: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct Strangers {
-    /// With when each became one.
-    members: BTreeMap<DefaultKey, (Instant, Prefix)>,
+    members: BTreeMap<DefaultKey, Member>,
     counts: BTreeMap<Prefix, usize>,
+    /// When each network will have made up for the handshakes that it has wasted.
+    debts: BTreeMap<Prefix, Instant>,
+    /// The wasteful have had their handshakes up to this moment.
+    wasteful_served_until: Option<Instant>,
 }
 
 impl Strangers {
+    pub fn may_enter(&self, now: Instant, prefix: Prefix) -> bool {
+        let is_paced = self.wasteful_served_until.is_some_and(|until| until > now + WASTEFUL_BURST);
+        self.has_room_for(prefix) && !(is_paced && self.is_wasteful(now, prefix))
+    }
+
+    /// Its handshake begins.
     pub fn enter(&mut self, now: Instant, key: DefaultKey, prefix: Prefix) {
+        if self.is_wasteful(now, prefix) {
+            let until = self.wasteful_served_until.map_or(now, |until| until.max(now));
+            self.wasteful_served_until = Some(until + WASTEFUL_ENTER_EVERY);
+        }
+        self.add(key, Member { since: now, prefix, had_ticket: false });
+    }
+
+    pub fn note_closing(&mut self, now: Instant, key: DefaultKey, prefix: Prefix) {
+        self.add(key, Member { since: now, prefix, had_ticket: true });
+    }
+
+    pub fn note_ticket(&mut self, key: DefaultKey) {
+        self.remove(key);
+    }
+
+    /// Its connection is gone.
+    pub fn leave(&mut self, now: Instant, key: DefaultKey) {
+        if let Some(Member { prefix, had_ticket: false, .. }) = self.remove(key) {
+            let paid_at = self.debts.entry(prefix).or_insert(now);
+            // However long a flood has lasted, it is forgiven within as long as it could be borne.
+            *paid_at = ((*paid_at).max(now) + WASTE_EVERY).min(now + 2 * MOST_WASTE);
+        }
+    }
+
+    fn add(&mut self, key: DefaultKey, member: Member) {
         self.members.entry(key).or_insert_with(|| {
-            *self.counts.entry(prefix).or_default() += 1;
-            (now, prefix)
+            *self.counts.entry(member.prefix).or_default() += 1;
+            member
         });
     }
 
-    pub fn leave(&mut self, key: DefaultKey) {
-        let Some((_, prefix)) = self.members.remove(&key) else { return };
-        let count = self.counts.get_mut(&prefix).expect("every member is counted");
+    fn remove(&mut self, key: DefaultKey) -> Option<Member> {
+        let member = self.members.remove(&key)?;
+        let count = self.counts.get_mut(&member.prefix).expect("every member is counted");
         *count -= 1;
         if *count == 0 {
-            self.counts.remove(&prefix);
+            self.counts.remove(&member.prefix);
         }
+        Some(member)
+    }
+
+    fn is_wasteful(&self, now: Instant, prefix: Prefix) -> bool {
+        self.debts.get(&prefix).is_some_and(|&paid_at| paid_at > now + MOST_WASTE)
     }
 
     pub fn count(&self) -> usize {
         self.members.len()
     }
 
-    pub fn has_room_for(&self, prefix: Prefix) -> bool {
+    fn has_room_for(&self, prefix: Prefix) -> bool {
         is_fair_to_add(self.counts.get(&prefix).copied().unwrap_or(0), self.count(), PLACES)
     }
 
     /// Says who must go. They stay members until they [`Strangers::leave`].
     pub fn review(
-        &self,
+        &mut self,
         now: Instant,
         standing: impl Fn(DefaultKey) -> Standing,
     ) -> Vec<(DefaultKey, Verdict)> {
+        self.debts.retain(|_, paid_at| *paid_at > now);
         let (mut verdicts, mut staying) = (Vec::new(), Vec::new());
-        for (&key, &(since, prefix)) in &self.members {
+        for (&key, &Member { since, prefix, .. }) in &self.members {
             let Standing { is_closing, should_speak_by, bytes } = standing(key);
             let is_dawdling = now >= since + PATIENCE_WHEN_CROWDED
                 || should_speak_by.is_some_and(|due| now >= due + GRACE_WHEN_CROWDED);
-            if (is_closing || is_dawdling) && !self.has_room_for(prefix) {
+            if (is_closing || is_dawdling)
+                && !self.has_room_for(prefix)
+                && verdicts.len() < MOST_SENT_AWAY_AT_ONCE
+            {
                 verdicts.push((key, Verdict::Evict));
                 continue;
             }
-            verdicts.extend((!is_closing && now >= since + PATIENCE).then_some((key, Verdict::Dismiss)));
+            let is_overdue = !is_closing && now >= since + PATIENCE;
+            verdicts.extend(
+                (is_overdue && verdicts.len() < MOST_SENT_AWAY_AT_ONCE).then_some((key, Verdict::Dismiss)),
+            );
             staying.push((bytes, key));
         }
         let mut bytes: usize = staying.iter().map(|&(bytes, _)| bytes).sum();
@@ -150,6 +213,28 @@ mod tests {
     #[test]
     fn a_campus_gets_most_of_the_places_and_cannot_keep_others_out() {
         assert_eq!(fill(&mut Strangers::default(), Instant::now(), 3), [2_048, 410, 82]);
+    }
+
+    #[test]
+    fn a_network_is_slowed_only_if_its_handshakes_lead_to_no_ticket() {
+        let (start, mut strangers, mut keys) = (Instant::now(), Strangers::default(), SlotMap::new());
+        let (campus, flood, mut entered) = (Prefix(0), Prefix(1), [0; 2]);
+        for now in (0..20_000).map(|nth| start + Duration::from_micros(200) * nth) {
+            for prefix in [campus, flood] {
+                if strangers.may_enter(now, prefix) {
+                    let key = keys.insert(());
+                    strangers.enter(now, key, prefix);
+                    entered[prefix.0 as usize] += 1;
+                    if prefix == campus {
+                        strangers.note_ticket(key);
+                        strangers.note_closing(now, key, prefix);
+                    }
+                    strangers.leave(now, key);
+                }
+            }
+        }
+        assert_eq!(entered[0], 20_000);
+        assert!((3_000..4_000).contains(&entered[1]), "{entered:?}");
     }
 
     #[test]

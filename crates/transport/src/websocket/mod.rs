@@ -114,7 +114,7 @@ impl WebSockets {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);
             if !connection.is_stranger() {
-                self.strangers.leave(key);
+                self.strangers.note_ticket(key);
             }
         }
     }
@@ -145,7 +145,7 @@ impl WebSockets {
         [&self.to_read, &self.strangers_to_read, &self.to_greet].iter().any(|queue| !queue.is_empty())
             || !(self.to_flush.is_empty() && self.broken.is_empty())
             || self.knocked
-            || self.waiting.has_next(|prefix| self.strangers.has_room_for(prefix))
+            || self.waiting.has_next(|prefix| self.strangers.may_enter(Instant::now(), prefix))
     }
 
     pub fn on_knock(&mut self) {
@@ -186,7 +186,7 @@ impl WebSockets {
             if let Some(key) = self.to_greet.pop_front() {
                 self.read(now, key, listener);
             } else if let Some((prefix, socket)) =
-                self.waiting.next(now, |it| self.strangers.has_room_for(it))
+                self.waiting.next(now, |it| self.strangers.may_enter(now, it))
             {
                 if let Ok(key) = self.insert(registry, Connection::accepted(now, socket, prefix)) {
                     self.strangers.enter(now, key, prefix);
@@ -220,7 +220,7 @@ impl WebSockets {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.listed = false;
             if let Some(prefix) = connection.caller.filter(|_| connection.is_lingering()) {
-                self.strangers.enter(now, key, prefix);
+                self.strangers.note_closing(now, key, prefix);
             }
             match connection.flush(now) {
                 Err(ending) => self.broken.push((key, ending)),
@@ -269,7 +269,7 @@ impl WebSockets {
     }
 
     fn remove(&mut self, key: DefaultKey, ending: Ending, listener: Listener<'_>) {
-        self.strangers.leave(key);
+        self.strangers.leave(Instant::now(), key);
         if self.connections.remove(key).is_some_and(|connection| connection.is_known()) {
             tell(listener, key)(Event::Closed(ending));
         }

@@ -134,7 +134,7 @@ impl WebTransports {
         if let Some(connection) = self.connections.get_mut(key) {
             connection.admit(players);
             if !connection.is_closing() {
-                self.strangers.leave(key);
+                self.strangers.note_ticket(key);
             }
         }
     }
@@ -172,7 +172,7 @@ impl WebTransports {
     pub fn has_work(&self) -> bool {
         self.sockets.iter().flatten().any(|socket| socket.readable)
             || !(self.to_flush.is_empty() && self.outbox.is_empty())
-            || self.waiting.has_next(|prefix| self.strangers.has_room_for(prefix))
+            || self.waiting.has_next(|prefix| self.strangers.may_enter(Instant::now(), prefix))
     }
 
     pub fn on_readable(&mut self) {
@@ -273,7 +273,7 @@ impl WebTransports {
         if connection.is_gone() {
             self.remove(key);
         } else if let Some(prefix) = connection.caller.filter(|_| connection.is_closing()) {
-            self.strangers.enter(now, key, prefix);
+            self.strangers.note_closing(now, key, prefix);
         }
     }
 
@@ -282,7 +282,7 @@ impl WebTransports {
             self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
         }
         self.due.remove(key);
-        self.strangers.leave(key);
+        self.strangers.leave(Instant::now(), key);
     }
 
     fn transmit(&mut self, now: Instant, key: DefaultKey) {
@@ -353,7 +353,7 @@ impl WebTransports {
         // A slice of its own, or a flood of those would keep everyone out.
         let slice = turn.for_handshakes();
         while let Some(now) = slice.now()
-            && let Some((prefix, incoming)) = self.waiting.next(now, |it| self.strangers.has_room_for(it))
+            && let Some((prefix, incoming)) = self.waiting.next(now, |it| self.strangers.may_enter(now, it))
         {
             self.buffer.clear();
             match self.endpoint.accept(incoming, now, &mut self.buffer, None) {

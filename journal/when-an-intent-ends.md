@@ -37,3 +37,6 @@ accepted for the next minute: now the leader logs the time that it waits. And a 
 
 A closed account was forgotten by comparing it with an old summary, which a restarted replica lacks, and a refusal that was in flight could open it again as if the body had never left.
 Now an account is forgotten by its own age, which the base holds, and whatever opens one looks whether the body has left. The shard's search compares every restarted replica with the leader.
+
+Our first version of ageing without seals had a fault of its own, which that search found at its 64th seed: after a long wait an account was forgotten while its last
+inputs were still served from memory, and a lane's pull missed them.

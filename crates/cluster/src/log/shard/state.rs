@@ -243,11 +243,12 @@ impl State {
             }
             self.bookmarks.offer_base(summary.reach, base);
         }
-        // By the account alone. A replica that has restarted lacks the summaries before its base.
+        // By the account alone. A replica that has restarted lacks the summaries before its base. Pulls find
+        // the inputs in memory through their accounts, and those grow no older while the venue waits.
         let is_spent = |it: &Account| {
             it.closed
                 && self.age.0 - it.touched.0 >= REMEMBERED_TICKS + SUMMARY_EVERY
-                && it.reach <= self.sealed
+                && it.reach + MOST_TICKS_IN_MEMORY < self.sealed
         };
         for body in Vec::from_iter(self.accounts.iter().filter(|(_, it)| is_spent(it)).map(|(body, _)| body))
         {

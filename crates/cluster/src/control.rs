@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::Schedule;
+use quayside_wire::{PlayerId, Schedule};
 use quayside_world::{BodyId, Bounds, Digest, Headcount, Place, Roster, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub struct Orders {
     pub handoffs: Vec<Handoff>,
     /// By id. They appear after the crowd has moved, and before it acts.
     pub joins: Vec<Join>,
+    /// Whose those are, in the same order, so that a world can be restored from its history.
+    pub players: Vec<PlayerId>,
     /// By id. They go after the crowd has moved, so this tick's state is without them.
     pub leaves: Vec<(BodyId, LotId)>,
     /// Who is in each lot when the tick is over. A lot beyond the end is empty.

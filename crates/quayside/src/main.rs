@@ -13,6 +13,7 @@ mod operate;
 mod progress;
 mod rehearse;
 mod replay;
+mod restore;
 mod run;
 mod site;
 mod sizing;
@@ -20,6 +21,7 @@ mod status;
 mod targets;
 mod ticket;
 mod up;
+mod upgrade;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -49,6 +51,8 @@ enum Command {
     Fleet(fleet::Options),
     Check(check::Options),
     Replay(replay::Options),
+    Restore(restore::Options),
+    Upgrade(upgrade::Options),
     Claim(claim::Options),
     Status(status::Options),
     Targets(targets::Options),
@@ -73,6 +77,8 @@ fn main() -> ExitCode {
         Command::Fleet(options) => options.run(),
         Command::Check(options) => options.run(),
         Command::Replay(options) => options.run(),
+        Command::Restore(options) => options.run(),
+        Command::Upgrade(options) => options.run(),
         Command::Claim(options) => options.run(),
         Command::Status(options) => options.run(),
         Command::Targets(options) => options.run(),

@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::Context;
 use quayside_client::transport::Trust;
 use quayside_cluster::Address;
+use quayside_server::archive::{History, StorePlace};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::{Config, Operator, gate, keys, misuse};
+use quayside_server::{Config, Operator, gate, generation, keys, misuse};
 use quayside_world::Venue;
 
 use crate::console::{self, Live};
@@ -57,8 +58,10 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let home = Home(self.data.clone());
+        generation::check_is_current(&home)?;
         let _lock = home.occupy()?;
         let config = self.plan(&home)?;
+        check_has_disks(&config, &home)?;
         config.save()?;
         keys::make_missing(&config)?;
         let operator = Operator::new(config.clone())?;
@@ -108,6 +111,23 @@ impl Options {
             std::fs::read_to_string(path).with_context(|| misuse!("cannot read {name}; check --venue"))?;
         Ok(Venue::from_toml(&name, &text).map_err(|error| misuse!("{error}"))?)
     }
+}
+
+/// With no disks a new world would open, and then be refused by the store. One that is away is not waited for.
+fn check_has_disks(config: &Config, home: &Home) -> anyhow::Result<()> {
+    let (place, has_files) =
+        (StorePlace::of(config)?, |part| home.disk(part).read_dir().is_ok_and(|it| it.count() > 0));
+    if config.parts.keys().copied().any(has_files) {
+        return Ok(());
+    }
+    let Ok(Some(claim)) = History::open(&place).and_then(|history| history.claim()) else { return Ok(()) };
+    let data = home.0.display();
+    Err(misuse!(
+        "{place} holds the history of {claim}, and {data} has no disks of it, so this would be a new world. To go on \
+         with that one, run `quayside restore --store {place} --data {data} --take-over`. A new one needs a `store` \
+         of its own"
+    )
+    .into())
 }
 
 fn introduce(config: &Config, home: &Home, console: &str) -> anyhow::Result<()> {

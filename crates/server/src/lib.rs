@@ -8,6 +8,7 @@ pub mod config;
 pub mod drive;
 pub mod files;
 pub mod gate;
+pub mod generation;
 pub mod keys;
 pub mod launcher;
 pub mod log;

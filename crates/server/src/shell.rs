@@ -225,6 +225,11 @@ impl Shell {
         self.asked_to_leave.is_some_and(due)
     }
 
+    /// Whether this part's folder, or the control group, has told it of a world.
+    pub fn knows_of_a_world(&self) -> bool {
+        self.membership.provenance().lineage.is_named()
+    }
+
     /// The cluster from whose folders this whole cluster has been copied, if this control replica knows so.
     pub fn copy_of(&self) -> Option<ClusterId> {
         self.membership.copy_of()

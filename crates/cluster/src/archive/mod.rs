@@ -111,6 +111,7 @@ pub struct Archive {
     follower: Follower,
     vault: Vault,
     historian: Historian,
+    has_served: bool,
 }
 
 impl Archive {
@@ -119,7 +120,13 @@ impl Archive {
             follower: Follower::new(layout, id.index()),
             vault: Vault::new(layout, id),
             historian: Historian::new(layout, id),
+            has_served: false,
         }
+    }
+
+    /// Says whether its folder has been part of a world. If so, no new one may open with it.
+    pub fn having_served(self, has_served: bool) -> Archive {
+        Archive { has_served, ..self }
     }
 }
 
@@ -135,7 +142,10 @@ impl Part for Archive {
             Message::Inputs(inputs) => self.historian.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),
             Message::AskOpened(AskOpened { nonce }) => {
-                out.send(from, TellOpened { nonce, opened: self.follower.notice().is_some() });
+                out.send(
+                    from,
+                    TellOpened { nonce, opened: self.has_served || self.follower.notice().is_some() },
+                );
             }
             Message::NotLeader(hint) => self.follower.redirect(hint),
             _ => {}

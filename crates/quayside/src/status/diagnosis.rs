@@ -26,7 +26,7 @@ pub struct Diagnosis<'a> {
 
 impl Diagnosis<'_> {
     /// Causes come before their effects. There is none if ticks are final in time, and players can join or are
-    /// meant not to.
+    /// meant not to, and the object store is not refused.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.alarms();
         let finality = self.finality();
@@ -42,6 +42,7 @@ impl Diagnosis<'_> {
         // While finality is stopped the gates hear of no tick and the doors are shut, which is no news.
         problems.extend(self.doors().filter(|_| self.awaited_ms().is_some_and(|ms| ms <= STOPPED_AFTER_MS)));
         problems.extend(finality);
+        problems.extend(self.store());
         problems
     }
 
@@ -54,6 +55,12 @@ impl Diagnosis<'_> {
         let refused = self.running(|_| true).filter(|(_, status)| status.disk_refuses);
         by_words(refused.map(|(part, _)| ((), part)))
             .map(|((), parts)| format!("the disk is full or failing at {parts}; free some space"))
+    }
+
+    fn store(&self) -> Vec<String> {
+        let refusals =
+            self.running(|_| true).filter_map(|(part, it)| Some((it.store_refused.as_ref()?, part)));
+        by_words(refusals).map(|(why, parts)| format!("{parts} will not write to the store: {why}")).collect()
     }
 
     /// The least that any director says.

@@ -150,6 +150,7 @@ impl Show {
             entry
                 .inputs
                 .iter()
+                .filter(|input| !input.is_lapse())
                 .for_each(|input| logged.entry(input.body).or_default().push(entry.orders.tick));
         };
         let history = History::of(&self.launcher.config).unwrap();

@@ -5,13 +5,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use quayside_cluster::Address;
 use quayside_cluster::lineage::Lineage;
-use quayside_server::Operator;
+use quayside_server::archive::Kind;
+use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::Signal;
 use quayside_server::membership::Stamp;
+use quayside_server::{Config, Operator};
+use quayside_world::Tick;
 
+use crate::show::Show;
 use crate::up::Up;
-use crate::{PATIENCE, PROGRAM, take_turn, wait_until};
+use crate::{PATIENCE, PROGRAM, quayside, take_turn, wait_until};
 
 /// Every file under a folder, with what it holds.
 pub fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -41,11 +46,13 @@ pub fn refusal(folder: &Path) -> String {
 /// Runs the world in `folder` until every disk knows of this start.
 fn run_briefly(folder: &Path) -> Lineage {
     fs::create_dir_all(folder).unwrap();
+    let earlier = Stamp::lineage_in(&folder.join("show/parts/control-0")).unwrap_or_default();
     let up = Up::start(folder, 2);
     let operator = Operator::new(up.config.clone()).unwrap();
     let stamp = |part| Stamp::lineage_in(&folder.join(format!("show/parts/{part}")));
     let parts = Vec::from_iter(up.config.parts.keys().filter(|part| part.has_disk()));
-    let logged = || operator.notice().ok().map(|notice| notice.lineage);
+    let logged =
+        || operator.notice().ok().map(|notice| notice.lineage).filter(|it| it.starts > earlier.starts);
     wait_until("all are stamped", || {
         parts.iter().all(|part| stamp(part).is_some() && stamp(part) == logged())
     });
@@ -61,7 +68,8 @@ fn a_folder_of_another_world_or_of_a_copy_that_has_gone_on_is_refused_by_name_an
     let ours = run_briefly(&live);
     copy(&live, &trial);
     let (copied, foreign) = (run_briefly(&trial), run_briefly(&other));
-    assert!(copied.world == ours.world && copied.cluster != ours.cluster && foreign.world != ours.world);
+    assert!(copied.world == ours.world && copied.cluster != ours.cluster, "{copied}, from {ours}");
+    assert_ne!(foreign.world, ours.world);
 
     for (source, theirs, part) in [
         (&trial, copied, "control-2"),
@@ -81,4 +89,81 @@ fn a_folder_of_another_world_or_of_a_copy_that_has_gone_on_is_refused_by_name_an
         fs::rename(&aside, &folder).unwrap();
     }
     assert_eq!(run_briefly(&live).cluster, ours.cluster);
+}
+
+pub fn archived(config: &Config) -> Tick {
+    Operator::new(config.clone()).unwrap().notice().map_or(Tick::OPENING, |notice| notice.archived)
+}
+
+fn wait_for_more_history(config: &Config) {
+    let before = archived(config);
+    wait_until("more is archived", || archived(config) > before);
+}
+
+/// What `status` says once it fails because of the store.
+fn refusal_of_the_store(config: &Config) -> String {
+    let mut said = String::new();
+    wait_until("the store is refused", || {
+        let status = quayside(config.path.parent().unwrap(), "status --config cluster.toml");
+        said = String::from_utf8_lossy(&status.stdout).into_owned();
+        status.status.code() == Some(1) && said.contains("will not write to the store")
+    });
+    said
+}
+
+#[test]
+fn a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_gives_it_that() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let [live, trial, moved, store] = ["live", "trial", "moved", "store"].map(|name| top.path().join(name));
+    let size = Size::for_this_computer(2, 100);
+    let mut config = Config::new(live.join("show/cluster.toml"), size.layout());
+    config.store = store.display().to_string();
+    config.place(size, Ports::local()).unwrap();
+    fs::create_dir_all(live.join("show")).unwrap();
+    config.save().unwrap();
+    let up = Up::start(&live, 2);
+    wait_for_more_history(&up.config);
+    let ours = Operator::new(up.config.clone()).unwrap().notice().unwrap().lineage;
+    up.stop(Signal::INT);
+
+    copy(&live, &trial);
+    let (before, up) = (contents(&store), Up::start(&trial, 2));
+    let (said, theirs) =
+        (refusal_of_the_store(&up.config), Operator::new(up.config.clone()).unwrap().notice().unwrap());
+    assert!([ours, theirs.lineage].iter().all(|it| said.contains(&it.cluster.to_string())), "{said}");
+    up.stop(Signal::INT);
+    assert!(contents(&store) == before);
+
+    fs::rename(&live, &moved).unwrap();
+    let up = Up::start(&moved, 2);
+    refusal_of_the_store(&up.config);
+    assert!(quayside(&moved, "claim --config show/cluster.toml").status.success());
+    wait_for_more_history(&up.config);
+    up.stop(Signal::INT);
+    assert!(quayside(top.path(), "replay store").status.success());
+}
+
+#[test]
+fn a_show_outlives_the_loss_of_every_checkpoint_and_a_store_that_vanishes_or_is_rolled_back() {
+    let (mut show, config) = Show::open(Size { shards: 2, ..Size::for_this_computer(3, 100) }, &[]);
+    let (store, away) = (config.beside("history"), config.beside("away"));
+    wait_for_more_history(&config);
+    fs::rename(&store, &away).unwrap();
+    assert!(refusal_of_the_store(&config).contains("hole") && !store.exists());
+    fs::rename(&away, &store).unwrap();
+    wait_for_more_history(&config);
+
+    let newest = store.join(Kind::Segment.name(archived(&config)));
+    fs::remove_file(&newest).unwrap();
+    wait_until("the store is mended", || newest.exists());
+
+    let holders =
+        config.parts.keys().copied().filter(|part| matches!(part, Address::Sim(_) | Address::Archive(_)));
+    let holders = Vec::from_iter(holders);
+    holders.iter().for_each(|&part| show.launcher.kill(part));
+    holders.iter().for_each(|&part| fs::remove_dir_all(show.launcher.home.disk(part)).unwrap());
+    holders.iter().for_each(|&part| show.launcher.start(part).unwrap());
+    show.play_on();
+    assert!(holders.iter().any(|&part| show.log_of(part).contains("rebuilt the kept checkpoint")));
+    show.close();
 }

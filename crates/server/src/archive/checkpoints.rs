@@ -39,7 +39,12 @@ impl Checkpoints {
         let first = self.path(tick);
         let is_old = |path: &PathBuf| path.extension() == first.extension() && *path < first;
         let listed = self.files.list(&self.folder)?;
-        let mut unwanted = listed.iter().filter(|path| is_old(path) || Files::is_draft(path));
+        // The folder's stamp is written by another thread, whose draft must be left alone.
+        let is_ours = |path: &PathBuf| {
+            path.extension().is_some_and(|it| it.to_string_lossy().starts_with("checkpoint"))
+        };
+        let mut unwanted =
+            listed.iter().filter(|path| is_old(path) || (Files::is_draft(path) && is_ours(path)));
         unwanted.try_for_each(|path| self.files.remove(path))
     }
 

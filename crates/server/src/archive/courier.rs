@@ -206,20 +206,24 @@ impl Outbox {
         })
     }
 
-    pub fn is_empty(&self) -> bool {
-        !self.0.exists()
+    /// Openings come last: a generation is in the history only once all that it follows is.
+    pub fn files(&self) -> io::Result<Vec<StoredFile>> {
+        let read = |path: PathBuf| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy().replacen('-', "/", 1);
+            Ok(StoredFile { name, bytes: fs::read(path)? })
+        };
+        let paths = if self.0.exists() { Files::real().list(&self.0)? } else { Vec::new() };
+        let mut files = paths.into_iter().map(read).collect::<io::Result<Vec<_>>>()?;
+        files.sort_by_key(|file| file.name.starts_with(Kind::Opening.folder()));
+        Ok(files)
     }
 
-    /// Openings go last: a generation is in the history only once all that it follows is.
     pub fn deliver(&self, history: &History) -> Result<(), HistoryError> {
-        let failed = |error| HistoryError::Open(self.0.display().to_string(), error);
-        let mut paths = Files::real().list(&self.0).map_err(failed)?;
-        let name =
-            |path: &PathBuf| path.file_name().unwrap_or_default().to_string_lossy().replacen('-', "/", 1);
-        paths.sort_by_key(|path| name(path).starts_with(Kind::Opening.folder()));
-        for path in &paths {
-            history.put(&[StoredFile { name: name(path), bytes: fs::read(path).map_err(failed)? }])?;
+        if !self.0.exists() {
+            return Ok(());
         }
+        let failed = |error| HistoryError::Open(self.0.display().to_string(), error);
+        self.files().map_err(failed)?.chunks(1).try_for_each(|file| history.put(file))?;
         fs::remove_dir_all(&self.0).map_err(failed)
     }
 }

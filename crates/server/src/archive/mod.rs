@@ -43,7 +43,8 @@ const REBUILD_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
-    let (archive, place) = (Archive::new(config.layout, id), StorePlace::of(&config)?);
+    let archive = Archive::new(config.layout, id).having_served(shell.knows_of_a_world());
+    let place = StorePlace::of(&config)?;
     let courier = Courier::new(Sharing::of(&config, &place), build);
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let keeper = Keeper::open(&data, courier, reach)?;
@@ -77,9 +78,7 @@ impl Keeper {
         let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
         let mut ship = move |parcel: &Parcel| {
             let history = reached.take().map_or_else(|| reach_store(courier.may_begin(parcel)), Ok)?;
-            if !outbox.is_empty() {
-                outbox.deliver(&history)?;
-            }
+            outbox.deliver(&history)?;
             courier.ship(&history, parcel).inspect(|_| reached = Some(history))
         };
         thread::Builder::new().name("courier".into()).spawn(move || {

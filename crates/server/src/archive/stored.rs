@@ -3,7 +3,7 @@
 
 use std::io::Read;
 
-use quayside_cluster::archive::{Link, Snapshot};
+use quayside_cluster::archive::{Link, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::lineage::{Lineage, WorldId};
 use quayside_wire::PlayerId;
 use quayside_world::{BodyId, RULES_VERSION, Tick};
@@ -106,7 +106,13 @@ pub struct StoredFile {
 impl StoredFile {
     pub fn segment(header: &Header, previous: Link, segment: &Segment) -> (StoredFile, Link) {
         let last = segment.entries.last().expect("a segment is never empty").orders.tick;
-        StoredFile::new(Kind::Segment, last, header, &(previous, segment.columns()))
+        // A generation's last segment may be short.
+        StoredFile::new(
+            Kind::Segment,
+            Tick(last.0.next_multiple_of(SEGMENT_TICKS)),
+            header,
+            &(previous, segment.columns()),
+        )
     }
 
     pub fn checkpoint(header: &Header, snapshot: &Snapshot) -> StoredFile {

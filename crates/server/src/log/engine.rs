@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use quayside_cluster::log::{Disk, Entry, Shelf, Write};
+use quayside_cluster::log::{Base, Disk, Entry, Shelf, Write};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use serde::Serialize;
@@ -93,7 +93,7 @@ impl EngineDisk {
 
     /// If a file is missing, the engine passes over it and all before it.
     fn vet_first_entry(&mut self) -> io::Result<()> {
-        let wanted = self.shelf()?.base.map_or(0, |base| base.index) + 1;
+        let wanted = self.base()?.map_or(0, |base| base.index) + 1;
         match self.engine.first_index(GROUP) {
             Some(first) if first > wanted => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -112,6 +112,11 @@ impl EngineDisk {
     /// Says whether an earlier log has been set aside.
     pub(super) fn after_set_aside(self, set_aside: bool) -> EngineDisk {
         EngineDisk { set_aside, ..self }
+    }
+
+    /// Every format so far has written it in the same way, unlike the rest of the shelf.
+    pub(crate) fn base(&self) -> io::Result<Option<Base>> {
+        self.get(BASE)
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {

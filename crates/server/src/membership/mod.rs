@@ -14,8 +14,8 @@ use quayside_cluster::lineage::{ClusterId, Estrangement, Lineage};
 use quayside_cluster::{Address, Layout};
 use serde::{Deserialize, Serialize};
 
+use self::stamp::Stamper;
 pub use self::stamp::{FOLDER_FORMAT, Found, Stamp};
-use self::stamp::{Location, Stamper};
 use crate::{Launch, Misuse, misuse};
 
 /// What a part says of itself in its hello.
@@ -82,8 +82,8 @@ impl Membership {
             _ => None,
         };
         let provenance = stamp.map_or_else(Provenance::default, |stamp| {
-            let moved = stamp.location.is_some_and(|then| Location::of(data, &host).ok() != Some(then));
-            Provenance { lineage: stamp.lineage, folder: if moved { Folder::Copy } else { Folder::Original } }
+            let folder = if Stamp::is_copy(data, &host) { Folder::Copy } else { Folder::Original };
+            Provenance { lineage: stamp.lineage, folder }
         });
         let disk = me.has_disk().then(|| Disk { folder: data.clone(), host, stamper: None });
         Ok(Membership::new(*me, config.layout, provenance, disk))

@@ -25,7 +25,7 @@ pub struct Stamp {
     pub rules: u32,
     pub lineage: Lineage,
     /// None in a folder that has been prepared for a part, which may then be taken to any machine.
-    pub(super) location: Option<Location>,
+    location: Option<Location>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,8 +49,7 @@ impl Stamp {
             read => read?,
         };
         let text = String::from_utf8_lossy(&bytes);
-        let sound = text.split_once('\n').filter(|(json, sum)| sum.trim() == hash(json).to_string());
-        let Some((json, _)) = sound else {
+        let Some(json) = verified(&text) else {
             tracing::warn!("{} is damaged, and will be written again", folder.join(FILE).display());
             return Ok(Found::Nothing);
         };
@@ -69,10 +68,19 @@ impl Stamp {
 
     /// The lineage in a folder of this format, whatever its rules are.
     pub fn lineage_in(folder: &Path) -> Option<Lineage> {
-        let text = std::fs::read_to_string(folder.join(FILE)).ok()?;
-        let (json, _) = text.split_once('\n').filter(|(json, sum)| sum.trim() == hash(json).to_string())?;
-        let stamp: Stamp = serde_json::from_str(json).ok()?;
-        Some(stamp.lineage).filter(|lineage| stamp.format == FOLDER_FORMAT && lineage.is_named())
+        Stamp::under_any_rules(folder).map(|stamp| stamp.lineage).filter(Lineage::is_named)
+    }
+
+    /// Whether a folder has been copied or moved since it was stamped.
+    pub fn is_copy(folder: &Path, host: &str) -> bool {
+        let then = Stamp::under_any_rules(folder).and_then(|stamp| stamp.location);
+        then.is_some_and(|then| Location::of(folder, host).ok() != Some(then))
+    }
+
+    fn under_any_rules(folder: &Path) -> Option<Stamp> {
+        let stamp: Stamp =
+            serde_json::from_str(verified(&std::fs::read_to_string(folder.join(FILE)).ok()?)?).ok()?;
+        (stamp.format == FOLDER_FORMAT).then_some(stamp)
     }
 
     pub fn write(&self, files: &Files, folder: &Path) -> io::Result<()> {
@@ -116,6 +124,10 @@ impl Stamper {
     }
 }
 
+fn verified(text: &str) -> Option<&str> {
+    text.split_once('\n').filter(|(json, sum)| sum.trim() == hash(json).to_string()).map(|(json, _)| json)
+}
+
 fn unstamped(folder: &Path) -> Found {
     let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     match paths.any(|path| path.ends_with("owner") || path.extension().is_some_and(|it| it == "checkpoint")) {
@@ -133,7 +145,7 @@ fn differs(format: u32, rules: &str) -> String {
 
 /// Tells a folder from its copies: a hash of its host, its path, its inode and its birth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Location(u64);
+struct Location(u64);
 
 impl Location {
     pub fn of(folder: &Path, host: &str) -> io::Result<Location> {

@@ -79,6 +79,7 @@ impl Chair {
             announced: agenda.announced.clone(),
             ..Orders::default()
         };
+        orders.players = minutes.sessions.iter().map(|session| session.player).collect();
         orders.rosters = rosters_after(&orders, state.rosters.clone(), notice.cast.roles.len());
         orders
     }

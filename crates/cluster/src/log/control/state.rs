@@ -93,6 +93,28 @@ pub struct State {
 }
 
 impl State {
+    /// Of a generation that opens with the notice's checkpoint. No session outlasts the generation before, so each
+    /// body waits for its player to begin a new one.
+    pub fn opening(
+        notice: Notice,
+        members: impl Iterator<Item = (BodyId, PlayerId, LotId)>,
+        last_body: BodyId,
+    ) -> State {
+        let (since, lots) = (notice.kept.tick, &notice.kept.lots);
+        let member = |(body, player, lot)| {
+            let session = SessionKey { player, id: SessionId(notice.lineage.cluster.0) };
+            (body, Member { session, epoch: Epoch(0), since, lot })
+        };
+        State {
+            sealed: since,
+            rosters: lots.iter().map(|&(_, roster, _)| roster).collect(),
+            members: members.map(member).collect(),
+            last_body,
+            notice: Some(notice.into()),
+            ..State::default()
+        }
+    }
+
     pub fn restore(summary: &[u8]) -> State {
         let mut state: State = decode(summary);
         state.bodies = state.members.iter().map(|(&body, member)| (member.session.player, body)).collect();

@@ -47,6 +47,36 @@ struct AccountSummary {
     active: bool,
 }
 
+impl Summary {
+    /// Of a generation that opens after `sealed`. The numbers up to each body's `highest` are too old to tell.
+    pub fn opening(
+        shards: u8,
+        sealed: Tick,
+        highest: Vec<(BodyId, InputNumber)>,
+        gone: impl Iterator<Item = BodyId>,
+    ) -> Summary {
+        let at_rest = |(body, highest)| AccountSummary {
+            body,
+            highest,
+            reach_before: 0,
+            touched_before: 0,
+            active: false,
+        };
+        let accounts = highest.into_iter().map(at_rest).collect();
+        let mut summary = Summary { sealed, reach: sealed, accounts, ..State::new(shards).summary() };
+        gone.for_each(|body| summary.closed.insert(body));
+        summary
+    }
+
+    pub fn highest_in(base: &Base) -> Vec<(BodyId, InputNumber)> {
+        decode::<Summary>(&base.summary)
+            .accounts
+            .iter()
+            .map(|account| (account.body, account.highest))
+            .collect()
+    }
+}
+
 #[derive(Debug)]
 pub struct State {
     pub applied: LogIndex,

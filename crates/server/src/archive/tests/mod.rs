@@ -126,6 +126,7 @@ fn an_archive_starts_while_the_store_is_away_and_ships_once_it_is_back() {
 proptest! {
     #[test]
     fn any_inputs_come_back_as_they_went_in(ticks: Vec<Vec<(u8, u32, u32, [u8; 4])>>) {
+        prop_assume!(!ticks.is_empty(), "a segment has at least one tick");
         let input = |&(shift, body, number, intent): &(u8, u32, u32, [u8; 4])| Input {
             body: BodyId(body >> (shift % 32)),
             number: InputNumber(number),

@@ -1,0 +1,182 @@
+//! The two ends of a generation: what the logs of a stopped one hold, and what those of the next begin with.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{PlayerId, Schedule, Time};
+use quayside_world::{
+    Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, RULES_VERSION, Roster, StateSum, Tick, Venue,
+};
+
+use super::{Base, Entry, Illegible, Pledge, Write, control, encode, shard, vet_base, vet_entry};
+use crate::Layout;
+use crate::address::{DirectorId, Group, NodeId};
+use crate::archive::{Link, Snapshot};
+use crate::control::{Cast, CastId, LotId, Notice, Orders, Role};
+use crate::finality::{Chart, Checkpoint, HORIZON};
+use crate::lineage::Lineage;
+
+/// The first schedule lies this far in the past, so that the first leader starts it afresh.
+const OPENED_AGO: Duration = Duration::from_secs(60);
+
+/// Who is in the venue, apart from their bodies.
+#[derive(Clone, Debug, Default)]
+pub struct Residents {
+    /// A body that is leaving has none.
+    pub players: BTreeMap<BodyId, PlayerId>,
+    /// The highest number that was answered, where that is known. A body knows only those that were accepted.
+    pub answered: BTreeMap<BodyId, InputNumber>,
+    pub last_body: BodyId,
+    pub doors_closed: bool,
+}
+
+/// What the logs of a stopped cluster hold.
+#[derive(Debug, Default)]
+pub struct Remains {
+    pub rules: u32,
+    pub kept: Tick,
+    pub archived: (Tick, Link),
+    pub residents: Residents,
+    /// Both have at least every tick after `kept` and after `archived`.
+    pub orders: BTreeMap<Tick, Arc<Orders>>,
+    pub inputs: BTreeMap<Tick, Vec<Input>>,
+}
+
+impl Remains {
+    /// Takes in the longest log of one group, as if all of it were committed. What was not could have been.
+    pub fn read(&mut self, group: Group, base: Option<&Base>, entries: &[Entry]) -> Result<(), Illegible> {
+        base.map_or(Ok(()), |base| vet_base(group, &base.summary))?;
+        entries.iter().try_for_each(|entry| vet_entry(group, &entry.data))?;
+        match group {
+            Group::Control => self.read_control(base, entries),
+            Group::Shard(_) => self.read_shard(base, entries),
+        }
+        Ok(())
+    }
+
+    fn read_control(&mut self, base: Option<&Base>, entries: &[Entry]) {
+        let mut state = base.map(|base| control::State::restore(&base.summary)).unwrap_or_default();
+        for minutes in entries.iter().map(control::Minutes::of) {
+            state.apply(&minutes);
+            self.orders.extend(minutes.orders.into_iter().map(|orders| (orders.tick, orders)));
+        }
+        let Some(notice) = &state.notice else { return };
+        (self.rules, self.kept, self.archived) =
+            (notice.rules, notice.kept.tick, (notice.archived, notice.link));
+        let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
+        self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
+        (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);
+    }
+
+    fn read_shard(&mut self, base: Option<&Base>, entries: &[Entry]) {
+        let answered = &mut self.residents.answered;
+        answered.extend(base.into_iter().flat_map(shard::Summary::highest_in));
+        let mut note = |body, number: InputNumber| {
+            answered.entry(body).and_modify(|highest| *highest = number.max(*highest)).or_insert(number);
+        };
+        for batch in entries.iter().map(shard::Batch::of) {
+            batch.refused.iter().for_each(|&(body, number, _)| note(body, number));
+            for (tick, inputs) in &batch.accepted {
+                inputs.iter().for_each(|input| note(input.body, input.number));
+                self.inputs.entry(*tick).or_default().extend(inputs.iter());
+            }
+        }
+    }
+}
+
+/// A generation that is about to open.
+pub struct Genesis {
+    pub lineage: Lineage,
+    pub snapshot: Snapshot,
+    /// Of its opening in the store.
+    pub link: Link,
+    /// Every body has a player.
+    pub residents: Residents,
+}
+
+impl Genesis {
+    /// The state of its first tick, which carries on the chain of digests from `earlier`. No lot is empty.
+    pub fn snapshot(tick: Tick, earlier: Digest, venue: Venue, lots: Vec<Vec<Body>>) -> Snapshot {
+        let lots = Vec::from_iter((0..).map(LotId).zip(lots));
+        let sums = |(lot, bodies): &(LotId, Vec<Body>)| {
+            (*lot, Roster::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
+        };
+        // The charts are true because the orders up to the horizon are sealed, and change nothing.
+        let footprint = |(lot, bodies): &(LotId, Vec<Body>)| {
+            Some((*lot, Bounds::around(bodies.iter().map(Body::place))?.grown(HORIZON as i32 * MAX_MOVE)))
+        };
+        let charts =
+            vec![Chart { footprints: lots.iter().filter_map(footprint).collect() }; HORIZON as usize + 1];
+        let sums = Vec::from_iter(lots.iter().map(sums));
+        let digest = earlier.then(tick, sums.iter().map(|&(.., sum)| sum).sum());
+        let checkpoint = Checkpoint { tick, digest, venue, lots: sums, charts }.into();
+        Snapshot { checkpoint, lots: lots.into_iter().map(|(lot, bodies)| (lot, bodies.into())).collect() }
+    }
+
+    /// What goes on the empty disk of every replica of a group.
+    pub fn first_write(&self, layout: Layout, group: Group, now: Time) -> Write {
+        let (summary, entries) = match group {
+            Group::Control => {
+                let (state, minutes) = self.control(now);
+                (encode(&state), vec![Entry { index: 2, term: 1, data: encode(&minutes).into() }])
+            }
+            Group::Shard(shard) => {
+                let is_ours = |body: &BodyId| layout.shard_of(*body) == shard;
+                let highest = self.bodies().filter(|(_, body)| is_ours(&body.id)).map(|(_, body)| {
+                    let answered = self.residents.answered.get(&body.id).copied().unwrap_or_default();
+                    (body.id, answered.max(body.last_input()))
+                });
+                let used = (1..=self.residents.last_body.0).map(BodyId).filter(is_ours);
+                let gone = used.filter(|body| !self.residents.players.contains_key(body));
+                let tick = self.snapshot.checkpoint.tick;
+                (encode(&shard::Summary::opening(layout.shards, tick, highest.collect(), gone)), Vec::new())
+            }
+        };
+        let pledge =
+            Pledge { term: 1, commit: 1 + entries.len() as u64, recovered: true, ..Pledge::default() };
+        Write {
+            base: Some(Base { index: 1, term: 1, summary: summary.into() }),
+            entries,
+            pledge,
+            ..Write::default()
+        }
+    }
+
+    fn control(&self, now: Time) -> (control::State, control::Minutes) {
+        let (kept, residents) = (self.snapshot.checkpoint.clone(), &self.residents);
+        let (tick, venue) = (kept.tick, kept.venue.clone());
+        let schedule = Schedule { tick: tick.next(), starts: now - OPENED_AGO };
+        // The director replaces any of these nodes that does not turn up, and finds understudies.
+        let roles = kept.lots.iter().map(|(lot, ..)| Role { owner: NodeId(lot.0), understudies: Vec::new() });
+        let cast = Cast { id: CastId(1), roles: roles.collect() };
+        let unchanged =
+            Orders { rosters: kept.lots.iter().map(|&(_, roster, _)| roster).collect(), ..Orders::default() };
+        let mut orders = Vec::from_iter(
+            tick.next().through(tick + HORIZON).map(|tick| Orders { tick, ..unchanged.clone() }),
+        );
+        (orders[0].rules, orders[0].schedule) = (Some(RULES_VERSION), Some(schedule));
+        (orders[0].cast, orders[0].venue) = (Some(cast.clone()), Some(venue.clone()));
+        let notice = Notice {
+            version: 1,
+            lineage: self.lineage,
+            rules: RULES_VERSION,
+            schedule,
+            venue: venue.into(),
+            cast,
+            director: DirectorId(0),
+            kept,
+            archived: tick,
+            link: self.link,
+            overloaded: false,
+            closed: residents.doors_closed,
+        };
+        let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
+        let state = control::State::opening(notice, members, residents.last_body);
+        (state, control::Minutes { orders: orders.into_iter().map(Arc::new).collect(), ..Default::default() })
+    }
+
+    fn bodies(&self) -> impl Iterator<Item = (LotId, &Body)> {
+        self.snapshot.lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*lot, body)))
+    }
+}

@@ -1,0 +1,97 @@
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use quayside_rehearsal::replay;
+use quayside_server::archive::{History, StorePlace};
+use quayside_server::config::{Ports, Size};
+use quayside_server::generation::{self, Restored};
+use quayside_server::launcher::Home;
+use quayside_server::{Config, keys, misuse};
+
+/// Makes a folder for `up` that goes on with the world whose history is in an object store.
+///
+/// It is for when the cluster's disks are gone. It says up to which tick the history is whole; what came after is
+/// lost. To keep your tickets, or to restore a cluster on several machines, first put cluster.toml and keys/ in DIR.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside restore --store s3://bucket/show --data show")]
+pub struct Options {
+    /// A folder, or s3://bucket/prefix. It is only read, and its history is copied to DIR/history
+    #[arg(long, value_name = "PLACE")]
+    store: PathBuf,
+    /// The folder to make
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Go on writing to PLACE, and shut out the cluster that had it
+    #[arg(long)]
+    take_over: bool,
+    /// How many shards the log has, unless DIR has a cluster.toml
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    shards: u8,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let place = match replay::locate(&self.store).map_err(|error| misuse!("{error}"))? {
+            StorePlace::Folder(folder) => StorePlace::Folder(folder.canonicalize()?),
+            place => place,
+        };
+        let (home, name) = (Home(self.data.clone()), self.data.display());
+        if home.disks().read_dir().is_ok_and(|mut parts| parts.next().is_some()) {
+            let parts = home.disks();
+            return Err(
+                misuse!("{} is there; move it away, or give --data another folder", parts.display()).into()
+            );
+        }
+        let _lock = home.occupy()?;
+        let (config, had_keys) = (self.plan(&home, &place)?, home.0.join("keys").exists());
+        let restored = generation::restore(&place, self.take_over, &config, &home, crate::BUILD)?;
+        if !had_keys {
+            keys::make_missing(&config)?;
+        }
+
+        let Restored { lineage, whole_through, flaw, last_stored, opens_after, bodies } = restored;
+        println!(
+            "The history is whole up to tick {whole_through}. Whatever was acknowledged after that is lost."
+        );
+        if let Some(flaw) = &flaw {
+            println!("The store has ticks up to {last_stored}, but they cannot be used: {flaw}.");
+        }
+        println!("{name} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.");
+        if !had_keys {
+            println!("It has new keys. To keep your tickets, put your own keys/ there in their place.");
+        }
+        println!(
+            "Start it with `quayside up --data {name}`, or take each folder in {name}/parts to its machine."
+        );
+        let world = lineage.world.to_string();
+        let summary = serde_json::json!({
+            "world": world, "whole_through": whole_through, "opens_after": opens_after, "bodies": bodies, "flaw": flaw,
+        });
+        println!("{summary}");
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn plan(&self, home: &Home, place: &StorePlace) -> anyhow::Result<Config> {
+        let mut config = match home.config().exists() {
+            true => Config::load(&home.config())?,
+            false => {
+                let size = Size { shards: self.shards, ..Size::for_this_computer(4, 800) };
+                let mut config = Config::new(home.config(), size.layout());
+                config.place(size, Ports::local())?;
+                config
+            }
+        };
+        let is_own = place.within(&home.0).is_some_and(|way| way == Path::new("history"));
+        config.store = if self.take_over && !is_own { place.to_string() } else { "history".into() };
+        if !self.take_over && (is_own || History::of(&config)?.claim()?.is_some()) {
+            let own = home.0.join("history");
+            return Err(misuse!(
+                "{} holds a history; give --data another folder, or go on with that one by naming it in --store \
+                 with --take-over",
+                own.display()
+            )
+            .into());
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,49 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use quayside_server::generation::{Upgrade, Upgraded};
+
+/// Moves a stopped world, made by this program or an older one, to this program's rules and formats.
+///
+/// Every body stays where it stood, and its player gets it back. If this fails or is killed, the folder is as it
+/// was. For a cluster on several machines, stop all of it, gather every machine's parts/ beside cluster.toml and
+/// keys/, upgrade that with --take-over, and take each part's new folder back to its machine.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside upgrade --data show --shards 4")]
+pub struct Options {
+    /// The folder that `up` was given
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// How many shards the log is to have [default: as many as now]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    shards: Option<u8>,
+    /// Open a new generation even if nothing changes, so that `restore` needs no earlier history
+    #[arg(long)]
+    anew: bool,
+    /// The folders have been gathered from the live cluster, and its object store is to go with them
+    #[arg(long)]
+    take_over: bool,
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Options { data, shards, anew, take_over } = self;
+        let upgrade = Upgrade { folder: &data, shards, anew, take_over, build: crate::BUILD };
+        let Some(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts }) =
+            upgrade.run()?
+        else {
+            println!("{} is up to date.", data.display());
+            return Ok(ExitCode::SUCCESS);
+        };
+        println!(
+            "{} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.",
+            data.display()
+        );
+        println!("It was {account}");
+        println!(
+            "The history before that stays, with every accepted input, and build {earlier_build} replays it."
+        );
+        println!("The old disks are kept in {}.", old_parts.display());
+        Ok(ExitCode::SUCCESS)
+    }
+}

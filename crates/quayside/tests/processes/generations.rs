@@ -1,0 +1,212 @@
+//! A world outlives its disks and its rules.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use quayside_rehearsal::replay;
+use quayside_server::archive::{History, Kind};
+use quayside_server::launcher::Signal;
+use quayside_world::{Body, BodyId, Place, Tick, metres};
+
+use crate::up::{Up, act, final_state};
+use crate::worlds::{archived, contents, copy, refusal};
+use crate::{PATIENCE, PROGRAM, quayside, take_turn, wait_until};
+
+/// Written by build 0b08bf4, whose `up` was stopped after 83 s while bots played. Three have left, six stand, and
+/// six walk. Both logs have been cut, and end 21 ticks after the last checkpoint.
+const OLD_WORLD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-0b08bf4.tar.zst");
+/// Each player, their body, and where that build's own replay has it in the last tick but one.
+const STANDING: [(u64, u32, f64, f64); 6] = [
+    (1, 1, 42.407, 107.126),
+    (2, 4, 48.571, 111.365),
+    (3, 5, 41.308, 111.631),
+    (4, 7, 48.391, 94.297),
+    (5, 8, 37.270, 96.703),
+    (6, 10, 47.332, 107.941),
+];
+/// They have come 0.5 to 0.8 m since the checkpoint.
+const WALKING: [(u64, u32, f64, f64); 6] = [
+    (7, 3, 98.714, 31.920),
+    (8, 11, 98.145, 27.604),
+    (9, 12, 97.524, 37.600),
+    (10, 13, 93.992, 27.617),
+    (11, 14, 105.991, 25.617),
+    (12, 15, 93.535, 22.299),
+];
+
+fn unpack_old_world(folder: &Path) {
+    fs::create_dir_all(folder).unwrap();
+    let mut tar = Command::new("tar").args(["-x", "-C"]).arg(folder).stdin(Stdio::piped()).spawn().unwrap();
+    zstd::stream::copy_decode(File::open(OLD_WORLD).unwrap(), tar.stdin.take().unwrap()).unwrap();
+    assert!(tar.wait().unwrap().success());
+}
+
+fn succeed(folder: &Path, line: &str) -> String {
+    let output = quayside(folder, line);
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    assert!(output.status.success(), "{line}: {said}");
+    said
+}
+
+fn run<T>(story: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, story).await }).unwrap()
+}
+
+/// A player's body as they find it on coming back, and the tick of an input that they then make.
+fn visit(up: &Up, player: u64) -> (Body, Tick) {
+    run(async {
+        let (mut client, body) = up.join_as(player).await.unwrap();
+        let found = final_state(&mut client, body, Tick::OPENING).await;
+        let acted = act(&client).await;
+        assert!(final_state(&mut client, body, acted).await.last_input() > found.last_input());
+        (found, acted)
+    })
+}
+
+fn apart(a: Place, b: Place) -> f64 {
+    metres(a.x - b.x).hypot(metres(a.y - b.y))
+}
+
+/// A body in the last tick that a history holds before `end`.
+fn replayed(place: &Path, body: BodyId, end: Tick) -> Body {
+    let mut found = None;
+    let note = |step: replay::Step| {
+        found = step.world.body(body).copied().filter(|_| step.world.tick() < end).or(found)
+    };
+    assert_eq!(
+        replay::replay(&replay::open(place).unwrap(), Default::default(), note).unwrap().mismatches,
+        0
+    );
+    found.unwrap()
+}
+
+fn last_opening(folder: &Path) -> Tick {
+    History::in_folder(&folder.join("show/history")).unwrap().ticks(Kind::Opening).unwrap().pop().unwrap().0
+}
+
+#[test]
+fn a_world_of_0b08bf4_goes_on_with_every_body_where_it_stood_and_with_other_shards() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, show) = (top.path(), top.path().join("show"));
+    unpack_old_world(folder);
+    let old = contents(&show);
+    assert!(refusal(folder).contains("quayside upgrade") && contents(&show) == old);
+
+    succeed(folder, "upgrade --data show --shards 3");
+    let new = contents(&show);
+    assert!(old.iter().all(|(path, bytes)| !path.starts_with(show.join("history")) || new[path] == *bytes));
+    assert!(succeed(folder, "upgrade --data show").contains("up to date"));
+
+    let up = Up::start(folder, 3);
+    assert_eq!(up.config.layout.shards, 3);
+    let expected = STANDING.map(|it| (it, 0.05)).into_iter().chain(WALKING.map(|it| (it, 0.25)));
+    std::thread::scope(|scope| {
+        for ((player, body, x, y), within) in expected {
+            let up = &up;
+            scope.spawn(move || {
+                let (found, _) = visit(up, player);
+                let off = apart(found.place(), Place::from_metres(x, y));
+                assert!(found.id == BodyId(body) && off < within, "{found:?} is {off} m off");
+                assert!(found.last_input().0 > 0);
+            });
+        }
+    });
+    let (newcomer, acted) = visit(&up, 13);
+    assert_eq!(newcomer.id, BodyId(16), "a player who had left got an old body, or a used id");
+    wait_until("it is archived", || archived(&up.config) > acted + 60);
+    up.stop(Signal::INT);
+    assert!(succeed(folder, "replay show").contains("Ticks 1 to 2481 were made by version 3"));
+}
+
+#[test]
+fn an_upgrade_that_is_killed_or_fails_leaves_the_folder_as_it_was() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, show, draft) = (top.path(), top.path().join("show"), top.path().join(".show.upgrading"));
+    unpack_old_world(folder);
+    let old = contents(&show);
+
+    let mut killed_midway = 0;
+    for sign in
+        ["", "scratch", "parts/control-0/log", "parts/archive-2/outbox", "history/segments/000000002520.bin"]
+    {
+        let _ = fs::remove_dir_all(&draft);
+        let mut command = Command::new(PROGRAM);
+        command.args(["upgrade", "--shards", "2", "--data"]).arg(&show).stdout(Stdio::null());
+        let (mut upgrade, began) = (command.spawn().unwrap(), Instant::now());
+        while !draft.join(sign).exists()
+            && upgrade.try_wait().unwrap().is_none()
+            && began.elapsed() < PATIENCE
+        {
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        upgrade.kill().unwrap();
+        upgrade.wait().unwrap();
+        if show.join("parts.generation-1").exists() {
+            // It was too quick for us, and so must be complete.
+            assert!(succeed(folder, "upgrade --data show --shards 2").contains("up to date"));
+            fs::remove_dir_all(&show).unwrap();
+            unpack_old_world(folder);
+        } else {
+            killed_midway += 1;
+        }
+        assert!(contents(&show) == old, "it was killed at {sign:?}");
+    }
+    assert!(killed_midway > 0);
+
+    let logs = ["shard0-0", "shard0-2"].map(|part| (show.join("parts").join(part), folder.join(part)));
+    logs.iter().for_each(|(log, aside)| fs::rename(log, aside).unwrap());
+    assert_eq!(quayside(folder, "upgrade --data show").status.code(), Some(2));
+    fs::rename(&logs[0].1, &logs[0].0).unwrap();
+    let mut lacking_one = old;
+    lacking_one.retain(|path, _| !path.starts_with(&logs[1].0));
+    assert!(contents(&show) == lacking_one);
+    assert!(succeed(folder, "upgrade --data show").contains("with 12 bodies") && !draft.exists());
+}
+
+#[test]
+fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let [lost, new] = ["lost", "new"].map(|name| top.path().join(name));
+    let store = lost.join("show/history");
+    fs::create_dir(&lost).unwrap();
+    let up = Up::start(&lost, 2);
+    let (first, acted) = visit(&up, 7);
+    wait_until("it is archived", || archived(&up.config) > acted + 120);
+    let (latecomer, heard_of) = visit(&up, 8);
+    up.stop(Signal::KILL);
+    fs::remove_dir_all(lost.join("show/parts")).unwrap();
+    assert!(refusal(&lost).contains("quayside restore"));
+
+    let before = contents(&store);
+    copy(&lost.join("show/keys"), &new.join("show/keys"));
+    let said = succeed(top.path(), "restore --store lost/show/history --data new/show");
+    let whole = History::in_folder(&store).unwrap().segments().unwrap().pop().unwrap().0;
+    assert!(said.contains(&format!("whole up to tick {whole}.")), "{said}");
+    let (up, then) = (Up::start(&new, 3), replayed(&store, first.id, whole.next()));
+    let (found, acted) = visit(&up, 7);
+    assert_eq!((found.id, found.place(), found.last_input()), (then.id, then.place(), then.last_input()));
+    assert!(apart(found.place(), first.place()) > 0.5, "it never moved");
+    assert!(last_opening(&new) > heard_of && visit(&up, 9).0.id > latecomer.id, "a number was used again");
+    up.stop(Signal::INT);
+    assert!(contents(&store) == before);
+
+    succeed(&new, "upgrade --data show --shards 2");
+    let (up, opening) = (Up::start(&new, 2), last_opening(&new));
+    let (again, _) = visit(&up, 7);
+    up.stop(Signal::INT);
+    let then = replayed(&new.join("show"), first.id, opening);
+    assert_eq!((again.id, again.place(), again.last_input()), (then.id, then.place(), then.last_input()));
+    assert!(opening > acted && again.last_input() > found.last_input());
+
+    // With a hole, it is whole only as far as that. And a store that is taken over shuts the old cluster out.
+    fs::remove_file(store.join(Kind::Segment.name(Tick(120)))).unwrap();
+    assert!(!quayside(&lost, "replay show").status.success());
+    assert_eq!(quayside(&lost, "restore --store show/history --data show").status.code(), Some(2));
+    let said = succeed(&lost, "restore --store show/history --data show --take-over");
+    assert!(said.contains("whole up to tick 60.") && said.contains("hole"), "{said}");
+    assert_eq!(History::in_folder(&store).unwrap().claim().unwrap().unwrap().generation, 2);
+    assert!(succeed(&lost, "replay show").contains("restored"));
+}

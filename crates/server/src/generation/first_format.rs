@@ -1,0 +1,321 @@
+//! Reads the logs and checkpoints that build 0b08bf4 wrote, and writes the end of its history as it would have.
+//!
+//! The types in `frozen` say how those bytes are laid out. They must never change, nor name a type that can.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::Context;
+use quayside_cluster::address::Group;
+use quayside_cluster::archive::{SEGMENT_TICKS, Snapshot};
+use quayside_cluster::control::{Handoff, Join, LotId, Orders};
+use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::log::Remains;
+use quayside_wire::PlayerId;
+use quayside_world::{Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue};
+
+use super::stopped::{Log, inputs};
+use crate::archive::stored::{compress, decompress, encode};
+use crate::archive::{Kind, StoredFile};
+
+const BODY_BYTES: usize = 48;
+const INPUT_BYTES: usize = 12;
+
+#[expect(dead_code, reason = "every field must be read to reach the next")]
+mod frozen {
+    use std::collections::BTreeMap;
+
+    use serde::{Deserialize, Serialize};
+
+    pub type Place = (i32, i32);
+    pub type Bounds = (Place, Place);
+    /// Its size, zones and blocks.
+    pub type Venue = (Place, BTreeMap<String, Bounds>, Vec<(Bounds, i32)>);
+    type Roster = (u32, u64);
+    type Schedule = (u64, u64);
+    /// The giver, the taker and the bodies.
+    type Handoff = (u16, u16, Vec<u32>);
+    type Cast = (u64, Vec<(u16, Vec<u16>)>);
+
+    #[derive(Clone, Default, Serialize, Deserialize)]
+    pub struct Orders {
+        pub tick: u64,
+        pub plan: u64,
+        pub handoffs: Vec<Handoff>,
+        pub joins: Vec<(u32, Place, u16)>,
+        pub leaves: Vec<(u32, u16)>,
+        pub rosters: Vec<Roster>,
+        pub cast: Option<Cast>,
+        pub venue: Option<Venue>,
+        pub schedule: Option<Schedule>,
+        pub rules: Option<u32>,
+        pub announced: Vec<(u64, u64)>,
+    }
+
+    #[derive(Deserialize)]
+    pub struct Checkpoint {
+        pub tick: u64,
+        pub digest: u64,
+        pub venue: Venue,
+        lots: Vec<(u16, Roster, u64)>,
+        charts: Vec<Vec<(u16, Bounds)>>,
+    }
+
+    #[derive(Deserialize)]
+    pub enum Group {
+        Control,
+        Shard(u8),
+    }
+
+    #[derive(Deserialize)]
+    pub enum Address {
+        Log(Group, u8),
+        Sim(u16),
+        Gate(u16),
+        Director(u8),
+        Archive(u8),
+    }
+
+    #[derive(Deserialize)]
+    pub enum Proposal {
+        Lead(u8),
+        Plan(Option<Cast>, Vec<Handoff>, Vec<(u16, Bounds)>),
+        Overloaded(bool),
+        Kept(Checkpoint, Vec<u64>),
+        Archived(u64),
+        Closed(bool),
+        Venue(Venue),
+    }
+
+    #[derive(Deserialize)]
+    pub struct Minutes {
+        pub orders: Vec<Orders>,
+        pub players: Vec<u64>,
+        cursors: Vec<(Bounds, u64)>,
+        pub leaving: Vec<u32>,
+        pub proposals: Vec<(Address, Proposal)>,
+    }
+
+    #[derive(Deserialize)]
+    pub struct Notice {
+        version: u64,
+        pub rules: u32,
+        schedule: Schedule,
+        venue: Venue,
+        cast: Cast,
+        director: u8,
+        pub kept: Checkpoint,
+        pub archived: u64,
+        overloaded: bool,
+        pub closed: bool,
+    }
+
+    /// The beginning of the control group's base.
+    #[derive(Deserialize)]
+    pub struct State {
+        pub notice: Option<Notice>,
+        sealed: u64,
+        plan: u64,
+        rosters: Vec<Roster>,
+        /// Each body's player, first tick and lot.
+        pub members: BTreeMap<u32, (u64, u64, u16)>,
+        pub leaving: Vec<u32>,
+        pub last_body: u32,
+    }
+
+    /// The beginning of a shard's entry.
+    #[derive(Deserialize)]
+    pub struct Batch {
+        pub accepted: Vec<(u64, Vec<u8>)>,
+        pub refused: Vec<(u32, u32, u8)>,
+    }
+
+    /// The beginning of a shard's base.
+    #[derive(Deserialize)]
+    pub struct Summary {
+        sealed: u64,
+        reach: u64,
+        pub highest: Vec<(u32, u32)>,
+    }
+
+    #[derive(Default, Serialize)]
+    pub struct Segment {
+        pub ticks: Vec<(Orders, u32)>,
+        pub body_gaps: Vec<u32>,
+        pub number_gaps: Vec<i32>,
+        pub intents: [Vec<u8>; 4],
+    }
+}
+
+/// The orders that are still in the log, as they were written.
+#[derive(Default)]
+pub struct Tail(BTreeMap<Tick, frozen::Orders>);
+
+impl Tail {
+    pub fn read(&mut self, group: Group, log: &Log, remains: &mut Remains) -> anyhow::Result<()> {
+        let base = log.base.as_ref().map(|base| &base.summary[..]);
+        let entries = log.entries.iter().map(|entry| &entry.data[..]).filter(|data| !data.is_empty());
+        match group {
+            Group::Control => self.read_control(base, entries, remains),
+            Group::Shard(_) => read_shard(base, entries, remains),
+        }
+    }
+
+    fn read_control<'a>(
+        &mut self,
+        base: Option<&[u8]>,
+        entries: impl Iterator<Item = &'a [u8]>,
+        Remains { rules, kept, archived: (archived, _), residents, orders: converted, .. }: &mut Remains,
+    ) -> anyhow::Result<()> {
+        if let Some(base) = base {
+            let frozen::State { notice, members, leaving, last_body, .. } = postcard::from_bytes(base)?;
+            let notice = notice.context("its base has no notice")?;
+            (*rules, *kept, *archived) = (notice.rules, Tick(notice.kept.tick), Tick(notice.archived));
+            (residents.last_body, residents.doors_closed) = (BodyId(last_body), notice.closed);
+            residents.players = members.iter().map(|(&body, it)| (BodyId(body), PlayerId(it.0))).collect();
+            leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
+        }
+        for entry in entries {
+            let minutes: frozen::Minutes = postcard::from_bytes(entry)?;
+            for orders in minutes.orders {
+                for (&(body, ..), &player) in orders.joins.iter().zip(&minutes.players) {
+                    residents.players.insert(BodyId(body), PlayerId(player));
+                    residents.last_body = BodyId(body);
+                }
+                *rules = orders.rules.unwrap_or(*rules);
+                converted.insert(Tick(orders.tick), convert(&orders).into());
+                self.0.insert(Tick(orders.tick), orders);
+            }
+            minutes.leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
+            for (_, proposal) in minutes.proposals {
+                match proposal {
+                    frozen::Proposal::Kept(checkpoint, _) => *kept = Tick(checkpoint.tick).max(*kept),
+                    frozen::Proposal::Archived(tick) => *archived = Tick(tick).max(*archived),
+                    frozen::Proposal::Closed(closed) => residents.doors_closed = closed,
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The segments of the ticks after `stored`, of which the last may be short.
+    pub fn last_segments(
+        &self,
+        remains: &Remains,
+        stored: Tick,
+        last: Tick,
+    ) -> anyhow::Result<Vec<StoredFile>> {
+        let segment = |first: Tick| {
+            let (mut segment, mut latest) = (frozen::Segment::default(), HashMap::new());
+            for tick in first.through(last).take(SEGMENT_TICKS as usize) {
+                let (_, sealed) =
+                    self.0.range(..=tick).next_back().context("the log lacks unarchived ticks")?;
+                let (plan, rosters) = (sealed.plan, sealed.rosters.clone());
+                let unsealed = frozen::Orders { tick: tick.0, plan, rosters, ..Default::default() };
+                let (inputs, mut body) = (inputs(remains, tick), 0);
+                segment.ticks.push((
+                    if sealed.tick == tick.0 { sealed.clone() } else { unsealed },
+                    inputs.len() as u32,
+                ));
+                for &Input { body: BodyId(id), number: InputNumber(number), intent: new } in inputs {
+                    let (earlier, old): (u32, Intent) = latest.insert(id, (number, new)).unwrap_or_default();
+                    segment.body_gaps.push(id - std::mem::replace(&mut body, id));
+                    segment.number_gaps.push(number.wrapping_sub(earlier).wrapping_sub(1) as i32);
+                    let turn = new.heading.wrapping_sub(old.heading);
+                    let glance = new.facing.wrapping_sub(old.facing).wrapping_sub(turn);
+                    let change =
+                        [turn, glance, new.pace.wrapping_sub(old.pace), new.deeds ^ (old.deeds & 0b11)];
+                    segment.intents.iter_mut().zip(change).for_each(|(column, byte)| column.push(byte));
+                }
+            }
+            let bytes = [b"QSG\x01", &compress(&encode(&segment))[..]].concat();
+            Ok(StoredFile { name: Kind::Segment.name(first + (SEGMENT_TICKS - 1)), bytes })
+        };
+        stored.next().through(last).step_by(SEGMENT_TICKS as usize).map(segment).collect()
+    }
+}
+
+fn read_shard<'a>(
+    base: Option<&[u8]>,
+    entries: impl Iterator<Item = &'a [u8]>,
+    remains: &mut Remains,
+) -> anyhow::Result<()> {
+    let mut answered =
+        base.map(postcard::from_bytes::<frozen::Summary>).transpose()?.map_or(Vec::new(), |it| it.highest);
+    for entry in entries {
+        let frozen::Batch { accepted, refused } = postcard::from_bytes(entry)?;
+        answered.extend(refused.iter().map(|&(body, number, _)| (body, number)));
+        for (tick, bytes) in accepted {
+            for input in bytes.chunks_exact(INPUT_BYTES) {
+                let (body, number) = (word(input, 0), word(input, 4));
+                answered.push((body, number));
+                let input =
+                    Input { body: BodyId(body), number: InputNumber(number), intent: intent(input, 8) };
+                remains.inputs.entry(Tick(tick)).or_default().push(input);
+            }
+        }
+    }
+    answered.sort_unstable();
+    remains
+        .residents
+        .answered
+        .extend(answered.into_iter().map(|(body, number)| (BodyId(body), InputNumber(number))));
+    Ok(())
+}
+
+/// A checkpoint, as bodies of today's rules. It has no sums and no charts.
+pub fn snapshot(bytes: &[u8]) -> anyhow::Result<Snapshot> {
+    let plain = decompress(bytes.strip_prefix(b"QCP\x01").context("it has the wrong mark")?)?;
+    let (old, lots): (frozen::Checkpoint, Vec<(u16, Vec<u8>)>) = postcard::from_bytes(&plain)?;
+    let body = |bytes: &[u8]| {
+        let [x, y, z] = [4, 8, 12].map(|at| word(bytes, at) as i32);
+        let velocity = [16, 18, 20].map(|at| word(bytes, at) as i16);
+        let (id, last_input) = (BodyId(word(bytes, 0)), InputNumber(word(bytes, 28)));
+        Body::carried_over(id, Place { x, y }, z, intent(bytes, 24), last_input).moving(velocity)
+    };
+    let lots =
+        lots.iter().map(|(lot, bytes)| (LotId(*lot), bytes.chunks_exact(BODY_BYTES).map(body).collect()));
+    let (tick, digest) = (Tick(old.tick), Digest(old.digest));
+    let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(venue(&old.venue)) }.into();
+    Ok(Snapshot { checkpoint, lots: lots.collect() })
+}
+
+/// As much as is needed to step a tick.
+fn convert(old: &frozen::Orders) -> Orders {
+    let handoff = |(giver, taker, bodies): &(u16, u16, Vec<u32>)| Handoff {
+        giver: LotId(*giver),
+        taker: LotId(*taker),
+        bodies: bodies.iter().copied().map(BodyId).collect(),
+    };
+    let join = |&(body, at, lot)| Join { body: BodyId(body), place: place(at), lot: LotId(lot) };
+    Orders {
+        tick: Tick(old.tick),
+        handoffs: old.handoffs.iter().map(handoff).collect(),
+        joins: old.joins.iter().map(join).collect(),
+        leaves: old.leaves.iter().map(|&(body, lot)| (BodyId(body), LotId(lot))).collect(),
+        venue: old.venue.as_ref().map(venue),
+        ..Orders::default()
+    }
+}
+
+fn venue((size, zones, blocks): &frozen::Venue) -> Venue {
+    let bounds = |(min, max)| Bounds { min: place(min), max: place(max) };
+    Venue {
+        size: place(*size),
+        zones: zones.iter().map(|(name, &rect)| (name.clone(), bounds(rect))).collect(),
+        blocks: blocks.iter().map(|&(rect, height)| Block { rect: bounds(rect), height }).collect(),
+    }
+}
+
+fn place((x, y): frozen::Place) -> Place {
+    Place { x, y }
+}
+
+fn intent(bytes: &[u8], at: usize) -> Intent {
+    let [heading, facing, pace, deeds] = word(bytes, at).to_le_bytes();
+    Intent { heading, facing, pace, deeds }
+}
+
+fn word(bytes: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes(*bytes[at..].first_chunk().expect("it lies within the value"))
+}

@@ -1,0 +1,91 @@
+//! Opens a live world from a checkpoint and the history before it, as a new generation. `restore` and `upgrade`
+//! differ only in where they find the end of the generation before. See `docs/worlds.md`.
+
+mod first_format;
+mod restore;
+mod stopped;
+mod upgrade;
+
+use std::path::Path;
+
+use quayside_cluster::Address;
+use quayside_cluster::archive::{LANDMARK_EVERY, Link, Replayer};
+use quayside_cluster::lineage::{Lineage, StartId};
+use quayside_cluster::log::{Disk, Genesis, Residents};
+use quayside_world::{Body, Intent, Tick};
+
+pub use self::restore::{Restored, restore};
+pub use self::upgrade::{Upgrade, Upgraded, check_is_current};
+use crate::Config;
+use crate::archive::{Checkpoints, Header, Opening, StoredFile};
+use crate::files::Files;
+use crate::log::EngineDisk;
+use crate::membership::Stamp;
+use crate::recorder::wall_time;
+
+/// How a generation ends.
+struct Ending {
+    /// At its last tick.
+    replayer: Replayer,
+    residents: Residents,
+    /// Whose it is, and what replays it.
+    header: Header,
+    /// Of its last stored file.
+    link: Link,
+    /// Nobody can have heard of a later tick than this.
+    horizon: Tick,
+    account: String,
+}
+
+struct Generation {
+    genesis: Genesis,
+    /// Its first checkpoint, and then its opening.
+    files: [StoredFile; 2],
+}
+
+impl Generation {
+    /// Everyone stands still where they were, until their player is back. A body without a player is left out.
+    fn after(ending: Ending, build: &str) -> anyhow::Result<Generation> {
+        let Ending { replayer, mut residents, header: earlier, link, horizon, account } = ending;
+        let (world, tick) = (replayer.world(), Tick(horizon.next().0.next_multiple_of(LANDMARK_EVERY)));
+        residents.players.retain(|&body, _| world.body(body).is_some());
+        let at_rest = |body: &Body| {
+            let intent = Intent { heading: body.facing(), facing: body.facing(), ..Intent::default() };
+            Body::carried_over(body.id, body.place(), body.elevation(), intent, body.last_input())
+        };
+        let lots = replayer.lots().into_iter().map(|(_, bodies)| {
+            Vec::from_iter(bodies.iter().filter(|body| residents.players.contains_key(&body.id)).map(at_rest))
+        });
+        let lots = lots.filter(|bodies| !bodies.is_empty()).collect();
+        let snapshot = Genesis::snapshot(tick, world.digest(), world.venue().clone(), lots);
+
+        let lineage =
+            Lineage::of_generation(earlier.world, earlier.generation + 1, StartId(getrandom::u64()?));
+        let (header, last_body) = (Header::new(&lineage, build), residents.last_body);
+        let players = residents.players.iter().map(|(&body, &player)| (body, player)).collect();
+        let opening = Opening { tick, after: (world.tick(), link), earlier, account, players, last_body };
+        let (opening, link) = StoredFile::opening(&header, &opening);
+        let files = [StoredFile::checkpoint(&header, &snapshot), opening];
+        Ok(Generation { genesis: Genesis { lineage, snapshot, link, residents }, files })
+    }
+
+    fn tick(&self) -> Tick {
+        self.genesis.snapshot.checkpoint.tick
+    }
+
+    /// Makes the folder of every part that has a disk, in `parts`.
+    fn prepare_disks(&self, config: &Config, parts: &Path) -> anyhow::Result<()> {
+        let (files, now) = (Files::real(), wall_time());
+        for &part in config.parts.keys().filter(|part| part.has_disk()) {
+            let folder = parts.join(part.to_string());
+            files.create_dir_all(&folder)?;
+            Stamp::new(self.genesis.lineage).write(&files, &folder)?;
+            match part {
+                Address::Log(group, _) => EngineDisk::open(&files, &folder.join("log"))?
+                    .write(&self.genesis.first_write(config.layout, group, now))?,
+                _ => Checkpoints::open(files.clone(), &folder)?.save(&self.genesis.snapshot)?,
+            }
+        }
+        Ok(())
+    }
+}

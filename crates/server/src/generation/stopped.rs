@@ -1,0 +1,217 @@
+//! The end of a generation, as the disks of its stopped cluster have it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use quayside_cluster::address::Group;
+use quayside_cluster::archive::{Link, Replayer, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::control::Orders;
+use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::lineage::{Lineage, WorldId};
+use quayside_cluster::log::{Base, Disk, Entry, Remains};
+use quayside_cluster::{Address, Layout};
+use quayside_world::{Input, RULES_VERSION, Tick};
+
+use super::{Ending, first_format};
+use crate::archive::stored::FIRST_FORMATS_BUILD;
+use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_snapshot};
+use crate::files::Files;
+use crate::log::EngineDisk;
+use crate::membership::{Found, Stamp};
+use crate::misuse;
+
+const READ_BYTES: usize = 1 << 20;
+
+/// Nothing in it is changed.
+pub struct Stopped {
+    pub parts: PathBuf,
+    pub layout: Layout,
+    /// None in the first format.
+    pub lineage: Option<Lineage>,
+}
+
+/// One replica's.
+pub struct Log {
+    pub base: Option<Base>,
+    pub entries: Vec<Entry>,
+}
+
+impl Stopped {
+    /// Refuses a mixture of worlds or of formats.
+    pub fn open(parts: PathBuf, layout: Layout) -> anyhow::Result<Stopped> {
+        let folders = Files::real().list(&parts).unwrap_or_default();
+        let stamped = Vec::from_iter(folders.iter().filter_map(|it| Some((it, Stamp::lineage_in(it)?))));
+        let Some(&(newest, lineage)) = stamped.iter().max_by_key(|(_, lineage)| lineage.starts) else {
+            return Ok(Stopped { parts, layout, lineage: None });
+        };
+        let newest = newest.display();
+        for folder in &folders {
+            let (name, theirs) = (folder.display(), Stamp::lineage_in(folder));
+            if let Some((why, theirs)) = theirs.and_then(|it| Some((lineage.reconcile(&it).err()?, it))) {
+                return Err(
+                    misuse!("{name} holds {theirs}, and {newest} {why}: {lineage}; move one away").into()
+                );
+            } else if theirs.is_none() && matches!(Stamp::read(folder)?, Found::Outdated(_)) {
+                return Err(misuse!("{name} is of another format than {newest}; move one away").into());
+            }
+        }
+        Ok(Stopped { parts, layout, lineage: Some(lineage) })
+    }
+
+    /// With the segments that the store lacks. Logs are opened in `scratch`, as opening one may mend it.
+    pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>)> {
+        let (mut remains, mut old) = (Remains::default(), first_format::Tail::default());
+        for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
+            let log = self.longest_log(group, scratch)?;
+            let read = match self.lineage {
+                Some(_) => remains.read(group, log.base.as_ref(), &log.entries).map_err(anyhow::Error::from),
+                None => old.read(group, &log, &mut remains),
+            };
+            read.with_context(|| {
+                misuse!("cannot read the log of {}", Address::Log(group, Default::default()))
+            })?;
+        }
+        let sealed = *remains.orders.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
+        // Inputs may have been accepted for ticks whose orders were never sealed. In those nothing else happens.
+        let last = remains.inputs.keys().next_back().map_or(sealed, |&tick| tick.max(sealed));
+        remains.inputs.values_mut().for_each(|inputs| inputs.sort_unstable());
+
+        let stored = store.segments()?.last().map_or(Tick::OPENING, |&(tick, _)| tick);
+        if stored > sealed {
+            return Err(misuse!(
+                "the store has history up to tick {stored}, and these logs only to {sealed}: they are a copy that \
+                 has been left behind. Give them a `store` of their own"
+            )
+            .into());
+        }
+        let header = self.header(store, stored, remains.rules)?;
+        let (files, link) = match self.lineage {
+            Some(_) => last_segments(&remains, &header, last)?,
+            None => (old.last_segments(&remains, stored.max(remains.archived.0), last)?, Link::default()),
+        };
+
+        let snapshot = self.latest_checkpoint(&remains, sealed)?;
+        let (from, mut replayer, mut inputs) = (snapshot.checkpoint.tick, Replayer::new(&snapshot), 0);
+        for tick in from.next().through(last) {
+            let entry = entry(&remains, tick)?;
+            replayer.step(&entry.orders, &entry.inputs);
+            inputs += entry.inputs.len();
+        }
+        let account = match header.rules {
+            RULES_VERSION if self.lineage.is_some() => {
+                format!("opened anew, with every body where it was in tick {last}.")
+            }
+            rules => format!(
+                "upgraded from version {rules} of the rules. Bodies are exact as of tick {from}. The last {} ticks, \
+                 with {inputs} accepted inputs, were stepped again by version {RULES_VERSION}, so whoever was moving \
+                 then may stand a little off.",
+                last.since(from)
+            ),
+        };
+        Ok((Ending { replayer, residents: remains.residents, header, link, horizon: last, account }, files))
+    }
+
+    fn header(&self, store: &History, stored: Tick, rules: u32) -> anyhow::Result<Header> {
+        let Some(Lineage { world, generation, .. }) = self.lineage else {
+            let world = WorldId(getrandom::u64()?);
+            return Ok(Header { world, generation: 1, rules, build: FIRST_FORMATS_BUILD.into() });
+        };
+        let build = store.read(Kind::Segment, stored, |file| Ok(file.header.build.clone()));
+        Ok(Header { world, generation, rules, build: build.unwrap_or("unknown".into()) })
+    }
+
+    /// By Raft's own order, so it has every entry that was committed, if a majority's logs are there.
+    fn longest_log(&self, group: Group, scratch: &Path) -> anyhow::Result<Log> {
+        let (mut logs, mut lacking) = (Vec::new(), Vec::new());
+        for replica in self.layout.replicas_of(group) {
+            let name = replica.to_string();
+            match Log::read(&self.parts.join(&name).join("log"), &scratch.join(&name)) {
+                Ok(log) if log.end() > (0, 0) => logs.push(log),
+                Ok(_) => lacking.push(format!("{name} is empty")),
+                Err(error) => lacking.push(format!("{name}: {error}")),
+            }
+        }
+        if logs.len() <= lacking.len() {
+            let (parts, lacking) = (self.parts.display(), lacking.join("; "));
+            return Err(misuse!(
+                "{parts} lacks a majority of one group's logs, so acknowledged inputs could be lost ({lacking}). \
+                 Gather every machine's parts there, or use `quayside restore`"
+            )
+            .into());
+        }
+        Ok(logs.into_iter().max_by_key(Log::end).expect("there is a majority"))
+    }
+
+    /// An archive saves only what is final, so one that is later than the kept one is as good.
+    fn latest_checkpoint(&self, remains: &Remains, sealed: Tick) -> anyhow::Result<Snapshot> {
+        let folders = self.layout.archives().map(|archive| self.parts.join(archive.to_string()));
+        let paths = folders.flat_map(|folder| Files::real().list(&folder).unwrap_or_default());
+        let decode = |bytes: Vec<u8>| match self.lineage {
+            Some(_) => decode_snapshot(&bytes).ok(),
+            None => first_format::snapshot(&bytes).ok(),
+        };
+        let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "checkpoint"));
+        let snapshots = paths.filter_map(|path| decode(fs::read(path).ok()?));
+        let opening = remains.orders.get(&Tick(1)).and_then(|orders| orders.venue.clone());
+        let opening =
+            opening.map(|venue| Snapshot { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
+        let usable =
+            snapshots.chain(opening).filter(|it| (remains.kept..=sealed).contains(&it.checkpoint.tick));
+        let kept = remains.kept;
+        let lost =
+            || misuse!("no archive has the checkpoint of tick {kept}; run the world until one is kept");
+        Ok(usable.max_by_key(|snapshot| snapshot.checkpoint.tick).ok_or_else(lost)?)
+    }
+}
+
+impl Log {
+    fn read(folder: &Path, copy: &Path) -> anyhow::Result<Log> {
+        fs::create_dir_all(copy)?;
+        for file in Files::real().list(folder)? {
+            fs::copy(&file, copy.join(file.file_name().expect("it was listed")))?;
+        }
+        let mut disk = EngineDisk::open(&Files::real(), copy)?;
+        let mut log = Log { base: disk.base()?, entries: Vec::new() };
+        while let entries @ [_, ..] = &disk.read(log.end().1 + 1, READ_BYTES)?[..] {
+            log.entries.extend_from_slice(entries);
+        }
+        drop(disk);
+        Ok(fs::remove_dir_all(copy).map(|()| log)?)
+    }
+
+    /// Its last term and index.
+    fn end(&self) -> (u64, u64) {
+        let base = self.base.as_ref().map(|base| (base.term, base.index));
+        self.entries.last().map(|entry| (entry.term, entry.index)).or(base).unwrap_or_default()
+    }
+}
+
+fn entry(remains: &Remains, tick: Tick) -> anyhow::Result<archive::Entry> {
+    let orders = match (remains.orders.get(&tick), remains.orders.range(..tick).next_back()) {
+        (Some(orders), _) => orders.clone(),
+        (None, Some((_, last))) => {
+            Arc::new(Orders { tick, plan: last.plan, rosters: last.rosters.clone(), ..Orders::default() })
+        }
+        (None, None) => anyhow::bail!("the log no longer has tick {tick}"),
+    };
+    Ok(archive::Entry { orders, inputs: inputs(remains, tick).to_vec() })
+}
+
+pub fn inputs(remains: &Remains, tick: Tick) -> &[Input] {
+    remains.inputs.get(&tick).map_or(&[], Vec::as_slice)
+}
+
+/// The last may be short.
+fn last_segments(remains: &Remains, header: &Header, last: Tick) -> anyhow::Result<(Vec<StoredFile>, Link)> {
+    let ((archived, mut link), mut files) = (remains.archived, Vec::new());
+    for first in archived.next().through(last).step_by(SEGMENT_TICKS as usize) {
+        let ticks = first.through(last).take(SEGMENT_TICKS as usize);
+        let segment = Segment { entries: ticks.map(|tick| entry(remains, tick)).collect::<Result<_, _>>()? };
+        let file;
+        (file, link) = StoredFile::segment(header, link, &segment);
+        files.push(file);
+    }
+    Ok((files, link))
+}

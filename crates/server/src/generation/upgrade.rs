@@ -1,0 +1,220 @@
+//! Replaces a stopped cluster's folder by that of the next generation, in one step.
+//!
+//! The new folder is built beside the old one, with a second name for each file that stays, and the two are then
+//! exchanged. Until then the old one is only read.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use quayside_cluster::Address;
+use quayside_cluster::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::lineage::Lineage;
+use quayside_world::Tick;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+use super::Generation;
+use super::stopped::Stopped;
+use crate::archive::{History, Outbox, Sharing, StorePlace};
+use crate::config::Post;
+use crate::files::Files;
+use crate::launcher::Home;
+use crate::membership::{Found, Stamp, outdated};
+use crate::{Config, keys, misuse};
+
+pub struct Upgrade<'a> {
+    pub folder: &'a Path,
+    pub shards: Option<u8>,
+    /// Even if nothing calls for a new generation.
+    pub anew: bool,
+    /// The folders are the live cluster's, though they have been copied here, so its store goes with them.
+    pub take_over: bool,
+    pub build: &'a str,
+}
+
+pub struct Upgraded {
+    pub lineage: Lineage,
+    pub opens_after: Tick,
+    pub bodies: usize,
+    pub account: String,
+    /// The build that replays the history before.
+    pub earlier_build: String,
+    /// Where the old disks are kept.
+    pub old_parts: PathBuf,
+}
+
+/// Fails if any part's folder needs an upgrade.
+pub fn check_is_current(home: &Home) -> anyhow::Result<()> {
+    for folder in Files::real().list(&home.disks()).unwrap_or_default().iter().filter(|it| it.is_dir()) {
+        if let Found::Outdated(why) = Stamp::read(folder)? {
+            return Err(outdated(&folder.display(), &why).into());
+        }
+    }
+    Ok(())
+}
+
+impl Upgrade<'_> {
+    /// None if there is nothing to do.
+    pub fn run(&self) -> anyhow::Result<Option<Upgraded>> {
+        let config = Config::load(&Home(self.folder.into()).config())?;
+        let old = Home(self.folder.canonicalize()?);
+        let _locks = lock(&old)?;
+        let new = Home(beside(&old.0));
+        if new.0.exists() {
+            fs::remove_dir_all(&new.0)?;
+        }
+        let same_shards = self.shards.is_none_or(|shards| shards == config.layout.shards);
+        if check_is_current(&old).is_ok() && same_shards && !self.anew {
+            return Ok(None);
+        }
+        let built = self.build_in(&new, &old, &config).and_then(|upgraded| {
+            renameat_with(CWD, &new.0, CWD, &old.0, RenameFlags::EXCHANGE)
+                .with_context(|| misuse!("cannot exchange two folders; {}", needs(&old)))?;
+            Ok(upgraded)
+        });
+        let synced = Files::real().system().sync_dir(old.0.parent().unwrap_or(&old.0));
+        // What is left there is now either a draft, or second names of files that the new folder has too.
+        let _ = synced.as_ref().map(|()| fs::remove_dir_all(&new.0));
+        let upgraded = built?;
+        synced?;
+        if let Err(error) = deliver(&Config::load(&old.config())?, &old, Sharing::Shared) {
+            tracing::warn!(
+                "the archives will take the end of the old history to the store when they start: {error}"
+            );
+        }
+        Ok(Some(upgraded))
+    }
+
+    fn build_in(&self, new: &Home, old: &Home, config: &Config) -> anyhow::Result<Upgraded> {
+        let stopped = Stopped::open(old.disks(), config.layout)?;
+        let kept = format!("parts.generation-{}", stopped.lineage.map_or(1, |it| it.generation));
+        link_all(&old.0, &new.0)
+            .with_context(|| misuse!("cannot prepare {}; {}", new.0.display(), needs(old)))?;
+        fs::rename(new.disks(), new.0.join(&kept))
+            .with_context(|| misuse!("{} holds no world that can be upgraded", old.0.display()))?;
+
+        let mut config = Config { path: new.config(), ..config.clone() };
+        let (place, scratch) = (StorePlace::of(&config)?, new.0.join("scratch"));
+        let store = History::create(&place)?;
+        if let Some(ours) = stopped.lineage.filter(|_| Sharing::of(&config, &place) == Sharing::Shared) {
+            self.check_claim(&store, &ours, old, &config)?;
+        }
+        let (ending, mut files) = stopped.read(&store, &scratch)?;
+        fs::remove_dir_all(scratch)?;
+        let (account, earlier_build) = (ending.account.clone(), ending.header.build.clone());
+        let generation = Generation::after(ending, self.build)?;
+        files.extend(generation.files.iter().cloned());
+        // An earlier upgrade's may not have been delivered yet.
+        for archive in config.layout.archives() {
+            files.extend(Outbox::of(&old.disk(archive)).files()?);
+        }
+        files.sort_by(|a, b| a.name.cmp(&b.name));
+        files.dedup();
+
+        if let Some(shards) = self.shards.filter(|&shards| shards != config.layout.shards) {
+            reshard(&mut config, shards)?;
+            config.save()?;
+            keys::make_missing(&config)?;
+        }
+        generation.prepare_disks(&config, &new.disks())?;
+        config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;
+        deliver(&config, new, Sharing::Private)?;
+        rustix::fs::syncfs(File::open(&new.0)?)?;
+
+        let (lineage, bodies) = (generation.genesis.lineage, generation.genesis.residents.players.len());
+        let (opens_after, old_parts) = (generation.tick(), self.folder.join(kept));
+        Ok(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts })
+    }
+
+    /// A trial on a backup must not shut production out of its store.
+    fn check_claim(
+        &self,
+        store: &History,
+        ours: &Lineage,
+        old: &Home,
+        config: &Config,
+    ) -> anyhow::Result<()> {
+        if let Some(claim) = store.claim()?.filter(|claim| {
+            !claim.is_of(ours) && claim.generation >= ours.generation || claim.world != ours.world
+        }) {
+            return Err(misuse!("{}", claim.refuse(ours)).into());
+        }
+        let is_copy = |part| Stamp::is_copy(&old.disk(part), config.parts[&part].host());
+        if !self.take_over && config.layout.replicas_of(Group::Control).any(is_copy) {
+            return Err(misuse!(
+                "these folders are copies, and the store {} is outside them. If they are the live cluster's, \
+                 gathered here, add --take-over. For a trial, give them a `store` of their own",
+                config.store
+            )
+            .into());
+        }
+        Ok(())
+    }
+}
+
+/// Empties the archives' outboxes into the store, if that is of this kind.
+fn deliver(config: &Config, home: &Home, kind: Sharing) -> anyhow::Result<()> {
+    if Sharing::of(config, &StorePlace::of(config)?) == kind {
+        let store = History::of(config)?;
+        config.layout.archives().try_for_each(|archive| Outbox::of(&home.disk(archive)).deliver(&store))?;
+    }
+    Ok(())
+}
+
+/// A new shard's replicas go on the machines of the first shard's, at the next free ports.
+fn reshard(config: &mut Config, shards: u8) -> anyhow::Result<()> {
+    let (before, replicas) = (std::mem::replace(&mut config.layout.shards, shards), config.layout.replicas);
+    config.parts.retain(|part, _| !matches!(part, Address::Log(Group::Shard(shard), _) if shard.0 >= shards));
+    for (shard, replica) in
+        (before..shards).flat_map(|shard| (0..replicas).map(move |replica| (shard, replica)))
+    {
+        let name = |shard| Address::Log(Group::Shard(ShardId(shard)), ReplicaId(replica));
+        let model = config.post(name(0))?.clone();
+        let host = model.host();
+        let addresses =
+            config.parts.values().flat_map(|it| [Some(&it.inner), it.public.as_ref(), it.monitor.as_ref()]);
+        let port =
+            addresses.flatten().filter_map(|address| address.rsplit_once(':')?.1.parse::<u16>().ok()).max();
+        let port = port.filter(|&port| port < u16::MAX - 1).ok_or_else(|| misuse!("the ports run out"))?;
+        let (inner, monitor) = (format!("{host}:{}", port + 1), Some(format!("{host}:{}", port + 2)));
+        config.parts.insert(name(shard), Post { inner, monitor, ..model });
+    }
+    Ok(())
+}
+
+/// A launcher holds the folder's lock, and a replica that of its log, or in the first format a file there.
+fn lock(home: &Home) -> anyhow::Result<Vec<File>> {
+    let logs = Files::real().list(&home.disks()).unwrap_or_default().into_iter().map(|part| part.join("log"));
+    let paths = logs.flat_map(|log| [log.join("LOCK"), log]).chain([home.0.clone()]);
+    let locks = Vec::from_iter(paths.filter_map(|path| File::open(path).ok()));
+    if locks.iter().any(|lock| lock.try_lock().is_err()) {
+        return Err(misuse!("a cluster is running in {}; stop it first", home.0.display()).into());
+    }
+    Ok(locks)
+}
+
+fn beside(folder: &Path) -> PathBuf {
+    folder.with_file_name(format!(".{}.upgrading", folder.file_name().unwrap_or_default().display()))
+}
+
+fn needs(home: &Home) -> String {
+    format!(
+        "{} must not be a mount point, and the folder above it must be yours to write in",
+        home.0.display()
+    )
+}
+
+fn link_all(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let to = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            link_all(&entry.path(), &to)?
+        } else {
+            fs::hard_link(entry.path(), to)?
+        }
+    }
+    fs::set_permissions(to, from.metadata()?.permissions())
+}

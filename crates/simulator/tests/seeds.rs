@@ -1,5 +1,7 @@
 //! Whole shows from seeds. `hunt <seed>` tells the story of any that fails.
 
+use std::time::Duration;
+
 use quayside_cluster::log::MOST_UNKEPT_TICKS;
 use quayside_simulator::{FIRST_HARSH_SEED, Harm, Script, Summary, play};
 use rayon::prelude::*;
@@ -47,10 +49,13 @@ fn so_do_shows_with_slow_ticks_hung_nodes_and_long_waits() {
     assert!(shows.iter().filter(|show| show.longest_standstill.as_secs() > 20).count() >= 20);
 }
 
-/// Schisms were added later, and are drawn last.
+/// Schisms were added later, and are drawn last. So was the cut that keeps a long wait from ending early.
 fn as_it_failed(seed: u64) -> Script {
     let mut script = Script::from_seed(seed);
     script.faults.retain(|fault| fault.harm != Harm::Schism);
+    script
+        .faults
+        .retain(|fault| !(matches!(fault.harm, Harm::Cut { .. }) && fault.lasts == Duration::from_secs(26)));
     script
 }
 

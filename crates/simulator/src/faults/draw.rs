@@ -77,6 +77,8 @@ impl Fault {
                 |part| Fault::plain(SETTLED + up_to(SIEGE, dice), Harm::Destroy, Victim::Part(part), SIEGE);
             faults.extend(team.into_iter().map(destroy));
         }
+        // Another fault's end may start them again, and must not end the wait.
+        faults.push(Fault::plain(SETTLED, Harm::Cut { hears: false, is_heard: false }, absent, SIEGE));
         faults
     }
 

@@ -37,7 +37,7 @@ alternative was built.
 - **That handshakes were safe in their slice of each turn.** With 2,300 idle connections a second, a thread with 640 players
   was 96% busy: acknowledgements took 71 ms (p99), and of the farthest players' inputs 97.3% were accepted. Now a network whose
   handshakes lead to no ticket is paced, and at most 64 strangers are sent away in a sweep. The same run has the thread 55% busy,
-  and holds every guard.
+  and holds every guard. (The gate was split into threads between the two runs; the second had one.)
 - **That our first flood filled anything.** Spread over two gates it never reached a network's share, and passed for that reason.
 
 The pace has a price, which we chose. With the flood coming from the players' *own* network, those who are in keep every guard,

@@ -135,7 +135,13 @@ pub fn ticket_checker(config: &Config) -> anyhow::Result<TicketChecker> {
 
 fn read_key(config: &Config, name: &str) -> anyhow::Result<String> {
     let path = config.keys_folder().join(name);
-    fs::read_to_string(&path).with_context(|| misuse!("cannot read {}; {MAKE_KEYS}", path.display()))
+    let advice = match name {
+        OPERATOR_TOKEN | TICKET_ISSUER => {
+            "no machine's bundle has it, so use the cluster.toml that `init` wrote beside keys/"
+        }
+        _ => MAKE_KEYS,
+    };
+    fs::read_to_string(&path).with_context(|| misuse!("cannot read {}; {advice}", path.display()))
 }
 
 fn authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {

@@ -132,6 +132,9 @@ fn proposer(proposal: &Proposal) -> Kind {
 fn is_modest(message: &Message) -> bool {
     match message {
         Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
+        Message::GateHeartbeat(heartbeat) => {
+            heartbeat.address.as_ref().is_none_or(|address| address.len() <= LONGEST_ADDRESS)
+        }
         Message::Subscribe(subscribe) => {
             subscribe.load.address.as_ref().is_none_or(|address| address.len() <= LONGEST_ADDRESS)
         }

@@ -40,8 +40,21 @@ pub enum Down<'a> {
     },
     /// To a seat that stands by: this gate is in touch with the cluster, and could take the player now.
     Ready,
+    Partner(Partner<'a>),
     /// The seat is freed, and its body stays. A connection with no other seat ends too.
     Close(Close<'a>),
+}
+
+/// Please keep a second connection to this other gate, and say hello there as to a partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Partner<'a> {
+    pub attempt: u32,
+    /// Counts this seat's partners, from 1.
+    pub serial: u32,
+    /// The sender's own number, for that hello.
+    pub gate: u16,
+    /// Empty if there is none to be had.
+    pub address: &'a str,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,6 +173,7 @@ const EXACT: u8 = 136;
 const VENUE_PART: u8 = 137;
 const MOVE: u8 = 138;
 const READY: u8 = 139;
+const PARTNER: u8 = 140;
 
 impl<'a> Down<'a> {
     /// Appends this message to a packet.
@@ -183,6 +197,12 @@ impl<'a> Down<'a> {
             }),
             Down::Move { address } => enclose(MOVE, seat, out, |out| out.extend(address.bytes())),
             Down::Ready => enclose(READY, seat, out, |_| {}),
+            Down::Partner(partner) => enclose(PARTNER, seat, out, |out| {
+                partner.attempt.put(out);
+                partner.serial.put(out);
+                partner.gate.put(out);
+                out.extend(partner.address.bytes());
+            }),
             Down::Close(close) => enclose(CLOSE, seat, out, |out| {
                 close.attempt.put(out);
                 close.reason.put(out);
@@ -241,6 +261,10 @@ impl<'a> Down<'a> {
             }
             MOVE => Down::Move { address: from.text()? },
             READY => Down::Ready,
+            PARTNER => {
+                let (attempt, serial, gate) = (from.get()?, from.get()?, from.get()?);
+                Down::Partner(Partner { attempt, serial, gate, address: from.text()? })
+            }
             CLOSE => Down::Close(Close { attempt: from.get()?, reason: from.get()?, why: from.text()? }),
             _ => return Ok(None),
         };

@@ -16,13 +16,15 @@ mod view;
 
 pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
-pub use down::{Close, Down, Finding, MAX_ANSWERS, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome};
+pub use down::{
+    Close, Down, Finding, MAX_ANSWERS, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,
+};
 pub use frame::{
     Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, NEAREST, Scene, Section, Tier,
 };
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use ticket::{Area, BadKey, BadTicket, MAX_TICKET_BYTES, Ticket, TicketChecker, TicketIssuer};
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
-pub use up::{MAX_INPUTS, Purpose, Stamped, Up};
+pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};
 pub use venue::{VENUE_PART_BYTES, describe_venue, read_venue, venue_tag};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};

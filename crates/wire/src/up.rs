@@ -3,7 +3,7 @@
 
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
-use crate::bytes::{Field, Reader, fields};
+use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
 use crate::{Envelope, Malformed, Seat, SessionId};
 
@@ -39,7 +39,23 @@ pub enum Up<'a> {
     StandBy { ticket: &'a str },
     /// Ends the seat's frames, as another gate is about to send them. Inputs are still answered. No reply.
     Hush { attempt: u32 },
+    /// How far the player has got with the partner of this `serial`, having hung up on any earlier one. If it is not
+    /// the latest, the reply is `Partner`.
+    Partnered { serial: u32, state: PartnerState },
 }
+
+/// For one partner it only ever goes forward.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PartnerState {
+    #[default]
+    Dialling,
+    /// It has welcomed the player.
+    Ready,
+    /// The player has given up on it, and would like another.
+    Unreachable,
+}
+
+codes!(PartnerState { Dialling = 0, Ready = 1, Unreachable = 2 });
 
 /// What a hello asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +68,9 @@ pub enum Purpose {
         /// The number of the latest input that the session has made.
         last_input: InputNumber,
     },
+    /// To take copies of the session's inputs, and to send it the final ticks that `gate` fails to. Like `Resume`, it
+    /// never makes a body. A later `Resume` on the same seat makes this the player's own gate at once.
+    Partner { gate: u16 },
 }
 
 impl Field for Purpose {
@@ -62,6 +81,10 @@ impl Field for Purpose {
                 out.push(1);
                 last_input.put(out);
             }
+            Purpose::Partner { gate } => {
+                out.push(2);
+                gate.put(out);
+            }
         }
     }
 
@@ -69,6 +92,7 @@ impl Field for Purpose {
         match from.get::<u8>()? {
             0 => Ok(Purpose::Join),
             1 => Ok(Purpose::Resume { last_input: from.get()? }),
+            2 => Ok(Purpose::Partner { gate: from.get()? }),
             _ => Err(Malformed("it has an unknown purpose")),
         }
     }
@@ -103,6 +127,7 @@ const ASK_VENUE: u8 = 6;
 const BYE: u8 = 7;
 const STAND_BY: u8 = 8;
 const HUSH: u8 = 9;
+const PARTNERED: u8 = 10;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -126,6 +151,10 @@ impl<'a> Up<'a> {
             Up::Bye { attempt } => enclose(BYE, seat, out, |out| attempt.put(out)),
             Up::StandBy { ticket } => enclose(STAND_BY, seat, out, |out| out.extend(ticket.bytes())),
             Up::Hush { attempt } => enclose(HUSH, seat, out, |out| attempt.put(out)),
+            Up::Partnered { serial, state } => enclose(PARTNERED, seat, out, |out| {
+                serial.put(out);
+                state.put(out);
+            }),
         }
     }
 
@@ -159,6 +188,7 @@ impl<'a> Up<'a> {
             BYE => Up::Bye { attempt: from.get()? },
             STAND_BY => Up::StandBy { ticket: from.text()? },
             HUSH => Up::Hush { attempt: from.get()? },
+            PARTNERED => Up::Partnered { serial: from.get()?, state: from.get()? },
             _ => return Err(Malformed("its kind is not one that a player sends")),
         };
         from.end(message)

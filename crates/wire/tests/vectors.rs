@@ -91,6 +91,8 @@ fn up(message: Up) -> Value {
             });
             if let quayside_wire::Purpose::Resume { last_input } = purpose {
                 (hello["purpose"], hello["last_input"]) = (json!("Resume"), json!(last_input));
+            } else if let quayside_wire::Purpose::Partner { gate } = purpose {
+                (hello["purpose"], hello["gate"]) = (json!("Partner"), json!(gate));
             }
             hello
         }
@@ -107,6 +109,9 @@ fn up(message: Up) -> Value {
         Up::Bye { attempt } => json!({ "kind": "Bye", "attempt": attempt }),
         Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
         Up::Hush { attempt } => json!({ "kind": "Hush", "attempt": attempt }),
+        Up::Partnered { serial, state } => {
+            json!({ "kind": "Partnered", "serial": serial, "state": format!("{state:?}") })
+        }
     }
 }
 
@@ -149,6 +154,9 @@ fn down(message: Down) -> Value {
             json!({ "kind": "VenuePart", "tag": it.tag, "total": it.total, "offset": it.offset, "hex": hex(it.bytes) })
         }
         Down::Move { address } => json!({ "kind": "Move", "address": address }),
+        Down::Partner(it) => json!({
+            "kind": "Partner", "attempt": it.attempt, "serial": it.serial, "gate": it.gate, "address": it.address,
+        }),
         Down::Ready => json!({ "kind": "Ready" }),
         Down::Close(it) => {
             json!({ "kind": "Close", "attempt": it.attempt, "reason": format!("{:?}", it.reason), "why": it.why })

@@ -76,6 +76,14 @@ impl Driver {
             if matches!(errand, Errand::Dial | Errand::Switch) && session.body().is_some() {
                 self.publish(Update::Reconnecting);
             }
+            if let (Errand::DialStandby, Some(address)) = (errand, session.partner_address()) {
+                // A name that cannot be found is as good as a partner that does not answer.
+                let Ok(partner) = Route::resolve(address) else {
+                    session.standby_disconnected();
+                    continue;
+                };
+                self.dialler.name_next(partner);
+            }
             self.dialler.run(now, errand);
         }
         self.dialler.wake(now);
@@ -131,7 +139,9 @@ impl Driver {
                 let now = arrived.saturating_duration_since(shared.origin);
                 let mut events = Vec::new();
                 let read = match role {
-                    Role::Standby => shared.session.receive_from_standby(now, &packet),
+                    Role::Standby => {
+                        shared.session.receive_from_standby(now, &packet, |event| events.push(event))
+                    }
                     _ => shared.session.receive(now, &packet, |event| events.push(event)),
                 };
                 if let Err(malformed) = read {
@@ -157,13 +167,7 @@ impl Driver {
             }
             Event::Frame(frame) => frame.sections().for_each(|section| self.publish(owned(section))),
             Event::Venue(venue) => self.publish(Update::Venue(venue)),
-            Event::Move { address } => {
-                if let Ok(gate) = Route::resolve(address) {
-                    self.dialler.hang_up(Role::Standby);
-                    shared.session.standby_disconnected();
-                    self.dialler.name_next(gate);
-                }
-            }
+            Event::Move { .. } => {}
             Event::TurnedAway { reason, retry_after } => {
                 shared.ending = Some(Error::TurnedAway { reason, retry_after })
             }

@@ -2,20 +2,26 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Malformed, Seat, Up, envelopes};
+use quayside_wire::{Down, Malformed, Purpose, Seat, TICK, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
+use super::standby::Kind;
 use super::watch::{Deadlines, WORD_WITHIN};
-use super::{Line, NEVER, Session, Wish};
+use super::{Event, Line, NEVER, Session, Wish};
 
 /// The new gate's first frame follows the hello by two of these or more, so one `Hush` may be lost.
 const HUSH_EVERY: Duration = Duration::from_millis(20);
+
+/// Beyond the usual patience with a silent gate. From 300 ms away, that still leaves time for P7.
+const COVERED_GRACE: Duration = Duration::from_millis(200);
+const STILL_HEARD_FOR: Duration = Duration::from_millis(200);
 
 /// Something to do to the player's connections. Each dial should be to a gate that is not in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Errand {
     /// Hang up the present connection, if there is one, and dial another.
     Dial,
+    /// To [`Session::partner_address`], if there is one.
     DialStandby,
     DropStandby,
     /// Hang up the present connection. The standby becomes the present one.
@@ -41,7 +47,14 @@ impl Session {
         let round_trip = self.round_trip();
         // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
         let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
-        let errand = if errand == Errand::Switch && is_overdue { Errand::Dial } else { errand };
+        // A gate that only fails to answer goes on sending final ticks until the partner has taken over.
+        let is_heard =
+            self.is_seated() && self.watch.heard().is_some_and(|heard| now < heard + STILL_HEARD_FOR);
+        let errand = match errand {
+            Errand::Switch if is_overdue => Errand::Dial,
+            Errand::Switch if is_heard && self.standby.takes_copies() => Errand::Move,
+            other => other,
+        };
         match errand {
             Errand::Dial => {
                 self.connected(now);
@@ -50,12 +63,21 @@ impl Session {
             Errand::DialStandby => self.standby.dial(now),
             Errand::DropStandby => self.standby_disconnected(),
             Errand::Switch | Errand::Move => {
-                if errand == Errand::Move {
-                    self.old_seat = Some(OldSeat { attempt: self.attempt, hush_due: now });
-                }
                 let has_raced = matches!(self.line, Line::Greeting { .. });
                 let call = self.standby.take(now, has_raced).expect("there is a standby to change to");
+                if errand == Errand::Move {
+                    // A partner starts at its next round, so the old gate is left one more.
+                    let hush_due = if call.is_seated() { now + TICK } else { now };
+                    self.old_seat = Some(OldSeat { attempt: self.attempt, hush_due });
+                }
                 self.greet(now, call.word_due(now, round_trip));
+                if let (Line::Greeting { takes_inputs, .. }, Some(inputs)) =
+                    (&mut self.line, &mut self.inputs)
+                    && call.is_seated()
+                {
+                    *takes_inputs = true;
+                    inputs.resume(now);
+                }
                 if call.is_open {
                     self.opened(now);
                 }
@@ -92,23 +114,63 @@ impl Session {
     }
 
     pub fn standby_disconnected(&mut self) {
-        self.standby.call = None;
+        self.standby.hang_up();
+    }
+
+    /// Where [`Errand::DialStandby`] is to dial, as `host:port`. If there is none, any gate will do.
+    pub fn partner_address(&self) -> Option<&str> {
+        self.standby.naming.address()
     }
 
     /// Appends a packet for the standby connection, if one is due.
     pub fn transmit_to_standby(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
-        let asks = self.standby.ask(now, self.round_trip());
-        if asks {
-            Up::StandBy { ticket: &self.ticket }.encode(seat, out);
+        let Some(call) = self.standby.call else { return false };
+        let (start, round_trip) = (out.len(), self.round_trip());
+        if let Some(inputs) = self.inputs.as_mut().filter(|_| call.is_seated()) {
+            inputs.write_copies(now, seat, out);
         }
-        asks
+        if self.standby.ask(now, round_trip) {
+            let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
+            let purpose = Purpose::Partner { gate: self.standby.naming.gate };
+            match call.kind {
+                _ if call.is_seated() => Up::Ping { echo: 0 }.encode(seat, out),
+                Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),
+                Kind::Partner => {
+                    Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out)
+                }
+                Kind::FormerPartner => {}
+            }
+        }
+        out.len() > start
     }
 
-    pub fn receive_from_standby(&mut self, now: Duration, packet: &[u8]) -> Result<(), Malformed> {
+    pub(super) fn next_to_standby(&self) -> Duration {
+        let inputs = self.inputs.as_ref().filter(|_| self.standby.takes_copies());
+        self.standby.ask_due().min(inputs.map_or(NEVER, Inputs::copies_due))
+    }
+
+    /// A partner's frames and answers are told like any others. They say nothing of the player's own gate or clock.
+    pub fn receive_from_standby<'a>(
+        &mut self,
+        now: Duration,
+        packet: &'a [u8],
+        mut tell: impl FnMut(Event<'a>),
+    ) -> Result<(), Malformed> {
         for envelope in envelopes(packet) {
             match Down::decode(envelope?)? {
-                Some(Down::Ready) => self.standby.on_ready(now),
-                Some(Down::Close(_)) => self.standby.on_refused(),
+                Some(Down::Ready | Down::Welcome(_) | Down::Pong(_)) => self.standby.on_ready(now),
+                Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
+                Some(Down::Frame(frame)) if self.inputs.is_some() => {
+                    self.standby.on_frame(now);
+                    tell(Event::Frame(frame));
+                }
+                Some(Down::Answers(body, answers)) => {
+                    for (number, answer) in answers {
+                        let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
+                        let input = inputs.and_then(|inputs| inputs.answer(number));
+                        input.into_iter().for_each(|(input, _)| tell(Event::Answered { input, answer }));
+                    }
+                }
                 _ => {}
             }
         }
@@ -119,11 +181,13 @@ impl Session {
     pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let (round_trip, due) = (self.round_trip(), self.next_to_old_gate());
         let Some(old) = self.old_seat.as_mut().filter(|_| due <= now) else { return false };
-        old.hush_due = now + HUSH_EVERY;
-        Up::Hush { attempt: old.attempt }.encode(seat, out);
+        if old.hush_due <= now {
+            old.hush_due = now + HUSH_EVERY;
+            Up::Hush { attempt: old.attempt }.encode(seat, out);
+        }
         let inputs = self.inputs.iter_mut().filter(|inputs| inputs.due() <= now);
-        inputs.for_each(|inputs| inputs.write(now, round_trip, seat, out));
-        true
+        inputs.for_each(|inputs| inputs.write(now, round_trip, false, seat, out));
+        !out.is_empty()
     }
 
     pub(super) fn next_to_old_gate(&self) -> Duration {
@@ -152,6 +216,10 @@ impl Session {
                 (if *is_open { doubt } else { Duration::ZERO }, Errand::Switch)
             }
             (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
+            // While its partner covers, a gate that has only stalled is given time to come back.
+            (Line::Seated, _) => {
+                (call.covers_until().clamp(give_up, give_up.saturating_add(COVERED_GRACE)), Errand::Switch)
+            }
             _ => (give_up, Errand::Switch),
         };
         [(drop, Errand::DropStandby), change].into_iter()

@@ -13,6 +13,10 @@ use super::clock::Estimate;
 const REPEAT_GAP: Duration = Duration::from_millis(5);
 /// For the client's own loop, between a packet being due and leaving.
 const SLOTH: Duration = Duration::from_millis(3);
+/// A copy leaves for the partner this long before the last moment at which it could, for the sake of a clock that is a little off.
+const COPY_AHEAD: Duration = Duration::from_millis(20);
+/// It rides in one more of the partner's packets, in case the first is lost.
+const MOST_COPIES: u8 = 2;
 /// An answer that takes this much longer than the round trip has probably been lost, or its input has.
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
@@ -42,6 +46,10 @@ struct Unanswered {
     acted: Duration,
     /// When it may next be sent. Zero until the present gate has been sent it.
     again: Duration,
+    /// The last moment at which it could leave and still be in time.
+    last_chance: Duration,
+    /// How often the partner has been sent it.
+    copies: u8,
 }
 
 #[derive(Debug)]
@@ -57,6 +65,10 @@ pub struct Inputs {
     unanswered: VecDeque<Unanswered>,
     /// The last moment at which a repeat of the unsent ones would still be in time.
     last_chance: Duration,
+    /// When that repeat is to leave, once they have been sent.
+    repeat_at: Duration,
+    /// How long an answer may take before it is overdue.
+    patience: Duration,
     due: Duration,
 }
 
@@ -70,6 +82,8 @@ impl Inputs {
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             unanswered: VecDeque::new(),
             last_chance: NEVER,
+            repeat_at: NEVER,
+            patience: NEVER,
             due: NEVER,
         }
     }
@@ -124,10 +138,17 @@ impl Inputs {
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
         self.last = Stamped { number, tick, intent };
-        self.unanswered.push_back(Unanswered { input: self.last, acted: now, again: Duration::ZERO });
-
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + SLOTH);
-        self.last_chance = self.last_chance.min(now + spare);
+        let (input, last_chance) = (self.last, now + spare);
+        self.unanswered.push_back(Unanswered {
+            input,
+            acted: now,
+            again: Duration::ZERO,
+            last_chance,
+            copies: 0,
+        });
+        self.last_chance = self.last_chance.min(last_chance);
+        self.patience = path.round_trip + OVERDUE_AFTER;
         self.due = now;
         Ok(Acted { input: self.last, lead: tick.0 - present.0 })
     }
@@ -137,10 +158,12 @@ impl Inputs {
     pub fn answer(&mut self, number: InputNumber) -> Option<(Stamped, Duration)> {
         // Answers mostly come in order, and most are repeats.
         if number <= self.unanswered.front()?.input.number {
-            return self
-                .unanswered
-                .pop_front_if(|it| it.input.number == number)
-                .map(|it| (it.input, it.acted));
+            let answered = self.unanswered.pop_front_if(|it| it.input.number == number)?;
+            // The repeat that was waiting for this answer now waits for the next.
+            if self.unanswered.back().is_some_and(|it| !it.again.is_zero()) {
+                self.due = self.due.max(self.overdue().min(self.repeat_at));
+            }
+            return Some((answered.input, answered.acted));
         }
         let at = self.unanswered.iter().position(|it| it.input.number >= number)?;
         let at = Some(at).filter(|&at| self.unanswered[at].input.number == number)?;
@@ -161,7 +184,14 @@ impl Inputs {
     /// answer is at stake, and it is asked for once in a round trip. A gate remembers only the latest answers, so each
     /// repeat of an older one counts against the player's rate: after a stall, repeating the backlog in
     /// every packet would crowd out the new inputs, and so keep the backlog for ever.
-    pub fn write(&mut self, now: Duration, round_trip: Duration, seat: Seat, out: &mut Vec<u8>) {
+    pub fn write(
+        &mut self,
+        now: Duration,
+        round_trip: Duration,
+        has_partner: bool,
+        seat: Seat,
+        out: &mut Vec<u8>,
+    ) {
         let Some(oldest) = self.waiting_since() else { return };
         let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
         let send = |it: &mut Unanswered| {
@@ -181,8 +211,41 @@ impl Inputs {
             self.due = now;
         } else {
             let overdue = (oldest + round_trip + OVERDUE_AFTER).max(now + backoff);
-            self.due = overdue.min(std::mem::replace(&mut self.last_chance, NEVER)).max(soonest);
+            // With a partner, the last chance is its copy's.
+            self.repeat_at = Some(std::mem::replace(&mut self.last_chance, NEVER))
+                .filter(|_| !has_partner)
+                .unwrap_or(NEVER);
+            self.due = overdue.min(self.repeat_at).max(soonest);
         }
+    }
+
+    /// When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since most are
+    /// answered before then, but at once while any answer is overdue.
+    pub fn copies_due(&self) -> Duration {
+        let Some(first) = self.unanswered.iter().rev().take_while(|it| it.copies == 0).last() else {
+            return NEVER;
+        };
+        first.last_chance.saturating_sub(COPY_AHEAD).min(self.overdue())
+    }
+
+    pub fn write_copies(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+        if now < self.copies_due() {
+            return;
+        }
+        let mut copies = Vec::new();
+        for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < MOST_COPIES) {
+            it.copies += 1;
+            // Beyond that only its answer is at stake, and the player's own gate is asked for that.
+            copies
+                .extend((now < it.acted + INPUT_WINDOW && copies.len() < MAX_INPUTS / 2).then_some(it.input));
+        }
+        if !copies.is_empty() {
+            Up::encode_inputs(seat, self.body, copies.into_iter().rev(), out);
+        }
+    }
+
+    fn overdue(&self) -> Duration {
+        self.waiting_since().map_or(NEVER, |oldest| oldest.saturating_add(self.patience))
     }
 }
 

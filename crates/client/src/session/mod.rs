@@ -4,6 +4,7 @@ mod clock;
 mod distance;
 mod errands;
 mod inputs;
+mod partner;
 mod questions;
 mod receive;
 mod standby;
@@ -97,6 +98,8 @@ enum Line {
     Greeting {
         /// Whether the handshake is known to be over.
         is_open: bool,
+        /// It was the player's partner, and so takes inputs before its welcome.
+        takes_inputs: bool,
         hello_due: Duration,
         welcome: Option<Box<Welcome>>,
     },
@@ -229,7 +232,7 @@ impl Session {
 
     /// When there will next be something to transmit, or an errand. [`Duration::MAX`] is never.
     pub fn next_wake(&self) -> Duration {
-        let packets = self.next_packet().min(self.standby.ask_due()).min(self.next_to_old_gate());
+        let packets = self.next_packet().min(self.next_to_standby()).min(self.next_to_old_gate());
         self.errands().map(|(due, _)| due).fold(packets, Duration::min)
     }
 
@@ -253,10 +256,18 @@ impl Session {
             Line::Seated => self.write_play(now, seat, out),
             _ => {}
         }
+        // In a packet of their own, as a hello may fill one.
+        if let (Line::Greeting { takes_inputs: true, .. }, true) = (&self.line, out.len() == start) {
+            let round_trip = self.round_trip();
+            self.inputs.iter_mut().for_each(|inputs| inputs.write(now, round_trip, false, seat, out));
+        }
         if out.len() == start && self.keepalive_due() <= now {
             self.ping_due = now;
         }
-        self.write_ping(now, tardiness, seat, out);
+        let has_pinged = self.write_ping(now, tardiness, seat, out);
+        if self.is_seated() && (has_pinged || self.report_due() == AT_ONCE) {
+            self.standby.naming.report(self.standby.has_former_partner(), seat, out);
+        }
         if out.len() > start {
             self.last_sent = now;
         }
@@ -264,16 +275,17 @@ impl Session {
     }
 
     /// That of the last hello. A `Bye` with it frees the seat, on a shared connection that goes on without
-    /// this player. A standby's is 0.
+    /// this player. A standby's, or a partner's, is 0.
     pub fn attempt(&self) -> u32 {
         self.attempt
     }
 
     fn greet(&mut self, now: Duration, word_due: Duration) {
         self.attempt += 1;
-        self.line = Line::Greeting { is_open: false, hello_due: now, welcome: None };
+        self.line = Line::Greeting { is_open: false, takes_inputs: false, hello_due: now, welcome: None };
         (self.ping_due, self.asked_to_move) = (AT_ONCE, None);
         self.watch.on_new_gate(word_due);
+        self.standby.on_new_gate();
     }
 
     fn see_leave_through(&mut self, now: Duration) {
@@ -284,11 +296,17 @@ impl Session {
 
     fn next_packet(&self) -> Duration {
         match (&self.line, &self.inputs) {
-            (Line::Greeting { hello_due, .. }, _) => self.ping_due.min(*hello_due),
-            (Line::Seated, Some(inputs)) => {
-                let ping_due = self.ping_due.min(self.keepalive_due());
-                ping_due.min(inputs.due()).min(self.questions.due()).min(self.leave_due())
+            (Line::Greeting { hello_due, takes_inputs, .. }, inputs) => {
+                let inputs = inputs.as_ref().filter(|_| *takes_inputs).map_or(NEVER, Inputs::due);
+                self.ping_due.min(*hello_due).min(inputs)
             }
+            (Line::Seated, Some(inputs)) => self
+                .ping_due
+                .min(self.keepalive_due())
+                .min(inputs.due())
+                .min(self.questions.due())
+                .min(self.leave_due())
+                .min(self.report_due()),
             _ => NEVER,
         }
     }
@@ -299,6 +317,10 @@ impl Session {
         } else {
             NEVER
         }
+    }
+
+    fn report_due(&self) -> Duration {
+        if self.standby.naming.is_news() && !self.standby.has_former_partner() { AT_ONCE } else { NEVER }
     }
 
     fn leave_due(&self) -> Duration {
@@ -312,7 +334,7 @@ impl Session {
         let (round_trip, leave_due) = (self.round_trip(), self.leave_due());
         let again_at = now + round_trip + ASK_AGAIN_AFTER;
         let inputs = self.inputs.as_mut().expect("a seated player has a body");
-        inputs.write(now, round_trip, seat, out);
+        inputs.write(now, round_trip, self.standby.takes_copies(), seat, out);
         self.questions.write(now, again_at, seat, out);
         if let Wish::Leave { due, .. } = &mut self.wish
             && leave_due <= now
@@ -323,14 +345,16 @@ impl Session {
         }
     }
 
-    fn write_ping(&mut self, now: Duration, tardiness: Duration, seat: Seat, out: &mut Vec<u8>) {
+    fn write_ping(&mut self, now: Duration, tardiness: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let at_ease = self.clock.is_settled() && self.is_seated();
         let every = if self.clock.is_far() { FAR_PING_EVERY } else { PING_EVERY };
         // A ping goes early if that lets it share a packet.
         let early = if at_ease { every / 3 } else { Duration::ZERO };
-        if now + early >= self.ping_due {
+        let is_due = now + early >= self.ping_due;
+        if is_due {
             self.ping_due = now + if at_ease { every } else { HURRIED_PING_EVERY };
             Up::Ping { echo: self.clock.ping(now, tardiness) }.encode(seat, out);
         }
+        is_due
     }
 }

@@ -40,8 +40,8 @@ pub enum Event<'a> {
         finding: Finding,
     },
     Venue(Venue),
-    /// The gate asks the player to move to this one, or to any other if the address is empty. The errands
-    /// see to it: the next standby should be dialled there.
+    /// The gate asks the player to move to their partner, which is at this address if it is given. The errands
+    /// see to it.
     Move {
         address: &'a str,
     },
@@ -122,6 +122,7 @@ impl Session {
             Down::VenuePart(part) => {
                 self.questions.on_venue_part(part).map(Event::Venue).into_iter().for_each(tell)
             }
+            Down::Partner(partner) if partner.attempt == self.attempt => self.standby.on_named(partner),
             Down::Move { address } if self.is_seated() && self.asked_to_move.is_none() => {
                 self.asked_to_move = Some(now);
                 self.standby.ask_at_once(now);

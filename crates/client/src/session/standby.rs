@@ -1,7 +1,12 @@
-//! A second connection, to another gate, on which the player has shown their ticket and nothing more.
+//! The player's second connection. It goes to the partner that their gate has named, which takes copies of their inputs
+//! and sends the final ticks that the gate fails to. While none is named, a player who is far away or in doubt keeps one to
+//! any other gate, on which they have shown their ticket and nothing more.
 
 use std::time::Duration;
 
+use quayside_wire::{Partner, PartnerState};
+
+use super::partner::Naming;
 use super::watch::WORD_WITHIN;
 use super::{ASK_AGAIN_AFTER, NEVER};
 
@@ -19,16 +24,21 @@ const ASK_EVERY: Duration = Duration::from_millis(1_500);
 /// Beyond the round trips: for a first `Ready`, which may wait in a busy gate's queue, and for a later one.
 const FIRST_READY_WITHIN: Duration = Duration::from_millis(2_500);
 const READY_WITHIN: Duration = Duration::from_millis(800);
+/// The player's gate notices a dead partner sooner than they could, so a few lost pings must not cost a sound one.
+const PARTNER_READY_WITHIN: Duration = Duration::from_secs(3);
 /// One that was dialled in doubt is kept until the gate has served for this long.
 const KEPT_FOR: Duration = Duration::from_secs(3);
 /// When a crowd dials at once, those who have no gate yet are served before those who want a second.
 const HEAD_START: Duration = Duration::from_millis(150);
 const REST: Duration = Duration::from_millis(100);
+/// Three frames.
+const COVERS_FOR: Duration = Duration::from_millis(100);
 const MOST_DOUBLINGS: u32 = 7;
 
 #[derive(Debug, Default)]
 pub struct Standby {
     pub call: Option<Call>,
+    pub naming: Naming,
     /// From when one is wanted however well the gate serves.
     far_from: Option<Duration>,
     /// Dialled since one was last ready.
@@ -43,10 +53,32 @@ pub struct Call {
     /// When its gate last said so.
     pub ready: Option<Duration>,
     pub is_open: bool,
-    refused: bool,
+    /// It has been refused, or another partner has been named.
+    is_over: bool,
+    pub kind: Kind,
+    /// When it last sent a frame.
+    covered: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    AnyGate,
+    Partner,
+    /// The partner of an earlier gate, or one that has been replaced.
+    FormerPartner,
 }
 
 impl Call {
+    /// Whether its gate has welcomed the player.
+    pub fn is_seated(&self) -> bool {
+        self.kind != Kind::AnyGate && self.ready.is_some()
+    }
+
+    /// Until when it is believed to be covering for the player's own gate.
+    pub fn covers_until(&self) -> Duration {
+        self.covered.map_or(Duration::ZERO, |covered| covered + COVERS_FOR)
+    }
+
     /// When a sound gate should have replied to something that is sent `now`.
     pub fn word_due(&self, now: Duration, round_trip: Duration) -> Duration {
         let opens = if self.is_open { now } else { self.dialled + round_trip };
@@ -71,8 +103,44 @@ impl Standby {
         }
     }
 
+    pub fn on_named(&mut self, partner: Partner) {
+        if self.naming.hear(partner) {
+            self.disown();
+            let is_named = self.naming.address().is_some();
+            self.call.iter_mut().for_each(|call| call.is_over |= is_named || call.kind != Kind::AnyGate);
+        }
+    }
+
+    /// Its partner is kept, as it may be covering, until the new gate names another.
+    pub fn on_new_gate(&mut self) {
+        self.naming = Naming::default();
+        self.disown();
+    }
+
+    fn disown(&mut self) {
+        if let Some(call) = self.call.as_mut().filter(|call| call.kind == Kind::Partner) {
+            call.kind = Kind::FormerPartner;
+            call.is_over |= call.ready.is_none();
+        }
+    }
+
+    pub fn has_former_partner(&self) -> bool {
+        self.call.is_some_and(|call| call.kind == Kind::FormerPartner)
+    }
+
+    pub fn takes_copies(&self) -> bool {
+        self.call.is_some_and(|call| call.is_seated())
+    }
+
+    pub fn hang_up(&mut self) {
+        if self.call.take().is_some_and(|call| call.kind == Kind::Partner) {
+            self.naming.advance(PartnerState::Unreachable);
+        }
+    }
+
     /// `needed` is from when the present gate gives cause.
     pub fn dial_due(&self, needed: Duration) -> Duration {
+        let needed = if self.naming.address().is_some() { Duration::ZERO } else { needed };
         needed.min(self.far_from.unwrap_or(NEVER)).max(self.rests_until)
     }
 
@@ -81,7 +149,9 @@ impl Standby {
     }
 
     pub fn dial(&mut self, now: Duration) {
-        self.call = Some(Call { dialled: now, ask_due: now, ready: None, is_open: false, refused: false });
+        let kind = if self.naming.address().is_some() { Kind::Partner } else { Kind::AnyGate };
+        let (ready, is_open, is_over, covered) = Default::default();
+        self.call = Some(Call { dialled: now, ask_due: now, ready, is_open, is_over, kind, covered });
         self.rests_until = now + REST * (1 << self.tries.min(MOST_DOUBLINGS));
         self.tries = self.tries.saturating_add(1);
     }
@@ -89,10 +159,14 @@ impl Standby {
     /// `served` is when the present gate last gave no cause to keep it.
     pub fn drop_due(&self, round_trip: Duration, served: Option<Duration>) -> Duration {
         let Some(call) = self.call else { return NEVER };
-        if call.refused || (self.far_from.is_none() && served > Some(call.dialled + KEPT_FOR)) {
+        let is_needless = call.kind == Kind::AnyGate && self.far_from.is_none();
+        if call.is_over || (is_needless && served > Some(call.dialled + KEPT_FOR)) {
             return Duration::ZERO;
         }
         match call.ready {
+            Some(ready) if call.kind == Kind::Partner => {
+                ready + ASK_EVERY + round_trip + PARTNER_READY_WITHIN
+            }
             Some(ready) => ready + ASK_EVERY + round_trip + READY_WITHIN,
             // A WebSocket's handshake takes three.
             None => call.dialled + 4 * round_trip + FIRST_READY_WITHIN,
@@ -100,9 +174,13 @@ impl Standby {
     }
 
     /// It becomes the player's own connection, and a far player dials the next at once. Not so if it has won
-    /// a race: gates are then likely to have queues, and the welcome is soon enough.
+    /// a race: gates are then likely to have queues, and the welcome is soon enough. Nor if it is a partner that has
+    /// just been heard, and is about to name the next.
     pub fn take(&mut self, now: Duration, has_raced: bool) -> Option<Call> {
-        self.far_from = self.far_from.filter(|_| !has_raced).map(|_| now + HEAD_START);
+        let is_fresh =
+            |call: Call| now < call.covers_until() || call.ready.is_some_and(|at| now < at + COVERS_FOR);
+        let will_name = self.call.is_some_and(|call| call.is_seated() && is_fresh(call));
+        self.far_from = self.far_from.filter(|_| !has_raced && !will_name).map(|_| now + HEAD_START);
         self.call.take()
     }
 
@@ -127,11 +205,18 @@ impl Standby {
     }
 
     pub fn on_refused(&mut self) {
-        self.call.iter_mut().for_each(|call| call.refused = true);
+        self.call.iter_mut().for_each(|call| call.is_over = true);
+    }
+
+    pub fn on_frame(&mut self, now: Duration) {
+        self.call.iter_mut().for_each(|call| call.covered = Some(now));
     }
 
     pub fn on_ready(&mut self, now: Duration) {
         if let Some(call) = &mut self.call {
+            if call.kind == Kind::Partner {
+                self.naming.advance(PartnerState::Ready);
+            }
             call.is_open = true;
             (call.ready, call.ask_due, self.tries) = (Some(now), now + ASK_EVERY, 0);
         }

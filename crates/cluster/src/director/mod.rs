@@ -275,10 +275,9 @@ impl Part for Director {
             (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {
                 self.gates.hear(now, gate, subscribe.load);
-                if self.leads
-                    && let Some(relief) = self.gates.relieve(now, gate)
-                {
-                    out.send(from, relief);
+                if self.leads {
+                    out.send(from, self.gates.partners_of(gate));
+                    self.gates.relieve(now, gate).into_iter().for_each(|relief| out.send(from, relief));
                 }
                 let recent = last_final.next() - RECAP_TICKS as u64;
                 self.recap(from, subscribe.next.unwrap_or(last_final).max(recent), out);

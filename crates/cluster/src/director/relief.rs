@@ -1,14 +1,21 @@
-//! Finds a gate with room for the players of one that is hard pressed, whether its machine is slow or it was
-//! dealt too many. Where no gate has room nobody is moved, since moving is work too.
+//! Spreads players over the gates. It names each gate's partners, sends newcomers on from a gate that has more than its
+//! share, and finds room for the players of one that is hard pressed, as when its machine is slow. Where no gate has
+//! room nobody is moved, since moving is work too.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use quayside_wire::Time;
 
 use crate::address::GateId;
-use crate::message::{Load, Relief};
+use crate::message::{Load, Movers, Partners, Relief};
 
+/// In strict pairs a gate would have to stay under 42% busy, to have room to cover for the other. With four, under 68%.
+const PARTNERS: usize = 4;
+/// Players a thread beyond nine eighths of the mean. Clients that pick their first gate at random stay within it.
+const UNEVEN_BY: u32 = 40;
 /// The gap between the two keeps players from being sent back and forth.
 const PRESSED_FROM: u8 = 85;
 const ROOM_UP_TO: u8 = 60;
@@ -40,6 +47,11 @@ impl Known {
         self.pressed_since.is_some_and(|since| now.since(since) >= PRESSED_FOR)
     }
 
+    fn has_room(&self, now: Time) -> bool {
+        let is_open = self.load.address.is_some() && now.since(self.heard) < FRESH_FOR;
+        is_open && now >= self.spared_until && self.prospect() <= ROOM_UP_TO
+    }
+
     fn prospect(&self) -> u8 {
         self.load.busy_percent.saturating_add(self.expected)
     }
@@ -67,22 +79,54 @@ impl Gates {
         self.0.retain(|_, known| known.heard > then);
     }
 
+    /// The two before it and the two after it, round a ring, that are on other machines. So each gate is the partner of about
+    /// a quarter of four others' players, and a gate that comes or goes changes only its neighbours' partners.
+    pub fn partners_of(&self, gate: GateId) -> Partners {
+        let machine = self.0.get(&gate).map(|known| known.load.machine);
+        let ring = self.0.range((Excluded(gate), Unbounded)).chain(self.0.range(..gate));
+        let open = ring.filter(|(_, known)| known.load.address.is_some());
+        let apart = open.clone().filter(|(_, known)| Some(known.load.machine) != machine);
+        let mut gates: Vec<_> = apart.map(|(&gate, _)| gate).collect();
+        if gates.is_empty() {
+            gates.extend(open.map(|(&gate, _)| gate));
+        }
+        if gates.len() > PARTNERS {
+            gates.drain(PARTNERS / 2..gates.len() - PARTNERS / 2);
+        }
+        Partners { gates }
+    }
+
     /// Where `gate` should send some of its players, if it should.
     pub fn relieve(&mut self, now: Time, gate: GateId) -> Option<Relief> {
-        self.0.get(&gate).filter(|known| known.needs_relief(now))?;
-        let open = |known: &&mut Known| {
-            known.load.address.is_some() && now.since(known.heard) < FRESH_FOR && now >= known.spared_until
+        let giver = self.0.get(&gate)?;
+        let (is_pressed, players) = (giver.needs_relief(now), giver.load.players_a_thread);
+        let open = self.0.values().filter(|known| known.load.address.is_some());
+        let mean = open
+            .clone()
+            .map(|known| u64::from(known.load.players_a_thread))
+            .sum::<u64>()
+            .checked_div(open.count() as u64)?;
+        let mean = mean as u32;
+        let takers = self.0.iter_mut().filter(|(other, known)| **other != gate && known.has_room(now));
+        let ((&gate, taker), who) = if is_pressed {
+            (takers.min_by_key(|(_, known)| known.prospect())?, Movers::Some)
+        } else {
+            let surplus = players.checked_sub(mean.saturating_add(mean / 8 + UNEVEN_BY))?;
+            let (gate, taker) = takers.min_by_key(|(_, known)| known.load.players_a_thread)?;
+            let count = NonZeroU32::new(mean.saturating_sub(taker.load.players_a_thread).min(surplus))?.get();
+            // Until its next report, so that the next gate's newcomers go elsewhere.
+            taker.load.players_a_thread += count;
+            ((gate, taker), Movers::Newcomers(count))
         };
-        let roomiest = self.0.values_mut().filter(open).min_by_key(|known| known.prospect());
-        let taker = roomiest.filter(|known| known.prospect() <= ROOM_UP_TO)?;
-        taker.expected += REFERRAL;
-        taker.load.address.clone().map(|address| Relief { address })
+        taker.expected += if is_pressed { REFERRAL } else { 0 };
+        Some(Relief { gate, address: taker.load.address.clone()?, who })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::address::MachineId;
 
     /// Every gate reports five times a second. Returns where the first was sent after each of its reports.
     fn referrals(reports: u64, loads: impl Fn(u64) -> Vec<(u8, bool)>) -> Vec<String> {
@@ -90,7 +134,11 @@ mod tests {
         for report in 1..=reports {
             let now = Time(report * 200_000);
             for (gate, (busy_percent, open)) in (0..).zip(loads(report)) {
-                gates.hear(now, GateId(gate), Load { busy_percent, address: open.then(|| gate.to_string()) });
+                gates.hear(
+                    now,
+                    GateId(gate),
+                    Load { busy_percent, address: open.then(|| gate.to_string()), ..Load::default() },
+                );
             }
             sent.extend(gates.relieve(now, GateId(0)).map(|relief| relief.address));
         }
@@ -107,6 +155,36 @@ mod tests {
     fn nobody_is_moved_for_a_hiccup_or_when_every_gate_is_busy() {
         assert!(referrals(50, |nth| vec![(if nth % 5 == 0 { 50 } else { 100 }, true), (0, true)]).is_empty());
         assert!(referrals(50, |_| vec![(100, true), (65, true)]).is_empty());
+    }
+
+    /// Two gates to a machine.
+    fn with_players(players: &[u32]) -> Gates {
+        let mut gates = Gates::default();
+        for (gate, &players_a_thread) in (0..).zip(players) {
+            let (machine, address) = (MachineId(gate / 2), Some(gate.to_string()));
+            gates.hear(Time(0), GateId(gate), Load { machine, busy_percent: 30, players_a_thread, address });
+        }
+        gates
+    }
+
+    #[test]
+    fn a_gate_has_four_partners_on_other_machines_or_as_many_as_there_are() {
+        let partners = |gates: usize, of| {
+            Vec::from_iter(
+                with_players(&vec![0; gates]).partners_of(GateId(of)).gates.iter().map(|gate| gate.0),
+            )
+        };
+        assert_eq!(partners(10, 0), [2, 3, 8, 9]);
+        assert_eq!(partners(10, 5), [6, 7, 2, 3]);
+        assert_eq!([partners(3, 0), partners(2, 0), partners(1, 0)], [vec![2], vec![1], vec![]]);
+    }
+
+    #[test]
+    fn newcomers_are_sent_on_from_a_gate_that_has_more_than_its_share_and_only_from_there() {
+        let mut gates = with_players(&[700, 100, 0, 420]);
+        let mut referral = |gate| gates.relieve(Time(0), GateId(gate)).map(|it| (it.gate.0, it.who));
+        assert_eq!([referral(1), referral(0)], [None, Some((2, Movers::Newcomers(305)))]);
+        assert_eq!(with_players(&[430, 380, 400]).relieve(Time(0), GateId(0)), None);
     }
 
     #[test]

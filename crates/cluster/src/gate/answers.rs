@@ -86,6 +86,11 @@ impl Answers {
         }
     }
 
+    /// Owes no more than it remembers.
+    pub fn drop_strays(&mut self) {
+        self.strays.clear();
+    }
+
     pub fn count_owed(&self) -> usize {
         self.strays.len() + self.owed.count_ones() as usize
     }

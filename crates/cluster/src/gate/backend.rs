@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::Time;
+use quayside_world::Tick;
 
 use super::Out;
 use super::batcher::Batcher;
+use super::peers::{Own, PeerTable, Peers};
 use super::view::{CrowdView, Snapshot};
-use crate::address::GateId;
+use crate::address::{GateId, MachineId};
 use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::follower::Follower;
@@ -29,13 +31,17 @@ pub enum Update {
     Message(Address, Message),
     Notice(Arc<Notice>),
     Snapshot(Snapshot),
+    Peers(PeerTable),
     Drain,
 }
 
 /// How a frontend is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
+    /// Not those for whom it is only the partner.
     pub players: u32,
+    /// Those who have a partner have been sent every final tick up to this one.
+    pub sent: Tick,
     /// How much of the time its thread has lately had no rest.
     pub busy_percent: u8,
     pub overloaded: bool,
@@ -43,15 +49,24 @@ pub struct Status {
     pub idle: bool,
 }
 
+/// Which gate this is.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub id: GateId,
+    pub machine: MachineId,
+    /// Where players can reach it.
+    pub address: String,
+}
+
 /// Follows the cluster once for all of a gate's frontends, and speaks for them in one stream of messages.
 #[derive(Debug)]
 pub struct Backend {
     layout: Layout,
-    /// Where players can reach this gate.
-    address: String,
+    me: Identity,
     control: Follower,
     crowd: CrowdView,
     batcher: Batcher,
+    peers: Peers,
     frontends: Vec<Status>,
     updates: Vec<Update>,
     subscribed: Time,
@@ -61,11 +76,12 @@ pub struct Backend {
 }
 
 impl Backend {
-    pub fn new(layout: Layout, id: GateId, address: String, frontends: usize) -> Backend {
+    pub fn new(layout: Layout, me: Identity, frontends: usize) -> Backend {
         Backend {
             layout,
-            address,
-            control: Follower::new(layout, id.index()),
+            control: Follower::new(layout, me.id.index()),
+            me,
+            peers: Peers::default(),
             crowd: CrowdView::default(),
             batcher: Batcher::default(),
             frontends: vec![Status::default(); frontends],
@@ -106,6 +122,17 @@ impl Backend {
     /// The part of a wake that is urgent, and takes no time.
     pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.batcher.wake(now, out);
+        self.wake_peers(now, out);
+    }
+
+    fn wake_peers(&mut self, now: Time, out: &mut Out) {
+        let Some(notice) = self.control.notice() else { return };
+        let own = Own {
+            sent: self.frontends.iter().map(|frontend| frontend.sent).min().unwrap_or_default(),
+            overloaded: self.is_overloaded(),
+            address: Some(self.me.address.as_str()).filter(|_| !self.draining),
+        };
+        self.updates.extend(self.peers.wake(now, notice.schedule, own, out).map(Update::Peers));
     }
 
     pub fn players(&self) -> u32 {
@@ -122,7 +149,13 @@ impl Backend {
         // An overloaded gate sends half of its frames. If it would have time for all, what overloaded
         // it is over, and it will be itself again sooner than its players could move.
         let busy_percent = busiest.saturating_mul(1 + u8::from(self.is_overloaded())).min(100);
-        Load { busy_percent, address: (!self.draining).then(|| self.address.clone()) }
+        let (machine, players_a_thread) = (self.me.machine, self.players() / self.frontends.len() as u32);
+        Load {
+            machine,
+            busy_percent,
+            players_a_thread,
+            address: (!self.draining).then(|| self.me.address.clone()),
+        }
     }
 
     fn next_subscribe(&self) -> Time {
@@ -144,6 +177,7 @@ impl Part for Backend {
             (_, Message::Announcement(announcement)) => {
                 if self.crowd.hear_announcement(now, &announcement) {
                     out.note(Event::HeardFinal { tick: announcement.tick, digest: announcement.digest });
+                    self.peers.hear_final(now, announcement.tick);
                     self.updates.push(Update::Message(from, announcement.into()));
                 }
             }
@@ -153,6 +187,13 @@ impl Part for Backend {
                 let news = self.control.notice().filter(|notice| Some(notice.version) != known);
                 self.updates.extend(news.cloned().map(Update::Notice));
                 self.updates.push(Update::Message(from, bulletin.into()));
+            }
+            (Address::Gate(gate), Message::GateHeartbeat(beat)) => self.peers.hear_heartbeat(now, gate, beat),
+            (_, Message::Partners(partners)) => self.peers.set_regulars(partners.gates),
+            (_, Message::Relief(relief)) => {
+                self.peers.expect_movers(now, &relief);
+                self.wake_peers(now, out);
+                self.updates.push(Update::Message(from, relief.into()));
             }
             (_, other) => self.updates.push(Update::Message(from, other)),
         }
@@ -184,7 +225,7 @@ impl Part for Backend {
     fn next_wake(&self) -> Time {
         let crowd = self.control.notice().map(|notice| self.crowd.next_wake(notice, self.is_overloaded()));
         let own = [self.batcher.next_wake(), self.control.next_wake(), self.next_subscribe(), self.served.1];
-        own.into_iter().chain(crowd).min().expect("never empty")
+        own.into_iter().chain(crowd).chain(crowd.map(|_| self.peers.next_wake())).min().expect("never empty")
     }
 
     fn drain(&mut self) {

@@ -14,11 +14,12 @@ use super::allowance::Allowance;
 use super::fair_queue::FairQueue;
 use super::line::{ConnectionId, Outlet};
 use super::meters::Showing;
+use super::partnership::{Duty, Partnership};
 use super::player::Player;
 use super::seats::{Ending, Line, Sitting, State};
 use super::{DRAINING, Frontend, Out};
 use crate::Address;
-use crate::address::{Group, ReplicaId};
+use crate::address::{GateId, Group, ReplicaId};
 use crate::message::{Admitted, JoinRequest, SessionEnd, SessionKey, Usher, Ushered};
 
 /// A signature takes about 50 microseconds to check. A rush of joins must not keep inputs waiting.
@@ -116,7 +117,41 @@ impl Frontend {
             }
             return;
         }
-        self.knock(arrived, outlet, seat, Some(hello), ticket);
+        if !self.promote(outlet, seat, hello) {
+            self.knock(arrived, outlet, seat, Some(hello), ticket);
+        }
+    }
+
+    /// A partner already knows the session, so it becomes the player's own gate without asking anyone.
+    fn promote(&mut self, outlet: Outlet, seat: Seat, hello: Hello) -> bool {
+        let player = self.players.slot_at(outlet.connection, seat).and_then(|slot| self.players.at(slot));
+        let player = player.filter(|player| player.session.id == hello.session && self.drain.is_none());
+        let (Some(player), Purpose::Resume { last_input }) = (player, hello.purpose) else { return false };
+        let Duty::Cover(former) = player.duty else { return false };
+        // It goes on where the former gate is known to have got to.
+        let unsent = self.partners.peers.get(former).map(|peer| peer.sent.next());
+        player.sight.next_final = player.sight.next_final.max(unsent).filter(|_| unsent.is_some());
+        player.traffic.take_over(self.now);
+        player.answers.resume_at(last_input);
+        player.attempt = hello.attempt;
+        let body = player.body;
+        self.players.promote(body);
+        self.sitting(outlet.connection, seat).expect("the player sits there").attempt = hello.attempt;
+        self.welcome(body);
+        self.introduce(body, hello.purpose);
+        true
+    }
+
+    /// Names a partner to a player who has just been welcomed.
+    fn introduce(&mut self, body: BodyId, purpose: Purpose) {
+        let player = self.players.get(body).expect("the player has just been seated");
+        if purpose == Purpose::Join {
+            self.referrals.meet_newcomer(self.now, player, &self.partners, &mut self.outgoing);
+        }
+        if let Duty::Serve(partnership) = &mut player.duty {
+            self.partners.review(partnership);
+        }
+        player.tell_partner(self.now, &self.partners, &mut self.outgoing);
     }
 
     /// Has a ticket checked. Without a hello, the caller only stands by.
@@ -291,7 +326,7 @@ impl Frontend {
                 continue;
             };
             match purpose {
-                Purpose::Resume { .. } => usher.resumes.push(*session),
+                Purpose::Resume { .. } | Purpose::Partner { .. } => usher.resumes.push(*session),
                 Purpose::Join => usher.joins.push(JoinRequest {
                     session: *session,
                     ticket: ticket.clone(),
@@ -328,14 +363,22 @@ impl Frontend {
         }
         let Some(sitting) = self.sitting(caller.outlet.connection, caller.seat) else { return };
         sitting.state = State::In(admitted.body);
-        let player = Player::new(self.now, admitted, caller.outlet, caller.seat, caller.attempt);
+        let duty = match purpose {
+            Purpose::Partner { gate } => Duty::Cover(GateId(gate)),
+            _ => Duty::Serve(Partnership::default()),
+        };
+        let player = Player::new(self.now, admitted, caller.outlet, caller.seat, caller.attempt, duty);
         let player = self.players.insert(player);
         if let Purpose::Resume { last_input } = purpose {
             player.answers.resume_at(last_input);
         }
         player.heard.note(self.now);
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;
-        self.welcome(admitted.body);
+        if player.is_covered_only() {
+            player.sight.next_final = Some(self.announcements.latest());
+        }
+        self.welcome(body);
+        self.introduce(body, purpose);
     }
 
     pub(super) fn displace(&mut self, outlet: Outlet, seat: Seat) {

@@ -4,8 +4,7 @@ use std::convert::Infallible;
 
 use quayside_wire::{TicketChecker, Time};
 
-use super::{Backend, ConnectionId, Frontend, Out, Transmit};
-use crate::address::GateId;
+use super::{Backend, ConnectionId, Frontend, Identity, Out, Transmit};
 use crate::{Address, Layout, Message, Part};
 
 #[derive(Debug)]
@@ -17,17 +16,10 @@ pub struct Gate {
 }
 
 impl Gate {
-    /// Players reach it at `address`.
-    pub fn new(
-        layout: Layout,
-        id: GateId,
-        address: String,
-        tickets: &TicketChecker,
-        frontends: usize,
-    ) -> Gate {
+    pub fn new(layout: Layout, me: Identity, tickets: &TicketChecker, frontends: usize) -> Gate {
         Gate {
-            backend: Backend::new(layout, id, address, frontends),
-            frontends: (0..frontends).map(|_| Frontend::new(layout, tickets.clone())).collect(),
+            frontends: (0..frontends).map(|_| Frontend::new(layout, me.id, tickets.clone())).collect(),
+            backend: Backend::new(layout, me, frontends),
             said: Out::default(),
         }
     }
@@ -48,7 +40,7 @@ impl Gate {
 
     fn update_frontends(&mut self, now: Time) {
         for update in self.backend.updates() {
-            self.frontends.iter_mut().for_each(|frontend| frontend.hear(now, update.clone(), &mut self.said));
+            self.frontends.iter_mut().for_each(|frontend| frontend.hear(now, update.clone()));
         }
     }
 }

@@ -104,13 +104,18 @@ impl Frontend {
         let slots = ours.iter().filter_map(|&(.., slot)| slot);
         slots.for_each(|slot| self.players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
         for (body, number, answer, (arrived, epoch), slot) in ours {
-            self.verdicts.count(answer);
             let seated = slot.and_then(|slot| Some((slot, self.players.at(slot)?)));
             let Some((slot, player)) = seated.filter(|(_, player)| player.epoch == epoch) else {
+                self.verdicts.count(answer);
                 self.retired.owe((body, epoch), number, answer);
                 continue;
             };
             player.answers.owe(number, answer);
+            if player.is_covered_only() {
+                player.answers.drop_strays();
+                continue;
+            }
+            self.verdicts.count(answer);
             player.owed_by = player.owed_by.min(answer_by(now, arrived, player));
             let owed_by = player.owed_by;
             self.note_owed_by(slot, owed_by);
@@ -130,6 +135,10 @@ impl Frontend {
             return;
         }
         self.answers_due = self.players.take_overdue(now, most, |player| {
+            // A partner's go only with the frames that it covers: the player's own gate answers too.
+            if player.is_covered_only() {
+                return player.answers.drop_strays();
+            }
             // Otherwise they go with the next frame that there is room for.
             if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
                 let bytes = player.send_answers(&mut self.outgoing);

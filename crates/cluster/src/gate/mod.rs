@@ -17,6 +17,8 @@ mod inline;
 mod inputs;
 mod line;
 mod meters;
+mod partnership;
+mod peers;
 mod player;
 mod players;
 mod relay;
@@ -34,7 +36,7 @@ use std::time::Duration;
 use quayside_wire::{Down, PlayerId, Reason, Seat, Terms, TicketChecker, Time, describe_venue, venue_tag};
 use rustc_hash::FxHashMap;
 
-pub use self::backend::{Backend, Status, Update};
+pub use self::backend::{Backend, Identity, Status, Update};
 use self::door::Door;
 use self::egress::Egress;
 use self::exact::Queries;
@@ -43,14 +45,14 @@ pub use self::inline::Gate;
 use self::line::Outgoing;
 pub use self::line::{Carrier, ConnectionId, Transmit};
 use self::meters::Holders;
-use self::player::Player;
+use self::partnership::Matchmaker;
 use self::players::Players;
 use self::relay::Relay;
-use self::relief::Burden;
+use self::relief::Referrals;
 use self::retired::Retired;
 use self::seats::Line;
 use self::view::Announcements;
-use crate::address::Group;
+use crate::address::{GateId, Group};
 use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::message::NotLeader;
@@ -99,7 +101,9 @@ pub struct Frontend {
     sweeps: u64,
     /// Since the last sweep.
     verdicts: Verdicts,
-    burden: Burden,
+    partners: Matchmaker,
+    referrals: Referrals,
+    busy_percent: u8,
     drain: Option<Drain>,
 }
 
@@ -118,7 +122,7 @@ struct Drain {
 }
 
 impl Frontend {
-    pub fn new(layout: Layout, tickets: TicketChecker) -> Frontend {
+    pub fn new(layout: Layout, id: GateId, tickets: TicketChecker) -> Frontend {
         Frontend {
             layout,
             now: Time::default(),
@@ -140,7 +144,9 @@ impl Frontend {
             next_sweep: Time::default(),
             sweeps: 0,
             verdicts: Verdicts::default(),
-            burden: Burden::default(),
+            partners: Matchmaker::new(id),
+            referrals: Referrals::default(),
+            busy_percent: 0,
             drain: None,
         }
     }
@@ -176,10 +182,15 @@ impl Frontend {
     }
 
     pub fn status(&self) -> Status {
-        let players = self.players.count() as u32;
         // An input that is still unanswered is safe with its player, but may have come here first.
-        let idle = players == 0 && self.relays.iter().all(Relay::is_idle) && self.door.is_idle();
-        Status { players, busy_percent: self.burden.busy_percent, overloaded: self.is_overloaded(), idle }
+        let idle = self.players.count() == 0 && self.relays.iter().all(Relay::is_idle) && self.door.is_idle();
+        let (players, sent) = (self.players.served() as u32, self.egress.sent());
+        Status { players, sent, busy_percent: self.busy_percent, overloaded: self.is_overloaded(), idle }
+    }
+
+    /// How much of the time its thread has lately had no rest.
+    pub fn note_busy(&mut self, percent: u8) {
+        self.busy_percent = percent;
     }
 
     fn is_overloaded(&self) -> bool {
@@ -209,7 +220,7 @@ impl Frontend {
         self.sweep_seats();
         self.forget_past_standbys();
         let verdicts = std::mem::take(&mut self.verdicts);
-        out.note(Event::Served { players: self.players.count() as u32, verdicts });
+        out.note(Event::Served { players: self.players.served() as u32, verdicts });
         if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
             self.call_the_roll(out);
         }
@@ -222,22 +233,26 @@ impl Frontend {
             self.close_players(Reason::Draining, DRAINING, |_| true);
         }
         self.dismiss_standbys();
-        for player in self.players.iter_mut() {
+        for player in self.players.iter_mut().filter(|player| !player.is_covered_only()) {
             player.send(now, Down::Move { address: "" }, &mut self.outgoing);
         }
     }
 
-    pub fn hear(&mut self, now: Time, update: Update, out: &mut Out) {
+    pub fn hear(&mut self, now: Time, update: Update) {
         self.now = self.now.max(now);
         match update {
-            Update::Message(from, message) => self.handle(now, from, message, out),
+            Update::Message(from, message) => self.handle(now, from, message),
             Update::Notice(notice) => self.post_notice(notice),
-            Update::Snapshot(snapshot) => self.egress.snapshots.add(snapshot),
+            Update::Snapshot(snapshot) => self.egress.add(snapshot, &self.partners.peers),
+            Update::Peers(peers) => {
+                self.egress.note_peers(&self.partners.peers, &peers);
+                self.partners.peers = peers;
+            }
             Update::Drain => _ = self.drain.get_or_insert_default(),
         }
     }
 
-    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Out) {
+    fn handle(&mut self, now: Time, from: Address, message: Message) {
         match (from, message) {
             (Address::Log(Group::Shard(shard), replica), Message::Answers(answers)) => {
                 self.hear_answers(now, (shard, replica), answers.answers);
@@ -255,7 +270,17 @@ impl Frontend {
                 bulletin.leader.into_iter().for_each(|leader| self.door.follow(leader));
             }
             (_, Message::Announcement(announcement)) => _ = self.announcements.hear(now, &announcement),
-            (Address::Director(_), Message::Relief(relief)) => out.note(self.send_players_on(now, &relief)),
+            (Address::Director(_), Message::Relief(relief)) => {
+                let overloaded = self.is_overloaded();
+                self.referrals.hear(
+                    now,
+                    relief,
+                    overloaded,
+                    &mut self.players,
+                    &self.partners,
+                    &mut self.outgoing,
+                );
+            }
             (_, Message::ExactReply(reply)) => self.hear_exact(reply),
             _ => {}
         }
@@ -272,7 +297,10 @@ impl Frontend {
 
         let Some(notice) = self.posted.as_ref().map(|posted| Arc::clone(&posted.notice)) else { return };
         self.wake_door(now, out);
-        self.egress.wake(now, notice.schedule, &mut self.players, &mut self.outgoing);
+        self.egress.wake(now, notice.schedule, &mut self.players, &mut self.partners, &mut self.outgoing);
+        if let players @ 1.. = std::mem::take(&mut self.referrals.asked) {
+            out.note(Event::SentOn { players });
+        }
         self.send_due_answers(now);
         self.wake_queries(now, &notice.cast, out);
     }

@@ -9,6 +9,7 @@ use super::egress::{Sight, Traffic};
 use super::heard::LastHeard;
 use super::line::{Outgoing, Outlet};
 use super::meters::PlayerMeter;
+use super::partnership::{Duty, Matchmaker};
 use crate::message::{Admitted, Epoch, SessionKey};
 
 /// So that no backlog of answers is too large ever to be sent.
@@ -29,8 +30,6 @@ pub struct Player {
     pub silent: u8,
     /// Others sat on its connection when it came in.
     pub shares: bool,
-    /// It is moving to another gate, and gets its frames from there.
-    pub hushed: bool,
     /// In the last round, its traffic had nothing to spare.
     pub over_pace: bool,
     pub heard: LastHeard,
@@ -39,6 +38,7 @@ pub struct Player {
     pub outlet: Outlet,
     pub seat: Seat,
     pub attempt: u32,
+    pub duty: Duty,
     pub sight: Sight,
     pub traffic: Traffic,
     pub session: SessionKey,
@@ -49,7 +49,14 @@ impl Player {
     pub const BYTES_FOR_AN_INPUT: usize = 2 * 64;
     pub const BYTES_FOR_AN_ANSWER: usize = 4 * 64;
 
-    pub fn new(now: Time, admitted: Admitted, outlet: Outlet, seat: Seat, attempt: u32) -> Player {
+    pub fn new(
+        now: Time,
+        admitted: Admitted,
+        outlet: Outlet,
+        seat: Seat,
+        attempt: u32,
+        duty: Duty,
+    ) -> Player {
         Player {
             session: admitted.session,
             epoch: admitted.epoch,
@@ -60,7 +67,7 @@ impl Player {
             seat,
             attempt,
             shares: false,
-            hushed: false,
+            duty,
             silent: 0,
             heard: LastHeard::default(),
             traffic: Traffic::new(now, outlet.carrier),
@@ -90,6 +97,22 @@ impl Player {
         });
         if bytes > 0 {
             self.traffic.spend(now, bytes + overhead);
+        }
+    }
+
+    /// Whether this gate is only the player's partner.
+    #[inline]
+    pub fn is_covered_only(&self) -> bool {
+        matches!(self.duty, Duty::Cover(_))
+    }
+
+    /// Names the player's partner to them, if that is due.
+    #[inline]
+    pub fn tell_partner(&mut self, now: Time, partners: &Matchmaker, outgoing: &mut Outgoing) {
+        if let Duty::Serve(partnership) = &mut self.duty
+            && let Some(message) = partnership.tell(partners.me, self.attempt, &partners.peers)
+        {
+            self.send(now, message, outgoing);
         }
     }
 

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::heard::LastHeard;
 use super::line::ConnectionId;
 use super::meters::PlayerMeter;
+use super::partnership::{Duty, Partnership};
 use super::player::Player;
 use crate::warm::warm_first;
 
@@ -15,7 +16,7 @@ const WARM_AHEAD: usize = 4;
 
 /// Where a player is kept for as long as they are in. Another may have it a second after they have gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Slot(u32);
+pub struct Slot(pub u32);
 
 #[derive(Debug, Default)]
 pub struct Players {
@@ -32,6 +33,8 @@ pub struct Players {
     /// Of those who have given up their seats, until the shards have been told of their last packets.
     unseated: Vec<(BodyId, LastHeard)>,
     by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
+    /// For how many this gate is only the partner.
+    covered: usize,
     /// Of those who have just gone, so that coming back earns them nothing.
     meters: FxHashMap<PlayerId, PlayerMeter>,
 }
@@ -39,6 +42,23 @@ pub struct Players {
 impl Players {
     pub fn count(&self) -> usize {
         self.by_body.len()
+    }
+
+    /// Those whose own gate this is.
+    pub fn served(&self) -> usize {
+        self.count() - self.covered
+    }
+
+    /// Makes this the own gate of a player whose partner it was.
+    pub fn promote(&mut self, body: BodyId) {
+        let duty = &mut self.get(body).expect("a seat's player is in").duty;
+        let was = std::mem::replace(duty, Duty::Serve(Partnership::taking_over()));
+        self.covered -= usize::from(matches!(was, Duty::Cover(_)));
+    }
+
+    /// Every slot that has been in use, by number. Unlike [`Players::order`], sorting does not disturb it.
+    pub fn slots(&self) -> usize {
+        self.slots.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Player> + Clone {
@@ -109,6 +129,7 @@ impl Players {
         player.meter = self.meters.remove(&player.session.player).unwrap_or_default();
         let slot = self.free.pop().unwrap_or(Slot(self.slots.len() as u32));
         self.order.push(slot);
+        self.covered += usize::from(player.is_covered_only());
         assert!(self.by_body.insert(player.body, slot).is_none(), "one body has two seats");
         let seat = (player.outlet.connection, player.seat);
         assert!(self.by_seat.insert(seat, slot).is_none(), "one seat has two bodies");
@@ -129,6 +150,7 @@ impl Players {
         let player = &self.slots[slot.0 as usize];
         self.unseated.push((body, player.heard));
         self.by_seat.remove(&(player.outlet.connection, player.seat));
+        self.covered -= usize::from(player.is_covered_only());
         self.meters.insert(player.session.player, player.meter);
     }
 
@@ -136,15 +158,19 @@ impl Players {
         self.meters.retain(|_, meter| !meter.is_rested(now));
     }
 
-    /// Those who share a connection follow each other, so that it is written to once or twice in a round
-    /// and not in every slice. Then from south to north, as pictures are laid out: each player's search
+    /// Those for whom this gate is only the partner come last. Those who share a connection follow each other, so that it is written to once or twice in a round
+    /// and not in every slice. Then from south to north, as indexes are laid out: each player's search
     /// finds in the processor's cache what the last few players' searches brought there.
     pub fn sort(&mut self) {
         let player = |slot: &Slot| self.taken[slot.0 as usize].then(|| &self.slots[slot.0 as usize]);
         self.free.extend(self.order.extract_if(.., |slot| player(slot).is_none()));
         self.order.sort_by_cached_key(|slot| {
             let player = player(slot)?;
-            Some((player.shares.then_some(player.outlet.connection), player.sight.near.at.map(|[_, y]| y)))
+            Some((
+                player.is_covered_only(),
+                player.shares.then_some(player.outlet.connection),
+                player.sight.near.at.map(|[_, y]| y),
+            ))
         });
     }
 }

@@ -1,39 +1,88 @@
-//! Sends players on to the gate that the leading director names, when this one is hard pressed.
+//! Sends players on to the gate that the leading director names. That gate becomes their partner first, and then
+//! their own, so they lose no frame.
+
+use std::time::Duration;
 
 use quayside_wire::{Down, Time};
 
-use super::Frontend;
-use crate::Event;
-use crate::message::Relief;
+use super::line::Outgoing;
+use super::partnership::{Duty, Matchmaker};
+use super::player::Player;
+use super::players::Players;
+use crate::message::{Movers, Relief};
 
 /// Of its players, for each referral. There are five a second at most.
 const ONE_IN: usize = 40;
 const OVERLOADED_ONE_IN: usize = 8;
+/// A referral of newcomers holds until the next is due.
+const NEWCOMERS_WITHIN: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
-pub struct Burden {
-    pub busy_percent: u8,
-    /// Players are asked in the order of their frames, so that those who go together stand together, and
-    /// one who will not go is not asked again before the rest.
+pub struct Referrals {
+    /// Players are asked in the order of their frames, so that one who will not go is not asked again before the rest.
     next_slot: usize,
+    /// The latest that is for newcomers, and when it lapses.
+    for_newcomers: Option<(Relief, Time)>,
+    /// How many have been asked to move, until that is told.
+    pub asked: u32,
 }
 
-impl Frontend {
-    /// How much of the time the shell has lately had no rest.
-    pub fn note_busy(&mut self, percent: u8) {
-        self.burden.busy_percent = percent;
-    }
-
-    pub(super) fn send_players_on(&mut self, now: Time, relief: &Relief) -> Event {
-        let one_in = if self.is_overloaded() { OVERLOADED_ONE_IN } else { ONE_IN };
-        let (wanted, mut players) = (self.players.count().div_ceil(one_in), 0);
-        while players < wanted {
-            self.burden.next_slot = (self.burden.next_slot + 1) % self.players.order().len();
-            if let Some(player) = self.players.at(self.players.order()[self.burden.next_slot]) {
-                player.send(now, Down::Move { address: &relief.address }, &mut self.outgoing);
-                players += 1;
+impl Referrals {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        relief: Relief,
+        overloaded: bool,
+        players: &mut Players,
+        partners: &Matchmaker,
+        outgoing: &mut Outgoing,
+    ) {
+        if let Movers::Newcomers(_) = relief.who {
+            self.for_newcomers = Some((relief, now + NEWCOMERS_WITHIN));
+            return;
+        }
+        let mut wanted = players.served().div_ceil(if overloaded { OVERLOADED_ONE_IN } else { ONE_IN });
+        for _ in 0..players.order().len() {
+            if wanted == 0 {
+                break;
+            }
+            self.next_slot = (self.next_slot + 1) % players.order().len();
+            let player = players.at(players.order()[self.next_slot]);
+            if player.is_some_and(|player| send_on(now, &relief, player, partners, outgoing)) {
+                (wanted, self.asked) = (wanted - 1, self.asked + 1);
             }
         }
-        Event::SentOn { players: players as u32 }
     }
+
+    pub fn meet_newcomer(
+        &mut self,
+        now: Time,
+        player: &mut Player,
+        partners: &Matchmaker,
+        outgoing: &mut Outgoing,
+    ) {
+        if let Some((relief, _)) = self.for_newcomers.as_mut().filter(|(_, until)| now < *until)
+            && let Movers::Newcomers(left @ 1..) = relief.who
+        {
+            relief.who = Movers::Newcomers(left - 1);
+            self.asked += u32::from(send_on(now, relief, player, partners, outgoing));
+        }
+    }
+}
+
+/// Returns whether the player was this gate's to send.
+fn send_on(
+    now: Time,
+    relief: &Relief,
+    player: &mut Player,
+    partners: &Matchmaker,
+    outgoing: &mut Outgoing,
+) -> bool {
+    let Duty::Serve(partnership) = &mut player.duty else { return false };
+    if partners.peers.get(relief.gate).is_some_and(|peer| peer.address.is_some()) {
+        partnership.name(Some(relief.gate));
+    }
+    player.tell_partner(now, partners, outgoing);
+    player.send(now, Down::Move { address: &relief.address }, outgoing);
+    true
 }

@@ -1,8 +1,8 @@
 //! Connections, the seats on them, and what is done with each message that comes in.
 
 use quayside_wire::{
-    Close, Down, Envelope, IDLE_AFTER, Pong, Reason, Seat, Time, TurnedAway, Up, VENUE_PART_BYTES, VenuePart,
-    envelopes,
+    Close, Down, Envelope, IDLE_AFTER, PartnerState, Pong, Reason, Seat, Time, TurnedAway, Up,
+    VENUE_PART_BYTES, VenuePart, envelopes,
 };
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
@@ -11,6 +11,8 @@ use super::Frontend;
 use super::door::Hello;
 use super::line::{Carrier, ConnectionId, Outlet};
 use super::meters::{ConnectionMeter, Verdict};
+use super::partnership::Duty;
+use super::player::Player;
 use crate::message::Epoch;
 
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
@@ -94,7 +96,7 @@ impl Frontend {
     /// before any of them is [`Frontend::received`].
     pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
         let slots = envelopes(packet).flatten().filter_map(|it| self.players.slot_at(connection, it.seat));
-        slots.for_each(|slot| self.players.warm(slot, super::Player::BYTES_FOR_AN_INPUT));
+        slots.for_each(|slot| self.players.warm(slot, Player::BYTES_FOR_AN_INPUT));
     }
 
     /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
@@ -175,6 +177,7 @@ impl Frontend {
                 }
             }
             (Ok(Up::Hush { attempt }), Some(own)) => self.hush(own, attempt),
+            (Ok(Up::Partnered { serial, state }), Some(own)) => self.partnered(own, serial, state),
             (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
             (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
         }
@@ -210,7 +213,9 @@ impl Frontend {
     }
 
     fn bye(&mut self, connection: ConnectionId, seat: Seat, attempt: u32) {
-        if self.sitting(connection, seat).is_some_and(|sitting| sitting.attempt == attempt) {
+        let player = self.players.slot_at(connection, seat).and_then(|slot| self.players.at(slot));
+        let is_partner = attempt == 0 && player.is_some_and(|player| player.is_covered_only());
+        if is_partner || self.sitting(connection, seat).is_some_and(|sitting| sitting.attempt == attempt) {
             self.end_seat(connection, seat, Ending::Bye);
             // No ticket would pay for remembering it.
             if let Some(line) = self.lines.get_mut(&connection).filter(|line| line.meter.holders == 0) {
@@ -219,9 +224,18 @@ impl Frontend {
         }
     }
 
+    fn partnered(&mut self, body: BodyId, serial: u32, state: PartnerState) {
+        if let Some(Player { duty: Duty::Serve(partnership), traffic, .. }) = self.players.get(body) {
+            partnership.hear(serial, state, self.announcements.latest().next());
+            traffic.leave_room_for_a_partner();
+        }
+    }
+
     fn hush(&mut self, body: BodyId, attempt: u32) {
-        if let Some(player) = self.players.get(body).filter(|player| player.attempt == attempt) {
-            (player.hushed, player.sight.next_final) = (true, None);
+        if let Some(player) = self.players.get(body).filter(|player| player.attempt == attempt)
+            && let Duty::Serve(partnership) = &player.duty
+        {
+            player.duty = Duty::Hushed { sends_finals: partnership.is_ready() };
         }
     }
 
@@ -316,12 +330,7 @@ impl Frontend {
         self.retired.sweep();
     }
 
-    pub(super) fn close_players(
-        &mut self,
-        reason: Reason,
-        why: &str,
-        which: impl Fn(&super::Player) -> bool,
-    ) {
+    pub(super) fn close_players(&mut self, reason: Reason, why: &str, which: impl Fn(&Player) -> bool) {
         let chosen = self.players.iter().filter(|player| which(player));
         for (connection, seat) in
             chosen.map(|player| (player.outlet.connection, player.seat)).collect::<Vec<_>>()

@@ -2,6 +2,7 @@
 
 mod archive;
 mod clock;
+mod gate;
 mod log;
 mod replica;
 mod scene;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::archive::*;
 pub use self::clock::*;
+pub use self::gate::*;
 pub use self::log::*;
 pub use self::replica::*;
 pub use self::scene::*;
@@ -73,6 +75,7 @@ messages! {
 
     // With the directors.
     Subscribe: Gate => Director;
+    Partners: Director => Gate;
     Relief: Director => Gate;
     Announcement: Director => Gate | Sim;
     Survey: Sim => Director;
@@ -83,6 +86,9 @@ messages! {
     Busy: Sim => Director;
     Waiting: Control => Director;
     Beat: Director => Director | Control;
+
+    // Between gates.
+    GateHeartbeat: Gate => Gate;
 
     // Between sim nodes.
     Halo: Sim => Sim;
@@ -105,25 +111,4 @@ messages! {
     AskTime: Any => Control;
     TellTime: Control => Any;
     WallOffset: Any => Any;
-}
-
-/// A gate to every director, a few times a second: send me each [`Announcement`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Subscribe {
-    /// The first tick that the gate has not heard of. If it is recent and overdue it is sent again.
-    pub next: Option<quayside_world::Tick>,
-    pub load: Load,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Load {
-    pub busy_percent: u8,
-    /// Where other gates' players can come to, unless the gate takes none.
-    pub address: Option<String>,
-}
-
-/// The leading director to a gate that is hard pressed: send some of your players there.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Relief {
-    pub address: String,
 }

@@ -1,6 +1,6 @@
-use quayside_cluster::address::DirectorId;
+use quayside_cluster::address::{DirectorId, GateId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::Relief;
+use quayside_cluster::message::{Movers, Relief};
 use quayside_cluster::{Address, Part};
 use quayside_wire::{Down, Reason, Seat, Turnaway, Up, VERSION, read_venue, venue_tag};
 use quayside_world::{Block, BodyId, Bounds, InputNumber};
@@ -214,7 +214,10 @@ fn a_relieved_gate_asks_each_player_in_turn_to_move_and_keeps_those_who_will_not
         rig.heard(player).filter(|(_, message)| *message == Down::Move { address: "there:1" }).count()
     };
     for referrals in 1..=3 {
-        rig.tell(Address::Director(DirectorId(0)), Relief { address: "there:1".into() }.into());
+        rig.tell(
+            Address::Director(DirectorId(0)),
+            Relief { gate: GateId(1), address: "there:1".into(), who: Movers::Some }.into(),
+        );
         rig.run(ms(5));
         let times = [1, 2, 3].map(|player| asked(&rig, player));
         assert_eq!((times.iter().sum(), times.iter().max()), (referrals, Some(&1)));

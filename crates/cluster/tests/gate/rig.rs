@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::address::{DirectorId, GateId, Group, NodeId, ReplicaId, ShardId};
+use quayside_cluster::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
 use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
 use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
-use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Transmit};
+use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
 use quayside_cluster::message::{
     Admitted, Answers, Bulletin, Epoch, Lane, NotLeader, SessionEnd, SessionKey, Submit, Usher, Ushered,
 };
@@ -98,7 +98,12 @@ impl Rig {
             closed: false,
         };
         let mut rig = Rig {
-            gate: Gate::new(LAYOUT, GATE, "here:1".into(), &TicketIssuer::from_secret([7; 32]).checker(), 1),
+            gate: Gate::new(
+                LAYOUT,
+                Identity { id: GATE, machine: MachineId(0), address: "here:1".into() },
+                &TicketIssuer::from_secret([7; 32]).checker(),
+                1,
+            ),
             now: SCHEDULE.starts,
             crowd,
             notice,

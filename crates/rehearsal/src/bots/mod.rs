@@ -77,6 +77,11 @@ pub struct Witnesses {
 }
 
 impl Performance {
+    /// The gate that another has named by this address.
+    fn gate_at(&self, address: &str) -> Option<usize> {
+        self.gates.iter().position(|gate| gate.to_string() == address)
+    }
+
     /// Plays the script, and then listens until every input has its answer, for half a minute at most.
     /// `progress` is shown the record so far, once a second.
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {

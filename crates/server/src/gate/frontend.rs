@@ -82,7 +82,7 @@ impl Server {
             let (began, now) = (Instant::now(), self.now());
             loop {
                 match updates.try_recv() {
-                    Ok(update) => self.frontend.hear(now, update, &mut said),
+                    Ok(update) => self.frontend.hear(now, update),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => return Ok(()),
                 }

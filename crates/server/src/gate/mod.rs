@@ -13,7 +13,7 @@ use std::sync::mpsc;
 
 use anyhow::Context;
 use quayside_cluster::address::GateId;
-use quayside_cluster::gate::{Backend, Frontend};
+use quayside_cluster::gate::{Backend, Frontend, Identity};
 use quayside_cluster::{Outbox, Part};
 use quayside_transport::{Hub, MAX_DATAGRAM_BYTES, MAX_WEBSOCKET_BYTES, Page, Pages, Port};
 
@@ -28,16 +28,17 @@ const _: () = assert!(quayside_wire::MAX_BATCH <= MAX_WEBSOCKET_BYTES);
 
 pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     let config = &shell.launch.config;
-    let public = config.post(shell.launch.me)?.public.clone().expect("a gate has a public address");
+    let post = config.post(shell.launch.me)?;
+    let (machine, public) = (post.machine, post.public.clone().expect("a gate has a public address"));
     let (shared, tickets) = (Arc::new(Shared::new(&shell)), keys::ticket_checker(config)?);
     let (reporter, reports) = mpsc::channel();
     let start = |(nth, hub)| {
-        let frontend = Frontend::new(config.layout, tickets.clone());
+        let frontend = Frontend::new(config.layout, id, tickets.clone());
         FrontendThread::start(nth, frontend, hub, shared.clone(), reporter.clone())
     };
     let hubs = listen(&shell.launch, &public)?;
     let threads = hubs.into_iter().enumerate().map(start).collect::<Result<Vec<_>, _>>()?;
-    let mut backend = Backend::new(config.layout, id, public, threads.len());
+    let mut backend = Backend::new(config.layout, Identity { id, machine, address: public }, threads.len());
     let mut out = Outbox::default();
     loop {
         shared.follow(&shell);

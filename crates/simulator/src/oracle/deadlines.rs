@@ -51,6 +51,10 @@ impl Deadlines {
         self.heard.entry(gate).or_default().entry(tick).or_insert(now);
     }
 
+    pub fn heard_by(&self, gate: Address, tick: Tick) -> Option<Duration> {
+        self.heard.get(&gate)?.get(&tick).copied()
+    }
+
     pub fn struck(&mut self, now: Duration, index: usize, victims: BTreeSet<Address>) {
         self.faults.insert(index, Outage { struck: now, undone: Duration::MAX, victims });
     }

@@ -136,6 +136,12 @@ impl Show {
                 Harm::Fray => self.fray(index, address),
                 Harm::Estrange => self.part(index, address, |other| is_of_another_group(address, other)),
                 Harm::Schism => self.split(index, address),
+                Harm::LosePartners { hears, is_heard } => {
+                    for other in (0..self.script.gates).map(|gate| Address::Gate(GateId(gate))) {
+                        self.havoc.frayed.extend((!hears).then_some((index, other, address)));
+                        self.havoc.frayed.extend((!is_heard).then_some((index, address, other)));
+                    }
+                }
                 Harm::LoseGates => self.part(index, address, |other| matches!(other, Address::Gate(_))),
                 Harm::LoseDirectors => {
                     self.part(index, address, |other| matches!(other, Address::Director(_)))
@@ -224,6 +230,7 @@ impl Show {
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
                 Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
                 Harm::Estrange | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
+                Harm::LosePartners { .. } => {}
             }
             self.schedule(address, self.agenda.now);
         }

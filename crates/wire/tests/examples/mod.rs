@@ -1,9 +1,9 @@
 //! A packet of every kind.
 
 use quayside_wire::{
-    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, PlayerId, Pong, Purpose, Reason, Record,
-    Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway, TurnedAway, Up, VERSION,
-    VenuePart, View, Welcome, envelopes,
+    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Partner, PartnerState, PlayerId, Pong,
+    Purpose, Reason, Record, Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway,
+    TurnedAway, Up, VERSION, VenuePart, View, Welcome, envelopes,
 };
 use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
 
@@ -38,6 +38,7 @@ pub fn up() -> Examples {
     vec![
         one("hello, to join", hello(1, Purpose::Join)),
         one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
+        one("hello, to a partner", hello(2, Purpose::Partner { gate: 17 })),
         one("ping", Up::Ping { echo: u64::MAX - 1 }),
         one("a walk, then a jump with an emote", Up::Inputs { body: BODY, inputs }),
         one("leave", Up::Leave { body: BODY }),
@@ -46,6 +47,7 @@ pub fn up() -> Examples {
         one("bye", Up::Bye { attempt: 2 }),
         one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
         one("hush", Up::Hush { attempt: 2 }),
+        one("partnered", Up::Partnered { serial: 3, state: PartnerState::Ready }),
         ("two seats in one packet", shared),
     ]
 }
@@ -108,6 +110,10 @@ pub fn down() -> Examples {
             Down::VenuePart(VenuePart { tag: 1, total: 1027, offset: 1024, bytes: b"pit" }),
         ),
         one("move", Down::Move { address: "gate-2.example.com:4433" }),
+        one(
+            "partner",
+            Down::Partner(Partner { attempt: 2, serial: 3, gate: 17, address: "gate-18.example.com:4433" }),
+        ),
         one("ready", Down::Ready),
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
         ("an unknown kind is skipped", vec![200, 0, 0, 2, 0, 1, 2, 135, 0, 0, 4, 0, 7, 0, 0, 0]),

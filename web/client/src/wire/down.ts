@@ -53,6 +53,7 @@ export type Down =
   | ({ kind: "Exact"; tick: number; body: number } & Finding)
   | ({ kind: "VenuePart" } & VenuePart)
   | { kind: "Move"; address: string }
+  | { kind: "Partner"; attempt: number; serial: number; gate: number; address: string }
   | { kind: "Ready" };
 
 /** Reads one packet, skipping kinds that it does not know. Throws `Malformed`. */
@@ -107,6 +108,10 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       return { kind: "Move", address: from.text() };
     case 139:
       return { kind: "Ready" };
+    case 140: {
+      const [attempt, serial, gate] = [from.unsigned(4), from.unsigned(4), from.unsigned(2)];
+      return { kind: "Partner", attempt, serial, gate, address: from.text() };
+    }
   }
 }
 

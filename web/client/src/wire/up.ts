@@ -12,7 +12,10 @@ export interface Input {
 }
 
 /** A hello that resumes its session never makes a body, and never takes one over. */
-export type Purpose = { purpose: "Join" } | { purpose: "Resume"; lastInput: number };
+export type Purpose = { purpose: "Join" } | { purpose: "Resume"; lastInput: number } | { purpose: "Partner"; gate: number };
+
+const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
+export type PartnerState = (typeof PARTNER_STATES)[number];
 
 /** A message to a gate. */
 export type Up =
@@ -23,6 +26,7 @@ export type Up =
   | { kind: "AskExact"; tick: number; body: number }
   | { kind: "AskVenue"; offset: number }
   | { kind: "Bye" | "Hush"; attempt: number }
+  | { kind: "Partnered"; serial: number; state: PartnerState }
   | { kind: "StandBy"; ticket: string };
 
 const KINDS = {
@@ -35,6 +39,7 @@ const KINDS = {
   Bye: 7,
   StandBy: 8,
   Hush: 9,
+  Partnered: 10,
 };
 
 /** Writes one packet. A player who is alone on a connection has seat 0. */
@@ -50,8 +55,7 @@ function contents(message: Up): number[] {
   switch (message.kind) {
     case "Hello": {
       const ticket = new TextEncoder().encode(message.ticket);
-      const purpose = message.purpose === "Join" ? [0] : [1, ...unsigned(4, message.lastInput)];
-      const session = [...unsigned(8, message.session), ...purpose];
+      const session = [...unsigned(8, message.session), ...purpose(message)];
       return [...unsigned(2, message.version), ...unsigned(4, message.attempt), ...session, ...ticket];
     }
     case "Ping":
@@ -67,8 +71,21 @@ function contents(message: Up): number[] {
     case "Bye":
     case "Hush":
       return unsigned(4, message.attempt);
+    case "Partnered":
+      return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
     case "StandBy":
       return [...new TextEncoder().encode(message.ticket)];
+  }
+}
+
+function purpose(hello: Purpose): number[] {
+  switch (hello.purpose) {
+    case "Join":
+      return [0];
+    case "Resume":
+      return [1, ...unsigned(4, hello.lastInput)];
+    case "Partner":
+      return [2, ...unsigned(2, hello.gate)];
   }
 }
 

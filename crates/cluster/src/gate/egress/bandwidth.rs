@@ -15,6 +15,8 @@ const FROM_THE_OLD_GATE: usize = 1_000;
 const KEPT_FREE: u16 = 150;
 /// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
 const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
+/// A partner may have sent four ticks before this gate hears that it has stepped in.
+const KEPT_FREE_FOR_A_PARTNER: u16 = 1_800;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -31,14 +33,27 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// It starts with no burst in hand, as the player's last gate may just have spent one.
     pub fn new(now: Time, carrier: Carrier) -> Traffic {
-        let mut pace = Allowance::default();
-        pace.spend(now, pace.left(now));
         let kept_free = if carrier == Carrier::Stream { KEPT_FREE_ON_A_STREAM } else { KEPT_FREE };
-        let mut traffic = Traffic { pace, kept_free, slots: [0; SLOTS as usize], latest_slot: 0, sum: 0 };
-        traffic.count(now, FROM_THE_OLD_GATE);
+        let mut traffic = Traffic {
+            pace: Allowance::default(),
+            kept_free,
+            slots: [0; SLOTS as usize],
+            latest_slot: 0,
+            sum: 0,
+        };
+        traffic.take_over(now);
         traffic
+    }
+
+    /// The player comes from another gate, which may just have spent its burst, and may still send a little.
+    pub fn take_over(&mut self, now: Time) {
+        self.pace.spend(now, self.pace.left(now));
+        self.count(now, FROM_THE_OLD_GATE);
+    }
+
+    pub fn leave_room_for_a_partner(&mut self) {
+        self.kept_free = KEPT_FREE_FOR_A_PARTNER;
     }
 
     /// How many bytes may be spent on what the player can do without.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use quayside_wire::{FrameWriter, MAX_DATAGRAM, Record, Tier, Time};
-use quayside_world::{BodyId, Tick};
+use quayside_wire::{FrameWriter, MAX_DATAGRAM, NEAREST, Record, Tier, Time};
+use quayside_world::{BodyId, Digest, Tick};
 
 use super::overload::Pace;
 use crate::delta::Notes;
@@ -59,6 +59,18 @@ impl FrameBuilder {
             allowed = allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(self.cells));
         }
         self.allowed = allowed.saturating_sub(FrameWriter::EMPTY_BYTES);
+    }
+
+    /// For a frame of nothing but final ticks, or one that shares the player's traffic with such.
+    pub fn leave_out_grid(&mut self) {
+        self.cells = 0;
+    }
+
+    /// About what such a frame of one tick costs, with a few answers.
+    pub fn cover_bytes(player: &Player) -> usize {
+        let tier = Tier::Final { digest: Digest::default() };
+        let scene = FrameWriter::scene_bytes(tier, Record::width(player.body, 0), 1 + NEAREST);
+        player.outlet.carrier.overhead() + ANSWER_BYTES + FrameWriter::EMPTY_BYTES + scene
     }
 
     pub fn has_provisional(&self, body: BodyId) -> bool {
@@ -200,7 +212,7 @@ impl FrameBuilder {
 
 /// The player's next run of the coarse grid, if there is room for it.
 fn next_cells(player: &mut Player, coarse: &CoarseGrid, count: usize, room: usize) -> Range<usize> {
-    if room < FrameWriter::grid_bytes(count) {
+    if count == 0 || room < FrameWriter::grid_bytes(count) {
         return 0..0;
     }
     let (all, next) = (coarse.cells.len(), usize::from(player.sight.next_cell));

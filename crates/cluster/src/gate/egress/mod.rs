@@ -2,27 +2,31 @@
 //! then stay in the processor's cache. It goes a slice at a time, so that no input waits long.
 //!
 //! `select` chooses whom a player sees, `frame` packs that, `bandwidth` keeps each player under their ceiling, and
-//! `overload` notices when rounds take too long.
+//! `overload` notices when rounds take too long. `cover` is for the players of other gates.
 
 mod bandwidth;
+mod cover;
 mod frame;
 mod overload;
 mod select;
 
 use std::time::Duration;
 
-use quayside_wire::{Schedule, Time};
+use quayside_wire::{Schedule, TICK, Time};
 use quayside_world::Tick;
 
 pub use self::bandwidth::{MAY_BUNCH_BY, Traffic};
+use self::cover::CoverPass;
 use self::frame::FrameBuilder;
 use self::overload::Strain;
 use self::select::Show;
 pub use self::select::Sight;
 use super::line::Outgoing;
+use super::partnership::{Duty, Matchmaker};
+use super::peers::PeerTable;
 use super::player::Player;
-use super::players::Players;
-use super::view::{Neighbours, SHOWN_BY, Snapshots};
+use super::players::{Players, Slot};
+use super::view::{Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.
 const PATIENCE: Duration = SHOWN_BY.saturating_add(Duration::from_millis(3));
@@ -38,10 +42,14 @@ const LEAST_SLICE: usize = 8;
 /// A player is asked of memory while those before them get their frames.
 const WARM_AHEAD: usize = 2;
 const SORT_PLAYERS_EVERY: u64 = 30;
+/// Each new partner costs a handshake, so no more are named in a round than would give everyone one in this many.
+const NAMED_WITHIN_ROUNDS: usize = 30;
 
 #[derive(Debug, Default)]
 pub struct Egress {
-    pub snapshots: Snapshots,
+    snapshots: Snapshots,
+    cover: CoverPass,
+    sent: Tick,
     /// The tick of the round that is under way, or of the last one.
     tick: Tick,
     count: u64,
@@ -61,6 +69,10 @@ struct Round {
     last_slice: Time,
     slots: usize,
     next_slot: usize,
+    /// The first final tick that one of its players so far is still to be sent.
+    unsent: Tick,
+    /// How many more players may be given a new partner.
+    namings: usize,
 }
 
 impl Egress {
@@ -92,6 +104,9 @@ impl Egress {
     }
 
     pub fn next_wake(&self, schedule: Schedule) -> Time {
+        if self.cover.has_work() {
+            return Time::default();
+        }
         self.under_way.map_or(schedule.start_of(self.earliest_next()) + PATIENCE, |round| round.started)
     }
 
@@ -100,59 +115,162 @@ impl Egress {
         self.strain.is_overloaded()
     }
 
-    pub fn wake(&mut self, now: Time, schedule: Schedule, players: &mut Players, outgoing: &mut Outgoing) {
+    /// Every player who has a partner has been sent every final tick up to this one.
+    pub fn sent(&self) -> Tick {
+        self.sent
+    }
+
+    pub fn add(&mut self, snapshot: Snapshot, peers: &PeerTable) {
+        if let Snapshot::Final(view) = &snapshot {
+            self.cover.note_final(view.tick, peers);
+        }
+        self.snapshots.add(snapshot);
+    }
+
+    pub fn note_peers(&mut self, old: &PeerTable, new: &PeerTable) {
+        self.cover.note_table(old, new);
+    }
+
+    pub fn wake(
+        &mut self,
+        now: Time,
+        schedule: Schedule,
+        players: &mut Players,
+        partners: &mut Matchmaker,
+        outgoing: &mut Outgoing,
+    ) {
         // A wake after its last slice, so that the time which the shell took to send that slice counts too.
         if let Some(round) = self.under_way.take_if(|round| round.next_slot == round.slots) {
             self.strain.note_round(now.since(round.started));
+            self.sent = self.sent.max(round.unsent - 1);
         }
         let present = schedule.tick_at(now);
         // The schedule has restarted if the present is before the last round.
         self.tick = self.tick.min(present);
         let next = schedule.tick_at(now - PATIENCE).max(self.snapshots.round().min(present));
         if self.under_way.is_none() && next >= self.earliest_next() {
-            if self.count.is_multiple_of(SORT_PLAYERS_EVERY) {
-                players.sort();
-            }
-            (self.tick, self.count) = (next, self.count + 1);
-            let slots = players.order().len();
-            self.under_way = Some(Round { started: now, last_slice: now, slots, next_slot: 0 });
+            self.start_round(now, next, players);
         }
-        if let Some(round) = self.under_way {
-            self.send_slice(now, schedule, round, players, outgoing);
+        let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
+        let (snapshots, slice) = (&self.snapshots, self.slice());
+        let show = Show { now, schedule, pace, provisional: snapshots.provisional(self.tick), snapshots };
+        let mut sender = Sender { show, frame: &mut self.frame, found: &mut self.found, outgoing };
+        self.cover.advance(players.slots(), slice, |slot| {
+            let Some(player) = players.at(Slot(slot as u32)) else { return false };
+            cover::aim(player, &partners.peers).is_some_and(|last| sender.send_finals(player, last))
+        });
+        if let Some(round) = &mut self.under_way {
+            round.send_slice(slice, &mut sender, players, partners);
         }
     }
 
+    fn start_round(&mut self, now: Time, tick: Tick, players: &mut Players) {
+        if self.count.is_multiple_of(SORT_PLAYERS_EVERY) {
+            players.sort();
+        }
+        (self.tick, self.count) = (tick, self.count + 1);
+        self.under_way = Some(Round {
+            started: now,
+            last_slice: now,
+            slots: players.order().len(),
+            next_slot: 0,
+            unsent: self.snapshots.finals_from(None).next().map_or(self.sent, |newest| newest.tick).next(),
+            namings: players.served().div_ceil(NAMED_WITHIN_ROUNDS),
+        });
+    }
+}
+
+impl Round {
+    /// Goes on until it has sent `most` frames.
     fn send_slice(
         &mut self,
-        now: Time,
-        schedule: Schedule,
-        round: Round,
+        most: usize,
+        sender: &mut Sender,
         players: &mut Players,
-        outgoing: &mut Outgoing,
+        partners: &mut Matchmaker,
     ) {
-        let (pace, snapshots) = (self.strain.pace(now.since(round.started)), &self.snapshots);
-        let show = Show { now, schedule, pace, provisional: snapshots.provisional(self.tick), snapshots };
-        let end = round.slots.min(round.next_slot + self.slice());
-        for nth in round.next_slot..end {
-            let (slot, soon) = (players.order()[nth], players.order().get(nth + WARM_AHEAD));
+        let (now, mut frames) = (sender.show.now, 0);
+        while frames < most && self.next_slot < self.slots {
+            let (slot, soon) =
+                (players.order()[self.next_slot], players.order().get(self.next_slot + WARM_AHEAD));
+            self.next_slot += 1;
             soon.inspect(|&&soon| players.warm(soon, size_of::<Player>()));
-            let Some(player) = players.at(slot) else { continue };
+            let Some(player) = players.at(slot).filter(|player| !player.is_covered_only()) else { continue };
+            frames += 1;
             player.over_pace = player.traffic.spare(now) == 0;
-            if player.hushed {
-                continue;
-            }
-            let next_final = player.sight.next_final;
-            self.frame.begin(now, player, pace);
-            show.choose(player, &mut self.frame, &mut self.found);
-            if self.frame.fits(now, player) {
-                self.frame.send(now, player, &snapshots.grid, outgoing);
-            } else {
-                // Its final ticks wait for the next frame.
-                player.sight.next_final = next_final;
+            match &mut player.duty {
+                Duty::Serve(partnership) => {
+                    self.namings -= usize::from(self.namings > 0 && partners.review(partnership));
+                    sender.show.skip_covered(&mut player.sight, |tick| {
+                        partnership.has_covered(tick, &partners.peers)
+                    });
+                    let (is_ready, may_be_covered) =
+                        (partnership.is_ready(), partnership.may_be_covered(now, &partners.peers));
+                    player.tell_partner(now, partners, sender.outgoing);
+                    sender.send_frame(player, may_be_covered);
+                    // A partner could do nothing for the others.
+                    self.unsent = player
+                        .sight
+                        .next_final
+                        .filter(|_| is_ready)
+                        .map_or(self.unsent, |it| it.min(self.unsent));
+                }
+                Duty::Hushed { sends_finals: true } => _ = sender.send_finals(player, Tick(u64::MAX)),
+                _ => {}
             }
             let owed_by = player.owed_by;
             players.note_owed_by(slot, owed_by);
         }
-        self.under_way = Some(Round { last_slice: now, next_slot: end, ..round });
+        self.last_slice = now;
+    }
+}
+
+/// Writes frames, from one moment's snapshots.
+struct Sender<'a> {
+    show: Show<'a>,
+    frame: &'a mut FrameBuilder,
+    found: &'a mut Neighbours,
+    outgoing: &'a mut Outgoing,
+}
+
+impl Sender<'_> {
+    /// If the player `may_be_covered`, what their partner would send is taken to have been sent.
+    fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) {
+        let Show { now, pace, .. } = self.show;
+        if may_be_covered {
+            let ticks = pace.period().div_duration_f32(TICK).round() as usize;
+            player.traffic.spend(now, ticks * FrameBuilder::cover_bytes(player));
+        }
+        let next_final = player.sight.next_final;
+        self.frame.begin(now, player, pace);
+        if may_be_covered {
+            self.frame.leave_out_grid();
+        }
+        self.show.choose(player, self.frame, self.found);
+        self.finish(player, next_final);
+    }
+
+    /// Sends the final ticks up to `last`, and nothing else. Returns whether there were any.
+    fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
+        let first = player.sight.next_final;
+        loop {
+            let next_final = player.sight.next_final;
+            self.frame.begin(self.show.now, player, self.show.pace);
+            self.frame.leave_out_grid();
+            self.show.choose_only_finals(player, last, self.frame, self.found);
+            self.finish(player, next_final);
+            if player.sight.next_final == next_final {
+                return next_final != first;
+            }
+        }
+    }
+
+    /// If the frame does not fit the player's traffic, its final ticks, from `next_final` on, wait for the next.
+    fn finish(&mut self, player: &mut Player, next_final: Option<Tick>) {
+        if self.frame.fits(self.show.now, player) {
+            self.frame.send(self.show.now, player, &self.show.snapshots.grid, self.outgoing);
+        } else {
+            player.sight.next_final = next_final;
+        }
     }
 }

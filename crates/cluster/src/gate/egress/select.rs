@@ -9,7 +9,7 @@ use super::frame::FrameBuilder;
 use super::overload::Pace;
 use crate::delta::Notes;
 use crate::gate::player::Player;
-use crate::gate::view::{Edge, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
+use crate::gate::view::{Edge, FinalView, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
 const FAR_SPARE: usize = 10;
@@ -182,21 +182,50 @@ impl Show<'_> {
         for (nth, drawn) in (0..).zip(self.snapshots.finals_from(sight.next_final).take(most)) {
             let catch_up = self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
             if nth >= usual && !(catch_up && frame.affords_more()) {
-                sight.behind_for = if nth == usual { behind_for.saturating_add(1) } else { 0 };
+                player.sight.behind_for = if nth == usual { behind_for.saturating_add(1) } else { 0 };
                 break;
             }
-            sight.next_final = Some(drawn.tick.next());
-            if let Some(own) = drawn.everyone.find(player.body, sight.finals.at.take()) {
-                sight.missing = 0;
-                let tier = Tier::Final { digest: drawn.digest };
-                let index = &drawn.everyone.index;
-                let (own, _) = sight.finals.look(own, index, found);
-                frame.add_nearest(drawn.tick, tier, own, sight.finals.reach, found, index);
-            } else {
-                sight.missing = sight
-                    .missing
-                    .saturating_add((drawn.complete && drawn.tick >= player.answers.since).into());
-            }
+            add_final(player, drawn, frame, found);
         }
+    }
+
+    /// Nothing but final ticks, up to `last`: as many as fit a packet.
+    pub fn choose_only_finals(
+        &self,
+        player: &mut Player,
+        last: Tick,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
+    ) {
+        let finals = self.snapshots.finals_from(player.sight.next_final).take_while(|view| view.tick <= last);
+        finals.take(SCENES_IN_A_PACKET).for_each(|view| add_final(player, view, frame, found));
+    }
+
+    /// Passes over the ticks that are overdue and that the player's partner has sent. Fresh ones are sent all the same.
+    pub fn skip_covered(&self, sight: &mut Sight, is_covered: impl Fn(Tick) -> bool) {
+        while let Some(tick) = sight.next_final.filter(|&tick| self.is_overdue(tick) && is_covered(tick)) {
+            sight.next_final = Some(tick.next());
+        }
+    }
+}
+
+fn add_final(player: &mut Player, view: &FinalView, frame: &mut FrameBuilder, found: &mut Neighbours) {
+    let sight = &mut player.sight;
+    sight.next_final = Some(view.tick.next());
+    if let Some(own) = view.everyone.find(player.body, sight.finals.at.take()) {
+        sight.missing = 0;
+        let index = &view.everyone.index;
+        let (own, _) = sight.finals.look(own, index, found);
+        frame.add_nearest(
+            view.tick,
+            Tier::Final { digest: view.digest },
+            own,
+            sight.finals.reach,
+            found,
+            index,
+        );
+    } else {
+        sight.missing =
+            sight.missing.saturating_add((view.complete && view.tick >= player.answers.since).into());
     }
 }

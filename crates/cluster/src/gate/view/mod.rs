@@ -20,7 +20,8 @@ use quayside_world::Tick;
 
 pub use self::announcements::Announcements;
 pub use self::coarse::{CELLS_PER_FRAME, CoarseGrid};
-use self::finals::{FinalView, Finals};
+pub use self::finals::FinalView;
+use self::finals::Finals;
 pub use self::index::{Edge, SpatialIndex};
 pub use self::neighbours::Neighbours;
 use self::provisional::{Origin, Provisional};

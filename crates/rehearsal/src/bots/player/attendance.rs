@@ -30,8 +30,6 @@ pub struct Attendance {
     pub gate: usize,
     /// Where it has got to in the list of gates.
     pub last_picked: usize,
-    /// The one that it has been sent to, until it dials that.
-    pub named: Option<usize>,
     /// Gates tried since it was last seated.
     pub tries: u32,
     /// It is not trying to be in. It starts to at `away_until`.
@@ -66,7 +64,6 @@ impl Attendance {
             first_gate,
             gate: first_gate,
             last_picked: first_gate,
-            named: None,
             tries: 0,
             outside: true,
             away_until: performance.start + role.joins,
@@ -210,10 +207,6 @@ impl Player {
         let watch = &mut backstage.watch;
         match event {
             Event::Joined(_) | Event::Resumed => self.settle_in(now, backstage),
-            Event::Move { address } => {
-                let named = backstage.performance.gates.iter().position(|gate| gate.to_string() == address);
-                named.into_iter().for_each(|gate| self.head_for(gate, board));
-            }
             Event::TurnedAway { reason: why, .. } => {
                 self.mourn(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
                 watch.record().refused_joins.push(RefusedJoin {

@@ -88,7 +88,14 @@ impl Player {
         let gates = backstage.performance.gates.len();
         let next = match errand {
             Errand::DialStandby => {
-                let gate = self.attendance.named.take().unwrap_or_else(|| self.other_gate(gates));
+                let gate = match self.session.partner_address() {
+                    Some(address) => backstage.performance.gate_at(address),
+                    None => Some(self.other_gate(gates)),
+                };
+                let Some(gate) = gate else {
+                    self.session.standby_disconnected();
+                    return Ok(());
+                };
                 self.standby = Some(self.dial(now, gate, board, backstage)?);
                 return Ok(());
             }
@@ -116,14 +123,6 @@ impl Player {
         }
         self.greet_on(now, next);
         Ok(())
-    }
-
-    pub(super) fn head_for(&mut self, gate: usize, board: &mut Switchboard) {
-        if self.standby.is_none_or(|call| usize::from(call.hookup.gate) != gate) {
-            hang_up(&mut self.standby, board);
-            self.session.standby_disconnected();
-            self.attendance.named = Some(gate);
-        }
     }
 
     /// As the client libraries do: the next of the list that is not in use.

@@ -173,7 +173,7 @@ impl Player {
         backstage: &mut Backstage,
     ) {
         if is_on(self.standby, hookup) {
-            return self.session.receive_from_standby(uptime(now), packet).expect("it could be read");
+            return self.session.receive_from_standby(uptime(now), packet, |_| {}).expect("it could be read");
         } else if !is_on(self.call, hookup) && !is_on(self.old_call, hookup) {
             return;
         }

@@ -1,0 +1,51 @@
+//! The partner that the player's gate has named, and what the gate is told of it. The standby is dialled there.
+
+use quayside_wire::{Partner, PartnerState, Seat, Up};
+
+#[derive(Debug, Default)]
+pub struct Naming {
+    /// Of the latest name from the present gate, or 0.
+    serial: u32,
+    /// That gate's number, which the partner needs to know whom to watch.
+    pub gate: u16,
+    /// None if the gate has no partner to offer.
+    address: Option<Box<str>>,
+    state: PartnerState,
+    /// The gate has not been told of the latest change.
+    is_news: bool,
+}
+
+impl Naming {
+    /// Returns whether it is a new name, which ends the use of any earlier partner.
+    pub fn hear(&mut self, Partner { serial, gate, address, .. }: Partner) -> bool {
+        let is_new = serial > self.serial;
+        if is_new {
+            let address = (!address.is_empty()).then(|| address.into());
+            *self = Naming { serial, gate, address, ..Naming::default() };
+        }
+        self.is_news = true;
+        is_new
+    }
+
+    /// Where to dial, unless that has been tried and has failed.
+    pub fn address(&self) -> Option<&str> {
+        self.address.as_deref().filter(|_| self.state != PartnerState::Unreachable)
+    }
+
+    pub fn advance(&mut self, state: PartnerState) {
+        if state > self.state {
+            (self.state, self.is_news) = (state, true);
+        }
+    }
+
+    pub fn is_news(&self) -> bool {
+        self.is_news
+    }
+
+    /// While the player `has_former` partner, the gate must go on leaving room for it, so the new name is not confirmed.
+    pub fn report(&mut self, has_former: bool, seat: Seat, out: &mut Vec<u8>) {
+        let (serial, state) = if has_former { (0, PartnerState::Ready) } else { (self.serial, self.state) };
+        self.is_news &= has_former;
+        Up::Partnered { serial, state }.encode(seat, out);
+    }
+}

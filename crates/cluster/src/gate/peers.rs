@@ -1,0 +1,240 @@
+//! A gate and the other gates that it has players in common with: heartbeats, and when to step in.
+//!
+//! Each player has a second connection, to a *partner* of their gate. The player cannot be the one to ask it for
+//! help, as that costs a round trip. So the partner decides, one final tick at a time, and *covers* a tick if
+//!
+//! - the player's gate has not said that it heard of the tick, [`HEARD_WITHIN`] after the partner did; or
+//! - it has not said that it sent the tick, by [`SENT_BY`].
+//!
+//! A wrong guess costs only bytes: final state is the same from any gate, and a gate leaves room under the
+//! player's ceiling whenever it has not just heard that its partner is quiet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{FINAL_WITHIN, Schedule, Time};
+use quayside_world::Tick;
+
+use super::Out;
+use crate::Address;
+use crate::address::GateId;
+use crate::message::{GateHeartbeat, Relief};
+
+/// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a
+/// gate which wakes up later than that is never the first to send the tick (P4).
+const HEARD_WITHIN: Duration = Duration::from_millis(25);
+/// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.
+const SENT_BY: Duration = FINAL_WITHIN.saturating_add(Duration::from_millis(30));
+/// A tick that is announced late is not any gate's fault, and each gets this long to send it.
+const SENT_WITHIN: Duration = Duration::from_millis(70);
+/// Heartbeats come with each tick, and this often while there are none.
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
+/// How long a partner's word that it is not covering holds.
+const QUIET_FOR: Duration = Duration::from_millis(75);
+/// It says that it is covering until it has not for this long.
+const COVERING_FOR: Duration = Duration::from_millis(70);
+/// A partner that is silent for this long is replaced. Sooner, and each stall would cost its players a handshake.
+const LOST_AFTER: Duration = Duration::from_millis(1_200);
+/// Or one that is this far behind with final ticks.
+const MOST_TICKS_BEHIND: u64 = 36;
+/// Players take a while to leave a partner, which meanwhile must not take silence for a stall.
+const PARTING: Duration = Duration::from_secs(10);
+/// As many as a frontend can still send.
+const RECENT_TICKS: usize = 12;
+
+/// What frontends know of the other gates.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PeerTable(Arc<[PeerState]>);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct PeerState {
+    pub gate: GateId,
+    /// Where our players can reach it, if it is fit to be their partner.
+    pub address: Option<Arc<str>>,
+    /// The director has named it as one of our partners, and not only as a place to send players to.
+    pub is_regular: bool,
+    /// Its own players have been sent every final tick up to this one.
+    pub sent: Tick,
+    /// The ticks that we are to send to its players, and those that it has sent to ours.
+    pub we_cover: Option<RangeInclusive<Tick>>,
+    pub it_covered: Option<RangeInclusive<Tick>>,
+    /// Until then it is known to be sending our players nothing.
+    pub quiet_until: Time,
+}
+
+impl PeerTable {
+    #[inline]
+    pub fn get(&self, gate: GateId) -> Option<&PeerState> {
+        self.0.iter().find(|peer| peer.gate == gate)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &PeerState> + Clone {
+        self.0.iter()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    last: GateHeartbeat,
+    heard: Option<Time>,
+    address: Option<Arc<str>>,
+    /// Until when it may be given our players, and until when it is believed to be fit for them.
+    wanted_until: Time,
+    fit_until: Time,
+    we_cover: Option<RangeInclusive<Tick>>,
+    covering_until: Time,
+}
+
+/// How the gate itself is doing.
+#[derive(Clone, Copy, Debug)]
+pub struct Own<'a> {
+    pub sent: Tick,
+    pub overloaded: bool,
+    /// None while it is leaving.
+    pub address: Option<&'a str>,
+}
+
+#[derive(Debug, Default)]
+pub struct Peers {
+    peers: BTreeMap<GateId, Peer>,
+    regulars: Vec<GateId>,
+    /// The latest final ticks, and when we heard of each.
+    recent: VecDeque<(Tick, Time)>,
+    /// What the last heartbeats said had been heard and sent, and when they left.
+    told: (Tick, Tick, Time),
+    table: PeerTable,
+    next_cover: Option<Time>,
+}
+
+impl Peers {
+    pub fn hear_final(&mut self, now: Time, tick: Tick) {
+        if tick > self.heard() {
+            self.recent.drain(..self.recent.len().saturating_sub(RECENT_TICKS - 1));
+            self.recent.push_back((tick, now));
+        }
+    }
+
+    pub fn hear_heartbeat(&mut self, now: Time, from: GateId, heartbeat: GateHeartbeat) {
+        let is_in_touch = heartbeat.heard + MOST_TICKS_BEHIND >= self.heard();
+        let peer = self.peers.entry(from).or_default();
+        let is_overtaken = (heartbeat.heard, heartbeat.sent) < (peer.last.heard, peer.last.sent);
+        if is_overtaken && peer.heard.is_some_and(|heard| now < heard + QUIET_FOR) {
+            return;
+        }
+        if peer.address.as_deref() != heartbeat.address.as_deref() {
+            peer.address = heartbeat.address.as_deref().map(Arc::from);
+        }
+        peer.fit_until = if is_in_touch { now + LOST_AFTER } else { now };
+        (peer.last, peer.heard) = (heartbeat, Some(now));
+    }
+
+    pub fn set_regulars(&mut self, gates: Vec<GateId>) {
+        self.regulars = gates;
+    }
+
+    /// Players are sent there at once, so the director's word stands in for its first heartbeat.
+    pub fn expect_movers(&mut self, now: Time, relief: &Relief) {
+        let peer = self.peers.entry(relief.gate).or_default();
+        if peer.heard.is_none_or(|heard| now >= heard + LOST_AFTER) {
+            (peer.address, peer.fit_until) = (Some(relief.address.as_str().into()), now + LOST_AFTER);
+        }
+        peer.wanted_until = now + PARTING;
+    }
+
+    /// Returns the frontends' table, if it has changed.
+    pub fn wake(&mut self, now: Time, schedule: Schedule, own: Own, out: &mut Out) -> Option<PeerTable> {
+        self.regulars
+            .iter()
+            .for_each(|&gate| self.peers.entry(gate).or_default().wanted_until = now + PARTING);
+        let is_alive = |peer: &Peer| peer.heard.is_some_and(|heard| now < heard + PARTING);
+        self.peers.retain(|_, peer| is_alive(peer) || now < peer.wanted_until + PARTING);
+
+        let (heard, mut stepped_in) = (self.heard(), false);
+        self.next_cover = None;
+        for peer in self.peers.values_mut().filter(|peer| peer.heard.is_some()) {
+            let was_covering = now < peer.covering_until;
+            let next = peer.cover(now, schedule, &self.recent, own.overloaded);
+            self.next_cover = self.next_cover.into_iter().chain(next).min();
+            stepped_in |= !was_covering && now < peer.covering_until;
+        }
+        let (told_heard, told_sent, told_at) = self.told;
+        if stepped_in || (heard, own.sent) != (told_heard, told_sent) || now >= told_at + HEARTBEAT_EVERY {
+            self.told = (heard, own.sent, now);
+            for (&gate, peer) in &self.peers {
+                peer.heartbeat(now, heard, own).into_iter().for_each(|it| out.send(Address::Gate(gate), it));
+            }
+        }
+        let states =
+            self.peers.iter().map(|(&gate, peer)| peer.state(now, gate, self.regulars.contains(&gate)));
+        if states.clone().eq(self.table.iter().cloned()) {
+            return None;
+        }
+        self.table = PeerTable(states.collect());
+        Some(self.table.clone())
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let heartbeat = if self.peers.is_empty() { Time::NEVER } else { self.told.2 + HEARTBEAT_EVERY };
+        self.next_cover.unwrap_or(Time::NEVER).min(heartbeat)
+    }
+
+    fn heard(&self) -> Tick {
+        self.recent.back().map_or(Tick::OPENING, |&(tick, _)| tick)
+    }
+}
+
+impl Peer {
+    /// Takes on each tick that is overdue at this peer, and returns when the next will be. An `overloaded` gate
+    /// steps in only for one that seems to have stopped: if all are slow, more frames would make each slower.
+    fn cover(
+        &mut self,
+        now: Time,
+        schedule: Schedule,
+        recent: &VecDeque<(Tick, Time)>,
+        overloaded: bool,
+    ) -> Option<Time> {
+        let covered = self.we_cover.clone().filter(|run| *run.end() >= self.last.sent);
+        let done = covered.as_ref().map_or(self.last.sent, |run| *run.end());
+        let deadlines = recent.iter().filter(|&&(tick, _)| tick > done).filter_map(|&(tick, heard)| {
+            let unsent = || (schedule.start_of(tick) + SENT_BY).max(heard + SENT_WITHIN);
+            let due =
+                if self.last.heard < tick { Some(heard + HEARD_WITHIN) } else { (!overloaded).then(unsent) };
+            Some((tick, due?))
+        });
+        let overdue = deadlines.clone().filter(|&(_, due)| due <= now).map(|(tick, _)| tick).max();
+        let next = deadlines.filter(|&(tick, _)| Some(tick) > overdue).map(|(_, due)| due).min();
+        if let Some(last) = overdue {
+            self.we_cover = Some(covered.map_or(done.next(), |run| *run.start())..=last);
+            self.covering_until = now + COVERING_FOR;
+        }
+        next
+    }
+
+    fn heartbeat(&self, now: Time, heard: Tick, own: Own) -> Option<GateHeartbeat> {
+        let is_heard = self.heard.is_some_and(|heard| now < heard + LOST_AFTER);
+        let wants_reply = now < self.wanted_until + PARTING;
+        (wants_reply || self.last.wants_reply).then(|| GateHeartbeat {
+            heard,
+            sent: own.sent,
+            covered: self.we_cover.clone(),
+            is_covering: now < self.covering_until,
+            wants_reply,
+            address: own.address.filter(|_| is_heard).map(str::to_owned),
+        })
+    }
+
+    fn state(&self, now: Time, gate: GateId, is_regular: bool) -> PeerState {
+        let quiet_from = self.heard.filter(|_| !self.last.is_covering);
+        PeerState {
+            gate,
+            address: self.address.clone().filter(|_| now < self.fit_until.min(self.wanted_until)),
+            is_regular,
+            sent: self.last.sent,
+            we_cover: self.we_cover.clone(),
+            it_covered: self.last.covered.clone(),
+            quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
+        }
+    }
+}

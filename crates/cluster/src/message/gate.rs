@@ -1,0 +1,65 @@
+//! What gates say to each other and to the directors, about who serves which players.
+
+use std::ops::RangeInclusive;
+
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+use crate::address::{GateId, MachineId};
+
+/// A gate to every director, a few times a second: send me each [`Announcement`](crate::finality::Announcement).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subscribe {
+    /// The first tick that the gate has not heard of. If it is recent and overdue it is sent again.
+    pub next: Option<Tick>,
+    pub load: Load,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub machine: MachineId,
+    /// Of its busiest thread.
+    pub busy_percent: u8,
+    pub players_a_thread: u32,
+    /// Where other gates' players can come to, unless the gate takes none.
+    pub address: Option<String>,
+}
+
+/// The leading director's reply to [`Subscribe`]: spread your players' second connections over these gates.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partners {
+    pub gates: Vec<GateId>,
+}
+
+/// The leading director to a gate that has too much to do: send some of your players there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relief {
+    pub gate: GateId,
+    pub address: String,
+    pub who: Movers,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Movers {
+    /// The gate is hard pressed, and picks a share of those whom it has.
+    Some,
+    /// It only has more than its share. Each thread sends on this many of those who join next.
+    Newcomers(u32),
+}
+
+/// A gate to its partners, whenever it hears of a final tick or has sent one. Its absence is what makes them step in.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GateHeartbeat {
+    /// The last tick that the sender has heard to be final.
+    pub heard: Tick,
+    /// Its players have been sent every final tick up to this one.
+    pub sent: Tick,
+    /// The latest run of ticks that it has sent to the receiver's players.
+    pub covered: Option<RangeInclusive<Tick>>,
+    /// That run is still growing.
+    pub is_covering: bool,
+    /// It relies on the receiver, and needs heartbeats in return.
+    pub wants_reply: bool,
+    /// Where the receiver's players can reach it. None if it takes none, or does not hear the receiver.
+    pub address: Option<String>,
+}

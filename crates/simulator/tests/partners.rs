@@ -1,0 +1,109 @@
+//! No one gate stands between a player and the show.
+
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_cluster::address::GateId;
+use quayside_cluster::placement::Sizing;
+use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use quayside_world::{Place, Venue};
+use rayon::prelude::*;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// It strikes once everyone has a partner, at another moment of the tick in each show.
+fn strike(seed: u64, harm: Harm, gate: u16, at_ms: u64, lasts_ms: u64) -> Fault {
+    Fault::plain(ms(at_ms + seed * 37 % 33), harm, Victim::Part(Address::Gate(GateId(gate))), ms(lasts_ms))
+}
+
+fn steady(seed: u64, faults: Vec<Fault>) -> Script {
+    let script = Script::in_weather(Weather::Calm, seed);
+    let gates = 2 + (seed % 5) as u16;
+    Script { weather: Weather::Squalls, gates, capacity: u32::MAX, steady: true, faults, ..script }
+}
+
+fn shows(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
+    let show = |seed| play(&script(seed)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+    (0..seeds).into_par_iter().map(show).collect()
+}
+
+#[track_caller]
+fn assert_final_state_was_on_time(what: &str, shows: &[Summary]) {
+    for (seed, Summary { received, .. }) in shows.iter().enumerate() {
+        let is_on_time = received.worst_age <= ms(500) && received.worst_finality <= ms(400);
+        assert!(received.skipped == 0 && is_on_time, "{what}, seed {seed}: {received:?}");
+        assert!(received.most_bits_in_a_second <= 300_000, "{what}, seed {seed}: {received:?}");
+    }
+    assert!(
+        shows.iter().any(|show| show.received.covered + show.received.doubled > 0),
+        "{what}: nobody stepped in"
+    );
+}
+
+#[test]
+fn a_gate_that_stalls_costs_no_final_tick_and_hardly_an_input() {
+    let (mut in_time, mut lost) = (0, 0);
+    for stall_ms in [60, 100, 250, 600] {
+        let stalls = |seed| {
+            Vec::from_iter(
+                (0..4).map(|nth| strike(seed, Harm::Pause, nth % 2, 5000 + 1400 * u64::from(nth), stall_ms)),
+            )
+        };
+        let shows = shows(10, |seed| steady(seed, stalls(seed)));
+        assert_final_state_was_on_time(&format!("{stall_ms} ms"), &shows);
+
+        let sum = |figure: fn(&Summary) -> u64| shows.iter().map(figure).sum::<u64>();
+        let (more, refused) = (sum(|it| it.in_time_at_stalled_gates), sum(|it| it.refused_at_stalled_gates));
+        println!("{stall_ms} ms: {refused} of {more} refused");
+        assert!(more > 100 && refused * 10 <= more, "{stall_ms} ms: {refused} of {more}");
+        (in_time, lost) = (in_time + more, lost + refused);
+    }
+    assert!(lost * 100 <= in_time, "{lost} of {in_time}");
+}
+
+#[test]
+fn nor_does_one_that_dies_stalls_for_good_is_slow_or_is_cut_off_either_way() {
+    let cut = |hears, is_heard| Harm::Cut { hears, is_heard };
+    for harm in [Harm::Kill, Harm::Pause, Harm::Slow, cut(false, false), cut(true, false), cut(false, true)] {
+        let shows = shows(10, |seed| steady(seed, vec![strike(seed, harm, 1, 5000, 4000)]));
+        assert_final_state_was_on_time(&format!("{harm:?}"), &shows);
+    }
+}
+
+#[test]
+fn a_gate_is_drained_without_a_lost_tick_or_input() {
+    let shows = shows(10, |seed| steady(seed, vec![strike(seed, Harm::Drain, 1, 5000, 4000)]));
+    assert_final_state_was_on_time("drain", &shows);
+    assert!(shows.iter().all(|show| show.refused_in_time == 0));
+}
+
+#[test]
+fn in_a_calm_show_no_partner_sends_anything() {
+    for show in shows(10, |seed| steady(seed, Vec::new())) {
+        assert_eq!((show.received.doubled, show.received.skipped), (0, 0));
+    }
+}
+
+/// With more than 230 others to be shown, a gate uses all of a player's traffic by itself.
+#[test]
+fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
+    let cases = [(false, false), (true, false), (false, true)];
+    let shows = shows(3, |seed| {
+        let (hears, is_heard) = cases[seed as usize];
+        let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
+        let venue =
+            Venue { size: Place::from_metres(20.0, 10.0), zones: Default::default(), blocks: Vec::new() };
+        let sizing = Sizing { usual_lot: 200 };
+        Script { players: 260, gates: 3, venue, sizing, length: ms(8000), ..steady(seed, faults) }
+    });
+    assert_final_state_was_on_time("estranged", &shows);
+    for show in shows {
+        assert!(
+            show.received.doubled > 1000 && show.received.most_bits_in_a_second > 275_000,
+            "{:?}",
+            show.received
+        );
+    }
+}

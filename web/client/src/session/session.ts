@@ -222,6 +222,7 @@ export class Session {
         this.#askedToMove = now;
         this.standby.askAtOnce();
         return [{ kind: "move", address: message.address }];
+      case "Partner":
       case "Ready":
         return [];
       case "Close":

@@ -12,7 +12,8 @@ export interface Input {
 }
 
 /** A hello that resumes its session never makes a body, and never takes one over. */
-export type Purpose = { purpose: "Join" } | { purpose: "Resume"; lastInput: number } | { purpose: "Partner"; gate: number };
+export type Purpose =
+  { purpose: "Join" } | { purpose: "Resume"; lastInput: number } | { purpose: "Partner"; gate: number };
 
 const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
 export type PartnerState = (typeof PARTNER_STATES)[number];

@@ -142,7 +142,8 @@ def read_frame(contents):
 def read_view(record, anchor):
     z, facing, pose, x, y = struct.unpack_from("<BBBHH", record)
     if len(record) == 13:
-        x, y = x | record[11] << 16, y | record[12] << 16
+        x, y = x | (record[11] & 63) << 16, y | (record[12] & 63) << 16
+        z |= record[11] >> 6 << 8 | record[12] >> 6 << 10
     else:
         x = anchor[0] + (x - anchor[0] + 32768) % 65536 - 32768
         y = anchor[1] + (y - anchor[1] + 32768) % 65536 - 32768
@@ -160,6 +161,6 @@ def read_state(state):
     body, x, y, z, intent, last_input, trail, age = struct.unpack_from("<Iiii8x4sIIH", state)
     aloft, jump_wait, shove_left, emote, _, recline = state[38:44]
     pose = (recline >= 16) + 2 * (aloft > 0 or jump_wait > 0) + 4 * (shove_left > 0) + 16 * emote
-    height = min(max((50 * z + 32768) // 65536, 0), 255)
+    height = min(max((50 * z + 32768) // 65536, 0), 4095)
     view = View(body, (max(x, 0) + 256) // 512, (max(y, 0) + 256) // 512, height, intent[1], pose)
     return State(view, intent, last_input, trail, age)

@@ -14,11 +14,11 @@ const UNITS_PER_STEP: i32 = UNITS_PER_METRE / STEPS_PER_METRE as i32;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct View {
     pub body: BodyId,
-    /// In 128ths of a metre. Below 2 to the 24th.
+    /// In 128ths of a metre. Below 2 to the 22nd.
     pub x: u32,
     pub y: u32,
-    /// Of its lowest point, in 50ths of a metre.
-    pub z: u8,
+    /// Of its lowest point, in 50ths of a metre. At most [`View::HIGHEST`].
+    pub z: u16,
     /// In 256ths of a turn anticlockwise from east.
     pub facing: u8,
     /// As [`Body::pose`].
@@ -26,11 +26,14 @@ pub struct View {
 }
 
 impl View {
+    /// 81.9 m.
+    pub const HIGHEST: u16 = (1 << 12) - 1;
+
     #[inline]
     pub fn of(body: &Body) -> View {
         let rises = i64::from(body.elevation()) * i64::from(RISES_PER_METRE) + i64::from(UNITS_PER_METRE / 2);
         let [x, y] = View::steps(body.place());
-        let z = (rises / i64::from(UNITS_PER_METRE)).clamp(0, 255) as u8;
+        let z = (rises / i64::from(UNITS_PER_METRE)).clamp(0, View::HIGHEST.into()) as u16;
         View { body: body.id, x, y, z, facing: body.facing(), pose: body.pose() }
     }
 
@@ -55,8 +58,8 @@ impl View {
 /// A view as it is sent, made once by the body's owner and copied into every frame that shows it.
 ///
 /// The bytes that are seldom needed come last, so a frame can leave them off without encoding anything:
-/// `z, facing, pose, x low 16, y low 16, id 32, x high 8, y high 8`. The three after those are never sent;
-/// they make copying one move, and the cluster keeps notes in them.
+/// `z low 8, facing, pose, x low 16, y low 16, id 32, x high 6, z next 2, y high 6, z top 2`. The three bytes after
+/// those are never sent; they make copying one move, and the cluster keeps notes in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Record(pub [u8; 16]);
@@ -71,7 +74,8 @@ impl Record {
     #[inline]
     pub fn new(view: View) -> Record {
         let View { body, x, y, z, facing, pose } = view;
-        let bytes = [(z, 0), (facing, 1), (pose, 2), ((x >> 16) as u8, 11), ((y >> 16) as u8, 12)];
+        let high = |at: u32, z: u16| (at >> 16) as u8 & 0x3f | (z as u8) << 6;
+        let bytes = [(z as u8, 0), (facing, 1), (pose, 2), (high(x, z >> 8), 11), (high(y, z >> 10), 12)];
         let fields = bytes.map(|(byte, at)| (u32::from(byte), at)).into_iter();
         let fields = fields.chain([(x & 0xffff, 3), (y & 0xffff, 5), (body.0, 7)]);
         Record(fields.fold(0, |all, (field, at)| all | u128::from(field) << (8 * at)).to_le_bytes())
@@ -85,7 +89,13 @@ impl Record {
     #[inline]
     pub fn at(&self) -> [u32; 2] {
         let (low, high) = (self.word(3), self.word(11));
-        [low & 0xffff | (high & 0xff) << 16, low >> 16 | (high & 0xff00) << 8]
+        [low & 0xffff | (high & 0x3f) << 16, low >> 16 | (high & 0x3f00) << 8]
+    }
+
+    /// Whether it is over 5.1 m up, so that only [`Record::WHOLE`] bytes tell its height.
+    #[inline]
+    pub fn is_high(&self) -> bool {
+        self.word(11) & 0xc0c0 != 0
     }
 
     /// Taken from the record as one number, which stays in registers where single bytes would not.
@@ -96,7 +106,7 @@ impl Record {
 
     pub fn view(&self) -> View {
         let [x, y] = self.at();
-        View { body: self.body(), x, y, z: self.0[0], facing: self.0[1], pose: self.0[2] }
+        View { body: self.body(), x, y, z: height(&self.0), facing: self.0[1], pose: self.0[2] }
     }
 
     /// How many bytes it takes to send records with ids up to `highest`, that are at most `reach` steps from
@@ -119,11 +129,18 @@ impl Record {
             let low = u16::from_le_bytes([bytes[3 + 2 * axis], bytes[4 + 2 * axis]]);
             let offset = low.wrapping_sub(anchor[axis] as u16) as i16;
             match bytes.get(11 + axis) {
-                Some(&high) => u32::from(low) | u32::from(high) << 16,
-                None => anchor[axis].wrapping_add_signed(offset.into()) & 0xff_ffff,
+                Some(&high) => u32::from(low) | u32::from(high & 0x3f) << 16,
+                None => anchor[axis].wrapping_add_signed(offset.into()) & 0x3f_ffff,
             }
         };
         let body = BodyId(u32::from_le_bytes([bytes[7], bytes[8], id(9), id(10)]));
-        View { body, x: place(0), y: place(1), z: bytes[0], facing: bytes[1], pose: bytes[2] }
+        View { body, x: place(0), y: place(1), z: height(bytes), facing: bytes[1], pose: bytes[2] }
     }
+}
+
+/// From as many bytes of a record as there are.
+#[inline]
+fn height(bytes: &[u8]) -> u16 {
+    let two_bits = |at: usize| bytes.get(at).map_or(0, |&byte| u16::from(byte >> 6));
+    u16::from(bytes[0]) | two_bits(11) << 8 | two_bits(12) << 10
 }

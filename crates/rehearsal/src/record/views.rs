@@ -20,8 +20,8 @@ pub struct ViewMark(pub u64);
 impl ViewMark {
     #[inline]
     pub fn of(body: BodyId, view: &View) -> ViewMark {
-        let place = u64::from(view.x) | u64::from(view.y) << 24;
-        let hash = mix(place | u64::from(view.z) << 48 | u64::from(view.facing) << 56) >> 32;
+        let place = u64::from(view.x) | u64::from(view.y) << 22;
+        let hash = mix(place | u64::from(view.z) << 44 | u64::from(view.facing) << 56) >> 32;
         // The pose has no room in that word, so it turns eight bits of the hash.
         ViewMark::from_halves(body, ((hash as u32 ^ u32::from(view.pose) << 8) & !1).max(2))
     }

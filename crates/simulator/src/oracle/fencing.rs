@@ -16,7 +16,7 @@ use quayside_world::Tick;
 
 use super::{Breach, promise};
 
-const DYE: u8 = u8::MAX;
+const DYE: u16 = 255;
 
 #[derive(Default)]
 pub struct Fencing {

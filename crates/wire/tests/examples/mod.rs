@@ -134,7 +134,8 @@ pub fn malformed() -> Examples {
 }
 
 fn frame(width: usize, anchor: [u32; 2], bodies: &[(u32, u32, u32)]) -> Vec<u8> {
-    let view = |&(id, x, y)| View { body: BodyId(id), x, y, z: 11, facing: 64, pose: 0x52 };
+    let z = if width == Record::WHOLE { 1711 } else { 11 };
+    let view = |&(id, x, y)| View { body: BodyId(id), x, y, z, facing: 64, pose: 0x52 };
     let records: Vec<_> = bodies.iter().map(view).map(Record::new).collect();
     let mut packet = Vec::new();
     let mut frame = FrameWriter::new(Seat(0), anchor, &mut packet);

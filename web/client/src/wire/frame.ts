@@ -63,9 +63,13 @@ function readView(from: Reader, width: number, anchor: Anchor): View {
   const [z, facing, pose] = [from.unsigned(1), from.unsigned(1), from.unsigned(1)];
   const [lowX, lowY] = [from.unsigned(2), from.unsigned(2)];
   const body = from.unsigned(Math.min(4, width - 7));
-  const whole = (low: number, near: number) =>
-    width === 13 ? low + (from.unsigned(1) << 16) : near + (((low - near) << 16) >> 16);
-  return { body, x: whole(lowX, anchor.x), y: whole(lowY, anchor.y), z, facing, pose };
+  if (width < 13) {
+    const nearest = (low: number, near: number) => near + (((low - near) << 16) >> 16);
+    return { body, x: nearest(lowX, anchor.x), y: nearest(lowY, anchor.y), z, facing, pose };
+  }
+  const [highX, highY] = [from.unsigned(1), from.unsigned(1)];
+  const [x, y] = [lowX + ((highX & 63) << 16), lowY + ((highY & 63) << 16)];
+  return { body, x, y, z: z + ((highX >> 6) << 8) + ((highY >> 6) << 10), facing, pose };
 }
 
 function readGrid(from: Reader): Grid {

@@ -74,7 +74,7 @@ export function viewOf(state: State): View {
     body: state.id,
     x: across(state.x),
     y: across(state.y),
-    z: Math.min(255, Math.max(0, Math.floor((50 * state.z + 32_768) / UNITS_PER_METRE))),
+    z: Math.min(4095, Math.max(0, Math.floor((50 * state.z + 32_768) / UNITS_PER_METRE))),
     facing: state.intent.facing,
     pose: (surfing ? 1 : 0) + (airborne ? 2 : 0) + (state.shoveLeft > 0 ? 4 : 0) + 16 * state.emote,
   };

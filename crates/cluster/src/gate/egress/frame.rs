@@ -149,6 +149,9 @@ impl FrameBuilder {
     /// Of the records from `start` on. Their places need a look only if some might be far from the anchor.
     fn width(&self, start: usize, at: [u32; 2], reach: f32) -> usize {
         let records = &self.records[start..];
+        if records.iter().fold(false, |any, record| any | record.is_high()) {
+            return Record::WHOLE;
+        }
         let from_anchor = |[x, y]: [u32; 2]| x.abs_diff(self.anchor[0]).max(y.abs_diff(self.anchor[1]));
         let farthest = match from_anchor(at) + reach as u32 + 1 {
             near @ ..Record::NEAR_STEPS => near,

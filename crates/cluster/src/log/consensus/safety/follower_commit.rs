@@ -33,8 +33,13 @@ impl Acknowledged {
         self.0[restarted.index()] = LogEnd::default();
     }
 
-    /// The last index that a majority have in `term`, given that `me` has `own`.
+    /// What a majority hold, but no more than `own`: a follower can tell only of its own entries which term made them.
     pub fn by_a_majority(&self, term: u64, me: ReplicaId, own: u64) -> u64 {
+        self.held_by_a_majority(term, me, own).min(own)
+    }
+
+    /// The last index that a majority have in `term`, given that `me` has `own`.
+    pub fn held_by_a_majority(&self, term: u64, me: ReplicaId, own: u64) -> u64 {
         let index = |(nth, held): (usize, &LogEnd)| match nth == me.index() {
             true => own,
             false if held.term == term => held.index,
@@ -42,7 +47,7 @@ impl Acknowledged {
         };
         let mut indices: Vec<_> = self.0.iter().enumerate().map(index).collect();
         indices.sort_unstable();
-        indices[(indices.len() - 1) / 2].min(own)
+        indices[(indices.len() - 1) / 2]
     }
 }
 

@@ -1,0 +1,311 @@
+//! A group of the model's replicas, its network and its faults, as `stateright` explores them.
+//!
+//! A message is made at the moment at which it arrives, so any may be lost or repeated. A bounded number are
+//! *delayed*: they are made at one step and arrive at any later one, also after their sender has died.
+
+use std::marker::PhantomData;
+
+use stateright::{Model, Property};
+
+use super::node::{Body, Disk, Flaw, Log, Node, Role};
+use super::rules::Rules;
+use super::shared::Shared;
+use crate::address::ReplicaId;
+use crate::log::consensus::safety::Phase;
+use crate::message::Incarnation;
+
+pub const SAVED: &str = "a committed entry is on a majority of the disks, counting the old";
+pub const UNCHANGED: &str = "no committed entry changes, and no later leader lacks one";
+pub const ONE_LEADER: &str = "a term has one leader";
+pub const RECOVERS: &str = "after every fault all are trusted, and an entry is committed";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// What was not synced is lost.
+    Crash,
+    Wipe,
+    /// To the disk as it was when the model began.
+    Rewind,
+}
+
+/// Who may suffer one restart, and in which ways.
+#[derive(Clone, Copy, Debug)]
+pub struct Restart(pub &'static [u8], pub &'static [Fault], pub &'static [Nonce]);
+
+/// What a start draws, compared with every nonce before it.
+#[derive(Clone, Copy, Debug)]
+pub enum Nonce {
+    Lower,
+    Higher,
+}
+
+/// At first replica 0 leads in term 1, and all are trusted.
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub replicas: u8,
+    /// So many replicas begin with an entry on their disks. If they are a majority it is committed.
+    pub holders: u8,
+    /// In this order. Each may come at any step.
+    pub restarts: Vec<Restart>,
+    pub most_old_disks: usize,
+    pub terms: u8,
+    pub proposals: u8,
+    pub may_stand: &'static [u8],
+    /// The followers that count acknowledgements, as the leader does.
+    pub counting: &'static [u8],
+    pub delays: u8,
+    pub delayed_to: &'static [u8],
+    pub delays_statuses: bool,
+    /// Two replicas swap statuses until neither has news, in one step.
+    pub meets: bool,
+    /// Any write may be lost to a crash. Otherwise only a leader's new entry may.
+    pub slow_disks: bool,
+    /// Pairs that never talk, the lower number first.
+    pub cut: &'static [(u8, u8)],
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Packet {
+    from: u8,
+    to: u8,
+    vector: Vec<Incarnation>,
+    body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Send(u8, u8, Body),
+    Delay(u8, u8, Body),
+    Arrive(usize),
+    Meet(u8, u8),
+    Sync(u8),
+    Propose(u8),
+    Stand(u8),
+    Restart { replica: u8, fault: Fault, nonce: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State<R: Rules> {
+    pub nodes: Vec<Shared<Node<R>>>,
+    delayed: Vec<Packet>,
+    restarts: u8,
+    proposals: u8,
+    delays: u8,
+    /// The longest log that anyone has known to be committed. Its last entry is of the term in which it was.
+    pub committed: Log,
+    /// A bit for each term that has had a leader.
+    led: u16,
+    changed: bool,
+    led_twice: bool,
+}
+
+pub struct Group<R>(pub Bounds, pub PhantomData<R>);
+
+const FIRST_NONCE: u64 = 100;
+
+impl<R: Rules> Group<R> {
+    fn first_disk(&self, replica: u8) -> Disk {
+        let log = Log([u8::from(replica < self.0.holders), 0, 0, 0]);
+        Disk { term: 1, vote: Some(replica), log, recovered: true }
+    }
+
+    /// Changes one replica, and notes what that shows.
+    fn change(&self, state: &mut State<R>, replica: u8, change: impl FnOnce(&mut Node<R>)) {
+        let shared = &mut state.nodes[usize::from(replica)];
+        let mut node = Node::clone(shared);
+        let led = node.role == Role::Leader;
+        change(&mut node);
+        node.settle();
+        if !self.0.slow_disks && node.role != Role::Leader && !node.is_synced() {
+            node.sync();
+        }
+        if node == **shared {
+            return;
+        }
+        if node.role == Role::Leader && !led {
+            let Disk { term, log, .. } = node.memory;
+            state.changed |=
+                state.committed.end().term < u64::from(term) && !log.starts_with(state.committed);
+            state.led_twice |= state.led & (1 << term) != 0;
+            state.led |= 1 << term;
+        }
+        let commit = node.commit();
+        *shared = Shared::new(node);
+        if commit.starts_with(state.committed) {
+            state.committed = commit;
+        } else {
+            state.changed |= !state.committed.starts_with(commit);
+        }
+    }
+
+    fn packet(state: &State<R>, from: u8, to: u8, body: Body) -> Packet {
+        Packet { from, to, vector: state.nodes[usize::from(from)].rules.vector().to_vec(), body }
+    }
+
+    fn deliver(&self, state: &mut State<R>, Packet { from, to, vector, body }: Packet) {
+        self.change(state, to, |node| node.receive(from, &vector, body, self.0.flaw));
+    }
+
+    fn meet(&self, state: &mut State<R>, one: u8, other: u8) {
+        for (nth, (from, to)) in [(one, other), (other, one)].into_iter().cycle().enumerate() {
+            let before = state.nodes[usize::from(to)].clone();
+            let status = Self::packet(state, from, to, state.nodes[usize::from(from)].status());
+            self.deliver(state, status);
+            if nth > 0 && before == state.nodes[usize::from(to)] {
+                return;
+            }
+        }
+    }
+
+    fn messages(&self, state: &State<R>, from: &Node<R>, to: &Node<R>, steps: &mut Vec<Step>) {
+        let bounds = &self.0;
+        let may_delay = state.delays < bounds.delays && bounds.delayed_to.contains(&to.me);
+        let mut offer = |body: Body| {
+            let is_status = matches!(body, Body::Status(_));
+            let is_within_bounds = match body {
+                Body::TimeoutNow { term } => term < bounds.terms && bounds.may_stand.contains(&to.me),
+                Body::Acknowledge { .. } => to.role == Role::Leader || bounds.counting.contains(&to.me),
+                _ => true,
+            };
+            if is_within_bounds && !(is_status && bounds.meets) {
+                steps.push(Step::Send(from.me, to.me, body));
+            }
+            if is_within_bounds && may_delay && (!is_status || bounds.delays_statuses) {
+                steps.push(Step::Delay(from.me, to.me, body));
+            }
+        };
+        offer(from.status());
+        if from.rules.may_promise(ReplicaId(to.me)) || bounds.flaw == Some(Flaw::PromisesToAnyone) {
+            from.raft_messages(to.me, &mut offer);
+        }
+        if R::TRANSFERS_STATE && matches!(to.rules.phase(), Phase::CatchingUp { .. }) {
+            let log = from.memory.log;
+            (1..=log.len()).for_each(|len| offer(Body::NewState { end: log.end(), log: log.prefix(len) }));
+        }
+        if bounds.meets && from.me < to.me {
+            steps.push(Step::Meet(from.me, to.me));
+        }
+    }
+
+    fn restarts(&self, state: &State<R>, steps: &mut Vec<Step>) {
+        let Some(&Restart(victims, faults, nonces)) = self.0.restarts.get(usize::from(state.restarts)) else {
+            return;
+        };
+        let nth = u64::from(state.restarts) + 1;
+        let nonces = nonces.iter().map(|nonce| match nonce {
+            Nonce::Lower => FIRST_NONCE - nth,
+            Nonce::Higher => FIRST_NONCE + nth,
+        });
+        for &replica in victims.iter().filter(|&&victim| victim < self.0.replicas) {
+            let old = state.nodes.iter().filter(|node| node.is_old && node.me != replica).count();
+            for &fault in faults.iter().filter(|&&fault| fault == Fault::Crash || old < self.0.most_old_disks)
+            {
+                steps.extend(nonces.clone().map(|nonce| Step::Restart { replica, fault, nonce }));
+            }
+        }
+    }
+}
+
+impl<R: Rules> Model for Group<R> {
+    type State = State<R>;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State<R>> {
+        let Bounds { replicas, holders, .. } = self.0;
+        let start = |me| Shared::new(Node::start(me, replicas, FIRST_NONCE, self.first_disk(0), false));
+        let mut state = State {
+            nodes: (0..replicas).map(start).collect(),
+            delayed: Vec::new(),
+            restarts: 0,
+            proposals: 0,
+            delays: 0,
+            committed: if holders > replicas / 2 { self.first_disk(0).log } else { Log::default() },
+            led: 0,
+            changed: false,
+            led_twice: false,
+        };
+        let pairs: Vec<_> = (0..replicas).flat_map(|one| (0..one).map(move |other| (one, other))).collect();
+        pairs.repeat(3).into_iter().for_each(|(one, other)| self.meet(&mut state, one, other));
+        for replica in 0..replicas {
+            self.change(&mut state, replica, |node| {
+                node.sync();
+                assert!(node.is_trusted());
+                (node.memory, node.disk) = (self.first_disk(replica), self.first_disk(replica));
+                node.role = if replica == 0 { Role::Leader } else { Role::Follower };
+            });
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State<R>, steps: &mut Vec<Step>) {
+        let bounds = &self.0;
+        for node in &state.nodes {
+            let others = state.nodes.iter().filter(|other| {
+                other.me != node.me && !bounds.cut.contains(&(node.me.min(other.me), node.me.max(other.me)))
+            });
+            others.for_each(|other| self.messages(state, node, other, steps));
+            let (leads, has_term_left) = (node.role == Role::Leader, node.memory.term < bounds.terms);
+            let may_stand =
+                node.is_trusted() && !leads && has_term_left && bounds.may_stand.contains(&node.me);
+            steps.extend(may_stand.then_some(Step::Stand(node.me)));
+            steps.extend((leads && state.proposals < bounds.proposals).then_some(Step::Propose(node.me)));
+            steps.extend((!node.is_synced()).then_some(Step::Sync(node.me)));
+        }
+        steps.extend((0..state.delayed.len()).map(Step::Arrive));
+        self.restarts(state, steps);
+    }
+
+    fn next_state(&self, before: &State<R>, step: Step) -> Option<State<R>> {
+        let mut state = before.clone();
+        match step {
+            Step::Send(from, to, body) => self.deliver(&mut state, Self::packet(before, from, to, body)),
+            Step::Delay(from, to, body) => {
+                state.delays += 1;
+                state.delayed.push(Self::packet(before, from, to, body));
+                state.delayed.sort();
+            }
+            Step::Arrive(nth) => {
+                let packet = state.delayed.remove(nth);
+                self.deliver(&mut state, packet);
+            }
+            Step::Meet(one, other) => self.meet(&mut state, one, other),
+            Step::Sync(replica) => self.change(&mut state, replica, Node::sync),
+            Step::Stand(replica) => self.change(&mut state, replica, Node::stand),
+            Step::Propose(replica) => {
+                state.proposals += 1;
+                self.change(&mut state, replica, Node::propose);
+            }
+            Step::Restart { replica, fault, nonce } => {
+                state.restarts += 1;
+                self.change(&mut state, replica, |node| {
+                    let disk = match fault {
+                        Fault::Crash => node.disk,
+                        Fault::Wipe => Disk::default(),
+                        Fault::Rewind => self.first_disk(replica),
+                    };
+                    let is_old = node.is_old || fault != Fault::Crash;
+                    *node = Node::start(replica, self.0.replicas, nonce, disk, is_old);
+                });
+            }
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAVED, |_, state: &State<R>| {
+                let holds =
+                    |node: &&Shared<Node<R>>| node.is_old || node.disk.log.starts_with(state.committed);
+                state.nodes.iter().filter(holds).count() > state.nodes.len() / 2
+            }),
+            Property::always(UNCHANGED, |_, state: &State<R>| !state.changed),
+            Property::always(ONE_LEADER, |_, state: &State<R>| !state.led_twice),
+            Property::sometimes(RECOVERS, |group: &Self, state: &State<R>| {
+                usize::from(state.restarts) == group.0.restarts.len()
+                    && state.nodes.iter().all(|node| node.is_trusted())
+                    && state.committed.len() > 0
+            }),
+        ]
+    }
+}

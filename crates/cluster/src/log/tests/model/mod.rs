@@ -1,0 +1,234 @@
+//! Model-checks recovery (`docs/recovery.md`) with `stateright`, together with elections, hand-over, state transfer
+//! and commits by followers.
+//!
+//! The rules for recovery and the count of acknowledgements are the real code. Raft around them is a small copy.
+//! Each test visits every state within its bounds, unless it says that it samples. The ignored ones have wider
+//! bounds: `cargo test --release -p quayside-cluster --lib model:: -- --ignored --nocapture`.
+
+mod group;
+mod node;
+mod rules;
+mod shared;
+
+use std::marker::PhantomData;
+
+use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
+
+use crate::log::consensus::safety::Recovery;
+use group::Fault::{self, Crash, Rewind, Wipe};
+use group::Nonce::{self, Higher, Lower};
+use group::{Bounds, Group, ONE_LEADER, RECOVERS, Restart, SAVED, UNCHANGED};
+use node::Flaw;
+use rules::{OldRules, Rules};
+
+const ANYONE: &[u8] = &[0, 1, 2, 3, 4];
+const ANYHOW: &[Fault] = &[Crash, Wipe, Rewind];
+const ANY_NONCE: &[Nonce] = &[Lower, Higher];
+const ANY_RESTART: Restart = Restart(ANYONE, ANYHOW, ANY_NONCE);
+
+/// In which nothing happens.
+fn group_of(replicas: u8) -> Bounds {
+    Bounds {
+        replicas,
+        holders: 0,
+        restarts: Vec::new(),
+        most_old_disks: usize::from(replicas / 2),
+        terms: 1,
+        proposals: 0,
+        may_stand: &[],
+        counting: &[],
+        delays: 0,
+        delayed_to: ANYONE,
+        delays_statuses: false,
+        meets: replicas > 3,
+        slow_disks: false,
+        cut: &[],
+        flaw: None,
+    }
+}
+
+/// Anybody may stand or be handed the lead, and every follower counts acknowledgements.
+fn lively(replicas: u8, terms: u8, proposals: u8) -> Bounds {
+    Bounds { terms, proposals, may_stand: ANYONE, counting: ANYONE, ..group_of(replicas) }
+}
+
+/// Prints the way to the first broken property, if there is one, and returns its name.
+fn first_breach<R: Rules>(checker: &impl Checker<Group<R>>) -> Option<&'static str> {
+    let name = std::thread::current().name().unwrap_or_default().to_owned();
+    println!("{name}: {} states, {} distinct", checker.state_count(), checker.unique_state_count());
+    let (breach, path) =
+        [SAVED, UNCHANGED, ONE_LEADER].into_iter().find_map(|it| Some((it, checker.discovery(it)?)))?;
+    println!("not true: {breach}");
+    path.into_actions().iter().for_each(|step| println!("    {step:?}"));
+    Some(breach)
+}
+
+fn checker<R: Rules>(bounds: Bounds) -> stateright::CheckerBuilder<Group<R>> {
+    let threads = std::env::var("MODEL_THREADS").map_or(1, |threads| threads.parse().unwrap());
+    Group(bounds, PhantomData).checker().threads(threads).finish_when(HasDiscoveries::AnyFailures)
+}
+
+fn breach<R: Rules>(bounds: Bounds) -> Option<&'static str> {
+    first_breach(&checker::<R>(bounds).spawn_bfs().join())
+}
+
+fn assert_safe(bounds: Bounds) {
+    let checker = checker::<Recovery>(bounds).spawn_dfs().join();
+    assert_eq!(first_breach(&checker), None);
+    checker.assert_any_discovery(RECOVERS);
+}
+
+/// Walks at random, for so many steps in all.
+fn assert_safe_in_samples(bounds: Bounds, steps: usize) {
+    let checker = checker::<Recovery>(bounds).target_state_count(steps).target_max_depth(300);
+    let checker = checker.spawn_simulation(0, UniformChooser).join();
+    assert_eq!(first_breach(&checker), None);
+    assert!(checker.discovery(RECOVERS).is_some());
+}
+
+/// The three holders of an entry are wiped in turn, never more than two of them old at once.
+fn three_wipes_of_five() -> Bounds {
+    let restarts = [&[1], &[2], &[0]].map(|victim| Restart(victim, &[Wipe], &[Lower])).into();
+    Bounds { holders: 3, restarts, cut: &[(0, 4), (1, 4), (3, 4)], ..group_of(5) }
+}
+
+/// All three restart, one with an empty disk, and messages of the dead arrive late.
+fn late_messages_of_three() -> Bounds {
+    let restarts = vec![
+        Restart(&[2], &[Crash], &[Higher]),
+        Restart(&[0], &[Crash], &[Lower]),
+        Restart(&[1], &[Wipe], &[Lower]),
+    ];
+    Bounds { restarts, proposals: 1, counting: &[2], delays: 2, delayed_to: &[2], ..group_of(3) }
+}
+
+/// One follower restarts three times, and the last time it is wiped.
+fn three_starts_of_one_of_five() -> Bounds {
+    let restarts = [&[Crash], &[Crash], &[Wipe]].map(|fault| Restart(&[1], fault, &[Lower])).into();
+    Bounds { restarts, holders: 1, cut: &[(0, 2), (0, 3), (2, 3), (2, 4), (3, 4)], ..group_of(5) }
+}
+
+/// Two are rewound in turn, and any write may be lost.
+fn lost_terms_of_three() -> Bounds {
+    let restart = |victim, fault| Restart(victim, fault, &[Lower]);
+    let restarts = vec![restart(&[1], &[Rewind]), restart(&[2], &[Rewind]), restart(&[1], &[Crash])];
+    Bounds { restarts, holders: 3, slow_disks: true, meets: true, ..lively(3, 2, 0) }
+}
+
+#[test]
+fn the_old_rules_mixed_witnesses_of_different_times_and_the_new_do_not() {
+    assert_eq!(breach::<OldRules>(three_wipes_of_five()), Some(SAVED));
+    assert_safe(three_wipes_of_five());
+}
+
+#[test]
+fn the_old_rules_let_a_dead_incarnation_outrank_the_living_and_the_new_do_not() {
+    assert_eq!(breach::<OldRules>(late_messages_of_three()), Some(SAVED));
+    assert_safe(late_messages_of_three());
+}
+
+#[test]
+fn the_old_rules_let_a_replica_raise_its_count_without_witnesses_and_the_new_do_not() {
+    assert_eq!(breach::<OldRules>(three_starts_of_one_of_five()), Some(SAVED));
+    assert_safe(three_starts_of_one_of_five());
+}
+
+#[test]
+fn the_old_rules_trusted_a_replica_before_its_term_was_synced_and_the_new_do_not() {
+    assert_eq!(breach::<OldRules>(lost_terms_of_three()), Some(ONE_LEADER));
+    assert_safe(lost_terms_of_three());
+}
+
+fn with(flaw: Flaw, bounds: Bounds) -> Option<&'static str> {
+    breach::<Recovery>(Bounds { flaw: Some(flaw), ..bounds })
+}
+
+#[test]
+fn a_promise_may_go_only_to_a_replica_that_has_named_its_maker() {
+    assert_eq!(with(Flaw::PromisesToAnyone, late_messages_of_three()), Some(SAVED));
+}
+
+#[test]
+fn witnesses_must_agree_on_the_crash_vector() {
+    let bounds = Bounds { delays: 1, delayed_to: &[2], delays_statuses: true, ..three_wipes_of_five() };
+    assert_eq!(with(Flaw::WitnessesNeedNotAgree, bounds), Some(SAVED));
+}
+
+#[test]
+fn an_acknowledgement_of_an_earlier_term_must_not_count_even_in_a_group_of_three() {
+    assert!(with(Flaw::EarlierTermCounts, lively(3, 2, 2)).is_some());
+}
+
+#[test]
+fn a_replica_that_drops_entries_for_a_witness_s_must_leave_its_term() {
+    let restarts = vec![Restart(ANYONE, &[Crash], &[Higher])];
+    let bounds = Bounds { restarts, holders: 1, meets: true, counting: &[], ..lively(3, 3, 2) };
+    assert!(with(Flaw::DropsEntriesWithinATerm, bounds).is_some());
+}
+
+#[test]
+fn three_survive_any_one_restart_amid_an_election() {
+    assert_safe(Bounds { restarts: vec![ANY_RESTART], ..lively(3, 2, 1) });
+}
+
+/// That is outside the promise. They may stop, but no committed entry changes.
+#[test]
+fn three_that_are_wiped_at_once_stop_rather_than_forget() {
+    let restarts = vec![Restart(ANYONE, &[Wipe], &[Lower]); 3];
+    assert_safe(Bounds { restarts, most_old_disks: 3, holders: 2, meets: true, ..lively(3, 2, 1) });
+}
+
+fn anything(replicas: u8) -> Bounds {
+    let restarts = vec![ANY_RESTART; 6];
+    Bounds {
+        restarts,
+        delays: 6,
+        delays_statuses: true,
+        slow_disks: true,
+        meets: false,
+        ..lively(replicas, 5, 4)
+    }
+}
+
+#[test]
+fn three_and_five_survive_samples_of_anything() {
+    [3, 5].into_iter().for_each(|replicas| assert_safe_in_samples(anything(replicas), 200_000));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_any_two_restarts_amid_an_election() {
+    assert_safe(Bounds { restarts: vec![ANY_RESTART; 2], ..lively(3, 2, 1) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_any_one_restart_amid_two_elections() {
+    assert_safe(Bounds { restarts: vec![ANY_RESTART], meets: true, ..lively(3, 3, 2) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_survive_any_one_restart_and_any_one_delayed_message() {
+    assert_safe(Bounds { restarts: vec![ANY_RESTART], delays: 1, delays_statuses: true, ..lively(3, 2, 1) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_five_survive_a_wiped_voter() {
+    let restarts = vec![Restart(&[2], &[Wipe], &[Lower])];
+    assert_safe(Bounds { restarts, may_stand: &[1], counting: &[], holders: 1, ..lively(5, 2, 0) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_five_survive_two_wipes_while_a_follower_counts() {
+    let restarts = [&[1], &[2]].map(|victim| Restart(victim, &[Wipe], &[Lower])).into();
+    assert_safe(Bounds { restarts, counting: &[4], holders: 1, ..group_of(5) });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn wide_three_and_five_survive_samples_of_anything() {
+    [3, 5].into_iter().for_each(|replicas| assert_safe_in_samples(anything(replicas), 20_000_000));
+}

@@ -1,0 +1,143 @@
+//! The two sets of rules for recovery that the model can run: the real ones, and those that they replaced.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use crate::address::ReplicaId;
+use crate::log::consensus::safety::{Phase, Recovery};
+use crate::message::{Incarnation, LogEnd, Testimony};
+
+pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self;
+    fn vector(&self) -> &[Incarnation];
+    fn phase(&self) -> Phase;
+    fn merge(&mut self, from: ReplicaId, theirs: &[Incarnation]) -> Vec<ReplicaId>;
+    fn is_current(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool;
+    fn may_promise(&self, to: ReplicaId) -> bool;
+    fn may_vote_for(&self, log: LogEnd) -> bool;
+    fn testify(&self, term: u64, last: LogEnd) -> Testimony;
+    fn hear(&mut self, from: ReplicaId, theirs: &[Incarnation], testimony: Testimony) -> Option<u64>;
+    /// After every step: where the log ends in memory and on the disk.
+    fn holds(&mut self, in_memory: LogEnd, on_disk: LogEnd);
+    /// All that is in memory is on the disk.
+    fn synced(&mut self);
+    const TRANSFERS_STATE: bool;
+}
+
+impl Rules for Recovery {
+    const TRANSFERS_STATE: bool = true;
+
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self {
+        Recovery::new(me, replicas, nonce, recovered)
+    }
+    fn vector(&self) -> &[Incarnation] {
+        self.vector()
+    }
+    fn phase(&self) -> Phase {
+        self.phase()
+    }
+    fn merge(&mut self, from: ReplicaId, theirs: &[Incarnation]) -> Vec<ReplicaId> {
+        self.merge(from, theirs)
+    }
+    fn is_current(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {
+        self.is_current(from, theirs)
+    }
+    fn may_promise(&self, to: ReplicaId) -> bool {
+        self.may_promise(to)
+    }
+    fn may_vote_for(&self, _: LogEnd) -> bool {
+        self.phase() == Phase::Trusted
+    }
+    fn testify(&self, term: u64, last: LogEnd) -> Testimony {
+        self.testify(term, last)
+    }
+    fn hear(&mut self, from: ReplicaId, theirs: &[Incarnation], testimony: Testimony) -> Option<u64> {
+        self.hear(from, theirs, testimony)
+    }
+    fn holds(&mut self, in_memory: LogEnd, _: LogEnd) {
+        self.holds(in_memory);
+    }
+    fn synced(&mut self) {
+        self.synced(self.incarnation());
+    }
+}
+
+/// The rules as they were first built (journal/old-disks.md), kept to show that the model finds their faults.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct OldRules {
+    me: ReplicaId,
+    vector: Vec<Incarnation>,
+    testimonies: Vec<Option<Testimony>>,
+    phase: Phase,
+}
+
+impl Rules for OldRules {
+    const TRANSFERS_STATE: bool = false;
+
+    fn start(me: ReplicaId, replicas: u8, nonce: u64, _: bool) -> Self {
+        let mut vector = vec![Incarnation::default(); replicas.into()];
+        vector[me.index()] = Incarnation { count: 1, nonce };
+        OldRules { me, vector, testimonies: vec![None; replicas.into()], phase: Phase::Suspect }
+    }
+    fn vector(&self) -> &[Incarnation] {
+        &self.vector
+    }
+    fn phase(&self) -> Phase {
+        self.phase
+    }
+    fn merge(&mut self, _: ReplicaId, theirs: &[Incarnation]) -> Vec<ReplicaId> {
+        let mut restarted = Vec::new();
+        for (replica, (known, &told)) in (0..).map(ReplicaId).zip(self.vector.iter_mut().zip(theirs)) {
+            if told <= *known {
+                continue;
+            } else if replica == self.me {
+                known.count = told.count + 1;
+                self.testimonies.fill(None);
+            } else {
+                *known = told;
+                self.testimonies[replica.index()] = None;
+                restarted.push(replica);
+            }
+        }
+        restarted
+    }
+    fn is_current(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {
+        [from, self.me].iter().all(|end| theirs[end.index()] == self.vector[end.index()])
+    }
+    fn may_promise(&self, _: ReplicaId) -> bool {
+        true
+    }
+    fn may_vote_for(&self, log: LogEnd) -> bool {
+        self.phase == Phase::Trusted || matches!(self.phase, Phase::CatchingUp { bar } if log >= bar)
+    }
+    fn testify(&self, term: u64, last: LogEnd) -> Testimony {
+        Testimony { term, last, trusted: self.phase == Phase::Trusted, recovered: true }
+    }
+    fn hear(&mut self, from: ReplicaId, _: &[Incarnation], testimony: Testimony) -> Option<u64> {
+        if self.phase == Phase::Trusted {
+            return None;
+        }
+        self.testimonies[from.index()] = Some(testimony);
+        let heard: Vec<_> = self.testimonies.iter().flatten().collect();
+        let trusted: Vec<_> = heard.iter().copied().filter(|other| other.trusted).collect();
+        let replicas = self.vector.len();
+        let witnesses = match trusted.len() > replicas / 2 {
+            true => trusted,
+            false => Some(heard).filter(|heard| heard.len() == replicas - 1)?,
+        };
+        let bar = witnesses.iter().map(|witness| witness.last).max()?;
+        if let Phase::CatchingUp { bar: earlier } = self.phase {
+            self.phase = Phase::CatchingUp { bar: bar.min(earlier) };
+            return None;
+        }
+        self.phase = Phase::CatchingUp { bar };
+        witnesses.iter().map(|witness| witness.term).max()
+    }
+    fn holds(&mut self, _: LogEnd, on_disk: LogEnd) {
+        if self.may_vote_for(on_disk) {
+            self.phase = Phase::Trusted;
+            self.testimonies.fill(None);
+        }
+    }
+    fn synced(&mut self) {}
+}

@@ -85,6 +85,7 @@ impl Disk {
                 *on_the_way = Some(parcel);
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.parcels.is_empty())),
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
                 Some(parcel) => {
                     store.parcels.push(parcel);

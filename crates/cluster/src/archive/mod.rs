@@ -81,6 +81,8 @@ pub enum Job {
     Ship(Arc<Parcel>),
     /// Tell what has become of the parcel.
     Track,
+    /// Start to look for any history in the object store, or tell what was found. It must not wait for the store.
+    SeekHistory,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -94,6 +96,8 @@ pub enum Done {
     Discarded,
     /// The answer to both [`Job::Ship`] and [`Job::Track`].
     Shipping(Shipping),
+    /// Whether the store holds any, once that is known.
+    HistorySought(Option<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,12 +110,20 @@ pub enum Shipping {
     Refused(String),
 }
 
+/// Whether the archive's folder, or the object store when a blank group of the log first asked, held a world's history.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum StoreSurvey {
+    Unknown,
+    JobIsOut,
+    HasHistory(bool),
+}
+
 #[derive(Debug)]
 pub struct Archive {
     follower: Follower,
     vault: Vault,
     historian: Historian,
-    has_served: bool,
+    store: StoreSurvey,
 }
 
 impl Archive {
@@ -120,13 +132,26 @@ impl Archive {
             follower: Follower::new(layout, id.index()),
             vault: Vault::new(layout, id),
             historian: Historian::new(layout, id),
-            has_served: false,
+            store: StoreSurvey::Unknown,
+        }
+    }
+
+    /// It is silent until it knows. The asker asks again, and opens no world meanwhile.
+    fn answer_roll_call(&mut self, asker: Address, AskOpened { nonce }: AskOpened, out: &mut Outbox<Job>) {
+        match self.store {
+            _ if self.follower.notice().is_some() => out.send(asker, TellOpened { nonce, opened: true }),
+            StoreSurvey::HasHistory(opened) => out.send(asker, TellOpened { nonce, opened }),
+            StoreSurvey::JobIsOut => {}
+            StoreSurvey::Unknown => {
+                self.store = StoreSurvey::JobIsOut;
+                out.begin(Job::SeekHistory);
+            }
         }
     }
 
     /// Says whether its folder has been part of a world. If so, no new one may open with it.
     pub fn having_served(self, has_served: bool) -> Archive {
-        Archive { has_served, ..self }
+        if has_served { Archive { store: StoreSurvey::HasHistory(true), ..self } } else { self }
     }
 }
 
@@ -141,12 +166,7 @@ impl Part for Archive {
             Message::Withdraw(withdraw) => self.vault.withdraw(from, withdraw, out),
             Message::Inputs(inputs) => self.historian.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),
-            Message::AskOpened(AskOpened { nonce }) => {
-                out.send(
-                    from,
-                    TellOpened { nonce, opened: self.has_served || self.follower.notice().is_some() },
-                );
-            }
+            Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
             Message::NotLeader(hint) => self.follower.redirect(hint),
             _ => {}
         }
@@ -157,6 +177,9 @@ impl Part for Archive {
             Done::Saved { tick, synced } => self.vault.saved(now, tick, synced, out),
             Done::Loaded(tick, snapshot) => self.vault.loaded(tick, snapshot),
             Done::Discarded => {}
+            Done::HistorySought(found) => {
+                self.store = found.map_or(StoreSurvey::Unknown, StoreSurvey::HasHistory)
+            }
             Done::Shipping(shipping) => self.historian.tracked(now, shipping, out),
         }
     }

@@ -169,6 +169,7 @@ impl Rig {
                 machine.parcel = Some(parcel);
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
             Job::Track => {
                 let pages = &machine.parcel.as_ref().unwrap().pages;
                 if self.shipping == ARRIVED {

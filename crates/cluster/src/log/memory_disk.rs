@@ -23,6 +23,11 @@ impl MemoryDisk {
         self.entries.iter()
     }
 
+    /// As a real disk does with a log that it finds corrupt.
+    pub fn set_aside_log(&mut self) {
+        (self.shelf, self.entries) = (Shelf { set_aside: true, ..Shelf::default() }, VecDeque::new());
+    }
+
     /// Whether a base has taken the place of the entry at `index`.
     pub fn is_past(&self, index: u64) -> bool {
         self.shelf.base.as_ref().is_some_and(|base| base.index >= index)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::address::{GateId, NodeId};
 use quayside_cluster::message::PullOrders;
+use quayside_server::archive::History;
 use quayside_server::config::Size;
 use quayside_server::mesh::Mesh;
 use quayside_server::mesh::frame::Hello;
@@ -111,6 +112,47 @@ fn a_wiped_replica_is_not_ready_until_it_is_trusted_again() {
     assert!(!show.status(wiped).unproven);
     show.play_on();
     show.close();
+}
+
+#[test]
+fn a_shard_that_has_lost_its_logs_stops_says_what_to_do_and_goes_on_once_they_are_back() {
+    let (mut show, _) = Show::open(SIZE, &[]);
+    let replicas = ["shard0-0", "shard0-1", "shard0-2"].map(part);
+    let folders = replicas.map(|replica| show.launcher.home.disk(replica));
+    replicas.iter().for_each(|&replica| show.launcher.kill(replica));
+    for (replica, folder) in replicas.into_iter().zip(&folders) {
+        fs::rename(folder, folder.with_extension("away")).unwrap();
+        show.launcher.start(replica).unwrap();
+    }
+    for replica in replicas {
+        wait_until("it says what to do", || show.log_of(replica).contains("quayside restore --store"));
+        let status = show.status(replica);
+        assert!(!status.ready && !status.leads, "{status:?}");
+    }
+
+    replicas.iter().for_each(|&replica| show.launcher.kill(replica));
+    for (replica, folder) in replicas.into_iter().zip(&folders) {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(folder.with_extension("away"), folder).unwrap();
+        show.launcher.start(replica).unwrap();
+    }
+    show.play_on();
+    show.close();
+}
+
+#[test]
+fn no_world_opens_on_empty_folders_while_the_store_holds_one() {
+    let (mut show, config) = Show::open(SIZE, &[]);
+    wait_until("history is stored", || !History::of(&config).unwrap().is_empty().unwrap());
+    config.parts.keys().for_each(|&part| show.launcher.kill(part));
+    for &part in config.parts.keys() {
+        _ = fs::remove_dir_all(show.launcher.home.disk(part));
+        show.launcher.start(part).unwrap();
+    }
+    for replica in ["control-0", "shard0-1"].map(part) {
+        wait_until("it says what to do", || show.log_of(replica).contains("quayside restore --store"));
+        assert!(!show.status(replica).ready);
+    }
 }
 
 #[test]

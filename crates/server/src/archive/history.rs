@@ -124,6 +124,10 @@ impl History {
         self.ticks(Kind::Checkpoint)
     }
 
+    pub fn is_empty(&self) -> Result<bool, HistoryError> {
+        Ok(self.checkpoints()?.is_empty() && self.segments()?.is_empty())
+    }
+
     pub fn ticks(&self, kind: Kind) -> Result<Vec<(Tick, u64)>, HistoryError> {
         let numbered = self.wait(self.list(kind.folder(), ".bin"))?;
         Ok(numbered.into_iter().map(|(tick, size)| (Tick(tick), size)).collect())

@@ -39,7 +39,7 @@ pub use stored::{Damaged, Header, Kind, Opening, StoredFile, Unpacked};
 
 const STORE_IS_AWAY: &str =
     "history stays in the live log until the object store takes it; check `store` in the cluster's file";
-const REBUILD_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const ASK_STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
@@ -62,11 +62,12 @@ pub struct Keeper {
     receipts: Receiver<Shipping>,
     reach: Reach,
     rebuilding: Option<JoinHandle<Option<Snapshot>>>,
+    seeking: Option<JoinHandle<Option<bool>>>,
 }
 
 impl Keeper {
-    /// Keeps checkpoints in `folder`, which is this archive's alone. The store is reached only when there is
-    /// something to ship: the lanes need their checkpoints after a restart even if it is away.
+    /// Keeps checkpoints in `folder`, which is this archive's alone. The store is reached only when a job
+    /// needs it: the lanes need their checkpoints after a restart even if it is away.
     pub fn open(
         folder: &Path,
         mut courier: Courier,
@@ -94,7 +95,31 @@ impl Keeper {
                 });
             }
         })?;
-        Ok(Keeper { checkpoints, parcels, receipts, reach, rebuilding: None })
+        Ok(Keeper { checkpoints, parcels, receipts, reach, rebuilding: None, seeking: None })
+    }
+
+    fn seek_history(&mut self) -> Option<bool> {
+        if let Some(done) = self.seeking.take_if(|thread| thread.is_finished()) {
+            return done.join().ok().flatten();
+        }
+        let reach = self.reach.clone();
+        let seek = move || match reach(false).and_then(|history| history.is_empty()) {
+            // A folder that is not there yet.
+            Ok(true) | Err(HistoryError::Hole(_)) => Some(false),
+            Ok(false) => {
+                tracing::warn!("the object store holds a world's history, so no new world opens with it");
+                Some(true)
+            }
+            Err(error) => {
+                tracing::warn!(%error, "no world opens until the object store is known to hold none");
+                thread::sleep(ASK_STORE_AGAIN_AFTER);
+                None
+            }
+        };
+        if self.seeking.is_none() {
+            self.seeking = thread::Builder::new().name("seeker".into()).spawn(seek).ok();
+        }
+        None
     }
 
     fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<Snapshot> {
@@ -114,7 +139,7 @@ impl Keeper {
         let rebuild = move || {
             let rebuilt = replay().inspect_err(|error| {
                 tracing::warn!(%tick, %error, "no archive has the kept checkpoint, nor can the store give it yet");
-                thread::sleep(REBUILD_AGAIN_AFTER);
+                thread::sleep(ASK_STORE_AGAIN_AFTER);
             });
             rebuilt
                 .inspect(|_| tracing::warn!(%tick, "rebuilt the kept checkpoint from the object store"))
@@ -149,6 +174,7 @@ impl Worker<Archive> for Keeper {
                 self.parcels.try_send(parcel).expect("one parcel is shipped at a time");
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::SeekHistory => Done::HistorySought(self.seek_history()),
             Job::Track => Done::Shipping(self.receipts.try_recv().unwrap_or(Shipping::UnderWay)),
         }
     }

@@ -76,10 +76,12 @@ impl RollCall {
                 "this group may have lost acknowledged entries, and has stopped: {blank} have lost their logs, \
                  and {witness} knows that a world was opened here. Stop those replicas and put their folders back \
                  as they were; or else go on from the world's history, in new folders, with \
-                 `quayside restore --store PLACE --data DIR`. Keep every log that was set aside"
+                 `quayside restore --store PLACE --data DIR`. Keep every log that was set aside. A new world \
+                 needs a new folder for every part, and an empty store"
             ),
             None => format!(
-                "{blank} have no logs, and begin one only if no other part knows of a world; start {}",
+                "{blank} have no logs, and begin one only if no other part knows of a world; start {}, \
+                 and see that the archives can reach their store",
                 names(self.awaited())
             ),
         }

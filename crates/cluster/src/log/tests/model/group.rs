@@ -17,6 +17,7 @@ use crate::message::Incarnation;
 pub const SAVED: &str = "a committed entry is on a majority of the disks, counting the old";
 pub const UNCHANGED: &str = "no committed entry changes, and no later leader lacks one";
 pub const ONE_LEADER: &str = "a term has one leader";
+pub const MATCHES: &str = "a follower holds what it has told its leader that it holds";
 pub const RECOVERS: &str = "after every fault all are trusted, and an entry is committed";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +55,7 @@ pub struct Bounds {
     /// The followers that count acknowledgements, as the leader does.
     pub counting: &'static [u8],
     pub delays: u8,
+    pub delayed_from: &'static [u8],
     pub delayed_to: &'static [u8],
     pub delays_statuses: bool,
     /// Two replicas swap statuses until neither has news, in one step.
@@ -160,7 +162,9 @@ impl<R: Rules> Group<R> {
 
     fn messages(&self, state: &State<R>, from: &Node<R>, to: &Node<R>, steps: &mut Vec<Step>) {
         let bounds = &self.0;
-        let may_delay = state.delays < bounds.delays && bounds.delayed_to.contains(&to.me);
+        let may_delay = state.delays < bounds.delays
+            && bounds.delayed_from.contains(&from.me)
+            && bounds.delayed_to.contains(&to.me);
         let mut offer = |body: Body| {
             let is_status = matches!(body, Body::Status(_));
             let is_within_bounds = match body {
@@ -301,6 +305,13 @@ impl<R: Rules> Model for Group<R> {
             }),
             Property::always(UNCHANGED, |_, state: &State<R>| !state.changed),
             Property::always(ONE_LEADER, |_, state: &State<R>| !state.led_twice),
+            // A heartbeat has the follower commit by that, unchecked.
+            Property::always(MATCHES, |_, state: &State<R>| {
+                state.nodes.iter().filter(|node| node.role == Role::Leader).all(|leader| {
+                    let mut followers = state.nodes.iter().filter(|it| it.memory.term == leader.memory.term);
+                    followers.all(|it| it.memory.log.starts_with(leader.memory.log.prefix(it.matched.into())))
+                })
+            }),
             Property::sometimes(RECOVERS, |group: &Self, state: &State<R>| {
                 usize::from(state.restarts) == group.0.restarts.len()
                     && state.nodes.iter().all(|node| node.is_trusted())

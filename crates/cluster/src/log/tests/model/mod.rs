@@ -8,18 +8,20 @@
 mod group;
 mod node;
 mod rules;
+mod sampling;
 mod shared;
 
 use std::marker::PhantomData;
 
-use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
+use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::log::consensus::safety::Recovery;
 use group::Fault::{self, Crash, Rewind, Wipe};
 use group::Nonce::{self, Higher, Lower};
-use group::{Bounds, Group, ONE_LEADER, RECOVERS, Restart, SAVED, UNCHANGED};
+use group::{Bounds, Group, MATCHES, ONE_LEADER, RECOVERS, Restart, SAVED, UNCHANGED};
 use node::Flaw;
 use rules::{OldRules, Rules};
+use sampling::Weighted;
 
 const ANYONE: &[u8] = &[0, 1, 2, 3, 4];
 const ANYHOW: &[Fault] = &[Crash, Wipe, Rewind];
@@ -38,6 +40,7 @@ fn group_of(replicas: u8) -> Bounds {
         may_stand: &[],
         counting: &[],
         delays: 0,
+        delayed_from: ANYONE,
         delayed_to: ANYONE,
         delays_statuses: false,
         meets: replicas > 3,
@@ -56,8 +59,9 @@ fn lively(replicas: u8, terms: u8, proposals: u8) -> Bounds {
 fn first_breach<R: Rules>(checker: &impl Checker<Group<R>>) -> Option<&'static str> {
     let name = std::thread::current().name().unwrap_or_default().to_owned();
     println!("{name}: {} states, {} distinct", checker.state_count(), checker.unique_state_count());
-    let (breach, path) =
-        [SAVED, UNCHANGED, ONE_LEADER].into_iter().find_map(|it| Some((it, checker.discovery(it)?)))?;
+    let (breach, path) = [SAVED, UNCHANGED, ONE_LEADER, MATCHES]
+        .into_iter()
+        .find_map(|it| Some((it, checker.discovery(it)?)))?;
     println!("not true: {breach}");
     path.into_actions().iter().for_each(|step| println!("    {step:?}"));
     Some(breach)
@@ -80,8 +84,8 @@ fn assert_safe(bounds: Bounds) {
 
 /// Walks at random, for so many steps in all.
 fn assert_safe_in_samples(bounds: Bounds, steps: usize) {
-    let checker = checker::<Recovery>(bounds).target_state_count(steps).target_max_depth(300);
-    let checker = checker.spawn_simulation(0, UniformChooser).join();
+    let checker = checker::<Recovery>(bounds.clone()).target_state_count(steps).target_max_depth(300);
+    let checker = checker.spawn_simulation(0, Weighted(bounds)).join();
     assert_eq!(first_breach(&checker), None);
     assert!(checker.discovery(RECOVERS).is_some());
 }
@@ -150,20 +154,29 @@ fn a_promise_may_go_only_to_a_replica_that_has_named_its_maker() {
 
 #[test]
 fn witnesses_must_agree_on_the_crash_vector() {
-    let bounds = Bounds { delays: 1, delayed_to: &[2], delays_statuses: true, ..three_wipes_of_five() };
+    let bounds = Bounds {
+        delays: 1,
+        delayed_from: &[1],
+        delayed_to: &[2],
+        delays_statuses: true,
+        ..three_wipes_of_five()
+    };
     assert_eq!(with(Flaw::WitnessesNeedNotAgree, bounds), Some(SAVED));
 }
 
 #[test]
 fn an_acknowledgement_of_an_earlier_term_must_not_count_even_in_a_group_of_three() {
-    assert!(with(Flaw::EarlierTermCounts, lively(3, 2, 2)).is_some());
+    let bounds = Bounds { delays: 1, may_stand: &[1], counting: &[2], ..lively(3, 2, 2) };
+    assert_eq!(with(Flaw::EarlierTermCounts, bounds), Some(SAVED));
 }
 
 #[test]
 fn a_replica_that_drops_entries_for_a_witness_s_must_leave_its_term() {
-    let restarts = vec![Restart(ANYONE, &[Crash], &[Higher])];
-    let bounds = Bounds { restarts, holders: 1, meets: true, counting: &[], ..lively(3, 3, 2) };
-    assert!(with(Flaw::DropsEntriesWithinATerm, bounds).is_some());
+    let restarts = vec![Restart(&[2], &[Crash], &[Higher])];
+    let bounds =
+        Bounds { restarts, holders: 1, meets: true, counting: &[], may_stand: &[0, 1], ..lively(3, 3, 1) };
+    assert_eq!(with(Flaw::DropsEntriesWithinATerm, bounds.clone()), Some(MATCHES));
+    assert_safe(bounds);
 }
 
 #[test]
@@ -173,9 +186,11 @@ fn three_survive_any_one_restart_amid_an_election() {
 
 /// That is outside the promise. They may stop, but no committed entry changes.
 #[test]
-fn three_that_are_wiped_at_once_stop_rather_than_forget() {
-    let restarts = vec![Restart(ANYONE, &[Wipe], &[Lower]); 3];
-    assert_safe(Bounds { restarts, most_old_disks: 3, holders: 2, meets: true, ..lively(3, 2, 1) });
+fn two_of_three_that_are_wiped_at_once_stop_rather_than_forget() {
+    let restarts = vec![Restart(ANYONE, &[Wipe], &[Lower]); 2];
+    let bounds = Bounds { restarts, most_old_disks: 2, holders: 2, meets: true, ..lively(3, 2, 1) };
+    assert_eq!(breach::<OldRules>(bounds.clone()), Some(SAVED));
+    assert_safe(bounds);
 }
 
 fn anything(replicas: u8) -> Bounds {

@@ -1,0 +1,132 @@
+//! A group that may have lost entries stops and says what to do, and a full disk stops nobody (P10).
+
+use super::old_disks::show;
+use super::rig::{Fate, Rig};
+use super::{SHARD, for_each_seed, ms, seconds};
+use crate::Address;
+use crate::address::Group;
+use crate::log::{Disk, MemoryDisk};
+use crate::message::RaftKind;
+
+impl Rig {
+    /// Restarts these with empty disks, and returns the disks that they had.
+    fn lose_logs(&mut self, victims: &[Address]) -> Vec<MemoryDisk> {
+        victims.iter().for_each(|&victim| self.kill(victim));
+        let disks = victims.iter().map(|victim| self.nodes[victim].disk.clone()).collect();
+        victims.iter().for_each(|&victim| self.restart_with(victim, MemoryDisk::default()));
+        disks
+    }
+
+    fn assert_stopped(&mut self, group: Group, blank: &[Address]) {
+        self.run_for(seconds(5));
+        assert_eq!(self.leader(group), None);
+        for replica in blank {
+            assert!(!self.is_trusted(*replica) && self.nodes[replica].disk.entries().len() == 0);
+            let complaint = &self.complaints[replica];
+            assert!(complaint.contains("may have lost acknowledged entries"), "{complaint}");
+            assert!(complaint.contains("quayside restore"), "{complaint}");
+        }
+    }
+}
+
+#[test]
+fn a_majority_without_their_logs_stop_until_the_logs_are_back() {
+    for (group, (replicas, lost)) in [SHARD, Group::Control]
+        .into_iter()
+        .flat_map(|group| [(3, 2), (3, 3), (5, 3), (5, 5)].map(|it| (group, it)))
+    {
+        let mut rig = Rig::new(1, 1, replicas, u32::MAX).with_players(4);
+        let victims: Vec<_> = rig.layout.replicas_of(group).take(lost).collect();
+        let disks = rig.lose_logs(&victims);
+        rig.assert_stopped(group, &victims);
+
+        victims.into_iter().zip(disks).for_each(|(victim, disk)| rig.restart_with(victim, disk));
+        rig.assert_all_ends_well();
+    }
+}
+
+#[test]
+fn no_world_opens_in_the_place_of_one_that_only_an_archive_remembers() {
+    let mut rig = Rig::small(1).with_players(4);
+    let everyone = rig.addresses();
+    rig.lose_logs(&everyone);
+    [SHARD, Group::Control].into_iter().for_each(|group| rig.assert_stopped(group, &everyone));
+}
+
+#[test]
+fn a_log_that_was_set_aside_shows_that_there_was_a_world() {
+    let mut rig = Rig::small(1);
+    let (everyone, mut disk) = (rig.addresses(), MemoryDisk::default());
+    disk.set_aside_log();
+    rig.restart_with(everyone[4], disk);
+    [SHARD, Group::Control].into_iter().for_each(|group| rig.assert_stopped(group, &everyone));
+}
+
+#[test]
+fn a_world_opens_only_once_every_replica_has_said_that_it_knows_of_none() {
+    let mut rig = Rig::small(1);
+    let (first, late) = (rig.addresses()[0], rig.addresses()[4]);
+    rig.kill(late);
+    rig.run_for(seconds(3));
+    assert!(!rig.is_trusted(first) && rig.complaints[&first].contains(&format!("start {late}")));
+
+    rig.start(late);
+    rig.with_players(4).assert_all_ends_well();
+}
+
+#[test]
+fn a_disk_that_is_still_being_refilled_counts_as_empty_even_after_a_restart() {
+    let (mut rig, [leader, refilled, behind]) = show();
+    rig.allow(move |_, to, kind| to != behind || kind != Some(RaftKind::Append));
+    rig.run_until_more_are_accepted();
+    rig.allow(|_, _, kind| kind != Some(RaftKind::Append));
+    rig.restart_with(refilled, MemoryDisk::default());
+    rig.run_for(ms(100));
+    assert!(rig.node(refilled).disk.shelf().unwrap().pledge.term > 0);
+
+    rig.kill(refilled);
+    rig.lose_logs(&[leader]);
+    rig.start(refilled);
+    rig.censor(|_, _, _| Fate::Sent);
+    rig.assert_stopped(SHARD, &[leader, refilled]);
+}
+
+#[test]
+fn after_a_power_cut_any_one_full_disk_stops_nobody() {
+    for_each_seed(60, |seed| {
+        let mut rig = Rig::new(seed, 1, [3, 5][seed as usize % 2], u32::MAX).with_players(4);
+        let replicas: Vec<_> = rig.layout.replicas_of(SHARD).collect();
+        let (full, phase) = (rig.leader(SHARD).unwrap(), rig.rng.u64(..30));
+        // Half the time its log is well ahead of every other.
+        rig.allow(move |_, _, kind| seed % 4 < 2 || kind != Some(RaftKind::Append));
+        rig.run_for(ms(phase));
+        replicas.iter().for_each(|&replica| rig.kill(replica));
+        rig.node(full).disk.full = true;
+        rig.censor(|_, _, _| Fate::Sent);
+        replicas.iter().for_each(|&replica| rig.start(replica));
+        rig.run_for(ms(300));
+        assert!(rig.leader(SHARD).is_some_and(|leader| leader != full));
+        rig.run_until_more_are_accepted();
+    });
+}
+
+#[test]
+fn a_wiped_replica_is_refilled_from_a_full_disk_whose_log_has_been_cut() {
+    let (mut rig, [_, wiped, behind]) = show();
+    rig.witness.chatter = 0.02;
+    rig.run_for(seconds(85));
+    let full = rig.leader(SHARD).unwrap();
+    assert!(![wiped, behind].contains(&full) && rig.node(full).disk.shelf().unwrap().base.is_some());
+    rig.witness.chatter = 0.3;
+    rig.node(behind).deaf = true;
+    rig.run_until_more_are_accepted();
+
+    [full, wiped, behind].into_iter().for_each(|replica| rig.kill(replica));
+    rig.node(full).disk.full = true;
+    rig.start(full);
+    rig.restart_with(wiped, MemoryDisk::default());
+    rig.heal(behind);
+    rig.run_until("the others went on", |rig| rig.leader(SHARD).is_some() && rig.is_trusted(wiped));
+    rig.run_until_more_are_accepted();
+    rig.assert_all_ends_well();
+}

@@ -77,6 +77,9 @@ trait Machine: Send {
     /// Whether it holds something of a world that has opened, or has heard of one.
     fn knows_of_world(&self) -> bool;
 
+    /// Whether other parts have acted on ticks that it has not sealed. For a leader that means lost entries.
+    fn is_behind_the_world(&self) -> bool;
+
     /// Why this program must not go on with this log, if it must not.
     fn objection(&self) -> Option<String> {
         None
@@ -193,6 +196,7 @@ impl Part for Replica {
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.log.keep_time(now, out);
         self.settle(now, out);
+        self.log.set_behind_the_world(self.office.is_some() && self.machine.is_behind_the_world());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
         if self.log.may_compact(now)
             && let Some(base) = self.machine.take_base()

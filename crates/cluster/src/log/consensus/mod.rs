@@ -15,7 +15,7 @@ use crate::message::{AskOpened, Caucus, NotLeader, PeerMessage, RaftKind, TellOp
 use crate::{Address, Event, Layout, Outbox};
 use leadership::{BEAT, Callers, Election, HoldOff, LagMeter, RoundTrips, Tenure};
 pub use safety::Store;
-use safety::{Member, Phase, Role, RollCall};
+use safety::{Member, Phase, Role, RollCall, roll_call};
 
 /// With a megabyte to a fetch, a follower catches up at about 100 MB a second, and leaves its leader
 /// time for the show.
@@ -46,8 +46,9 @@ pub struct Consensus {
     /// `Time::NEVER` while a fetch is out.
     next_fetch: Time,
     recalling: bool,
-    leaderless_beats: u64,
-    /// What it has told the operator since it last had a leader.
+    is_behind_the_world: bool,
+    stopped_beats: u64,
+    /// What it has told the operator since it stopped.
     complaint: Option<String>,
 }
 
@@ -68,7 +69,8 @@ impl Consensus {
             callers: Callers::default(),
             next_fetch: Time::default(),
             recalling: false,
-            leaderless_beats: 0,
+            is_behind_the_world: false,
+            stopped_beats: 0,
             complaint: None,
         }
     }
@@ -96,7 +98,13 @@ impl Consensus {
     }
 
     pub fn may_propose(&self) -> bool {
-        self.raft.may_propose()
+        self.raft.may_propose() && !self.is_behind_the_world
+    }
+
+    /// Whether this replica is in office, and lacks ticks that other parts have acted on. Either it has just been
+    /// deposed, or a majority of its group were rewound together.
+    pub fn set_behind_the_world(&mut self, is_behind: bool) {
+        self.is_behind_the_world = is_behind;
     }
 
     /// Returns the entry's index.
@@ -221,15 +229,15 @@ impl Consensus {
         self.is_suspect() && self.raft.recovery().blank_majority().is_some()
     }
 
-    /// After a second without a leader, and again whenever the reason has changed.
+    /// After a second in which it could commit nothing, and again whenever the reason has changed.
     fn complain(&mut self, now: Time, out: &mut Outbox<Job>) {
-        if self.has_leader(now) {
-            (self.leaderless_beats, self.complaint) = (0, None);
+        if self.has_leader(now) && !self.is_behind_the_world {
+            (self.stopped_beats, self.complaint) = (0, None);
             return;
         }
-        self.leaderless_beats += 1;
-        if self.leaderless_beats.is_multiple_of(BEATS_BEFORE_COMPLAINT) {
-            let complaint = Some(self.why_no_leader());
+        self.stopped_beats += 1;
+        if self.stopped_beats.is_multiple_of(BEATS_BEFORE_COMPLAINT) {
+            let complaint = Some(self.why_stopped());
             if complaint != self.complaint {
                 self.complaint.clone_from(&complaint);
                 out.events.extend(complaint.map(Event::Waits));
@@ -237,9 +245,12 @@ impl Consensus {
         }
     }
 
-    fn why_no_leader(&self) -> String {
+    fn why_stopped(&self) -> String {
         let recovery = self.raft.recovery();
         match recovery.blank_majority() {
+            _ if self.is_behind_the_world => {
+                roll_call::stopped("other parts have gone beyond its last seal, so most of its disks are old")
+            }
             _ if !self.is_suspect() => {
                 "this replica's group has no leader; see that a majority of it can talk, and write".into()
             }

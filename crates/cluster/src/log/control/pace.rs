@@ -76,6 +76,11 @@ impl Pace {
         }
     }
 
+    /// The last tick that any shard has sealed. None seals a tick before the control group has.
+    pub fn furthest(&self) -> Tick {
+        self.heard.iter().flatten().map(|progress| progress.sealed).max().unwrap_or(Tick::OPENING)
+    }
+
     /// None until every shard has been heard from.
     pub fn limit(&self) -> Option<Tick> {
         let slowest = self.heard.iter().map(|heard| heard.map(|progress| progress.sealed)).min()??;

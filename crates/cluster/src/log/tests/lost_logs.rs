@@ -46,6 +46,27 @@ fn a_majority_without_their_logs_stop_until_the_logs_are_back() {
 }
 
 #[test]
+fn a_group_that_is_rewound_as_one_stops_if_the_world_has_gone_further() {
+    for group in [SHARD, Group::Control] {
+        let mut rig = Rig::small(1).with_players(4);
+        let victims: Vec<_> = rig.layout.replicas_of(group).collect();
+        let backups: Vec<_> = victims.iter().map(|victim| rig.nodes[victim].disk.clone()).collect();
+        rig.run_for(seconds(5));
+        let disks = rig.lose_logs(&victims);
+        victims.iter().zip(backups).for_each(|(&victim, backup)| rig.restart_with(victim, backup));
+        rig.run_for(ms(500));
+        let held = |rig: &Rig| victims.iter().map(|victim| rig.nodes[victim].disk.entries().len()).max();
+        let before = held(&rig);
+        rig.run_for(seconds(3));
+        assert_eq!(held(&rig), before);
+        assert!(rig.complaints[&rig.leader(group).unwrap()].contains("quayside restore"));
+
+        victims.into_iter().zip(disks).for_each(|(victim, disk)| rig.restart_with(victim, disk));
+        rig.assert_all_ends_well();
+    }
+}
+
+#[test]
 fn no_world_opens_in_the_place_of_one_that_only_an_archive_remembers() {
     let mut rig = Rig::small(1).with_players(4);
     let everyone = rig.addresses();

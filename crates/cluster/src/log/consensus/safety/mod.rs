@@ -4,7 +4,7 @@
 mod convert;
 mod follower_commit;
 mod recovery;
-mod roll_call;
+pub mod roll_call;
 mod state_transfer;
 mod store;
 mod write_queue;

@@ -72,13 +72,9 @@ impl RollCall {
     pub fn complaint(&self, blank: &[ReplicaId]) -> String {
         let blank = names(blank.iter().map(|&replica| Address::Log(self.group, replica)));
         match self.witness_of_world() {
-            Some(witness) => format!(
-                "this group may have lost acknowledged entries, and has stopped: {blank} have lost their logs, \
-                 and {witness} knows that a world was opened here. Stop those replicas and put their folders back \
-                 as they were; or else go on from the world's history, in new folders, with \
-                 `quayside restore --store PLACE --data DIR`. Keep every log that was set aside. A new world \
-                 needs a new folder for every part, and an empty store"
-            ),
+            Some(witness) => {
+                stopped(&format!("{blank} have no logs, and {witness} knows that a world was opened here"))
+            }
             None => format!(
                 "{blank} have no logs, and begin one only if no other part knows of a world; start {}, \
                  and see that the archives can reach their store",
@@ -104,6 +100,16 @@ impl RollCall {
         let groups = [Group::Control].into_iter().chain(layout.shards().map(Group::Shard));
         groups.flat_map(move |group| layout.replicas_of(group))
     }
+}
+
+/// What to tell an operator of a group that may have lost entries.
+pub fn stopped(why: &str) -> String {
+    format!(
+        "this group may have lost acknowledged entries, and has stopped: {why}. Stop its replicas and put their \
+         folders back as they last were; or else go on from the world's history, in new folders, with \
+         `quayside restore --store PLACE --data DIR`. Keep every log that was set aside. A new world needs a new \
+         folder for every part, and an empty store"
+    )
 }
 
 fn names(parts: impl IntoIterator<Item = Address>) -> String {

@@ -25,7 +25,7 @@ pub enum Fault {
     /// What was not synced is lost.
     Crash,
     Wipe,
-    /// To the disk as it was when the model began.
+    /// To the start of term 1. Unlike a wiped disk, it looks sound.
     Rewind,
 }
 
@@ -286,7 +286,7 @@ impl<R: Rules> Model for Group<R> {
                     let disk = match fault {
                         Fault::Crash => node.disk,
                         Fault::Wipe => Disk::default(),
-                        Fault::Rewind => self.first_disk(replica),
+                        Fault::Rewind => Disk { log: Log::default(), ..self.first_disk(replica) },
                     };
                     let is_old = node.is_old || fault != Fault::Crash;
                     *node = Node::start(replica, self.0.replicas, nonce, disk, is_old);

@@ -90,9 +90,9 @@ fn assert_safe_in_samples(bounds: Bounds, steps: usize) {
     assert!(checker.discovery(RECOVERS).is_some());
 }
 
-/// The three holders of an entry are wiped in turn, never more than two of them old at once.
-fn three_wipes_of_five() -> Bounds {
-    let restarts = [&[1], &[2], &[0]].map(|victim| Restart(victim, &[Wipe], &[Lower])).into();
+/// The three holders of an entry are rewound in turn, never more than two of them old at once.
+fn three_rewinds_of_five() -> Bounds {
+    let restarts = [&[1], &[2], &[0]].map(|victim| Restart(victim, &[Rewind], &[Lower])).into();
     Bounds { holders: 3, restarts, cut: &[(0, 4), (1, 4), (3, 4)], ..group_of(5) }
 }
 
@@ -121,8 +121,8 @@ fn lost_terms_of_three() -> Bounds {
 
 #[test]
 fn the_old_rules_mixed_witnesses_of_different_times_and_the_new_do_not() {
-    assert_eq!(breach::<OldRules>(three_wipes_of_five()), Some(SAVED));
-    assert_safe(three_wipes_of_five());
+    assert_eq!(breach::<OldRules>(three_rewinds_of_five()), Some(SAVED));
+    assert_safe(three_rewinds_of_five());
 }
 
 #[test]
@@ -159,15 +159,25 @@ fn witnesses_must_agree_on_the_crash_vector() {
         delayed_from: &[1],
         delayed_to: &[2],
         delays_statuses: true,
-        ..three_wipes_of_five()
+        ..three_rewinds_of_five()
     };
     assert_eq!(with(Flaw::WitnessesNeedNotAgree, bounds), Some(SAVED));
 }
 
 #[test]
-fn an_acknowledgement_of_an_earlier_term_must_not_count_even_in_a_group_of_three() {
-    let bounds = Bounds { delays: 1, may_stand: &[1], counting: &[2], ..lively(3, 2, 2) };
-    assert_eq!(with(Flaw::EarlierTermCounts, bounds), Some(SAVED));
+fn an_acknowledgement_of_an_earlier_term_must_not_count() {
+    let bounds = Bounds {
+        delays: 1,
+        delayed_from: &[1],
+        delayed_to: &[4],
+        may_stand: &[2],
+        counting: &[4],
+        holders: 1,
+        cut: &[(0, 2), (0, 3), (0, 4), (1, 2), (1, 3)],
+        ..lively(5, 2, 1)
+    };
+    assert_eq!(with(Flaw::EarlierTermCounts, bounds.clone()), Some(SAVED));
+    assert_safe(bounds);
 }
 
 #[test]
@@ -187,8 +197,9 @@ fn three_survive_any_one_restart_amid_an_election() {
 /// That is outside the promise. They may stop, but no committed entry changes.
 #[test]
 fn two_of_three_that_are_wiped_at_once_stop_rather_than_forget() {
-    let restarts = vec![Restart(ANYONE, &[Wipe], &[Lower]); 2];
-    let bounds = Bounds { restarts, most_old_disks: 2, holders: 2, meets: true, ..lively(3, 2, 1) };
+    let restarts = [&[1], &[0]].map(|victim| Restart(victim, &[Wipe], &[Lower])).into();
+    let bounds =
+        Bounds { restarts, most_old_disks: 2, holders: 2, meets: true, may_stand: &[2], ..lively(3, 2, 1) };
     assert_eq!(breach::<OldRules>(bounds.clone()), Some(SAVED));
     assert_safe(bounds);
 }
@@ -230,6 +241,14 @@ fn wide_three_survive_any_one_restart_and_any_one_delayed_message() {
 
 #[test]
 #[ignore = "takes minutes"]
+fn wide_an_earlier_term_must_not_count_even_in_a_group_of_three() {
+    let late = Bounds { delays: 1, delayed_from: &[2], delayed_to: &[0], ..lively(3, 4, 3) };
+    let bounds = Bounds { holders: 1, may_stand: &[0, 1], counting: &[0], ..late };
+    assert!(with(Flaw::EarlierTermCounts, bounds).is_some());
+}
+
+#[test]
+#[ignore = "takes minutes"]
 fn wide_five_survive_a_wiped_voter() {
     let restarts = vec![Restart(&[2], &[Wipe], &[Lower])];
     assert_safe(Bounds { restarts, may_stand: &[1], counting: &[], holders: 1, ..lively(5, 2, 0) });
@@ -237,8 +256,8 @@ fn wide_five_survive_a_wiped_voter() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn wide_five_survive_two_wipes_while_a_follower_counts() {
-    let restarts = [&[1], &[2]].map(|victim| Restart(victim, &[Wipe], &[Lower])).into();
+fn wide_five_survive_two_rewinds_while_a_follower_counts() {
+    let restarts = [&[1], &[2]].map(|victim| Restart(victim, &[Rewind], &[Lower])).into();
     assert_safe(Bounds { restarts, counting: &[4], holders: 1, ..group_of(5) });
 }
 

@@ -116,7 +116,7 @@ fn three_starts_of_one_of_five() -> Bounds {
 fn lost_terms_of_three() -> Bounds {
     let restart = |victim, fault| Restart(victim, fault, &[Lower]);
     let restarts = vec![restart(&[1], &[Rewind]), restart(&[2], &[Rewind]), restart(&[1], &[Crash])];
-    Bounds { restarts, holders: 3, slow_disks: true, meets: true, ..lively(3, 2, 0) }
+    Bounds { restarts, slow_disks: true, meets: true, counting: &[], ..lively(3, 2, 1) }
 }
 
 #[test]

@@ -1,37 +1,22 @@
-//! One group's consensus alone, with an adversary for a scheduler, and judged after every step.
-//!
-//! The storms keep one time for all, and hold a word for a second at most. Here nothing happens unless it is
-//! drawn: one word arrives, one write ends, one replica's clock moves. Each of those has its own speed, which may
-//! be a thousandth of another's, and a link outlives its sender. No more than a minority have old disks at once.
-//!
-//! `LOG_SEEDS=0..1000000` runs other seeds, and `LOG_TRACE=1` tells a seed's story.
+//! One group's consensus, moved one step at a time, and judged after each.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
 use quayside_wire::Time;
 use quayside_world::{Tick, Venue};
 
-use super::{SHARD, for_each_seed, ms};
 use crate::address::ReplicaId;
 use crate::log::consensus::{Consensus, Learnt, Store};
 use crate::log::shard::Batch;
+use crate::log::tests::{SHARD, ms, witness};
 use crate::log::{Base, Disk, Done, Entry, Job, MemoryDisk, Replica, Settings, encode};
 use crate::message::{AskOpened, Caucus, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Layout, Message, Outbox, Worker};
 
-macro_rules! trace {
-    ($game:expr, $($what:tt)*) => {
-        if $game.traced {
-            eprintln!($($what)*);
-        }
-    };
-}
-
 /// Whatever can take a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Mover {
+pub enum Mover {
     /// Entries may take another way than other words, as large ones do.
     Link {
         from: usize,
@@ -42,36 +27,37 @@ enum Mover {
     Disk(usize),
     Clock(usize),
     Proposer(usize),
+    Wake(usize),
 }
 
-struct Node {
-    log: Consensus,
-    disk: MemoryDisk,
+pub struct Node {
+    pub log: Consensus,
+    pub disk: MemoryDisk,
     /// The disk before each of its last writes, and now and then an older one.
     backups: Vec<MemoryDisk>,
     is_old: bool,
-    life: u64,
-    jobs: VecDeque<Job>,
+    pub life: u64,
+    pub jobs: VecDeque<Job>,
     learnt: u64,
-    now: Time,
+    pub now: Time,
 }
 
 #[derive(Default)]
-struct Game {
-    rng: Rng,
-    traced: bool,
-    nodes: Vec<Node>,
-    mail: BTreeMap<Mover, VecDeque<Caucus>>,
-    speeds: BTreeMap<Mover, f64>,
+pub struct Game {
+    pub rng: Rng,
+    pub traced: bool,
+    pub nodes: Vec<Node>,
+    pub mail: BTreeMap<Mover, VecDeque<Caucus>>,
+    pub speeds: BTreeMap<Mover, f64>,
     /// The chances that a mover is slow, and that a word is lost, doubled or overtaken.
-    slowness: f64,
-    mischief: f64,
+    pub slowness: f64,
+    pub mischief: f64,
     compacts: bool,
     /// Each with the latest term that anyone had when it was first learnt.
-    committed: Vec<(Entry, u64)>,
+    pub committed: Vec<(Entry, u64)>,
     latest_term: u64,
     /// By term: the replica and its life.
-    leaders: BTreeMap<u64, (usize, u64)>,
+    pub leaders: BTreeMap<u64, (usize, u64)>,
     proposed: u64,
 }
 
@@ -95,14 +81,14 @@ fn boot(
         capacity: 0,
         most_unkept_ticks: 0,
         copy_of: None,
-        tickets: super::witness::issuer().checker(),
+        tickets: witness::issuer().checker(),
     };
     let store = Store::load(&settings, disk.shelf().unwrap(), disk, apply).unwrap();
     Consensus::new(&settings, nonce, store)
 }
 
 impl Game {
-    fn new(seed: u64, replicas: usize) -> Game {
+    pub fn new(seed: u64, replicas: usize) -> Game {
         let mut rng = Rng::with_seed(seed);
         let node = |nth| {
             let (mut disk, backups, jobs) = (MemoryDisk::default(), Vec::new(), VecDeque::new());
@@ -114,33 +100,8 @@ impl Game {
         Game { rng, nodes, compacts, traced, ..Game::default() }
     }
 
-    fn play(&mut self) {
-        let all = self.nodes.len();
-        self.must_go_on(2, |_| true, "at its first start");
-        trace!(self, "the adversary takes over");
-        let mut any = |chances: &[f64]| *self.rng.choice(chances).unwrap();
-        let (faults, changes) = (any(&[0.02, 0.05, 0.15]) * 3.0 / all as f64, any(&[0.0, 0.01, 0.05]));
-        (self.slowness, self.mischief) = (any(&[0.1, 0.3, 0.5]), any(&[0.0, 0.0, 0.05, 0.3]));
-        let (clocks, ages) = (any(&[0.03, 0.1, 0.5]), any(&[0.3, 0.7]));
-        // The chance of a fault is greatest just after another, and just after a promise.
-        let mut heat = 1.0;
-        for _ in 0..60 * all * all {
-            if self.rng.f64() < changes {
-                let some = self.rng.f64();
-                self.speeds.retain(|_, _| self.rng.f64() < some);
-            }
-            let victim = self.rng.usize(..all);
-            if self.rng.f64() < faults * heat {
-                let (ages, fills) = (self.rng.f64() < ages, self.rng.u8(..16) == 0);
-                self.restart(victim, ages);
-                self.nodes[victim].disk.full = fills;
-                heat = self.rng.choice([0.1, 1.0, 8.0]).unwrap();
-            } else {
-                let mover = self.draw(clocks);
-                heat = if self.step(mover) { 2.0 } else { heat.min(1.0) };
-            }
-        }
-
+    /// Every fault ends, and the group must go on.
+    pub fn end(&mut self) {
         trace!(self, "every fault ends");
         (self.slowness, self.mischief) = (0.0, 0.0);
         self.nodes.iter_mut().for_each(|node| node.disk.full = false);
@@ -168,7 +129,7 @@ impl Game {
     }
 
     /// Gives all that works its turn, in one time for all, until so many more entries are committed.
-    fn must_go_on(&mut self, entries: usize, works: impl Fn(Mover) -> bool, when: &str) {
+    pub fn must_go_on(&mut self, entries: usize, works: impl Fn(Mover) -> bool, when: &str) {
         let goal = self.committed.len() + entries;
         for _ in 0..3000 {
             if self.committed.len() >= goal && self.nodes.iter().all(|node| node.log.is_trusted()) {
@@ -187,31 +148,13 @@ impl Game {
         panic!("the group is stuck {when}");
     }
 
-    fn draw(&mut self, clocks: f64) -> Mover {
-        let mut movers: Vec<_> = self.mail.keys().map(|&link| (link, 1.0)).collect();
-        for (nth, node) in self.nodes.iter().enumerate() {
-            movers.push((Mover::Clock(nth), clocks));
-            movers.extend((!node.jobs.is_empty()).then_some((Mover::Disk(nth), 1.0)));
-            movers.extend(node.log.may_propose().then_some((Mover::Proposer(nth), 0.2)));
-        }
-        for (mover, weight) in &mut movers {
-            *weight *= *self.speeds.entry(*mover).or_insert_with(|| match self.rng.f64() < self.slowness {
-                true => self.rng.choice([0.05, 0.001]).unwrap(),
-                false => 1.0,
-            });
-        }
-        let mut left = self.rng.f64() * movers.iter().map(|(_, weight)| weight).sum::<f64>();
-        let is_drawn = |&&(_, weight): &&(Mover, f64)| {
-            left -= weight;
-            left <= 0.0
-        };
-        movers.iter().find(is_drawn).unwrap_or(&movers[0]).0
-    }
-
     /// Returns whether a replica promised something, or its standing changed.
-    fn step(&mut self, mover: Mover) -> bool {
-        let (Mover::Link { to: nth, .. } | Mover::Disk(nth) | Mover::Clock(nth) | Mover::Proposer(nth)) =
-            mover;
+    pub fn step(&mut self, mover: Mover) -> bool {
+        let (Mover::Link { to: nth, .. }
+        | Mover::Disk(nth)
+        | Mover::Clock(nth)
+        | Mover::Proposer(nth)
+        | Mover::Wake(nth)) = mover;
         let (mut out, log) = (Outbox::default(), &self.nodes[nth].log);
         let before = (log.is_trusted(), log.term_led());
         match mover {
@@ -231,7 +174,7 @@ impl Game {
                 trace!(self, "{nth} waits {took} ms");
                 self.nodes[nth].now = self.nodes[nth].now + ms(took);
             }
-            Mover::Proposer(_) => {}
+            Mover::Proposer(_) | Mover::Wake(_) => {}
         }
         let node = &mut self.nodes[nth];
         let (log, now) = (&mut node.log, node.now);
@@ -315,7 +258,7 @@ impl Game {
     }
 
     /// Wipes or rewinds its disk too, if it `ages` and the promise allows that now.
-    fn restart(&mut self, nth: usize, ages: bool) {
+    pub fn restart(&mut self, nth: usize, ages: bool) {
         let all = self.nodes.len();
         let old = self.nodes.iter().enumerate().filter(|&(other, node)| other != nth && node.is_old).count();
         let (node, mut applied) = (&mut self.nodes[nth], Vec::new());
@@ -382,37 +325,4 @@ fn brief(Caucus { vector: lives, message: word, .. }: &Caucus) -> String {
         other => format!("{other:?}"),
     };
     format!("[{}] {word}", lives.join(" "))
-}
-
-/// Goes on after a failure, as the rarer kinds would otherwise hide behind the commonest.
-fn search(seeds: u64, replicas: usize) {
-    let tally = std::cell::RefCell::new((BTreeMap::<String, Vec<u64>>::new(), [0; 3]));
-    for_each_seed(seeds, |seed| {
-        let mut game = Game::new(seed, replicas);
-        let outcome = catch_unwind(AssertUnwindSafe(|| game.play()));
-        let (failures, [starts, leaders, commits]) = &mut *tally.borrow_mut();
-        *starts += game.nodes.iter().map(|node| node.life as usize).sum::<usize>();
-        (*leaders, *commits) = (*leaders + game.leaders.len(), *commits + game.committed.len());
-        if let Err(panic) = outcome {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
-            failures.entry(text.replace(char::is_numeric, "")).or_default().push(seed);
-        }
-    });
-    let (failures, [starts, leaders, commits]) = tally.into_inner();
-    println!("{starts} starts, {leaders} leaders, {commits} entries committed");
-    for (what, seeds) in &failures {
-        println!("{} times, {what}: seeds {:?}", seeds.len(), &seeds[..seeds.len().min(12)]);
-    }
-    assert!(failures.is_empty());
-}
-
-#[test]
-fn a_group_of_three_withstands_the_adversary() {
-    search(5000, 3);
-}
-
-#[test]
-fn a_group_of_five_withstands_the_adversary() {
-    search(5000, 5);
 }

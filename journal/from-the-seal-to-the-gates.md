@@ -50,3 +50,4 @@ checked disks only as a *leader's* answer left. It now checks them as any replic
 
 Counting an acknowledgement of an earlier term was still missed in all 1,000. In a group of three it seems to do no harm: what one follower has synced is never overwritten, as a
 leader that restarts is bound by it. It needs five, with a follower that stays with a deposed leader and is still heard. With that fault, the *schism*, 12 seeds find it.
+**That guess about three was wrong:** see [trusting a restarted replica](trusting-a-restarted-replica.md#wrong-guesses).

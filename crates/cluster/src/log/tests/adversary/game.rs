@@ -258,7 +258,7 @@ impl Game {
     }
 
     /// Wipes or rewinds its disk too, if it `ages` and the promise allows that now.
-    pub fn restart(&mut self, nth: usize, ages: bool) {
+    pub fn restart(&mut self, nth: usize, ages: bool, nonce: u64) {
         let all = self.nodes.len();
         let old = self.nodes.iter().enumerate().filter(|&(other, node)| other != nth && node.is_old).count();
         let (node, mut applied) = (&mut self.nodes[nth], Vec::new());
@@ -270,7 +270,7 @@ impl Game {
             (node.disk, node.is_old) = (backup.unwrap_or_default(), true);
         }
         trace!(self, "{nth} starts again, with an old disk: {}", node.is_old);
-        node.log = boot(nth, all, self.rng.u64(..), &mut node.disk, |entry| applied.push(entry.clone()));
+        node.log = boot(nth, all, nonce, &mut node.disk, |entry| applied.push(entry.clone()));
         node.learnt = node.disk.shelf().unwrap().base.map_or(0, |base| base.index);
         node.life += 1;
         applied.into_iter().for_each(|entry| self.learn(nth, Learnt::Entry(entry)));

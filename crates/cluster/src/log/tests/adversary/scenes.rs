@@ -11,6 +11,8 @@ struct Stage {
     victim: usize,
     /// Messages to it wait.
     is_deaf: bool,
+    /// This replica's writes do not end until it has restarted.
+    stalled: Option<usize>,
     /// Followers' clocks run too, so there may be elections.
     has_elections: bool,
 }
@@ -23,48 +25,72 @@ impl Stage {
 
 impl Game {
     pub fn stage_scenes(&mut self) {
-        let all = self.nodes.len();
-        for _ in 0..3 {
-            let (victim, is_split) = (self.rng.usize(..all), self.rng.bool());
-            let is_apart = |nth: usize| self.nodes[nth].log.term_led().is_some() || nth == victim;
-            let sides = (0..all).map(|nth| is_split && is_apart(nth)).collect();
-            let mut stage = Stage { sides, victim, is_deaf: false, has_elections: self.rng.u8(..4) == 0 };
-            for _ in 0..8 {
-                self.change(&mut stage, is_split);
-                self.play_out(&stage);
+        let (all, is_split) = (self.nodes.len(), self.rng.bool());
+        let leader = self.nodes.iter().position(|node| node.log.term_led().is_some());
+        let mut stage = Stage {
+            sides: (0..all).map(|nth| is_split && Some(nth) == leader).collect(),
+            victim: self.rng.usize(..all),
+            is_deaf: false,
+            stalled: leader.filter(|_| !is_split && self.rng.bool()),
+            has_elections: self.rng.u8(..4) == 0,
+        };
+        for _ in 0..self.rng.u8(3..9) {
+            match is_split {
+                true => self.cross_over(&mut stage),
+                false => self.haunt(&mut stage),
             }
-            self.must_go_on(1, |_| true, "between two acts");
+            self.play_out(&stage);
+        }
+        stage.sides[self.rng.usize(..all)] ^= true;
+        self.play_out(&stage);
+    }
+
+    /// The leader is apart from the rest, and the victim goes to and fro.
+    fn cross_over(&mut self, stage: &mut Stage) {
+        let mover = if self.rng.u8(..8) > 0 { stage.victim } else { self.rng.usize(..self.nodes.len()) };
+        stage.sides[mover] ^= true;
+        trace!(self, "the sides are {:?}", stage.sides);
+        if self.rng.u8(..3) > 0 {
+            let ages = self.rng.bool();
+            self.restart_in_scene(stage, mover, ages);
         }
     }
 
-    fn change(&mut self, stage: &mut Stage, is_split: bool) {
+    /// Replicas restart, and what their earlier lives said arrives long after.
+    fn haunt(&mut self, stage: &mut Stage) {
         let (all, victim) = (self.nodes.len(), stage.victim);
-        if is_split && self.rng.u8(..4) > 0 {
-            let mover = if self.rng.u8(..4) > 0 { victim } else { self.rng.usize(..all) };
-            stage.sides[mover] ^= true;
-            trace!(self, "the sides are {:?}", stage.sides);
-        }
-        stage.is_deaf = !is_split && self.rng.u8(..3) == 0;
-        match self.rng.u8(..8) {
-            0..3 => {
-                let ages = self.rng.bool();
-                self.restart(victim, ages);
+        match self.rng.u8(..3) {
+            0 => {
+                let ages = self.rng.u8(..4) == 0;
+                self.restart_in_scene(stage, victim, ages);
+                stage.is_deaf = self.rng.bool();
             }
-            3 | 4 if !is_split => {
-                let aged = self.rng.usize(..all);
-                (0..all).filter(|&nth| nth != victim).for_each(|nth| self.restart(nth, nth == aged));
+            1 => {
+                let others = (0..all).filter(|&nth| nth != victim);
+                let aged = self.rng.choice(others.clone().collect::<Vec<_>>());
+                others.for_each(|nth| self.restart_in_scene(stage, nth, Some(nth) == aged));
+                stage.is_deaf = false;
             }
-            5 | 6 if !is_split => {
+            _ => {
                 trace!(self, "the dead are heard");
                 self.deliver_all(|game, from, life, _| game.nodes[from].life != life);
-                (0..all).for_each(|nth| _ = self.step(Mover::Disk(nth)));
+                self.step(Mover::Disk(victim));
             }
-            _ => {}
         }
+    }
+
+    /// Mostly with a lower nonce than any before it, so that the dead outrank the living.
+    fn restart_in_scene(&mut self, stage: &mut Stage, nth: usize, ages: bool) {
+        if stage.stalled.take_if(|stalled| *stalled == nth).is_some() {
+            self.nodes[nth].jobs.clear();
+        }
+        let life = self.nodes[nth].life;
+        let nonce = if self.rng.u8(..4) > 0 { 1000 - life } else { u64::MAX - 1000 + life };
+        self.restart(nth, ages, nonce);
     }
 
     fn play_out(&mut self, stage: &Stage) {
-        let (stalled, proposes) = (self.rng.usize(..self.nodes.len() * 2), self.rng.bool());
+        let proposes = self.rng.u8(..4) > 0;
         let (first_beat, proposal) = (self.rng.u8(..5), self.rng.u8(..6));
         for round in 0..10 {
             self.mail.retain(|link, _| !stage.cuts(link));
@@ -77,7 +103,7 @@ impl Game {
                     node.now = node.now + ms(10);
                     self.step(Mover::Wake(nth));
                 }
-                if nth != stalled && !self.nodes[nth].jobs.is_empty() {
+                if Some(nth) != stage.stalled && !self.nodes[nth].jobs.is_empty() {
                     self.step(Mover::Disk(nth));
                 }
                 if proposes && round == proposal {

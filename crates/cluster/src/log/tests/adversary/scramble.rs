@@ -20,7 +20,8 @@ impl Game {
             let victim = self.rng.usize(..all);
             if self.rng.f64() < faults * heat {
                 let (ages, fills) = (self.rng.f64() < ages, self.rng.u8(..16) == 0);
-                self.restart(victim, ages);
+                let nonce = self.rng.u64(..);
+                self.restart(victim, ages, nonce);
                 self.nodes[victim].disk.full = fills;
                 heat = self.rng.choice([0.1, 1.0, 8.0]).unwrap();
             } else {

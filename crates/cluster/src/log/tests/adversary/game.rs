@@ -11,7 +11,7 @@ use crate::log::consensus::{Consensus, Learnt, Store};
 use crate::log::shard::Batch;
 use crate::log::tests::{SHARD, ms, witness};
 use crate::log::{Base, Disk, Done, Entry, Job, MemoryDisk, Replica, Settings, encode};
-use crate::message::{AskOpened, Caucus, PeerMessage, RaftKind, TellOpened};
+use crate::message::{AskOpened, Caucus, Incarnation, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Layout, Message, Outbox, Worker};
 
 /// Whatever can take a step.
@@ -39,6 +39,8 @@ pub struct Node {
     pub life: u64,
     pub jobs: VecDeque<Job>,
     learnt: u64,
+    /// On the last message that it sent.
+    vector: Vec<Incarnation>,
     pub now: Time,
 }
 
@@ -93,7 +95,17 @@ impl Game {
         let node = |nth| {
             let (mut disk, backups, jobs) = (MemoryDisk::default(), Vec::new(), VecDeque::new());
             let log = boot(nth, replicas, rng.u64(..), &mut disk, |_| {});
-            Node { log, disk, backups, is_old: false, life: 1, jobs, learnt: 0, now: Time(1 << 50) }
+            Node {
+                log,
+                disk,
+                backups,
+                is_old: false,
+                life: 1,
+                jobs,
+                learnt: 0,
+                vector: Vec::new(),
+                now: Time(1 << 50),
+            }
         };
         let nodes = (0..replicas).map(node).collect();
         let (compacts, traced) = (rng.u8(..4) == 0, std::env::var_os("LOG_TRACE").is_some());
@@ -107,8 +119,18 @@ impl Game {
         self.nodes.iter_mut().for_each(|node| node.disk.full = false);
         self.must_go_on(2, |_| true, "with every fault ended");
         if self.rng.u8(..16) == 0 {
+            // A dead incarnation that somebody still knows of would make its successor start over.
+            while !self.is_agreed_on_incarnations() {
+                self.must_go_on(1, |_| true, "with every fault ended");
+                assert!(self.committed.len() < 10_000, "the crash vectors never agree");
+            }
             self.lose_a_minority();
         }
+    }
+
+    fn is_agreed_on_incarnations(&self) -> bool {
+        let on_their_way = self.mail.values().flatten().map(|caucus| &caucus.vector);
+        self.nodes.iter().map(|node| &node.vector).chain(on_their_way).all(|it| *it == self.nodes[0].vector)
     }
 
     /// Everyone is trusted now, so any minority may fail in any way, for good.
@@ -211,6 +233,7 @@ impl Game {
                 continue;
             }
             let (Address::Log(_, to), Message::Caucus(caucus)) = (to, message) else { unreachable!() };
+            self.nodes[nth].vector.clone_from(&caucus.vector);
             let mut bulk = false;
             if let PeerMessage::Raft(word) = &caucus.message {
                 self.latest_term =

@@ -4,6 +4,7 @@
 use super::game::{Game, Mover};
 use crate::log::tests::ms;
 
+#[derive(Default)]
 struct Stage {
     /// By replica. Messages between the two sides are lost.
     sides: Vec<bool>,
@@ -15,6 +16,7 @@ struct Stage {
     stalled: Option<usize>,
     /// Followers' clocks run too, so there may be elections.
     has_elections: bool,
+    has_proposals: bool,
 }
 
 impl Stage {
@@ -26,6 +28,8 @@ impl Stage {
 impl Game {
     pub fn stage_scenes(&mut self) {
         let (all, is_split) = (self.nodes.len(), self.rng.bool());
+        // So that every replica begins with the same log.
+        self.play_out(&Stage { sides: vec![false; all], ..Stage::default() });
         let leader = self.nodes.iter().position(|node| node.log.term_led().is_some());
         let mut stage = Stage {
             sides: (0..all).map(|nth| is_split && Some(nth) == leader).collect(),
@@ -33,6 +37,7 @@ impl Game {
             is_deaf: false,
             stalled: leader.filter(|_| !is_split && self.rng.bool()),
             has_elections: self.rng.u8(..4) == 0,
+            has_proposals: true,
         };
         for _ in 0..self.rng.u8(3..9) {
             match is_split {
@@ -85,12 +90,13 @@ impl Game {
             self.nodes[nth].jobs.clear();
         }
         let life = self.nodes[nth].life;
-        let nonce = if self.rng.u8(..4) > 0 { 1000 - life } else { u64::MAX - 1000 + life };
+        let is_lower = self.rng.f64() < if nth == stage.victim && life == 1 { 0.5 } else { 0.9 };
+        let nonce = if is_lower { 1000 - life } else { u64::MAX - 1000 + life };
         self.restart(nth, ages, nonce);
     }
 
     fn play_out(&mut self, stage: &Stage) {
-        let proposes = self.rng.u8(..4) > 0;
+        let proposes = stage.has_proposals && self.rng.u8(..4) > 0;
         let (first_beat, proposal) = (self.rng.u8(..5), self.rng.u8(..6));
         for round in 0..10 {
             self.mail.retain(|link, _| !stage.cuts(link));

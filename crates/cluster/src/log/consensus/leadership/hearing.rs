@@ -26,11 +26,12 @@ impl Consensus {
             self.round_trips.forget(other);
             self.election.note_restart(other);
         }
-        if !restarted.is_empty() {
-            // Witnesses count only once they agree on the vector.
+        let is_current = self.raft.recovery().is_current(from, &caucus.vector);
+        // Witnesses count only once they agree on the vector, so whoever may not know ours is told at once.
+        if !restarted.is_empty() || (!is_current && matches!(caucus.message, PeerMessage::Status(_))) {
             self.tell_status(now);
         }
-        if self.raft.recovery().is_current(from, &caucus.vector) {
+        if is_current {
             self.round_trips.hear(now, from, caucus.postmark);
             if let Some(caucus) = self.hold_off.screen(from, caucus) {
                 self.heed(now, from, caucus);

@@ -135,7 +135,7 @@ pub enum RaftKind {
     TimeoutNow,
 }
 
-/// Each trusted replica of a shard that has committed an entry, to every control replica, a few times a second.
+/// Each trusted replica of a shard to every control replica, a few times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub sealed: Tick,

@@ -79,9 +79,11 @@ impl Consensus {
         self.raft.is_trusted()
     }
 
-    /// Whether the group has ever committed an entry, as far as this replica knows.
-    pub fn has_begun(&self) -> bool {
-        self.raft.committed() > 0
+    /// Whether the group has committed an entry, and every replica of it has been trusted on its disk. A world opens
+    /// only when that is true of every group. From then on a disk without a log is one that has lost it.
+    pub fn is_founded(&self) -> bool {
+        let has_recovered = |other: ReplicaId| self.election.peers[other.index()].recovered;
+        self.is_trusted() && self.raft.committed() > 0 && self.raft.others().all(has_recovered)
     }
 
     pub fn term_led(&self) -> Option<u64> {

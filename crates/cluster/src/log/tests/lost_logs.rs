@@ -96,6 +96,24 @@ fn a_world_opens_only_once_every_replica_has_said_that_it_knows_of_none() {
 }
 
 #[test]
+fn a_replica_that_never_had_a_log_and_one_that_is_wiped_do_not_stop_a_world_for_good() {
+    for group in [SHARD, Group::Control] {
+        let mut rig = Rig::small(1);
+        let [cut_off, wiped, _] = rig.layout.replicas_of(group).collect::<Vec<_>>()[..] else {
+            unreachable!()
+        };
+        rig.node(cut_off).disk.full = true;
+        rig.run_for(seconds(1));
+        assert!(rig.leader(group).is_some() && !rig.is_trusted(cut_off));
+
+        rig.restart_with(wiped, MemoryDisk::default());
+        rig.run_for(ms(100));
+        rig.heal(cut_off);
+        rig.with_players(4).assert_all_ends_well();
+    }
+}
+
+#[test]
 fn a_disk_that_is_still_being_refilled_counts_as_empty_even_after_a_restart() {
     let (mut rig, [leader, refilled, behind]) = show();
     rig.allow(move |_, to, kind| to != behind || kind != Some(RaftKind::Append));

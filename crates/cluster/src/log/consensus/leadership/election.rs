@@ -39,6 +39,8 @@ const BEATS_BETWEEN_STATUSES: u64 = 5;
 pub struct Peer {
     /// The last that its present incarnation has said.
     pub fitness: Option<Fitness>,
+    /// It has said that it has been trusted on its disk.
+    pub recovered: bool,
     /// When it last answered us as a follower.
     pub followed: Time,
     /// When we last sent it a base.

@@ -56,7 +56,9 @@ impl Consensus {
     fn heed(&mut self, now: Time, from: ReplicaId, caucus: Caucus) {
         let peer = &mut self.election.peers[from.index()];
         match &caucus.message {
-            PeerMessage::Status(status) => peer.fitness = Some(status.fitness),
+            PeerMessage::Status(status) => {
+                (peer.fitness, peer.recovered) = (Some(status.fitness), status.testimony.recovered)
+            }
             PeerMessage::Callers(callers) => peer.callers = (now, callers.clone()),
             PeerMessage::Raft(message) if !self.wants(now, from, message) => return,
             &PeerMessage::Raft(RaftMessage { kind, term, log_term, index, .. }) => {

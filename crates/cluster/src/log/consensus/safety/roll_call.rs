@@ -1,6 +1,6 @@
 //! Tells a group that is new from one that has lost its logs (`docs/recovery.md`, rule 6).
 //!
-//! From inside the group the two look the same. But a world opens only once every group has committed an entry, so
+//! From inside the group the two look the same. But a world opens only once every replica has a log, so
 //! if anybody knows of a world then this group once had a log.
 
 use std::collections::BTreeMap;

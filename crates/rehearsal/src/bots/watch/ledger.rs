@@ -268,10 +268,9 @@ impl Ledger {
         self.last_seen = last_without.max(tick);
         while self.shown < last.0.min(self.next_number().0 - 1) {
             let honest = self.honest;
-            if let Some(entry) = self.entry(InputNumber(self.shown + 1)).filter(|it| it.arrived && honest) {
-                if entry.stamp > tick {
-                    return;
-                }
+            // One that is for a later tick has been overtaken by a newer input, and will never be the last to show.
+            let is_due = |entry: &&mut Entry| entry.arrived && honest && entry.stamp <= tick;
+            if let Some(entry) = self.entry(InputNumber(self.shown + 1)).filter(is_due) {
                 let since = entry.at.max(watch.start_of(entry.stamp));
                 let showing = Showing::new(
                     [now, watch.start_of(last_without.next())].map(|to| millis_between(since, to)),

@@ -221,3 +221,16 @@ fn an_input_that_only_a_dead_gate_kept_out_of_its_window_counts_as_in_it_and_a_v
     assert_eq!([counts.in_window, counts.unanswered], [1, 2]);
     assert!(record.lives[1].unsettled.contains(1) && record.lives[1].silences[0].by_own_line);
 }
+
+#[test]
+fn an_input_for_a_far_tick_does_not_make_later_ones_seem_slow_to_show() {
+    let record = watched(|[one, _]| {
+        let far = Stamped { number: InputNumber(1), tick: Tick(190), intent: Intent::default() };
+        one.0.ledger.made(at(0), far, Band(1), Lead::None, &mut one.1);
+        one.0.ledger.sent(at(10), [far.number].into_iter());
+        let near = send(one, 60);
+        one.0.ledger.answer(at(70), near, Answer::Accepted(Tick(100)), &mut one.1);
+        show(one, 85, Tier::Own { last_input: near }, &[view(1, 1000)]);
+    });
+    assert_eq!(record.total(|_, _| true).input_shows_ms.max(), Some(25.0));
+}

@@ -227,3 +227,15 @@ fn a_sound_gate_is_not_left_and_a_venue_that_is_down_is_not_stampeded() {
     stage.play(seconds(10), 0);
     stage.assert_each_input_was_answered_once_as_logged();
 }
+
+#[test]
+fn a_player_who_holds_a_key_is_heard_twice_a_second() {
+    let mut stage = playing(1, 15, 1);
+    stage.play(seconds(5), 0);
+    stage.session.act(stage.now, quayside_world::Intent { pace: 65, ..Default::default() }).unwrap();
+    for _ in 0..20 {
+        let before = stage.packets_up;
+        stage.play(ms(510), 0);
+        assert!(stage.packets_up > before);
+    }
+}

@@ -12,6 +12,8 @@ use crate::message::Progress;
 pub const ORDERS_AFTER: Duration = Duration::from_millis(100);
 /// Orders are sealed no further than this beyond the slowest shard, so a shard's outage stops the clock.
 const MOST_TICKS_AHEAD: u64 = 45;
+/// Each time that the clock is set back, one tick is sealed past that limit. This leaves room for those.
+pub const NEVER_AHEAD_BY: u64 = MOST_TICKS_AHEAD + 15;
 /// A backlog longer than this is not worth stepping through, nor a tick further off worth waiting for: the
 /// schedule starts again instead.
 const RESTART_BEHIND: Duration = Duration::from_secs(2);

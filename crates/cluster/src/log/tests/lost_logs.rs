@@ -53,6 +53,8 @@ fn a_group_that_is_rewound_as_one_stops_if_the_world_has_gone_further() {
         let backups: Vec<_> = victims.iter().map(|victim| rig.nodes[victim].disk.clone()).collect();
         rig.run_for(seconds(5));
         let disks = rig.lose_logs(&victims);
+        // A term that the backups begin is one that the real disks have yet to use.
+        let leaders = rig.leaders.clone();
         victims.iter().zip(backups).for_each(|(&victim, backup)| rig.restart_with(victim, backup));
         rig.run_for(ms(500));
         let held = |rig: &Rig| victims.iter().map(|victim| rig.nodes[victim].disk.entries().len()).max();
@@ -62,6 +64,7 @@ fn a_group_that_is_rewound_as_one_stops_if_the_world_has_gone_further() {
         assert!(rig.complaints[&rig.leader(group).unwrap()].contains("quayside restore"));
 
         victims.into_iter().zip(disks).for_each(|(victim, disk)| rig.restart_with(victim, disk));
+        rig.leaders = leaders;
         rig.assert_all_ends_well();
     }
 }

@@ -19,6 +19,8 @@ pub const LEASE: Duration = Duration::from_millis(30);
 /// The first in line stands after this much silence, and each of the others one step later.
 const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
 const STEP: Duration = Duration::from_millis(15);
+/// The step in a group that has never had a leader. Its replicas come to be trusted further apart than [`STEP`].
+const FIRST_STEP: Duration = Duration::from_millis(100);
 /// A replica that would lead badly stands only when the others have had their turn.
 const RELUCTANCE: Duration = Duration::from_millis(200);
 /// A ballot needs two syncs in a row, and is given this long. Each that fails doubles it, three times.
@@ -188,6 +190,7 @@ impl Consensus {
         let first = election.last_leader.map_or(election.favourite, |last| self.layout.replica_after(last));
         let place = u32::from((self.me.0 + replicas - first.0) % replicas);
         let wait = match election.ballots {
+            0 if self.raft.term() == 0 => FIRST_STANDS_AFTER + FIRST_STEP * place,
             0 => FIRST_STANDS_AFTER + STEP * place,
             ballots => (BALLOT + STEP * place) * (1 << (ballots - 1).min(3)),
         };

@@ -28,8 +28,11 @@ impl Consensus {
         }
         let is_current = self.raft.recovery().is_current(from, &caucus.vector);
         // Witnesses count only once they agree on the vector, so whoever may not know ours is told at once.
-        if !restarted.is_empty() || (!is_current && matches!(caucus.message, PeerMessage::Status(_))) {
+        if !restarted.is_empty() {
             self.tell_status(now);
+        } else if !is_current && matches!(caucus.message, PeerMessage::Status(_)) {
+            // To that one alone, or stale statuses would multiply.
+            self.raft.send(from, self.status(now));
         }
         if is_current {
             self.round_trips.hear(now, from, caucus.postmark);
@@ -75,14 +78,18 @@ impl Consensus {
         self.raft.receive(from, caucus);
     }
 
-    pub(super) fn tell_status(&mut self, now: Time) {
+    fn status(&self, now: Time) -> PeerMessage {
         let fitness = Fitness {
             lag: self.offered_lag(now),
             may_seal: self.election.may_seal,
             missed_callers: self.callers.is_doubted(now),
         };
-        let status = ReplicaStatus { testimony: self.raft.testimony(), fitness };
-        self.raft.others().for_each(|other| self.raft.send(other, PeerMessage::Status(status)));
+        PeerMessage::Status(ReplicaStatus { testimony: self.raft.testimony(), fitness })
+    }
+
+    pub(super) fn tell_status(&mut self, now: Time) {
+        let status = self.status(now);
+        self.raft.others().for_each(|other| self.raft.send(other, status.clone()));
         let callers = self.callers.calling(now);
         if let Some(leader) = self.leader().filter(|&leader| leader != self.me && !callers.is_empty()) {
             self.raft.send(leader, PeerMessage::Callers(callers));

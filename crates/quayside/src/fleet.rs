@@ -25,7 +25,11 @@ pub struct Options {
 
 #[derive(clap::Subcommand)]
 enum Step {
+    #[command(
+        after_help = "Example:\n  quayside fleet plan scenarios/club.toml --hosts a,b,c,d,e,f,g --nodes 8 --out plan"
+    )]
     Plan(PlanOptions),
+    #[command(after_help = "Example:\n  quayside fleet play plan --machine 0 --start 1800000000 --out run")]
     Play(PlayOptions),
 }
 

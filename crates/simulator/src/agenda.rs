@@ -1,11 +1,13 @@
 //! Virtual time: what happens next.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use quayside_cluster::gate::ConnectionId;
 use quayside_cluster::{Address, Message};
 use quayside_wire::Time;
+use slab::Slab;
 
 /// The true time at which every simulation starts.
 const EPOCH: Time = Time(1_800_000_000_000_000);
@@ -42,15 +44,17 @@ pub enum Happening {
 #[derive(Default)]
 pub struct Agenda {
     pub now: Duration,
-    /// By time, and then in the order in which they were added.
-    coming: BTreeMap<(Duration, u64), Happening>,
+    /// By time, and then in the order in which they were added. Each has its key in `happenings`, which are too
+    /// large to be moved about.
+    coming: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    happenings: Slab<Happening>,
     added: u64,
 }
 
 impl Agenda {
     pub fn at(&mut self, when: Duration, happening: Happening) {
         self.added += 1;
-        self.coming.insert((when.max(self.now), self.added), happening);
+        self.coming.push(Reverse((when.max(self.now), self.added, self.happenings.insert(happening))));
     }
 
     pub fn after(&mut self, delay: Duration, happening: Happening) {
@@ -58,9 +62,9 @@ impl Agenda {
     }
 
     pub fn next_before(&mut self, end: Duration) -> Option<Happening> {
-        let ((when, _), happening) =
-            self.coming.first_entry().filter(|next| next.key().0 < end)?.remove_entry();
+        let &Reverse((when, _, key)) = self.coming.peek().filter(|Reverse((when, ..))| *when < end)?;
+        self.coming.pop();
         self.now = when;
-        Some(happening)
+        Some(self.happenings.remove(key))
     }
 }

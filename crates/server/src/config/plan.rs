@@ -86,15 +86,20 @@ fn shards_for(players: u32, most: u16) -> u8 {
 
 /// Hands out addresses.
 pub enum Ports {
-    /// Loopback, at ports that are free now.
-    Local { taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
+    /// Loopback, at ports that are free now. They follow each other from a random `first`: two clusters that are
+    /// planned at once then seldom pick the same.
+    Local { first: u16, taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
     /// Each machine's host, and its next port.
     Hosts(Vec<(String, u16)>),
 }
 
 impl Ports {
     pub fn local() -> Ports {
-        Ports::Local { taken: BTreeSet::new(), ephemeral: ephemeral_ports() }
+        Ports::Local {
+            first: fastrand::u16(LOCAL_PORTS),
+            taken: BTreeSet::new(),
+            ephemeral: ephemeral_ports(),
+        }
     }
 
     pub fn on_hosts(hosts: &[String], first_port: u16) -> Ports {
@@ -104,10 +109,9 @@ impl Ports {
     /// On this computer, `earlier`'s port is given again if it is free.
     fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
         match self {
-            Ports::Local { taken, ephemeral } => {
+            Ports::Local { first, taken, ephemeral } => {
                 let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
-                let drawn =
-                    std::iter::repeat_with(|| fastrand::u16(LOCAL_PORTS)).take(10 * LOCAL_PORTS.len());
+                let drawn = (*first..LOCAL_PORTS.end).chain(LOCAL_PORTS.start..*first);
                 // Between now and the part's start, another part's dialling could be given such a port.
                 let safe =
                     drawn.clone().filter(|port| !ephemeral.as_ref().is_some_and(|it| it.contains(port)));

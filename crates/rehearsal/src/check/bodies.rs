@@ -149,7 +149,10 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
     let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
     let gate_faults =
         failures(evidence).filter(|(it, _)| it.victims.iter().any(|part| matches!(part, Address::Gate(_))));
-    let unheard = Spans::from_iter(gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()));
+    // Nor has one to a gate that a busy computer held up for as long as a silence. That has broken P4 already.
+    let stalls = troubles.gate_stalls(Silence::LEAST);
+    let unheard =
+        Spans::from_iter(gate_faults.map(|(_, span)| span).chain(troubles.majority_lost()).chain(stalls));
     let before = |at: Time| -> Range<Time> { at - INTENT_ENDS_WITHIN - IN_FLIGHT..at };
 
     for &(at, body) in walk

@@ -73,6 +73,12 @@ impl<'a> Troubles<'a> {
         self.passages.iter().filter(|it| it.ends > it.deadline()).map(|it| it.due..it.ends)
     }
 
+    /// From the start of each tick that some gate was this long in sending, until it did.
+    pub fn gate_stalls(&self, least: Duration) -> impl Iterator<Item = Range<Time>> {
+        let sendings = self.passages.iter().filter_map(|it| Some(it.due..it.sent?.0));
+        sendings.filter(move |span| span.end.since(span.start) >= least)
+    }
+
     pub fn is_excused(&self, passage: &Passage) -> bool {
         self.excuse(passage).is_some()
     }

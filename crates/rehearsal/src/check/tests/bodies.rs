@@ -76,3 +76,14 @@ fn an_intent_that_is_ended_while_its_player_is_heard_is_caught() {
         assert_eq!(show.check().violations.count(6), breaches);
     }
 }
+
+#[test]
+fn a_gate_that_is_held_up_for_as_long_as_a_silence_breaks_p4_and_has_heard_nobody() {
+    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
+    for (held_up_ms, breaches) in [(1300, 1), (1500, 0)] {
+        let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
+        show.send(Tick(AT as u64 - 30), 1, held_up_ms);
+        let violations = show.check().violations;
+        assert_eq!([violations.count(4), violations.count(6)], [1, breaches]);
+    }
+}

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{PlayerId, Schedule};
-use quayside_world::{BodyId, Bounds, Digest, Headcount, Place, Roster, Tick, Venue};
+use quayside_wire::{PlayerId, Profile, Schedule};
+use quayside_world::{Body, BodyId, Bounds, Digest, Headcount, Place, PlayerRole, Roster, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
@@ -34,6 +34,8 @@ pub struct Orders {
     pub joins: Vec<Join>,
     /// Whose those are, in the same order, so that a world can be restored from its history.
     pub players: Vec<PlayerId>,
+    /// Of those joins whose tickets gave a role, a name or a look.
+    pub profiles: Vec<(BodyId, Profile)>,
     /// By id. They go after the crowd has moved, so this tick's state is without them.
     pub leaves: Vec<(BodyId, LotId)>,
     /// Who is in each lot when the tick is over. A lot beyond the end is empty.
@@ -66,6 +68,13 @@ pub struct Join {
     pub body: BodyId,
     pub place: Place,
     pub lot: LotId,
+    pub role: PlayerRole,
+}
+
+impl Join {
+    pub fn newcomer(&self) -> Body {
+        Body::arrive(self.body, self.place).in_role(self.role)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

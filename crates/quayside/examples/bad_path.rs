@@ -82,8 +82,7 @@ async fn play(options: Rc<Options>, player: u64, seen: Rc<RefCell<Seen>>) -> any
     let config = Config::load(&options.config)?;
     let (_, address) = config.gates().next().context("the venue has no gate")?;
     let relay = options.path.relay_to(Route::resolve(address)?.address)?;
-    let ticket =
-        Ticket { player: PlayerId(u64::MAX - player), area: Area::Zone("pit".into()), expires: Time::NEVER };
+    let ticket = Ticket::new(PlayerId(u64::MAX - player), Area::Zone("pit".into()), Time::NEVER);
     let ticket = keys::ticket_issuer(&config)?.issue(&ticket);
     let mut client = Client::join(&[relay.to_string()], &gate::trust(&config)?, &ticket).await?;
 

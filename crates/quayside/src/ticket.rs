@@ -4,8 +4,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_server::recorder::wall_time;
-use quayside_server::{Config, keys};
-use quayside_wire::{Area, PlayerId, Ticket};
+use quayside_server::{Config, keys, misuse};
+use quayside_wire::{Area, PlayerId, Profile, Ticket};
+use quayside_world::PlayerRole;
 
 /// Prints a ticket, or several, one a line.
 #[derive(clap::Args)]
@@ -23,6 +24,18 @@ pub struct Options {
     /// The zone in which the player comes in [default: anywhere]
     #[arg(long, value_name = "NAME")]
     zone: Option<String>,
+    /// fan, performer or spectator
+    #[arg(long, default_value = "fan")]
+    role: PlayerRole,
+    /// What others see the player called: 48 bytes at most
+    #[arg(long)]
+    name: Option<String>,
+    /// What clients draw the player by: 64 bytes at most
+    #[arg(long)]
+    look: Option<String>,
+    /// The number of a friend to arrive next to
+    #[arg(long, value_name = "NUMBER")]
+    beside: Option<u64>,
     /// How long it can be used to come in
     #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
     valid_s: u32,
@@ -33,8 +46,12 @@ impl Options {
         let issuer = keys::ticket_issuer(&Config::load(&self.config)?)?;
         let area = self.zone.map_or(Area::Anywhere, Area::Zone);
         let expires = wall_time() + Duration::from_secs(self.valid_s.into());
+        let profile = Profile::new(self.role, &self.name.unwrap_or_default(), &self.look.unwrap_or_default())
+            .map_err(|flaw| misuse!("no gate would take this ticket: {flaw}"))?;
+        let (beside, plain) = (self.beside.map(PlayerId), Ticket::new(PlayerId(0), area, expires));
+        let ticket = Ticket { profile, beside, ..plain };
         for player in (self.player..=u64::MAX).take(self.count).map(PlayerId) {
-            writeln!(stdout(), "{}", issuer.issue(&Ticket { player, area: area.clone(), expires }))?;
+            writeln!(stdout(), "{}", issuer.issue(&Ticket { player, ..ticket.clone() }))?;
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -8,6 +8,7 @@ mod bytes;
 mod down;
 mod frame;
 mod packet;
+mod profile;
 mod ticket;
 mod time;
 mod up;
@@ -23,6 +24,7 @@ pub use frame::{
     Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, NEAREST, Scene, Section, Tier,
 };
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
+pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
 pub use ticket::{Area, BadKey, BadTicket, MAX_TICKET_BYTES, Ticket, TicketChecker, TicketIssuer};
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};

@@ -3,7 +3,7 @@
 //! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"`), so that an operator's login service
 //! can issue one with any JWT library, and a gate holds nothing with which to forge one. Its claims are
 //! `sub`, the player's number as a string; `exp`; and optionally `area`, a zone's name or a rectangle
-//! `[x0, y0, x1, y1]` in metres.
+//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; and `beside`, a friend's number as a string.
 
 use std::time::Duration;
 
@@ -14,10 +14,10 @@ use ed25519_dalek::pkcs8::{
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use jwt_compact::alg::Ed25519;
 use jwt_compact::{AlgorithmExt, Claims, Header, UntrustedToken, ValidationError};
-use quayside_world::{Bounds, metres};
+use quayside_world::{Bounds, PlayerRole, metres};
 use serde::{Deserialize, Serialize};
 
-use crate::{PlayerId, Time};
+use crate::{BadProfile, PlayerId, Profile, Time};
 
 /// The longest ticket that a gate reads. It has to fit a datagram.
 pub const MAX_TICKET_BYTES: usize = 900;
@@ -29,6 +29,16 @@ pub struct Ticket {
     pub area: Area,
     /// Tickets keep this in whole seconds, rounded down. It bounds coming in, not staying.
     pub expires: Time,
+    pub profile: Profile,
+    /// A friend to arrive next to, as far as the area allows.
+    pub beside: Option<PlayerId>,
+}
+
+impl Ticket {
+    /// For a fan with no name.
+    pub fn new(player: PlayerId, area: Area, expires: Time) -> Ticket {
+        Ticket { player, area, expires, profile: Profile::default(), beside: None }
+    }
 }
 
 /// Where a ticket lets its holder in.
@@ -47,6 +57,12 @@ pub enum BadTicket {
     Forged,
     #[error("the ticket has expired; ask the login service for a new one")]
     Expired,
+    #[error(
+        "the ticket is longer than {MAX_TICKET_BYTES} bytes; have the login service leave some claims out"
+    )]
+    TooLong,
+    #[error("the ticket cannot be used: {0}")]
+    Profile(#[from] BadProfile),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,7 +129,7 @@ impl TicketChecker {
 
     pub fn check(&self, token: &str, now: Time) -> Result<Ticket, BadTicket> {
         if token.len() > MAX_TICKET_BYTES {
-            return Err(BadTicket::Malformed);
+            return Err(BadTicket::TooLong);
         }
         let token = UntrustedToken::new(token).map_err(|_| BadTicket::Malformed)?;
         let token = Ed25519.validator::<Read>(&self.key).validate(&token).map_err(|error| match error {
@@ -126,9 +142,19 @@ impl TicketChecker {
         if expires.0 <= now.0.saturating_add_signed(self.wall_offset_us) {
             return Err(BadTicket::Expired);
         }
-        let player = PlayerId(claims.custom.sub.parse().map_err(|_| BadTicket::Malformed)?);
-        Ok(Ticket { player, area: claims.custom.area.clone().into(), expires })
+        let Read { sub, area, who } = &claims.custom;
+        Ok(Ticket {
+            player: player_named(sub)?,
+            area: area.clone().into(),
+            expires,
+            profile: who.profile()?,
+            beside: who.beside.as_deref().map(player_named).transpose()?,
+        })
     }
+}
+
+fn player_named(number: &str) -> Result<PlayerId, BadTicket> {
+    number.parse().map(PlayerId).map_err(|_| BadTicket::Malformed)
 }
 
 #[derive(Serialize)]
@@ -137,6 +163,8 @@ struct Written {
     exp: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     area: Option<AreaClaim>,
+    #[serde(flatten)]
+    who: WhoClaims,
 }
 
 /// The JWT library takes `exp` for itself.
@@ -144,6 +172,38 @@ struct Written {
 struct Read {
     sub: String,
     area: Option<AreaClaim>,
+    #[serde(flatten)]
+    who: WhoClaims,
+}
+
+#[derive(Serialize, Deserialize)]
+struct WhoClaims {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    role: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    look: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    beside: Option<String>,
+}
+
+impl WhoClaims {
+    fn of(Ticket { profile: Profile { role, name, look }, beside, .. }: &Ticket) -> WhoClaims {
+        let claim = |text: &str| (!text.is_empty()).then(|| text.to_owned());
+        WhoClaims {
+            role: (*role != PlayerRole::Fan).then(|| role.name().to_owned()),
+            name: claim(name),
+            look: claim(look),
+            beside: beside.map(|friend| friend.0.to_string()),
+        }
+    }
+
+    fn profile(&self) -> Result<Profile, BadProfile> {
+        let role = self.role.as_deref().map(str::parse).transpose().map_err(|_| BadProfile::UnknownRole)?;
+        let [name, look] = [&self.name, &self.look].map(|claim| claim.as_deref().unwrap_or_default());
+        Profile::new(role.unwrap_or_default(), name, look)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -165,7 +225,7 @@ impl From<&Ticket> for Written {
             }
         };
         let exp = Duration::from_micros(ticket.expires.0).as_secs().min(LAST_EXPIRY_S);
-        Written { sub: ticket.player.0.to_string(), exp, area }
+        Written { sub: ticket.player.0.to_string(), exp, area, who: WhoClaims::of(ticket) }
     }
 }
 
@@ -186,7 +246,7 @@ mod tests {
     const NOW: Time = Time(1_800_000_000_000_000);
 
     fn ticket(area: Area) -> Ticket {
-        Ticket { player: PlayerId(u64::MAX), area, expires: NOW + Duration::from_secs(60) }
+        Ticket::new(PlayerId(u64::MAX), area, NOW + Duration::from_secs(60))
     }
 
     #[test]
@@ -201,6 +261,21 @@ mod tests {
         }
         let for_ever = Ticket { expires: Time::NEVER, ..ticket(Area::Anywhere) };
         assert!(checker.check(&issuer.issue(&for_ever), NOW).is_ok());
+    }
+
+    #[test]
+    fn a_ticket_says_who_its_holder_is_unless_that_is_too_long_or_unprintable() {
+        let issuer = TicketIssuer::from_secret([1; 32]);
+        let check = |name: &str, look: &str| {
+            let profile = Profile { role: PlayerRole::Performer, name: name.into(), look: look.into() };
+            let ticket = Ticket { profile, beside: Some(PlayerId(u64::MAX)), ..ticket(Area::Anywhere) };
+            issuer.checker().check(&issuer.issue(&ticket), NOW).map(|read| read == ticket)
+        };
+        assert_eq!(check(&"é".repeat(24), &"\"".repeat(64)), Ok(true));
+        assert_eq!(check(&"é".repeat(25), ""), Err(BadProfile::LongName.into()));
+        assert_eq!(check("", &"x".repeat(65)), Err(BadProfile::LongLook.into()));
+        assert_eq!(check("\x1b[2J", ""), Err(BadProfile::ControlCharacter.into()));
+        assert_eq!(check(&"x".repeat(900), ""), Err(BadTicket::TooLong));
     }
 
     #[test]

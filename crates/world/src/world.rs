@@ -1,14 +1,12 @@
 //! The whole crowd in one place: what a replay steps, and what a cluster must agree with.
 
-use crate::{
-    Body, BodyId, Digest, Ground, Input, Piece, Place, Solver, StateSum, Tick, Touch, Venue, act_all,
-};
+use crate::{Body, BodyId, Digest, Ground, Input, Piece, Solver, StateSum, Tick, Touch, Venue, act_all};
 
 /// All that the log says about one tick.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Events<'a> {
-    /// Nobody joins who is there already.
-    pub joins: &'a [(BodyId, Place)],
+    /// Each as [`Body::arrive`] makes it. Nobody joins who is there already.
+    pub joins: &'a [Body],
     /// By id.
     pub leaves: &'a [BodyId],
     /// If it changes: the venue of every later move.
@@ -102,8 +100,8 @@ impl World {
         self.bodies.binary_search_by_key(&id, |body| body.id).ok().map(|index| &self.bodies[index])
     }
 
-    fn admit(&mut self, joins: &[(BodyId, Place)]) {
-        self.bodies.extend(joins.iter().map(|&(id, place)| Body::arrive(id, place)));
+    fn admit(&mut self, joins: &[Body]) {
+        self.bodies.extend(joins);
         self.bodies.sort_by_key(|body| body.id);
         assert!(self.bodies.is_sorted_by(|a, b| a.id < b.id), "a body joined twice");
     }

@@ -109,12 +109,13 @@ impl Twins {
     }
 
     /// One lands on the very spot of someone else, and one anywhere in the crowd.
-    fn joins(&mut self) -> [(BodyId, Place); 2] {
+    fn joins(&mut self) -> [Body; 2] {
         let Bounds { min, max } = Bounds::around(self.whole.bodies().iter().map(Body::place)).unwrap();
         let anywhere =
             Place { x: self.rng.random_range(min.x..=max.x), y: self.rng.random_range(min.y..=max.y) };
         self.next_id += 2;
         [(BodyId(self.next_id - 2), self.anyone().place()), (BodyId(self.next_id - 1), anywhere)]
+            .map(|(id, place)| Body::arrive(id, place))
     }
 
     fn leaves(&mut self) -> [BodyId; 1] {

@@ -34,7 +34,7 @@ impl Replayer {
             self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
         }
         self.lots.extend(orders.joins.iter().map(|join| (join.body, join.lot)));
-        let joins = Vec::from_iter(orders.joins.iter().map(|join| (join.body, join.place)));
+        let joins = Vec::from_iter(orders.joins.iter().map(|join| join.newcomer()));
         let leaves = Vec::from_iter(orders.leaves.iter().map(|&(body, _)| body));
         leaves.iter().for_each(|body| _ = self.lots.remove(body));
         self.world.step(Events { joins: &joins, leaves: &leaves, venue: orders.venue.as_ref(), inputs });

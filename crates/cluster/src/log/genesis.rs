@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{PlayerId, Schedule, Time};
+use quayside_wire::{PlayerId, Profile, Schedule, Time};
 use quayside_world::{
     Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, RULES_VERSION, Roster, StateSum, Tick, Venue,
 };
@@ -25,6 +25,7 @@ const OPENED_AGO: Duration = Duration::from_secs(60);
 pub struct Residents {
     /// A body that is leaving has none.
     pub players: BTreeMap<BodyId, PlayerId>,
+    pub profiles: BTreeMap<BodyId, Profile>,
     /// The highest number that was answered, where that is known. A body knows only those that were accepted.
     pub answered: BTreeMap<BodyId, InputNumber>,
     pub last_body: BodyId,
@@ -67,6 +68,7 @@ impl Remains {
         let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
         self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
         (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);
+        self.residents.profiles = state.profiles;
     }
 
     fn read_shard(&mut self, base: Option<&Base>, entries: &[Entry]) {
@@ -172,7 +174,7 @@ impl Genesis {
             closed: residents.doors_closed,
         };
         let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
-        let state = control::State::opening(notice, members, residents.last_body);
+        let state = control::State::opening(notice, members, residents.profiles.clone(), residents.last_body);
         (state, control::Minutes { orders: orders.into_iter().map(Arc::new).collect(), ..Default::default() })
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayside_wire::{Answer, PlayerId, Refusal, SessionId, Time, Turnaway};
-use quayside_world::{BodyId, Input, InputNumber, Tick};
+use quayside_world::{BodyId, Input, InputNumber, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::ReplicaId;
@@ -97,6 +97,7 @@ pub struct Admitted {
     pub since: Tick,
     /// The numbers up to this one belong to the body's earlier sessions.
     pub last_input: InputNumber,
+    pub role: PlayerRole,
 }
 
 /// How a session ended, or why it never began.

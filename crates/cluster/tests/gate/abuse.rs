@@ -77,11 +77,8 @@ fn inputs_that_the_log_leaves_unanswered_do_not_crowd_out_another_players() {
 #[test]
 fn a_hello_does_not_wait_behind_a_flood_of_forged_ones() {
     let mut rig = venue();
-    let forged = TicketIssuer::from_secret([8; 32]).issue(&Ticket {
-        player: PlayerId(9),
-        area: Area::Anywhere,
-        expires: Time::NEVER,
-    });
+    let forged =
+        TicketIssuer::from_secret([8; 32]).issue(&Ticket::new(PlayerId(9), Area::Anywhere, Time::NEVER));
     for connection in 100..120 {
         open(&mut rig, connection);
         (0..500).for_each(|seat| rig.say(connection, Seat(seat), hello(VERSION, 1, &forged)));

@@ -35,7 +35,7 @@ pub fn digest(tick: Tick) -> Digest {
 }
 
 pub fn ticket(player: u32) -> String {
-    let ticket = Ticket { player: PlayerId(player.into()), area: Area::Anywhere, expires: Time::NEVER };
+    let ticket = Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER);
     TicketIssuer::from_secret([7; 32]).issue(&ticket)
 }
 
@@ -326,7 +326,14 @@ impl Rig {
             match self.crowd.homes.binary_search_by_key(&body, |&(id, _)| id) {
                 Ok(_) => {
                     let last_input = InputNumber(1000 * epoch.0);
-                    ushered.admitted.push(Admitted { session, body, epoch, since: Tick(4), last_input });
+                    ushered.admitted.push(Admitted {
+                        session,
+                        body,
+                        epoch,
+                        since: Tick(4),
+                        last_input,
+                        role: Default::default(),
+                    });
                 }
                 Err(_) => ushered.ended.push((session, SessionEnd::TurnedAway(why))),
             }

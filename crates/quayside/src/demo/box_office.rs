@@ -57,7 +57,7 @@ impl BoxOffice {
         let visitor: Visitor = serde_json::from_slice(request).map_err(|error| error.to_string())?;
         let area = visitor.area.map_or(Ok(self.landing), |corners| self.venue.rect(&corners))?;
         let player = PlayerId(FIRST_VISITOR + u64::from(visitor.number));
-        let ticket = Ticket { player, area: Area::Rect(area), expires: wall_time() + TICKET_LASTS };
+        let ticket = Ticket::new(player, Area::Rect(area), wall_time() + TICKET_LASTS);
         let (ticket, gates, certificates) = (self.issuer.issue(&ticket), &self.gates, &self.certificates);
         Ok(Reply::json(&Admission { ticket, gates, certificates, plain_web_socket: true }))
     }

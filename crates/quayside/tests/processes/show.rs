@@ -184,7 +184,7 @@ impl Drop for Show {
 }
 
 async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &AtomicBool) -> Visit {
-    let ticket = Ticket { player, area: Area::Anywhere, expires: Time::NEVER };
+    let ticket = Ticket::new(player, Area::Anywhere, Time::NEVER);
     let ticket = keys::ticket_issuer(config).unwrap().issue(&ticket);
     let gates = Vec::from_iter(config.gates().map(|(_, address)| address));
     let mut last_refused_try = None;

@@ -16,11 +16,8 @@ use crate::{PROGRAM, quayside, take_turn, wait_until};
 
 fn a_fresh_ticket_gets_in(config: &Config) -> bool {
     let expires = wall_time() + Duration::from_secs(600);
-    let ticket = keys::ticket_issuer(config).unwrap().issue(&Ticket {
-        player: PlayerId(1),
-        area: Area::Anywhere,
-        expires,
-    });
+    let ticket =
+        keys::ticket_issuer(config).unwrap().issue(&Ticket::new(PlayerId(1), Area::Anywhere, expires));
     let (gates, trust) =
         (Vec::from_iter(config.gates().map(|(_, address)| address)), gate::trust(config).unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();

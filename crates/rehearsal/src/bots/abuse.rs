@@ -17,7 +17,7 @@ pub const PACKETS_IN_A_BURST: u32 = 5;
 
 /// The first player's ticket, signed with a key that is not the venue's.
 pub static FORGED_TICKET: LazyLock<String> = LazyLock::new(|| {
-    let ticket = Ticket { player: PlayerId(1), area: Area::Anywhere, expires: Time::NEVER };
+    let ticket = Ticket::new(PlayerId(1), Area::Anywhere, Time::NEVER);
     TicketIssuer::from_secret([7; 32]).issue(&ticket)
 });
 

@@ -65,11 +65,7 @@ impl<'a> Raid<'a> {
                 dial_every: dial_every(abuse)?,
                 during: *start + cue.at..*start + ends,
                 gate: role.first_gate(gates.len()),
-                ticket: issuer.issue(&Ticket {
-                    player: role.player,
-                    area: Area::Anywhere,
-                    expires: Time::NEVER,
-                }),
+                ticket: issuer.issue(&Ticket::new(role.player, Area::Anywhere, Time::NEVER)),
                 next_dial: *start + cue.at + role.phase,
                 dials: 0,
             })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_wire::{PlayerId, TICK};
+use quayside_wire::{MAX_NAME_BYTES, PlayerId, Profile, TICK};
 
 use crate::record::mix;
 use crate::scenario::{Crowd, Deed, Line, Link, MAX_INPUTS_PER_S, Scenario};
@@ -31,6 +31,14 @@ impl Role {
     /// Real clients start at a random place in the list of gates, wherever their bodies are.
     pub fn first_gate(&self, gates: usize) -> usize {
         (mix(self.seed ^ self.player.0) % gates as u64) as usize
+    }
+
+    /// What its ticket says of it. It is named after its crowd.
+    pub fn profile(&self, scenario: &Scenario) -> Profile {
+        let (crowd, number) = (&scenario.crowds[self.crowd], format!(" {}", self.player.0));
+        let name =
+            crowd.name[..crowd.name.floor_char_boundary(MAX_NAME_BYTES - number.len())].to_owned() + &number;
+        Profile::new(crowd.role, &name, "").unwrap_or(Profile { role: crowd.role, ..Profile::default() })
     }
 
     pub fn may_abuse(&self, scenario: &Scenario) -> bool {

@@ -32,7 +32,8 @@ impl Stage {
     fn new(count: u32, spawn: &str, cues: &str) -> Stage {
         let scenario = scenario(&format!("count = {count}\nspawn = {spawn}\ncues = [{cues}]"));
         let lattice = Lattice::new(&scenario.venue, scenario.crowds[0].spawn);
-        let joins: Vec<_> = (0..count).map(BodyId).zip(lattice.places()).collect();
+        let joins: Vec<_> =
+            (0..count).map(BodyId).zip(lattice.places()).map(|(id, place)| Body::arrive(id, place)).collect();
         let mut world = World::new(scenario.venue.clone());
         world.step(Events { joins: &joins, ..Events::default() });
         let minds = deal(&scenario).iter().map(|role| Mind::new(&scenario, role)).collect();

@@ -182,9 +182,9 @@ fn step(
         return Err(ReplayError::Gap(world.tick().next()));
     }
     // A log that lets a body in twice is wrong. That shows as a mismatch, and need not end the replay.
-    let mut joins = Vec::from_iter(orders.joins.iter().map(|join| (join.body, join.place)));
-    joins.retain(|&(body, _)| world.body(body).is_none());
-    joins.dedup_by_key(|&mut (body, _)| body);
+    let mut joins = Vec::from_iter(orders.joins.iter().map(|join| join.newcomer()));
+    joins.retain(|body| world.body(body.id).is_none());
+    joins.dedup_by_key(|body| body.id);
     let leaves: Vec<BodyId> = orders.leaves.iter().map(|&(body, _)| body).collect();
 
     let pieces = pieces.map(|count| {

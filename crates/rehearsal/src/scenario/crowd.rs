@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use quayside_world::{Bounds, TICKS_PER_SECOND, Venue};
+use quayside_world::{Bounds, PlayerRole, TICKS_PER_SECOND, Venue};
 
 use super::Cue;
 use super::reader::{Field, Result};
@@ -14,6 +14,7 @@ pub const MAX_INPUTS_PER_S: f64 = TICKS_PER_SECOND as f64;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Crowd {
     pub name: String,
+    pub role: PlayerRole,
     pub count: u32,
     pub spawn: Bounds,
     /// Joins are spread evenly over this interval.
@@ -49,6 +50,7 @@ impl Crowd {
         let table = field.table()?;
         table.allow(&[
             "name",
+            "role",
             "count",
             "spawn",
             "join_s",
@@ -62,6 +64,9 @@ impl Crowd {
         let spawn = table.need("spawn")?.area_inside(venue)?;
         Ok(Crowd {
             name: table.read("name", Field::text)?.unwrap_or("crowd").to_owned(),
+            role: table
+                .read("role", |role| role.one_of(&PlayerRole::ALL.map(|it| (it.name(), it))))?
+                .unwrap_or_default(),
             count: table.need("count")?.whole(0..=1_000_000)?,
             spawn,
             joins: table.read("join_s", |field| joins(field, duration))?.unwrap_or(AT_ONCE),

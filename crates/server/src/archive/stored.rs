@@ -1,11 +1,12 @@
 //! The files of an object store. Each is a four-byte mark and a zstd frame with a checksum, in which a header
 //! says whose the file is and what wrote it.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 
 use quayside_cluster::archive::{Link, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::lineage::{Lineage, WorldId};
-use quayside_wire::PlayerId;
+use quayside_wire::{PlayerId, Profile};
 use quayside_world::{BodyId, RULES_VERSION, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -93,6 +94,7 @@ pub struct Opening {
     /// In words: why, and what was not carried over exactly.
     pub account: String,
     pub players: Vec<(BodyId, PlayerId)>,
+    pub profiles: BTreeMap<BodyId, Profile>,
     pub last_body: BodyId,
 }
 

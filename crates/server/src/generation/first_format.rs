@@ -287,7 +287,12 @@ fn convert(old: &frozen::Orders) -> Orders {
         taker: LotId(*taker),
         bodies: bodies.iter().copied().map(BodyId).collect(),
     };
-    let join = |&(body, at, lot)| Join { body: BodyId(body), place: place(at), lot: LotId(lot) };
+    let join = |&(body, at, lot)| Join {
+        body: BodyId(body),
+        place: place(at),
+        lot: LotId(lot),
+        role: Default::default(),
+    };
     Orders {
         tick: Tick(old.tick),
         handoffs: old.handoffs.iter().map(handoff).collect(),

@@ -49,9 +49,11 @@ impl Generation {
         let Ending { replayer, mut residents, header: earlier, link, horizon, account } = ending;
         let (world, tick) = (replayer.world(), Tick(horizon.next().0.next_multiple_of(LANDMARK_EVERY)));
         residents.players.retain(|&body, _| world.body(body).is_some());
+        residents.profiles.retain(|body, _| residents.players.contains_key(body));
         let at_rest = |body: &Body| {
             let intent = Intent { heading: body.facing(), facing: body.facing(), ..Intent::default() };
             Body::carried_over(body.id, body.place(), body.elevation(), intent, body.last_input())
+                .in_role(body.role())
         };
         let lots = replayer.lots().into_iter().map(|(_, bodies)| {
             Vec::from_iter(bodies.iter().filter(|body| residents.players.contains_key(&body.id)).map(at_rest))
@@ -63,7 +65,15 @@ impl Generation {
             Lineage::of_generation(earlier.world, earlier.generation + 1, StartId(getrandom::u64()?));
         let (header, last_body) = (Header::new(&lineage, build), residents.last_body);
         let players = residents.players.iter().map(|(&body, &player)| (body, player)).collect();
-        let opening = Opening { tick, after: (world.tick(), link), earlier, account, players, last_body };
+        let opening = Opening {
+            tick,
+            after: (world.tick(), link),
+            earlier,
+            account,
+            players,
+            profiles: residents.profiles.clone(),
+            last_body,
+        };
         let (opening, link) = StoredFile::opening(&header, &opening);
         let files = [StoredFile::checkpoint(&header, &snapshot), opening];
         Ok(Generation { genesis: Genesis { lineage, snapshot, link, residents }, files })

@@ -82,6 +82,7 @@ fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>)
     if let Some(opening) = &stretch.opening {
         (residents.players, residents.last_body) =
             (opening.players.iter().copied().collect(), opening.last_body);
+        residents.profiles = opening.profiles.clone();
     }
     let ((mut last, mut link), mut schedule, mut flaw) = (stretch.start, None::<Schedule>, None);
     for read in history.follow(stretch, stretch.start.0) {
@@ -96,7 +97,11 @@ fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>)
             residents
                 .players
                 .extend(orders.joins.iter().map(|join| join.body).zip(orders.players.iter().copied()));
-            orders.leaves.iter().for_each(|(body, _)| _ = residents.players.remove(body));
+            residents.profiles.extend(orders.profiles.iter().cloned());
+            for (body, _) in &orders.leaves {
+                residents.players.remove(body);
+                residents.profiles.remove(body);
+            }
             residents.last_body = orders.joins.last().map_or(residents.last_body, |join| join.body);
             (last, schedule) = (orders.tick, orders.schedule.or(schedule));
         }

@@ -22,7 +22,7 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
         if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
             for join in &orders.joins {
                 if join.lot == *lot || region.is_some_and(|region| region.contains(join.place)) {
-                    joins.push((join.body, join.place));
+                    joins.push(join.newcomer());
                 }
                 own.extend((join.lot == *lot).then_some(join.body));
             }

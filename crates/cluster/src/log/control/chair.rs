@@ -72,13 +72,13 @@ impl Chair {
             tick,
             plan: state.plan,
             handoffs: handoffs(state, &gone),
-            joins: self.door.admit(state, capacity, minutes),
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
             cast: agenda.recast.then(|| notice.cast.clone()),
             venue: agenda.rebuilt.then(|| (*notice.venue).clone()),
             announced: agenda.announced.clone(),
             ..Orders::default()
         };
+        self.door.admit(state, capacity, minutes, &mut orders);
         orders.players = minutes.sessions.iter().map(|session| session.player).collect();
         orders.rosters = rosters_after(&orders, state.rosters.clone(), notice.cast.roles.len());
         orders

@@ -4,8 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayside_wire::{Area, TicketChecker, Time, Turnaway};
-use quayside_world::{BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Tick, Venue};
+use quayside_wire::{Area, Profile, TicketChecker, Time, Turnaway};
+use quayside_world::{
+    BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, PlayerRole, Tick, Venue,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::joins::{JoinQueue, Joiner};
@@ -13,7 +15,7 @@ use super::presence::Presence;
 use super::sessions::is_id_available;
 use super::state::{Departure, Minutes, State};
 use crate::address::Group;
-use crate::control::Join;
+use crate::control::{Join, Orders};
 use crate::finality::HORIZON;
 use crate::log::Job;
 use crate::message::{Epoch, Findings, Inquiry, SessionEnd, SessionKey, Usher, Ushered};
@@ -134,15 +136,15 @@ impl Door {
     }
 
     /// Decides the joins and takeovers of the next tick. It follows [`Door::dismiss`].
-    pub fn admit(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> Vec<Join> {
+    pub fn admit(&mut self, state: &State, capacity: u32, minutes: &mut Minutes, orders: &mut Orders) {
         let (tick, notice) = (state.sealed.next(), state.open_notice());
-        let mut joins = Vec::new();
+        let Orders { joins, profiles, .. } = orders;
         if tick.0 <= HORIZON || notice.cast.roles.is_empty() {
-            return joins;
+            return;
         }
         let mut dealer = Dealer::new(state, &mut self.landings);
         let mut decided = FxHashSet::default();
-        self.joins.decide(|&Joiner { session, ref area, ref gates, crowded, .. }| {
+        self.joins.decide(|&Joiner { session, ref area, ref profile, ref gates, crowded, .. }| {
             let inside = state.members.len() + joins.len();
             let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
             let turnaway = match state.bodies.get(&session.player) {
@@ -156,6 +158,11 @@ impl Door {
                 Some(&body) => {
                     let older = state.members[&body].session;
                     self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
+                    // A body has one role for life.
+                    if state.role_of(body) != profile.role {
+                        minutes.leaving.insert(body, Departure::NewRole);
+                        return false;
+                    }
                     minutes.takeovers.push((body, session.id));
                     None
                 }
@@ -165,11 +172,13 @@ impl Door {
                 None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
                 None if notice.overloaded || crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
-                None => match dealer.deal(area, BodyId(id as u32)) {
+                None => match dealer.deal(area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.
                     Ok(None) => return false,
                     Ok(Some(join)) => {
                         minutes.sessions.push(session);
+                        profiles
+                            .extend((*profile != Profile::default()).then(|| (join.body, profile.clone())));
                         joins.push(join);
                         None
                     }
@@ -182,7 +191,6 @@ impl Door {
         });
         minutes.cursors =
             dealer.areas.into_iter().filter_map(|(area, dealt)| Some((area, dealt?.1))).collect();
-        joins
     }
 
     /// `state` has applied the entry that was on its way.
@@ -279,7 +287,7 @@ impl<'a> Dealer<'a> {
     }
 
     /// None if there is no room for now.
-    fn deal(&mut self, area: &Area, body: BodyId) -> Result<Option<Join>, Turnaway> {
+    fn deal(&mut self, area: &Area, body: BodyId, role: PlayerRole) -> Result<Option<Join>, Turnaway> {
         let venue = &self.state.open_notice().venue;
         let area = bounds(area, venue).ok_or(Turnaway::NoSuchArea)?;
         if self.full.contains(&area) {
@@ -291,7 +299,7 @@ impl<'a> Dealer<'a> {
             .or_insert_with(|| Some((Lattice::new(venue, area), self.state.cursor(area))));
         let (lattice, cursor) = dealt.as_mut().ok_or(Turnaway::NoSuchArea)?;
         match self.landings.land(lattice, cursor) {
-            Landing::At(place) => Ok(Some(Join { body, place, lot: self.state.landing(place) })),
+            Landing::At(place) => Ok(Some(Join { body, place, lot: self.state.landing(place), role })),
             Landing::NoRoom => {
                 self.full.insert(area);
                 Ok(None)

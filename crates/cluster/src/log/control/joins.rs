@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Area, TicketChecker, Time};
+use quayside_wire::{Area, Profile, TicketChecker, Time};
 
 use crate::Address;
 use crate::message::{JoinRequest, SessionKey};
@@ -23,6 +23,7 @@ const CHECK_EVERY: Duration = Duration::from_micros(800);
 pub struct Joiner {
     pub session: SessionKey,
     pub area: Area,
+    pub profile: Profile,
     /// Those that have asked.
     pub gates: BTreeSet<Address>,
     pub crowded: bool,
@@ -48,7 +49,15 @@ impl JoinQueue {
         }
         let joiner = self.joiners.entry(session).or_insert_with(|| {
             self.unchecked.push_back(session);
-            Joiner { session, area: Area::Anywhere, gates: BTreeSet::new(), crowded, asked: Time(0), ticket }
+            Joiner {
+                session,
+                area: Area::Anywhere,
+                profile: Profile::default(),
+                gates: BTreeSet::new(),
+                crowded,
+                asked: Time(0),
+                ticket,
+            }
         });
         joiner.gates.insert(gate);
         (joiner.crowded, joiner.asked) = (crowded, joiner.asked.max(asked.min(now)));
@@ -67,7 +76,7 @@ impl JoinQueue {
             // It may have expired since its gate read it.
             match tickets.check(&joiner.ticket, now - BELIEVED_FOR) {
                 Ok(ticket) if ticket.player == session.player => {
-                    joiner.area = ticket.area;
+                    (joiner.area, joiner.profile) = (ticket.area, ticket.profile);
                     self.checked.push_back(session);
                 }
                 _ => bad.extend(self.joiners.remove(&session)),

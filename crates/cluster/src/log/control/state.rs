@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayside_wire::{PlayerId, SessionId, Turnaway};
-use quayside_world::{BodyId, Bounds, Digest, InputNumber, Place, Roster, Tick};
+use quayside_wire::{PlayerId, Profile, SessionId, Turnaway};
+use quayside_world::{BodyId, Bounds, Digest, InputNumber, Place, PlayerRole, Roster, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::sessions::PastSessions;
@@ -53,6 +53,8 @@ pub enum Departure {
     ShownOut,
     /// Its new session found too few input numbers left, and is to get a new body.
     OutOfNumbers,
+    /// Its player has shown a ticket for another role, and is to get a new body.
+    NewRole,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -80,6 +82,8 @@ pub struct State {
     pub plan: PlanId,
     pub rosters: Vec<Roster>,
     pub members: BTreeMap<BodyId, Member>,
+    /// Of those members whose tickets gave a role, a name or a look.
+    pub profiles: BTreeMap<BodyId, Profile>,
     /// Each player's one body, until it has gone.
     #[serde(skip)]
     pub bodies: BTreeMap<PlayerId, BodyId>,
@@ -98,6 +102,7 @@ impl State {
     pub fn opening(
         notice: Notice,
         members: impl Iterator<Item = (BodyId, PlayerId, LotId)>,
+        profiles: BTreeMap<BodyId, Profile>,
         last_body: BodyId,
     ) -> State {
         let (since, lots) = (notice.kept.tick, &notice.kept.lots);
@@ -109,6 +114,7 @@ impl State {
             sealed: since,
             rosters: lots.iter().map(|&(_, roster, _)| roster).collect(),
             members: members.map(member).collect(),
+            profiles,
             last_body,
             notice: Some(notice.into()),
             ..State::default()
@@ -129,7 +135,11 @@ impl State {
 
     pub fn admitted(&self, body: BodyId, last_input: InputNumber) -> Admitted {
         let Member { session, epoch, since, .. } = self.members[&body];
-        Admitted { session, body, epoch, since, last_input }
+        Admitted { session, body, epoch, since, last_input, role: self.role_of(body) }
+    }
+
+    pub fn role_of(&self, body: BodyId) -> PlayerRole {
+        self.profiles.get(&body).map(|profile| profile.role).unwrap_or_default()
     }
 
     pub fn cursor(&self, area: Bounds) -> u64 {
@@ -171,6 +181,7 @@ impl State {
                 let end = match departure {
                     Departure::Left => SessionEnd::Left(body, epoch),
                     Departure::ShownOut => SessionEnd::ShownOut(body, epoch),
+                    Departure::NewRole => SessionEnd::Replaced(body, epoch),
                     Departure::OutOfNumbers => continue,
                 };
                 self.past.end(self.sealed, session, end);
@@ -214,10 +225,12 @@ impl State {
             );
             self.past.charge_for(orders.tick, session.player, join.body);
         }
+        self.profiles.extend(orders.profiles.iter().cloned());
         for (body, _) in &orders.leaves {
             assert!(self.leaving.remove(body), "a body goes only after its leaving is logged");
             let member = self.members.remove(body).expect("only members leave");
             self.bodies.remove(&member.session.player);
+            self.profiles.remove(body);
         }
         self.past.forget_old(orders.tick);
     }

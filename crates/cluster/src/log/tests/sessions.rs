@@ -1,7 +1,9 @@
 //! A session begins once, one ticket plays in one place, and a player has one body at a time (P2, P6, P11).
 
-use quayside_wire::{Answer, Area, PlayerId, Refusal, SessionId, Ticket, TicketIssuer, Time, Turnaway};
-use quayside_world::{InputNumber, Tick};
+use quayside_wire::{
+    Answer, Area, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, Time, Turnaway,
+};
+use quayside_world::{InputNumber, PlayerRole, Tick};
 
 use super::rig::Rig;
 use super::witness::{Player, issuer};
@@ -21,7 +23,7 @@ fn quiet_venue(capacity: u32) -> (Rig, Admitted) {
 }
 
 fn ticket(issuer: &TicketIssuer, player: PlayerId) -> String {
-    issuer.issue(&Ticket { player, area: Area::Anywhere, expires: Time::NEVER })
+    issuer.issue(&Ticket::new(player, Area::Anywhere, Time::NEVER))
 }
 
 impl Rig {
@@ -73,10 +75,7 @@ fn the_log_admits_nobody_on_a_gates_word() {
         (PlayerId(5), String::new()),
         (PlayerId(5), ticket(&forger, PlayerId(5))),
         (PLAYER, ticket(&issuer(), PlayerId(5))),
-        (
-            PlayerId(5),
-            issuer().issue(&Ticket { player: PlayerId(5), area: Area::Anywhere, expires: Time(0) }),
-        ),
+        (PlayerId(5), issuer().issue(&Ticket::new(PlayerId(5), Area::Anywhere, Time(0)))),
     ];
     for (player, ticket) in tries {
         let session = SessionKey { player, id: SessionId(u64::MAX) };
@@ -160,4 +159,19 @@ fn a_player_who_keeps_leaving_and_rejoining_has_one_body_at_a_time() {
     assert!(
         history.left.len() == 10 && history.left.values().zip(&joins[1..]).all(|(left, next)| left < next)
     );
+}
+
+#[test]
+fn a_ticket_for_another_role_gets_a_new_body_and_ends_the_older_session() {
+    let (mut rig, fan) = quiet_venue(9);
+    rig.witness.sessions.remove(&PLAYER);
+    let profile = Profile::new(PlayerRole::Performer, "Nina", "").unwrap();
+    let ticket = issuer().issue(&Ticket { profile, ..Ticket::new(PLAYER, Area::Anywhere, Time::NEVER) });
+    assert_eq!(
+        rig.join_again(SessionKey { player: PLAYER, id: SessionId(u64::MAX) }, &ticket, rig.now),
+        None
+    );
+    rig.run_for(seconds(1));
+    assert_eq!(rig.witness.ends[&fan.session], SessionEnd::Replaced(fan.body, fan.epoch));
+    assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (2, 1));
 }

@@ -78,7 +78,10 @@ impl Player {
         let performance = backstage.performance;
         let expires = backstage.end + Duration::from_secs(3600);
         let area = Area::Rect(performance.scenario.crowds[role.crowd].spawn);
-        let ticket = Ticket { player: role.player, area, expires };
+        let ticket = Ticket {
+            profile: role.profile(&performance.scenario),
+            ..Ticket::new(role.player, area, expires)
+        };
         // Two runs of one scenario against one venue are different sessions.
         let id = SessionId(mix(role.seed ^ performance.start.0));
         let mut session = Session::new(&performance.issuer.issue(&ticket), id);

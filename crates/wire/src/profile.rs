@@ -1,0 +1,45 @@
+//! Who a body is, as its ticket said.
+
+use std::sync::Arc;
+
+use quayside_world::PlayerRole;
+use serde::{Deserialize, Serialize};
+
+pub const MAX_NAME_BYTES: usize = 48;
+pub const MAX_LOOK_BYTES: usize = 64;
+
+/// It is logged with a body's join, and never changes while that body is in the venue.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub role: PlayerRole,
+    /// For people to read. It may be empty, and two players may have the same.
+    pub name: Arc<str>,
+    /// For clients to draw the body by. The venue gives it no meaning.
+    pub look: Arc<str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadProfile {
+    #[error("its `name` is longer than {MAX_NAME_BYTES} bytes of UTF-8")]
+    LongName,
+    #[error("its `look` is longer than {MAX_LOOK_BYTES} bytes of UTF-8")]
+    LongLook,
+    #[error("its `name` or `look` has a control character")]
+    ControlCharacter,
+    #[error("its `role` is not \"fan\", \"performer\" or \"spectator\"")]
+    UnknownRole,
+}
+
+impl Profile {
+    pub fn new(role: PlayerRole, name: &str, look: &str) -> Result<Profile, BadProfile> {
+        // Names end up in operators' terminals, where these could rewrite what is on the screen.
+        let is_control =
+            |it: char| it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        match () {
+            () if name.len() > MAX_NAME_BYTES => Err(BadProfile::LongName),
+            () if look.len() > MAX_LOOK_BYTES => Err(BadProfile::LongLook),
+            () if name.chars().chain(look.chars()).any(is_control) => Err(BadProfile::ControlCharacter),
+            () => Ok(Profile { role, name: name.into(), look: look.into() }),
+        }
+    }
+}

@@ -22,10 +22,11 @@ pub struct Contacts {
 pub struct Depths(Vec<u64>);
 
 impl Contacts {
-    /// Overlap is counted only if the tick is `measured`. Trespass always is.
+    /// Overlap is counted only if the tick is `measured`, and over the pairs whose solid bodies overlap: those who only
+    /// press on each other's room, or hold each other with their hands, would dilute it. Trespass always is.
     pub fn of(frame: &Frame, measured: bool) -> Contacts {
         let (mut contacts, tick, ground) = (Contacts::default(), frame.tick(), &frame.before.venue.1);
-        for touch in frame.touches.iter().filter(|_| measured) {
+        for touch in frame.touches.iter().filter(|touch| measured && touch.depth > 0) {
             let [a, b] = [touch.a, touch.b].map(|index| frame.before.berths[index as usize]);
             contacts.all.add(touch.depth);
             if tick.since(a.joined.max(b.joined)) > TICKS_PER_SECOND {

@@ -151,9 +151,9 @@ def read_view(record, anchor):
 
 
 def read_exact(contents):
-    """The tick, the body, the finding and, if found, the digest and the 48 bytes."""
+    """The tick, the body, the finding and, if found, the digest and the 56 bytes."""
     tick, body, finding = struct.unpack_from("<QIB", contents)
-    digest, state = struct.unpack("<Q48s", contents[13:]) if finding == FOUND else (None, None)
+    digest, state = struct.unpack("<Q56s", contents[13:]) if finding == FOUND else (None, None)
     return tick, body, finding, digest, state
 
 

@@ -191,7 +191,12 @@ fn state(body: Body) -> Value {
     json!({
         "id": body.id, "x": body.place().x, "y": body.place().y, "z": body.elevation(), "intent": body.intent(),
         "squeeze": body.squeeze() as u16, "last_input": body.last_input(),
+        "build": build(Body::grown(body.id, body.place())),
     })
+}
+
+fn build(grown: Body) -> Value {
+    json!({ "radius": grown.radius(), "height": grown.height() })
 }
 
 fn terms(Terms { version, schedule, venue }: Terms) -> Value {

@@ -34,6 +34,8 @@ pub(crate) struct Disc {
     pub centre: Place,
     pub z: i32,
     pub radius: i32,
+    /// As in a [`Body`].
+    pub barred: u8,
 }
 
 /// The outcome of a move among walls.
@@ -42,11 +44,13 @@ pub(crate) struct Walk {
     /// The part of the step that the body goes on with.
     pub kept: [i32; 2],
     pub floor: i32,
+    /// Whether it started inside a solid.
+    pub buried: bool,
 }
 
 impl Disc {
     fn of(body: &Body) -> Disc {
-        Disc { centre: body.place(), z: body.z, radius: body.radius() }
+        Disc { centre: body.place(), z: body.z, radius: body.radius(), barred: body.barred }
     }
 
     fn moved(self, [x, y]: [i32; 2]) -> Disc {
@@ -98,6 +102,16 @@ impl Intrusion {
     }
 }
 
+/// A straight way out of the blocks that a body is in.
+struct Exit {
+    /// In [`Disc::barred`].
+    bit: u8,
+    out: [i32; 2],
+    length: i32,
+    /// The far side of the body, once it is out.
+    end: Place,
+}
+
 impl Ground {
     pub fn new(venue: &Venue) -> Ground {
         let size = Place { x: venue.size.x.clamp(0, FURTHEST), y: venue.size.y.clamp(0, FURTHEST) };
@@ -112,6 +126,19 @@ impl Ground {
                 .map(|&block| Block { height: block.height.min(FURTHEST), ..block })
                 .collect(),
         }
+    }
+
+    /// The ground of a venue that takes this one's place. Each of `bodies` that a block is built on notes which ways
+    /// out would cross a wall of the old venue, as the new block may have swallowed that wall.
+    pub fn rebuilt<'a>(&self, venue: &Venue, bodies: impl IntoIterator<Item = &'a mut Body>) -> Ground {
+        let ground = Ground::new(venue);
+        for body in bodies {
+            let disc = Disc::of(body);
+            for exit in ground.exits(disc).into_iter().flatten() {
+                body.barred |= if self.is_clear(disc, exit.end) { 0 } else { exit.bit };
+            }
+        }
+        ground
     }
 
     /// How far a body is inside a wall, a block or the floor, in units.
@@ -157,7 +184,7 @@ impl Ground {
             return self.dig_out(body, disc, wanted, most);
         }
         let step = self.slide(disc, wanted, 0, most).unwrap_or([0, 0]);
-        Walk { step, kept: step, floor: self.floor(body.moved(step)) }
+        Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: false }
     }
 
     /// Out by a side, or if there is no room at any, by the top. Neither gives it any speed.
@@ -171,21 +198,30 @@ impl Ground {
         let step = step.unwrap_or([0, 0]);
         let wedged = step == [0, 0] && self.walls(body).any(|wall| wall.depth > SLOP);
         let floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
-        Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor }
+        Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor, buried: true }
     }
 
     /// For a disc whose centre is inside blocks: the direction of the shortest straight way out of them all that
     /// leads through no other wall, and ends where there is room to stand.
     fn side_exit(&self, disc: Disc) -> Option<[i32; 2]> {
+        let mut exits = self.exits(disc)?;
+        exits.sort_by_key(|exit| exit.length);
+        let is_open = |exit: &Exit| {
+            let inside = Bounds { min: Place::default(), max: self.size }.contains(exit.end);
+            inside && disc.barred & exit.bit == 0 && self.is_clear(disc, exit.end)
+        };
+        exits.into_iter().find(is_open).map(|exit| exit.out)
+    }
+
+    /// None unless the disc's centre is inside a block.
+    fn exits(&self, disc: Disc) -> Option<[Exit; 4]> {
         let around = self.solids(disc).filter(|rect| rect.contains(disc.centre)).reduce(Bounds::union)?;
-        let mut exits = Intrusion::exits(disc, around);
-        exits.sort_by_key(|exit| exit.depth);
-        exits.into_iter().find_map(|exit| {
-            let out = exit.out.map(|share| share as i32);
-            let far_side = disc.moved(out.map(|share| share * exit.depth.saturating_add(disc.radius))).centre;
-            let inside = (0..=self.size.x).contains(&far_side.x) && (0..=self.size.y).contains(&far_side.y);
-            (inside && self.is_clear(disc, far_side)).then_some(out)
-        })
+        let faces = Intrusion::exits(disc, around);
+        Some(std::array::from_fn(|side| {
+            let (out, length) = (faces[side].out.map(|share| share as i32), faces[side].depth);
+            let end = disc.moved(out.map(|share| share * length.saturating_add(disc.radius))).centre;
+            Exit { bit: 1 << side, out, length, end }
+        }))
     }
 
     /// Whether the way from a disc's centre to `to`, which is short or along an axis, meets no wall but those that
@@ -211,7 +247,7 @@ impl Ground {
         if self.is_open(from, BLOCK_MARGIN) {
             return (to, 0);
         }
-        let mut body = Disc { centre: from, z, radius: MAX_RADIUS };
+        let mut body = Disc { centre: from, z, radius: MAX_RADIUS, barred: 0 };
         for _ in 0..12 {
             let left = [to.x - body.centre.x, to.y - body.centre.y];
             let walk = self.walk(body, body.radius, left.map(|left| left.clamp(-STRIDE, STRIDE)), STRIDE);

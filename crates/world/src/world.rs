@@ -134,7 +134,7 @@ impl Moved<'_> {
             world.admit(events.joins);
         }
         if let Some(venue) = events.venue {
-            (world.venue, world.ground) = (venue.clone(), Ground::new(venue));
+            (world.venue, world.ground) = (venue.clone(), world.ground.rebuilt(venue, &mut world.bodies));
         }
         act_all(&mut world.bodies, events.inputs);
         world.tick = world.tick.next();

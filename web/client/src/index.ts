@@ -2,6 +2,7 @@ export { type Admission, Client, type Options, type Update, type UpdateOf } from
 export { ADVICE, QuaysideError, type Setback } from "./errors.js";
 export { dial } from "./line/dial.js";
 export type { Dial, Line, Listener, Route, Transport } from "./line/line.js";
+export { type Build, buildOf } from "./wire/build.js";
 export { Malformed } from "./wire/bytes.js";
 export { type Answer, decode, type Down, type Finding, type Reason, type Turnaway } from "./wire/down.js";
 export type { Cell, Grid, Scene, Section } from "./wire/frame.js";

@@ -1,6 +1,6 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { decode, encode, Malformed, type Up, viewOf } from "../src/index.js";
+import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf } from "../src/index.js";
 import { readVenue, venueTag } from "../src/wire/venue.js";
 
 type Vector = { name: string; hex: string; messages: object[] };
@@ -17,6 +17,7 @@ const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; ver
 
 const bytes = (hex: string) => Uint8Array.from(Buffer.from(hex, "hex"));
 const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
+const inUnits = ({ radius, height }: Build) => ({ radius: radius * 65_536, height: height * 65_536 });
 
 test.each(vectors.up)("writes $name", (vector) => {
   expect(hex(encode(vector.messages as Up[]))).toBe(vector.hex);
@@ -26,7 +27,10 @@ test.each(vectors.down)("reads $name", (vector) => {
   const read = decode(bytes(vector.hex)).map((message) => ({
     ...message,
     ...("bytes" in message && { hex: hex(message.bytes) }),
-    ...("state" in message && { view: viewOf(message.state) }),
+    ...("state" in message && {
+      view: viewOf(message.state),
+      state: { ...message.state, build: inUnits(buildOf(message.state.id)) },
+    }),
   }));
   expect(read).toMatchObject(vector.messages);
 });

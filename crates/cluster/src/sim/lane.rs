@@ -191,7 +191,7 @@ impl Lane {
         crowd::come_and_go(&mut moved.own, orders, |join| join.lot == self.lot);
         crowd::come_and_go(&mut moved.rim, orders, |_| false);
         if let Some(venue) = &orders.venue {
-            self.ground = Arc::new(Ground::new(venue));
+            self.ground = Arc::new(self.ground.rebuilt(venue, moved.own.iter_mut().chain(&mut moved.rim)));
         }
         moved
     }

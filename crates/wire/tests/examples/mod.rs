@@ -159,5 +159,16 @@ fn state() -> Vec<u8> {
     let velocity_and_squeeze = [100, -2840, 1500, 310].map(i16::to_le_bytes).concat();
     let (intent, last_input, trail, age) = ([64, 66, 65, 1], [42, 0, 0, 0], [1, 2, 3, 4], [0xb0, 0x22]);
     let counters_and_build = [3, 0, 0, 5, 42, 0, 0, 200, 100, 150];
-    [&place[..], &velocity_and_squeeze, &intent, &last_input, &trail, &age, &counters_and_build].concat()
+    let in_the_crowd = [0x20, 3, 0, 0xfc, 0x10, 2, 1, 0];
+    [
+        &place[..],
+        &velocity_and_squeeze,
+        &intent,
+        &last_input,
+        &trail,
+        &age,
+        &counters_and_build,
+        &in_the_crowd,
+    ]
+    .concat()
 }

@@ -63,7 +63,11 @@ export function readState(from: Reader) {
     spine: byte(),
     girth: byte(),
     stature: byte(),
-    weight: byte(),
+    winded: byte(),
+    hemmed: from.unsigned(2),
+    astray: [from.signed(2), from.signed(2)] as const,
+    burdens: byte(),
+    barred: byte(),
   };
 }
 

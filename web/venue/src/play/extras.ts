@@ -58,5 +58,6 @@ export class Extras {
 function cast({ id, x, y, vx, vy }: Extra, stage: Place): Person {
   const walks = Math.hypot(vx, vy) > WALKS_ABOVE;
   const ahead = walks ? Math.atan2(vy, vx) : Math.atan2(stage.y - y, stage.x - x);
-  return new Person(id, { x, y, z: 0, facing: ahead + (chance(id + 2) - 0.5) * 0.7 });
+  const build = { radius: 0.14 + 0.066 * chance(id + 3), height: 1.6 + 0.25 * chance(id + 4) };
+  return new Person(id, { x, y, z: 0, facing: ahead + (chance(id + 2) - 0.5) * 0.7 }, build);
 }

@@ -1,9 +1,9 @@
 import { TICKS_PER_SECOND, type Wish } from "quayside-client";
 
-// As in the world's own rules (crates/world/src/act.rs), for a body that touches nobody.
+// As in the world's own rules (crates/world/src/legs.rs), for a body that touches nobody.
 const TICK = 1 / TICKS_PER_SECOND;
-const RESPONSE_SECONDS = 0.55;
-const GRIP = 3;
+const RESPONSE_SECONDS = 0.5;
+const GRIP = 2.7;
 const PRESS_SPEED = 1.34;
 const JUMP_SPEED = 2.12;
 const JUMP_WAIT_TICKS = 4;

@@ -1,4 +1,4 @@
-import type { Figure } from "quayside-client";
+import { type Build, buildOf, type Figure } from "quayside-client";
 import { chance, closing, mix, turnToward } from "../maths.js";
 
 /** What arms do. The first five are also the emotes, and the figure's shader knows them by these numbers. */
@@ -21,10 +21,16 @@ export class Person {
   raise = 0;
   /** From 0, unseen, to 1. */
   presence = 0;
-  /** From 0 to 1. It picks build, clothes and habits, the same on every screen. */
+  /** From 0 to 1. It picks clothes and habits, the same on every screen. */
   readonly seed: number;
+  readonly build: Build;
 
-  constructor(body: number, { x, y, z, facing }: Pick<Figure, "x" | "y" | "z" | "facing">) {
+  constructor(
+    body: number,
+    { x, y, z, facing }: Pick<Figure, "x" | "y" | "z" | "facing">,
+    build = buildOf(body),
+  ) {
+    this.build = build;
     this.seed = chance(body);
     [this.x, this.y, this.z, this.facing] = [x, y, z, facing];
   }

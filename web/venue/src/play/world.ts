@@ -40,7 +40,7 @@ export class World {
     const [place, figure] = [this.#prediction.place(now), this.#prediction.figure];
     if (!place || !figure) return;
     const me = (this.me ??= Object.assign(new Person(this.#body, figure), { presence: 1 }));
-    me.moveTo(...keepOutOfWalls(place, figure.z, this.venue), place.z, seconds);
+    me.moveTo(...keepOutOfWalls(place, me.build.radius, figure.z, this.venue), place.z, seconds);
     const { facing, shovedAt, emote, emotedAt } = this.#pose;
     const deeds = { shoving: now < shovedAt + SHOVE_TICKS, emote: now < emotedAt + EMOTE_TICKS ? emote : 0 };
     me.strike({ facing, surfing: figure.surfing, ...deeds }, Gesture.none, seconds);
@@ -61,18 +61,21 @@ export class World {
   }
 }
 
-const RADIUS = 0.17;
-
 /** The prediction knows nothing of walls. */
-function keepOutOfWalls({ x, y }: { x: number; y: number }, z: number, venue?: Venue): [number, number] {
+function keepOutOfWalls(
+  { x, y }: { x: number; y: number },
+  radius: number,
+  z: number,
+  venue?: Venue,
+): [number, number] {
   if (!venue) return [x, y];
   for (const { rect, height } of venue.blocks) {
-    const depths = [x - rect[0], y - rect[1], rect[2] - x, rect[3] - y].map((depth) => depth + RADIUS);
+    const depths = [x - rect[0], y - rect[1], rect[2] - x, rect[3] - y].map((depth) => depth + radius);
     const least = Math.min(...depths);
     if (least <= 0 || z > height - 0.3) continue;
     const side = depths.indexOf(least);
     [x, y] = [x + least * [-1, 0, 1, 0][side]!, y + least * [0, -1, 0, 1][side]!];
   }
-  const within = (at: number, size: number) => Math.min(size - RADIUS, Math.max(RADIUS, at));
+  const within = (at: number, size: number) => Math.min(size - radius, Math.max(radius, at));
   return [within(x, venue.size[0]), within(y, venue.size[1])];
 }

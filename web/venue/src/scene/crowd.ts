@@ -18,7 +18,7 @@ import { coarseFigure, fineFigure } from "./figure.js";
 import { Instances } from "./instances.js";
 import type { Lighting } from "./lighting.js";
 
-const COLUMNS = { place: 4, motion: 4, manner: 4 };
+const COLUMNS = { place: 4, motion: 4, manner: 4, build: 2 };
 const MOST_NEAR = 2_500;
 const MOST_FAR = 45_000;
 /** Metres. Further off, a thinner crowd hardly shows. */
@@ -87,7 +87,7 @@ export class Crowd extends Group {
     }
     this.#fine.fill(fine, (person) => row(person, person === me));
     this.#coarse.fill(coarse, row);
-    this.#marker.position.set(me.x, me.y, me.z + 2.08 - 1.3 * me.recline);
+    this.#marker.position.set(me.x, me.y, me.z + me.build.height + 0.3 - 1.3 * me.recline);
     this.#marker.scale.setScalar(Math.max(1, this.#marker.position.distanceTo(camera.position) / 5));
   }
 }
@@ -108,5 +108,7 @@ function row(it: Person, isMe = false): number[] {
     it.gesture,
     it.raise,
     it.presence,
+    it.build.radius,
+    it.build.height,
   ];
 }

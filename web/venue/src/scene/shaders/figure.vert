@@ -3,6 +3,7 @@ attribute vec3 part; // limb, side, paint
 attribute vec4 place; // x, y, z, facing
 attribute vec4 motion; // stride, gait, recline, shove
 attribute vec4 manner; // seed, gesture, raise, presence
+attribute vec2 build; // the radius and height of the capsule that the venue steps
 uniform float energy;
 varying vec3 vAt, vNormal, vAlbedo, vLight;
 varying vec2 vShown; // presence, whether it is the player
@@ -12,6 +13,9 @@ const vec3 SHIRTS[10] = vec3[](
   vec3(0.25, 0.1, 0.4), vec3(0.04, 0.25, 0.17), vec3(0.2), vec3(0.55, 0.16, 0.35), vec3(0.1, 0.35, 0.5));
 const vec3 HAIRS[5] = vec3[](
   vec3(0.012), vec3(0.03, 0.015, 0.008), vec3(0.09, 0.04, 0.015), vec3(0.42, 0.27, 0.08), vec3(0.22, 0.05, 0.015));
+
+// How far the figure at rest reaches from its axis: to the side, to the front and up.
+const vec3 EXTENT = vec3(0.26, 0.175, 1.745);
 
 vec3 point, facet;
 
@@ -63,18 +67,21 @@ void main() {
 
   if (limb == 2 || limb == 3) {
     vec3 arm = vec3(-0.7 * swing, 0.1, 0.35 + 0.8 * motion.y + 0.25 * dip);
-    arm = mix(mix(arm, gesture(which, leads, side, time), raise), vec3(0.2, 1.7, 0.3), recline);
+    arm = mix(mix(arm, gesture(which, leads, side, time), raise), vec3(1.5, -0.2, 0.4), recline);
     arm = mix(arm, vec3(1.45, 0, 0.1), shove);
     if (limb == 3) bend(vec3(0.195 * side, 0, 1.12), arm.z, 0.0);
     bend(vec3(0.195 * side, 0, 1.39), arm.x, arm.y * side);
   }
-  if (limb == 5) bend(vec3(0, 0, 0.48), -0.3 * dip - max(0.0, cos(motion.x) * side) * motion.y - recline, 0.0);
-  if (limb >= 4) bend(vec3(0.08 * side, 0, 0.88), 0.6 * swing + 0.15 * dip + 0.5 * recline, 0.04 * side);
+  if (limb == 5) bend(vec3(0, 0, 0.48), -0.3 * dip - max(0.0, cos(motion.x) * side) * motion.y - 2.3 * recline, 0.0);
+  if (limb >= 4) bend(vec3(0.08 * side, 0, 0.88), 0.6 * swing + 0.15 * dip + 1.25 * recline, 0.04 * side);
   if (limb == 1) bend(vec3(0, 0, 1.48), 0.15 - 0.25 * dip, 0.0);
   float lean = 0.12 * motion.y + 0.3 * shove + 0.04 * dip;
   if (limb < 4) bend(vec3(0, 0, 0.9), -lean, 0.04 * sin(0.5 * PI * time + seed));
-  bend(vec3(0, 0, 0.9), 1.4 * recline, 0.0);
-  point.z -= 0.025 * dip + 0.75 * recline;
+  point *= vec3(build.xx, build.y) / EXTENT;
+  // A surfer lies on its back along its capsule, with its knees drawn up.
+  float middle = 0.66 * build.y;
+  bend(vec3(0, 0, middle), 1.5 * recline, 0.0);
+  point.z -= 0.025 * dip + (middle - build.x) * recline;
 
   bool hasLongHair = chance(seed + 3.0) < 0.4, holdsLight = which == 5 && leads && raise > 0.5;
   vec3 skin = mix(vec3(0.62, 0.38, 0.27), vec3(0.1, 0.045, 0.025), pow(chance(seed + 4.0), 1.3));
@@ -85,7 +92,6 @@ void main() {
   if (paint == 3 || paint == 5) vAlbedo = HAIRS[int(pow(chance(seed + 8.0), 1.5) * 5.0)];
   if ((paint == 5 && !hasLongHair) || (paint == 6 && !holdsLight) || (paint == 4 && !leads)) point = vec3(0, 0, 1);
 
-  point *= vec3(vec2(0.94 + 0.16 * chance(seed + 9.0)), 0.92 + 0.16 * chance(seed + 10.0));
   point.xy = turn(place.w - 0.5 * PI) * point.xy;
   facet.xy = turn(place.w - 0.5 * PI) * facet.xy;
   vAt = point + place.xyz + vec3(0, 0, hop);

@@ -1,0 +1,72 @@
+//! Calm and keen crowds at gates, lanes and doors.
+
+use quayside_world::Stance;
+use quayside_world::scenes::{self, GATE_LINE, Role};
+
+use super::*;
+
+const MOODS: [Stance; 2] = [Stance::Walk, Stance::Press];
+
+/// Sends everyone south through the middle, each toward the nearest point within `spread` of it. Returns how many
+/// pass a second, having asserted that the way never locks.
+fn flow(mut scene: Scene, stance: Stance, spread: f64) -> f64 {
+    let (x, y) = (metres(scene.venue.size.x) / 2.0, GATE_LINE[1]);
+    let (mut times, mut seconds) = (vec![], 0.0);
+    while times.len() < scene.bodies.len() {
+        for (role, body) in scene.roles.iter_mut().zip(&scene.bodies) {
+            let to = place([at(body)[0].clamp(x - spread, x + spread), y - 0.15]);
+            *role = Movement::Enter { to, stance }.into();
+        }
+        scene.step();
+        seconds += 1.0 / 30.0;
+        assert!(seconds < times.last().unwrap_or(&0.0) + 8.0, "it has locked after {}", times.len());
+        let through = scene.bodies.iter().filter(|body| at(body)[1] < y - 0.6).count();
+        times.resize(through.max(times.len()), seconds);
+    }
+    (times.len() - 1) as f64 / (seconds - times[0])
+}
+
+/// The mean of four crowds of 75 at a gate of 0.5 m, between side walls this far apart.
+fn gate_flow(pen: f64, stance: Stance) -> f64 {
+    mean((0..4).map(|round| {
+        let mut scene = scenes::entrance_gate(&[], 0.5, 4 * seed() + round);
+        let [x, y] = GATE_LINE;
+        let sides = [[0.0, y, x - pen / 2.0, y + 30.0], [x + pen / 2.0, y, 2.0 * x, y + 30.0]];
+        scene.rebuild(|venue| venue.blocks.extend(hall([1.0; 2], &sides).venue.blocks));
+        let crowd = [x - pen / 2.0 + 0.1, y + 0.3, x + pen / 2.0 - 0.1, y + 0.3 + 25.0 / pen];
+        scene.fill(Bounds::from_metres(crowd), 75, Role::default());
+        flow(scene, stance, 0.0)
+    }))
+}
+
+#[test]
+fn a_gate_of_half_a_metre_passes_1_to_1_3_a_second_from_a_pen_or_a_lane_however_keen() {
+    let rows = [1.2, 2.3, 5.4].map(|pen| [pen, gate_flow(pen, MOODS[0]), gate_flow(pen, MOODS[1])]);
+    plot("gate", "pen,calm,keen", rows);
+    for [pen, calm, keen] in rows {
+        assert_within(&format!("calm, from {pen} m"), calm, 1.0..=1.3);
+        assert_within(&format!("keen, from {pen} m"), keen, 1.0..=1.3);
+    }
+}
+
+/// Openings in a wall 0.3 m thick, with 100 people for each metre.
+#[test]
+fn flow_grows_with_a_doors_width_by_about_two_a_second_for_each_metre() {
+    let y = GATE_LINE[1];
+    let rows = [0.8, 1.2, 2.0, 3.0, 4.0].map(|width: f64| {
+        let [calm, keen] = MOODS.map(|stance| {
+            let jambs = [[0.0, y - 0.3, 6.0 - width / 2.0, y], [6.0 + width / 2.0, y - 0.3, 12.0, y]];
+            let mut scene = hall([12.0, y + 30.0], &jambs);
+            let area = Bounds::from_metres([0.0, y + 0.3, 12.0, y + 0.3 + 2.8 * width]);
+            scene.fill(area, (100.0 * width) as usize, Role::default());
+            flow(scene, stance, width / 2.0 - 0.35)
+        });
+        [width, calm, keen]
+    });
+    plot("doors", "width,calm,keen", rows);
+    for (mood, column) in [("calm", 1), ("keen", 2)] {
+        assert!(rows.is_sorted_by(|narrower, wider| narrower[column] < wider[column]), "{rows:?}");
+        let slope = (rows[4][column] - rows[0][column]) / (rows[4][0] - rows[0][0]);
+        assert_within(&format!("{mood}, a second for each metre"), slope, 1.6..2.5);
+    }
+}

@@ -13,9 +13,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, u16, u8, &[u8])>| {
     for (deed, wait_ms, kind, contents) in steps {
         now += Duration::from_millis(wait_ms.into());
         // A sound header, so that the fuzzer spends its time on what messages mean.
-        let header = [[128 + kind % 12, 0, 0].as_slice(), &(contents.len() as u16).to_le_bytes()].concat();
+        let header = [[128 + kind % 48, 0, 0].as_slice(), &(contents.len() as u16).to_le_bytes()].concat();
         let heard = [&header, contents].concat();
-        let _ = if deed == 2 { session.receive_from_standby(now, &heard) } else { session.receive(now, &heard, |_| {}) };
+        let _ = if deed == 2 { session.receive_from_standby(now, &heard, |_| {}) } else { session.receive(now, &heard, |_| {}) };
         match deed {
             0 => session.leave(now),
             1 => session.join(now),

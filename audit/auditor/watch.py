@@ -6,12 +6,15 @@ import statistics
 import threading
 import time
 
+from .links import trusting_tls
 from .venue import address
 from .wire import now
 
+TLS = trusting_tls()
+
 
 def get(monitor, path, headers, timeout=1, method="GET"):
-    connection = http.client.HTTPConnection(*address(monitor), timeout=timeout)
+    connection = http.client.HTTPSConnection(*address(monitor), timeout=timeout, context=TLS)
     try:
         connection.request(method, path, headers=headers)
         response = connection.getresponse()

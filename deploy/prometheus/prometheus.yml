@@ -1,4 +1,4 @@
-# Beside this file go the cluster's keys/viewer.token, and targets.json from `quayside targets`.
+# Beside this file go the cluster's keys/viewer.token and keys/authority.pem, and targets.json from `quayside targets`.
 global:
   scrape_interval: 5s
   scrape_timeout: 3s
@@ -8,5 +8,7 @@ rule_files: [alerts.yml]
 
 scrape_configs:
   - job_name: quayside
+    scheme: https
+    tls_config: { ca_file: authority.pem, server_name: monitor.quayside.internal }
     authorization: { credentials_file: viewer.token }
     file_sd_configs: [{ files: [targets.json] }]

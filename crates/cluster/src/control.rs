@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
 use crate::archive::Link;
+use crate::calls::CallRecord;
 use crate::finality::Checkpoint;
 use crate::lineage::Lineage;
 
@@ -50,6 +51,8 @@ pub struct Orders {
     pub rules: Option<u32>,
     /// The digests that were announced for some earlier ticks, each recorded once, for replay to match.
     pub announced: Vec<(Tick, Digest)>,
+    /// What operators and stewards have asked for since the tick before.
+    pub calls: Vec<CallRecord>,
 }
 
 impl Orders {
@@ -160,6 +163,14 @@ pub struct Notice {
     pub overloaded: bool,
     /// Joins are refused because an operator says so.
     pub closed: bool,
+    pub admission: Admission,
+}
+
+/// What gates must know to decide who gets in.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    /// How many removals, bans and unbans there have been. A gate that has heard of fewer asks for the rest.
+    pub sanctions: u64,
 }
 
 /// A change for the control group to record. Each can safely be proposed twice.
@@ -180,6 +191,4 @@ pub enum Proposal {
         digests: Vec<Digest>,
     },
     Archived(Tick, Link),
-    Closed(bool),
-    Venue(Venue),
 }

@@ -3,6 +3,7 @@
 
 pub mod address;
 pub mod archive;
+pub mod calls;
 pub mod clock;
 pub mod control;
 pub mod delta;

@@ -115,16 +115,12 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
     }
 }
 
-/// An operator's changes come through a director.
 fn proposer(proposal: &Proposal) -> Kind {
     match proposal {
         Proposal::Archived(..) => Kind::Archive,
-        Proposal::Lead { .. }
-        | Proposal::Plan(_)
-        | Proposal::Overloaded(_)
-        | Proposal::Kept { .. }
-        | Proposal::Closed(_)
-        | Proposal::Venue(_) => Kind::Director,
+        Proposal::Lead { .. } | Proposal::Plan(_) | Proposal::Overloaded(_) | Proposal::Kept { .. } => {
+            Kind::Director
+        }
     }
 }
 
@@ -153,6 +149,7 @@ mod tests {
 
     use super::*;
     use crate::address::{ReplicaId, ShardId};
+    use crate::calls::{Action, Call};
     use crate::message::{Inquiry, PullOrders, Setting};
 
     const GATE: Address = Address::Gate(GateId(0));
@@ -167,9 +164,10 @@ mod tests {
     fn each_proposal_is_taken_only_from_the_kind_of_part_that_makes_it() {
         let (archive, director) = ("archive-0".parse().unwrap(), "director-1".parse().unwrap());
         let proposals = [
-            (Proposal::Archived(Tick(9), Default::default()), archive),
-            (Proposal::Closed(true), director),
-            (Proposal::Venue(Venue::plaza()), director),
+            (Message::from(Proposal::Archived(Tick(9), Default::default())), archive),
+            (Proposal::Overloaded(true).into(), director),
+            (Call::by_operator(1, Action::Doors { closed: true }).into(), director),
+            (Call::by_operator(2, Action::Venue(Venue::plaza())).into(), director),
         ];
         for (proposal, proposer) in proposals {
             for from in [GATE, SHARD, archive, director, "sim-3".parse().unwrap()] {

@@ -14,7 +14,7 @@ use quayside_world::Venue;
 
 use crate::console::{self, Live};
 use crate::progress::Progress;
-use crate::site::Site;
+use crate::site::{LOOPBACK, Site};
 use crate::sizing::Sizing;
 use crate::status::Survey;
 
@@ -65,7 +65,7 @@ impl Options {
         config.save()?;
         keys::make_missing(&config)?;
         let operator = Operator::new(config.clone())?;
-        let site = Site::bind(Some(self.console_port))?.with(Live::new(operator.clone(), None));
+        let site = Site::bind(LOOPBACK, Some(self.console_port))?.with(Live::new(operator.clone(), None));
         let address = site.with(console::pages(None)).open()?;
         introduce(&config, &home, &console::link(address, Some(&operator.token)))?;
 

@@ -33,6 +33,8 @@ const OPERATOR_VERIFIER: &str = "operator.pub";
 const VIEWER_TOKEN: &str = "viewer.token";
 /// What every machine has. None is a secret.
 pub(crate) const PUBLIC_FILES: [&str; 3] = [AUTHORITY, TICKET_CHECKER, OPERATOR_VERIFIER];
+/// In every part's certificate, for Prometheus, which checks one name for all of a job's targets.
+const ANY_MONITOR: &str = "monitor.quayside.internal";
 const NEW_TOKEN: &str = "remove operator.pub and viewer.token to change to a new one";
 const MAKE_KEYS: &str =
     "run `quayside keys --config FILE` where `init` was run, and copy each machine its bundle";
@@ -42,11 +44,14 @@ pub fn make_missing(config: &Config) -> anyhow::Result<()> {
     let folder = config.keys_folder();
     fs::create_dir_all(&folder).with_context(|| misuse!("cannot make the folder {}", folder.display()))?;
     let issuer = authority(&folder)?;
-    for &part in config.parts.keys() {
+    for (&part, post) in &config.parts {
         let path = folder.join(format!("{part}.pem"));
         if !path.exists() {
             let key = new_key()?;
-            let certificate = CertificateParams::new([host_name(part)])?.signed_by(&key, &issuer)?;
+            let host =
+                post.monitor.as_deref().and_then(|it| Some(it.rsplit_once(':')?.0.trim_matches(['[', ']'])));
+            let names = [host_name(part), ANY_MONITOR.into()].into_iter().chain(host.map(String::from));
+            let certificate = CertificateParams::new(Vec::from_iter(names))?.signed_by(&key, &issuer)?;
             write_secret(&path, (certificate.pem() + &key.serialize_pem()).as_bytes())?;
         }
     }
@@ -190,6 +195,8 @@ pub(crate) fn server_name(part: Address) -> ServerName<'static> {
 pub struct Credentials {
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
+    /// Its callers have tokens, and no certificates.
+    pub(crate) monitor: Arc<ServerConfig>,
 }
 
 impl Credentials {
@@ -199,17 +206,10 @@ impl Credentials {
     }
 
     fn read(folder: &Path, part: Address) -> anyhow::Result<Credentials> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_file(folder.join(AUTHORITY))?)?;
-        let roots = Arc::new(roots);
+        let (roots, provider) = (roots(folder)?, provider());
         let pem = fs::read(folder.join(format!("{part}.pem")))?;
         let (chain, key) =
             (vec![CertificateDer::from_pem_slice(&pem)?], PrivateKeyDer::from_pem_slice(&pem)?);
-        let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-        // The library's first choice is several times dearer, and a part that restarts is dialled by hundreds.
-        let kx_groups = vec![ring::kx_group::X25519];
-        #[allow(deprecated, reason = "no post-quantum key exchange, but it builds without CMake")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&version::TLS13])?
@@ -217,14 +217,45 @@ impl Credentials {
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         client.resumption = Resumption::disabled();
 
+        let mut monitor = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        monitor.send_tls13_tickets = 0;
+
         let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&version::TLS13])?
             .with_client_cert_verifier(members)
             .with_single_cert(chain, key)?;
         server.send_tls13_tickets = 0;
-        Ok(Credentials { client: client.into(), server: server.into() })
+        Ok(Credentials { client: client.into(), server: server.into(), monitor: monitor.into() })
     }
+}
+
+/// For whoever asks the parts' monitors.
+pub(crate) fn monitor_client(config: &Config) -> anyhow::Result<Arc<ClientConfig>> {
+    let folder = config.keys_folder();
+    let roots = roots(&folder).with_context(|| {
+        misuse!("cannot use {AUTHORITY} in {}; copy the cluster's there", folder.display())
+    })?;
+    let builder =
+        ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&version::TLS13])?;
+    Ok(builder.with_root_certificates(roots).with_no_client_auth().into())
+}
+
+fn roots(folder: &Path) -> anyhow::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(folder.join(AUTHORITY))?)?;
+    Ok(roots.into())
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    // The library's first choice is several times dearer, and a part that restarts is dialled by hundreds.
+    let kx_groups = vec![ring::kx_group::X25519];
+    #[allow(deprecated, reason = "no post-quantum key exchange, but it builds without CMake")]
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 //! process, and nothing that decides.
 
 mod alarm;
+pub mod api;
 pub mod archive;
 pub mod bundles;
 pub mod config;
@@ -9,6 +10,7 @@ pub mod drive;
 pub mod files;
 pub mod gate;
 pub mod generation;
+pub mod http;
 pub mod keys;
 pub mod launcher;
 pub mod log;

@@ -15,11 +15,14 @@ use quayside_wire::Time;
 use quayside_world::{Block, Venue, units};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::json;
 
+use crate::api::ApiClient;
+use crate::api::replies::Record;
 use crate::config::venue_to_toml;
 use crate::monitor::access::viewer_token;
-use crate::monitor::{Diary, Refused, Status, ask, ask_status, call};
-use crate::{Config, Misuse, keys, misuse};
+use crate::monitor::{Diary, Monitors, Refused, Status};
+use crate::{Config, Misuse, keys};
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
 const ASKERS: usize = 16;
@@ -31,6 +34,8 @@ const USUAL_HEIGHT_M: f64 = 1.2;
 pub struct Operator {
     pub config: Config,
     pub token: String,
+    pub monitors: Monitors,
+    pub api: ApiClient,
 }
 
 /// A change to the venue's blocks, in metres. They are numbered from 0.
@@ -44,7 +49,13 @@ pub enum Rebuild {
 
 impl Operator {
     pub fn new(config: Config) -> anyhow::Result<Operator> {
-        Ok(Operator { token: keys::operator_token(&config)?, config })
+        let token = keys::operator_token(&config)?;
+        Ok(Operator {
+            token,
+            monitors: Monitors::new(&config)?,
+            api: ApiClient::as_operator(&config)?,
+            config,
+        })
     }
 
     /// Puts a question to each part that has a monitor.
@@ -60,7 +71,7 @@ impl Operator {
     }
 
     pub fn status(&self, part: Address) -> anyhow::Result<Status> {
-        ask_status(self.monitor(part)?, &viewer_token(&self.token))
+        Ok(serde_json::from_slice(&self.monitors.ask(part, &viewer_token(&self.token), "GET /status")?)?)
     }
 
     pub fn diary(&self, part: Address, after: Time) -> anyhow::Result<Diary> {
@@ -86,14 +97,15 @@ impl Operator {
 
     /// Returns once the log holds it. Those who are inside stay, and can still reconnect.
     pub fn set_doors(&self, closed: bool) -> anyhow::Result<()> {
-        let path = if closed { "/doors/close" } else { "/doors/open" };
-        self.propose(path, "", |notice| notice.closed == closed)
+        self.api.call::<Record>("PUT", "doors", &json!({ "closed": closed }).to_string()).map(drop)
     }
 
     /// Returns once the log holds it.
     pub fn rebuild(&self, change: &Rebuild) -> anyhow::Result<()> {
         let venue = change.applied_to(&self.notice()?.venue).map_err(Misuse)?;
-        self.propose("/venue", &venue_to_toml(&venue), |notice| *notice.venue == venue)
+        self.api.call::<Record>("PUT", "venue", &venue_to_toml(&venue))?;
+        // The next change starts from a director's notice.
+        settle("the log has the change, but no director has heard", || Ok(*self.notice()?.venue == venue))
     }
 
     /// The part hands its work over, and then idles. If it ended, whatever supervises it would start it again,
@@ -112,7 +124,7 @@ impl Operator {
         if machines.len() < if matches!(part, Address::Sim(_)) { 2 } else { 1 } {
             bail!("too few other parts are ready to take over from {part}; add or restart one first");
         }
-        self.post(part, "/drain", "")?;
+        self.post(part, "/drain", "drain")?;
         settle(&format!("{part} is draining, but nobody has taken its work yet"), || match part {
             Address::Sim(node) => Ok(self.notice()?.cast.lots().all(|(_, role)| !role.has(node))),
             _ => self.status(part).map(|status| status.draining && !status.leads),
@@ -121,18 +133,7 @@ impl Operator {
 
     /// Like SIGTERM. Whatever supervises the part starts it again, which is also how a drain is ended.
     pub fn restart(&self, part: Address) -> anyhow::Result<()> {
-        self.post(part, "/leave", "")
-    }
-
-    /// Only the notice tells whether a proposal was taken, and making one twice is safe.
-    fn propose(&self, path: &str, body: &str, holds: impl Fn(&Notice) -> bool) -> anyhow::Result<()> {
-        settle("the log has not confirmed the change, though it still may", || {
-            let (director, notice) = self.best_informed()?;
-            if !holds(&notice) {
-                self.post(director, path, body)?;
-            }
-            Ok(holds(&notice))
-        })
+        self.post(part, "/leave", "restart")
     }
 
     /// A director that is cut off has an old notice.
@@ -143,18 +144,18 @@ impl Operator {
     }
 
     fn get<T: DeserializeOwned>(&self, part: Address, path: &str) -> anyhow::Result<T> {
-        let bytes = ask(self.monitor(part)?, &viewer_token(&self.token), &format!("GET {path}"), "")?;
+        let bytes = self.monitors.ask(part, &viewer_token(&self.token), &format!("GET {path}"))?;
         postcard::from_bytes(&bytes).context("its answer cannot be read; run the same build as the cluster")
     }
 
-    fn post(&self, part: Address, path: &str, body: &str) -> anyhow::Result<()> {
-        let answer = call(self.monitor(part)?, part, &self.token, path, body);
-        answer.with_context(|| format!("{part} did not take the call"))
-    }
-
-    fn monitor(&self, part: Address) -> Result<&str, Misuse> {
-        let missing = || misuse!("parts.{part} has no `monitor` address; give it one, and restart it");
-        self.config.post(part)?.monitor.as_deref().ok_or_else(missing)
+    /// The call is made even if the log cannot record it, as it may be what mends the log.
+    fn post(&self, part: Address, path: &str, deed: &str) -> anyhow::Result<()> {
+        self.config.post(part)?;
+        let note = json!({ "text": format!("{deed} {part}") }).to_string();
+        if let Err(error) = self.api.call::<Record>("POST", "notes", &note) {
+            tracing::warn!("only the log file of {part} will record this call: {error:#}");
+        }
+        self.monitors.call(part, &self.token, path).with_context(|| format!("{part} did not take the call"))
     }
 }
 

@@ -305,13 +305,15 @@ impl Shell {
 
     fn heed_calls(&mut self) {
         for call in self.calls.try_iter() {
-            tracing::info!(?call, "an operator calls");
+            if !matches!(call, Call::Relay(_)) {
+                tracing::info!(?call, "the operator calls");
+            }
             match call {
                 Call::Drain => self.asked_to_drain = true,
                 Call::Leave => _ = self.asked_to_leave.get_or_insert_with(Instant::now),
-                Call::Propose(proposal) => {
+                Call::Relay(call) => {
                     let replicas = self.launch.config.layout.replicas_of(Group::Control);
-                    replicas.for_each(|replica| self.outbox.send(replica, proposal.clone()));
+                    replicas.for_each(|replica| self.outbox.send(replica, call.clone()));
                 }
             }
         }

@@ -146,11 +146,32 @@ pub enum Reason {
     ShownOut,
     /// Another connection of this player has taken this one's place at this gate. The session goes on.
     Displaced,
+    /// A steward has taken the player out of the venue. They may join again, but a client must not by itself.
+    Removed,
+    /// A steward has banned the player, and no ticket lets them in.
+    Banned,
+}
+
+impl Reason {
+    /// Whether the log has ended the session. Inputs that were sent are still answered.
+    pub fn ends_the_session(self) -> bool {
+        matches!(self, Reason::Replaced | Reason::ShownOut | Reason::Removed | Reason::Banned)
+    }
+
+    /// What to tell a player whose session has ended for this reason.
+    pub fn ending(self) -> &'static str {
+        match self {
+            Reason::Replaced => "the same player has joined from somewhere else",
+            Reason::Removed => "a steward has removed you from the venue",
+            Reason::Banned => "a steward has banned you from this venue",
+            _ => "the body is no longer in the venue; join again for a new one",
+        }
+    }
 }
 
 codes!(Reason {
     Malformed = 1, Version = 2, BadTicket = 3, Forbidden = 4, Replaced = 5, Idle = 6, Draining = 7, Flood = 8,
-    ShownOut = 9, Displaced = 10
+    ShownOut = 9, Displaced = 10, Removed = 11, Banned = 12
 });
 codes!(Turnaway { Full = 1, Overloaded = 2, Closed = 3, NoSuchArea = 4, TooOften = 5 });
 

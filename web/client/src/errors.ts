@@ -15,6 +15,8 @@ export const ADVICE: Record<Setback, string> = {
   BadTicket: "Your ticket has expired or is not for this venue. Sign in again for a new one.",
   Replaced: "You have joined from somewhere else. Carry on there, or join again here.",
   ShownOut: "You are no longer in the venue. Join again to come back in.",
+  Removed: "A steward has removed you from the venue.",
+  Banned: "A steward has banned you from this venue.",
   Idle: "The venue heard nothing from you for too long. Join again.",
   Displaced: "Another of your connections has taken the place of this one. Join again.",
   Draining: "This gate is closing. Join again through another.",

@@ -47,7 +47,7 @@ pub enum Event<'a> {
     },
     Left(BodyId),
     /// The gate has ended the session, for a reason that another gate would share. It does not return by itself.
-    /// If it was replaced or shown out, this follows the answers to its inputs.
+    /// If it was replaced, shown out, removed or banned, this follows the answers to its inputs.
     Ended {
         reason: Reason,
         why: &'a str,
@@ -212,7 +212,7 @@ impl Session {
             _ if matches!(self.wish, Wish::StayOut) || (attempt != 0 && !ours) => {}
             Reason::Version => self.go_out(Event::Ended { reason, why }, tell),
             Reason::Idle | Reason::Draining | Reason::Displaced if ours => self.disconnected(),
-            Reason::Replaced | Reason::ShownOut if ours && self.unanswered() > 0 => self.settle(now, reason),
+            _ if ours && reason.ends_the_session() && self.unanswered() > 0 => self.settle(now, reason),
             _ if ours => self.go_out(Event::Ended { reason, why }, tell),
             // The gate knows nothing of this seat. While greeting, that may be old news.
             _ if matches!(self.line, Line::Seated) => self.disconnected(),
@@ -236,19 +236,14 @@ impl Session {
         if let Wish::Settle { reason, until } = self.wish
             && (self.unanswered() == 0 || now >= until)
         {
-            let why = match reason {
-                Reason::Replaced => "the same player has joined from somewhere else",
-                _ => "the body is no longer in the venue; join again for a new one",
-            };
-            self.go_out(Event::Ended { reason, why }, tell);
+            self.go_out(Event::Ended { reason, why: reason.ending() }, tell);
         }
     }
 
     fn go_out<'a>(&mut self, event: Event<'a>, tell: &mut impl FnMut(Event<'a>)) {
         (self.wish, self.old_seat) = (Wish::StayOut, None);
         // After any other ending the session stands, and joining again resumes it.
-        let is_over = |reason| matches!(reason, Reason::Replaced | Reason::ShownOut);
-        if !matches!(event, Event::Ended { reason, .. } if !is_over(reason)) {
+        if !matches!(event, Event::Ended { reason, .. } if !reason.ends_the_session()) {
             self.id.0 = self.id.0.wrapping_add(1);
             self.abandon(tell);
         }

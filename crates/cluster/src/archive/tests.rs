@@ -75,6 +75,7 @@ impl Rig {
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
+            admission: Default::default(),
         };
         let (machines, mail, heard, store) = Default::default();
         let mut rig = Rig {

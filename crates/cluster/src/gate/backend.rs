@@ -8,10 +8,12 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::Out;
+use super::bans::SanctionFeed;
 use super::batcher::Batcher;
 use super::peers::{Own, PeerTable, Peers};
 use super::view::{CrowdView, Snapshot};
 use crate::address::{GateId, MachineId};
+use crate::calls::Sanctions;
 use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::follower::Follower;
@@ -32,6 +34,7 @@ pub enum Update {
     Notice(Arc<Notice>),
     Snapshot(Snapshot),
     Peers(PeerTable),
+    Sanctions(Arc<Sanctions>),
     Drain,
 }
 
@@ -67,6 +70,7 @@ pub struct Backend {
     crowd: CrowdView,
     batcher: Batcher,
     peers: Peers,
+    sanctions: SanctionFeed,
     frontends: Vec<Status>,
     updates: Vec<Update>,
     subscribed: Time,
@@ -82,6 +86,7 @@ impl Backend {
             control: Follower::new(layout, me.id.index()),
             me,
             peers: Peers::default(),
+            sanctions: SanctionFeed::default(),
             crowd: CrowdView::default(),
             batcher: Batcher::default(),
             frontends: vec![Status::default(); frontends],
@@ -185,10 +190,14 @@ impl Part for Backend {
                 let known = self.control.notice().map(|notice| notice.version);
                 self.control.hear(bulletin.clone());
                 let news = self.control.notice().filter(|notice| Some(notice.version) != known);
+                news.inspect(|notice| self.sanctions.expect(notice.admission.sanctions));
                 self.updates.extend(news.cloned().map(Update::Notice));
                 self.updates.push(Update::Message(from, bulletin.into()));
             }
             (Address::Gate(gate), Message::GateHeartbeat(beat)) => self.peers.hear_heartbeat(now, gate, beat),
+            (_, Message::Sanctions(news)) => {
+                self.updates.extend(self.sanctions.hear(news).map(Update::Sanctions))
+            }
             (_, Message::Partners(partners)) => self.peers.set_regulars(partners.gates),
             (_, Message::Relief(relief)) => {
                 self.peers.expect_movers(now, &relief);
@@ -206,6 +215,7 @@ impl Part for Backend {
     fn wake(&mut self, now: Time, out: &mut Out) {
         self.hurry(now, out);
         self.control.wake(now, out);
+        self.sanctions.wake(now, self.layout, out);
         if now >= self.next_subscribe() {
             self.subscribed = now;
             let subscribe = Subscribe { next: self.crowd.awaited(), load: self.load() };
@@ -224,7 +234,13 @@ impl Part for Backend {
 
     fn next_wake(&self) -> Time {
         let crowd = self.control.notice().map(|notice| self.crowd.next_wake(notice, self.is_overloaded()));
-        let own = [self.batcher.next_wake(), self.control.next_wake(), self.next_subscribe(), self.served.1];
+        let own = [
+            self.batcher.next_wake(),
+            self.control.next_wake(),
+            self.sanctions.next_wake(),
+            self.next_subscribe(),
+            self.served.1,
+        ];
         own.into_iter().chain(crowd).chain(crowd.map(|_| self.peers.next_wake())).min().expect("never empty")
     }
 

@@ -20,6 +20,7 @@ use super::seats::{Ending, Line, Sitting, State};
 use super::{DRAINING, Frontend, Out};
 use crate::Address;
 use crate::address::{GateId, Group, ReplicaId};
+use crate::calls::Sanctions;
 use crate::message::{Admitted, JoinRequest, SessionEnd, SessionKey, Usher, Ushered};
 
 /// A signature takes about 50 microseconds to check. A rush of joins must not keep inputs waiting.
@@ -30,8 +31,6 @@ const CHECK_EVERY: Duration = Duration::from_millis(1);
 const MOST_JOINING: usize = 16_384;
 const USHER_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
-const REPLACED: &str = "the same player has joined from somewhere else";
-const SHOWN_OUT: &str = "the body is no longer in the venue; join again for a new one";
 
 /// One try by one seat.
 #[derive(Clone, Copy, Debug)]
@@ -167,7 +166,9 @@ impl Frontend {
         let (version, attempt) = hello.map_or((VERSION, 0), |hello| (hello.version, hello.attempt));
         let crowded =
             !self.door.unchecked.has_room_for(connection) || self.door.joining.len() >= MOST_JOINING;
-        if crowded || self.posted.is_none() {
+        if crowded
+            || self.posted.as_ref().is_none_or(|it| self.bans.is_unknown(it.notice.admission.sanctions))
+        {
             return;
         }
         self.end_seat(connection, seat, Ending::Bye);
@@ -258,6 +259,18 @@ impl Frontend {
                 Reason::Flood,
                 "this ticket is shown far too often",
             ),
+            // One who resumes may be owed answers, so the log tells them.
+            Ok(ticket)
+                if self.bans.has(ticket.player)
+                    && !hello.is_some_and(|it| matches!(it.purpose, Purpose::Resume { .. })) =>
+            {
+                self.close_seat(
+                    caller.outlet.connection,
+                    caller.seat,
+                    Reason::Banned,
+                    Reason::Banned.ending(),
+                )
+            }
             Ok(ticket) => {
                 let Some(Hello { session: id, purpose, .. }) = hello else {
                     return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
@@ -345,7 +358,10 @@ impl Frontend {
     }
 
     fn seat_player(&mut self, Joining { caller, purpose, .. }: Joining, admitted: Admitted) {
-        let Admitted { session, body, epoch, .. } = admitted;
+        let Admitted { session, body, epoch, since, .. } = admitted;
+        if let Some(end) = self.bans.end_of(session.player, since, body, epoch) {
+            return self.retire(caller, session.player, end);
+        }
         if let Some(&mut Player { outlet, seat, attempt, epoch: seated, .. }) = self.players.get(body) {
             if seated > epoch {
                 return self.retire(caller, session.player, SessionEnd::Replaced(body, epoch));
@@ -387,6 +403,7 @@ impl Frontend {
 
     /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
     fn retire(&mut self, Caller { outlet, seat, attempt }: Caller, player: PlayerId, end: SessionEnd) {
+        let closed = |reason: Reason| Ending::Closed(reason, reason.ending().into());
         let ending = match end {
             SessionEnd::TurnedAway(reason) => {
                 self.verdicts.turned_away += 1;
@@ -398,10 +415,10 @@ impl Frontend {
                 return self.expel(outlet.connection, seat, Reason::BadTicket, why);
             }
             SessionEnd::Left(body, _) => Ending::Left(body),
-            SessionEnd::Replaced(..) => Ending::Closed(Reason::Replaced, REPLACED.into()),
-            SessionEnd::ShownOut(..) | SessionEnd::Unknown => {
-                Ending::Closed(Reason::ShownOut, SHOWN_OUT.into())
-            }
+            SessionEnd::Replaced(..) => closed(Reason::Replaced),
+            SessionEnd::Removed(..) => closed(Reason::Removed),
+            SessionEnd::Banned(_) => closed(Reason::Banned),
+            SessionEnd::ShownOut(..) | SessionEnd::Unknown => closed(Reason::ShownOut),
         };
         self.end_seat(outlet.connection, seat, ending);
         if let (Some(had), Some(sitting)) = (end.body(), self.sitting(outlet.connection, seat)) {
@@ -419,6 +436,15 @@ impl Frontend {
         })) {
             self.retire(caller, player, end);
         }
+    }
+
+    /// Ends the seats of those whom stewards have removed or banned, whether this is their own gate or their partner.
+    pub(super) fn impose(&mut self, news: &Sanctions) {
+        self.bans.hear(news, self.announcements.latest());
+        let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
+        let ended =
+            self.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
+        self.hear_ushered(Ushered { ended, ..Ushered::default() });
     }
 
     fn take_joining(&mut self, session: SessionKey) -> Option<Joining> {

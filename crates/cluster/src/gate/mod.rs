@@ -7,6 +7,7 @@
 mod allowance;
 mod answers;
 mod backend;
+mod bans;
 mod batcher;
 mod door;
 mod egress;
@@ -37,6 +38,7 @@ use quayside_wire::{Down, PlayerId, Reason, Seat, Terms, TicketChecker, Time, de
 use rustc_hash::FxHashMap;
 
 pub use self::backend::{Backend, Identity, Status, Update};
+use self::bans::BanList;
 use self::door::Door;
 use self::egress::Egress;
 use self::exact::Queries;
@@ -83,6 +85,7 @@ pub struct Frontend {
     players: Players,
     holders: Holders,
     door: Door,
+    bans: BanList,
     retired: Retired,
     heard: HeardReports,
     standbys: BTreeMap<PlayerId, (ConnectionId, Seat)>,
@@ -132,6 +135,7 @@ impl Frontend {
             players: Players::default(),
             holders: Holders::default(),
             door: Door::new(tickets),
+            bans: BanList::default(),
             retired: Retired::default(),
             heard: HeardReports::default(),
             standbys: BTreeMap::new(),
@@ -248,6 +252,7 @@ impl Frontend {
                 self.egress.note_peers(&self.partners.peers, &peers);
                 self.partners.peers = peers;
             }
+            Update::Sanctions(news) => self.impose(&news),
             Update::Drain => _ = self.drain.get_or_insert_default(),
         }
     }

@@ -13,7 +13,8 @@ use super::{Base, Entry, Illegible, Pledge, Write, control, encode, shard, vet_b
 use crate::Layout;
 use crate::address::{DirectorId, Group, NodeId};
 use crate::archive::{Link, Snapshot};
-use crate::control::{Cast, CastId, LotId, Notice, Orders, Role};
+use crate::calls::{CallRecord, TokenHash};
+use crate::control::{Admission, Cast, CastId, LotId, Notice, Orders, Role};
 use crate::finality::{Chart, Checkpoint, HORIZON};
 use crate::lineage::Lineage;
 
@@ -30,6 +31,9 @@ pub struct Residents {
     pub answered: BTreeMap<BodyId, InputNumber>,
     pub last_body: BodyId,
     pub doors_closed: bool,
+    /// Each with the call that banned them.
+    pub banned: BTreeMap<PlayerId, CallRecord>,
+    pub stewards: BTreeMap<String, TokenHash>,
 }
 
 /// What the logs of a stopped cluster hold.
@@ -69,6 +73,7 @@ impl Remains {
         self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
         (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);
         self.residents.profiles = state.profiles;
+        (self.residents.banned, self.residents.stewards) = (state.bans.banned, state.staff.stewards);
     }
 
     fn read_shard(&mut self, base: Option<&Base>, entries: &[Entry]) {
@@ -159,6 +164,7 @@ impl Genesis {
         );
         (orders[0].rules, orders[0].schedule) = (Some(RULES_VERSION), Some(schedule));
         (orders[0].cast, orders[0].venue) = (Some(cast.clone()), Some(venue.clone()));
+        let bans = control::Bans::carried_over(residents.banned.clone());
         let notice = Notice {
             version: 1,
             lineage: self.lineage,
@@ -172,9 +178,12 @@ impl Genesis {
             link: self.link,
             overloaded: false,
             closed: residents.doors_closed,
+            admission: Admission { sanctions: bans.count() },
         };
         let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
-        let state = control::State::opening(notice, members, residents.profiles.clone(), residents.last_body);
+        let mut state =
+            control::State::opening(notice, members, residents.profiles.clone(), residents.last_body);
+        (state.bans, state.staff.stewards) = (bans, residents.stewards.clone());
         (state, control::Minutes { orders: orders.into_iter().map(Arc::new).collect(), ..Default::default() })
     }
 

@@ -109,6 +109,10 @@ pub enum SessionEnd {
     Left(BodyId, Epoch),
     ShownOut(BodyId, Epoch),
     Replaced(BodyId, Epoch),
+    /// By a steward.
+    Removed(BodyId, Epoch),
+    /// With the body that it had, if it had begun.
+    Banned(Option<(BodyId, Epoch)>),
     /// It ended too long ago to tell how, or never asked to join.
     Unknown,
 }
@@ -117,9 +121,11 @@ impl SessionEnd {
     /// The body that the session had, and under which epoch.
     pub fn body(self) -> Option<(BodyId, Epoch)> {
         match self {
-            Self::Left(body, epoch) | Self::ShownOut(body, epoch) | Self::Replaced(body, epoch) => {
-                Some((body, epoch))
-            }
+            Self::Left(body, epoch)
+            | Self::ShownOut(body, epoch)
+            | Self::Replaced(body, epoch)
+            | Self::Removed(body, epoch) => Some((body, epoch)),
+            Self::Banned(had) => had,
             Self::TurnedAway(_) | Self::BadTicket | Self::Unknown => None,
         }
     }

@@ -19,6 +19,7 @@ pub use self::replica::*;
 pub use self::scene::*;
 pub use self::sim::*;
 pub use self::survey::*;
+use crate::calls::{Call, CallReply, PullSanctions, Sanctions};
 use crate::control::Proposal;
 use crate::finality::Announcement;
 use crate::permissions::{Kind, Route};
@@ -64,6 +65,12 @@ messages! {
     Inputs: Shard => Sim | Archive;
     PullOrders: Any => Control;
     Bulletin: Control => Any;
+
+    // For operators and stewards.
+    Call: Director => Control;
+    CallReply: Control => Director;
+    PullSanctions: Gate => Control;
+    Sanctions: Control => Gate;
 
     // Within the log.
     Caucus: Control | Shard => Control | Shard;

@@ -96,6 +96,7 @@ impl Rig {
             archived: Tick(0),
             overloaded: false,
             closed: false,
+            admission: Default::default(),
         };
         let mut rig = Rig {
             gate: Gate::new(

@@ -18,7 +18,7 @@ use quayside_server::{Config, Operator};
 
 pub use self::live::Live;
 pub use self::recording::Recording;
-use crate::site::{Pages, Reply, Route, Site};
+use crate::site::{LOOPBACK, Pages, Reply, Route, Site};
 
 const BOARD: &str = "/api/console/board";
 const OVERVIEW: &str = "/api/console/overview";
@@ -60,7 +60,7 @@ impl Page {
         self,
         open: impl FnOnce() -> anyhow::Result<(R, Option<String>)>,
     ) -> anyhow::Result<ExitCode> {
-        let (site, pages) = (Site::bind(self.port)?, pages(self.pages));
+        let (site, pages) = (Site::bind(LOOPBACK, self.port)?, pages(self.pages));
         if !pages.are_built() {
             eprintln!("{}", Pages::NOT_BUILT);
         }
@@ -89,5 +89,5 @@ fn bytes(content: Vec<u8>) -> Reply {
 }
 
 fn failure(error: anyhow::Error) -> Reply {
-    Reply::refusal(if error.is::<quayside_server::Misuse>() { 400 } else { 503 }, &format!("{error:#}"))
+    Reply::text(if error.is::<quayside_server::Misuse>() { 400 } else { 503 }, &format!("{error:#}"))
 }

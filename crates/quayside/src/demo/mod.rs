@@ -1,4 +1,3 @@
-mod box_office;
 mod crowd;
 mod set;
 
@@ -13,12 +12,11 @@ use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
 use quayside_server::{Config, Operator, keys, misuse};
 
-use self::box_office::BoxOffice;
 use self::crowd::Crowd;
 use self::set::Set;
 use crate::console::Live;
 use crate::progress::Progress;
-use crate::site::{Pages, Site};
+use crate::site::{BoxOffice, LOOPBACK, Pages, Site};
 use crate::status::Survey;
 
 /// Cluster and bots together leave about half of the computer to the browser.
@@ -53,7 +51,7 @@ impl Options {
         if !pages.are_built() {
             return Err(misuse!("{}", Pages::NOT_BUILT).into());
         }
-        let site = Site::bind(self.port)?;
+        let site = Site::bind(LOOPBACK, self.port)?;
         let interrupt = Interrupt::catch()?;
         let folder = tempfile::Builder::new().prefix("quayside-demo-").tempdir()?;
         let home = Home(folder.path().into());

@@ -1,150 +1,76 @@
-//! A small HTTP server on loopback, for the web pages and what they ask for.
-//!
-//! A [`Site`] is a list of [`Route`]s, which are asked in turn. Whoever can reach loopback is trusted, but
-//! another site's page in the same browser is not.
+//! The web pages, and what they ask for. A [`Site`] is a list of [`Route`]s, which are asked in turn.
 
+mod box_office;
 mod pages;
 
-use std::io::Read;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::sync::Arc;
-use std::thread;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
-use anyhow::{Context, anyhow};
-use quayside_server::misuse;
+use anyhow::Context;
+pub use quayside_server::http::{Reply, Request, Route};
 use quayside_server::process::Precedence;
-use serde::Serialize;
-use tiny_http::{Header, Method, Response, Server};
+use quayside_server::{http, misuse};
 use url::{Host, Url};
 
+pub use self::box_office::BoxOffice;
 pub use self::pages::Pages;
 
 const USUAL_PORT: u16 = 8080;
-const THREADS: usize = 4;
-const MOST_BODY_BYTES: u64 = 64 << 10;
-
-/// Answers the requests that are its own. It is called from several threads, and may block for a moment.
-pub trait Route: Send + Sync {
-    fn answer(&self, request: &Request) -> Option<Reply>;
-}
-
-#[derive(Default)]
-pub struct Request {
-    pub is_post: bool,
-    pub path: String,
-    /// What follows the `?`.
-    pub query: String,
-    /// The token of an `Authorization: Bearer` header.
-    pub bearer: String,
-    pub body: Vec<u8>,
-}
-
-pub struct Reply {
-    status: u16,
-    header: (&'static str, String),
-    body: Vec<u8>,
-}
-
-impl Reply {
-    pub fn content(kind: &str, body: Vec<u8>) -> Reply {
-        Reply { status: 200, header: ("Content-Type", kind.into()), body }
-    }
-
-    pub fn json(value: &impl Serialize) -> Reply {
-        Reply::content("application/json", serde_json::to_vec(value).expect("it is plain data"))
-    }
-
-    pub fn redirect(path: &str) -> Reply {
-        Reply { status: 302, header: ("Location", path.into()), body: Vec::new() }
-    }
-
-    /// `advice` is a sentence that says what to do.
-    pub fn refusal(status: u16, advice: &str) -> Reply {
-        Reply { status, ..Reply::content("text/plain; charset=utf-8", format!("{advice}\n").into()) }
-    }
-}
+pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 /// Holds its port from the start, so that a taken one is found before anything else is started.
 pub struct Site {
     listener: TcpListener,
-    routes: Vec<Box<dyn Route>>,
+    routes: Routes,
 }
+
+struct Routes(Vec<Box<dyn Route>>);
 
 impl Site {
     /// Without a port it takes the usual one, or any if that is taken.
-    pub fn bind(port: Option<u16>) -> anyhow::Result<Site> {
-        let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    pub fn bind(interface: IpAddr, port: Option<u16>) -> anyhow::Result<Site> {
+        let bind = |port| TcpListener::bind((interface, port));
         let listener = match port {
             Some(port) => bind(port).with_context(|| misuse!("port {port} is taken; name another"))?,
             None => bind(USUAL_PORT).or_else(|_| bind(0))?,
         };
-        Ok(Site { listener, routes: Vec::new() })
+        Ok(Site { listener, routes: Routes(Vec::new()) })
     }
 
     pub fn with(mut self, route: impl Route + 'static) -> Site {
-        self.routes.push(Box::new(route));
+        self.routes.0.push(Box::new(route));
         self
     }
 
     /// Serves on threads of its own, until the process ends.
     pub fn open(self) -> anyhow::Result<SocketAddr> {
         let address = self.listener.local_addr()?;
-        let server = Server::from_listener(self.listener, None).map_err(|error| anyhow!(error))?;
-        let shared = Arc::new((server, self.routes));
-        for shared in std::iter::repeat_n(shared, THREADS) {
-            let serve = move || {
-                // It may share a computer with the show.
-                Precedence::Spare.assume();
-                shared.0.incoming_requests().for_each(|request| respond(request, &shared.1));
-            };
-            thread::Builder::new().name("site".into()).spawn(serve)?;
-        }
+        // It may share a computer with the show.
+        http::serve(self.listener, None, Some(Precedence::Spare), self.routes)?;
         Ok(address)
     }
 }
 
-fn respond(mut incoming: tiny_http::Request, routes: &[Box<dyn Route>]) {
-    let reply = match read(&mut incoming) {
-        Ok(request) => routes.iter().find_map(|route| route.answer(&request)),
-        Err(refusal) => Some(refusal),
-    };
-    let Reply { status, header, body } = reply.unwrap_or_else(|| Reply::refusal(404, "No such page. Try /."));
-    let mut response = Response::from_data(body).with_status_code(status);
-    for (name, value) in [(header.0, header.1.as_str()), ("Cache-Control", "no-cache")] {
-        response.add_header(Header::from_bytes(name, value).expect("our headers are ASCII"));
+impl Route for Routes {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        if !is_our_own(request.header("host").unwrap_or_default(), request.header("origin")) {
+            return Some(Reply::text(403, "Open this site at its IP address, or at localhost."));
+        }
+        let mut reply = self.0.iter().find_map(|route| route.answer(request))?;
+        reply
+            .headers
+            .extend([("cache-control", "no-cache".into()), ("x-content-type-options", "nosniff".into())]);
+        Some(reply)
     }
-    if let Err(error) = incoming.respond(response) {
-        tracing::debug!("a browser went away: {error}");
-    }
-}
-
-fn read(incoming: &mut tiny_http::Request) -> Result<Request, Reply> {
-    let header = |name| incoming.headers().iter().find(|it| it.field.equiv(name)).map(|it| it.value.as_str());
-    if !is_our_own(header("Host").unwrap_or_default(), header("Origin")) {
-        return Err(Reply::refusal(403, "Open this site at 127.0.0.1 or localhost."));
-    }
-    let bearer = header("Authorization").and_then(|it| it.strip_prefix("Bearer ")).unwrap_or_default().into();
-    let mut body = Vec::new();
-    let read = incoming.as_reader().take(MOST_BODY_BYTES).read_to_end(&mut body);
-    read.map_err(|_| Reply::refusal(400, "The request was cut short. Send it again."))?;
-    let (path, query) = incoming.url().split_once('?').unwrap_or((incoming.url(), ""));
-    Ok(Request {
-        is_post: *incoming.method() == Method::Post,
-        path: path.into(),
-        query: query.into(),
-        bearer,
-        body,
-    })
 }
 
 /// A stranger's page can send requests to loopback, and can point its own name there. The first shows in
 /// the origin, and the second in the host.
 fn is_our_own(host: &str, origin: Option<&str>) -> bool {
     let site = format!("http://{host}");
-    let is_loopback = Url::parse(&site).is_ok_and(|url| {
-        matches!(url.host(), Some(Host::Domain("localhost") | Host::Ipv4(Ipv4Addr::LOCALHOST)))
+    let is_nobodys_name = Url::parse(&site).is_ok_and(|url| {
+        matches!(url.host(), Some(Host::Domain("localhost") | Host::Ipv4(_) | Host::Ipv6(_)))
     });
-    is_loopback && origin.is_none_or(|origin| origin == site)
+    is_nobodys_name && origin.is_none_or(|origin| origin == site)
 }
 
 #[cfg(test)]

@@ -7,6 +7,11 @@ use super::{Reply, Request, Route};
 
 const EMBEDDED: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/pages.rs"));
 
+/// The console holds a token and shows names that strangers chose. So it runs only its own scripts, talks only to
+/// its own site, and cannot be framed.
+const CONSOLE_POLICY: &str =
+    "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
 pub struct Pages {
     /// Where `/` leads, such as `/venue/`.
     pub front: &'static str,
@@ -35,8 +40,13 @@ impl Route for Pages {
     fn answer(&self, request: &Request) -> Option<Reply> {
         let (path, name) = (&request.path, file_name(&request.path));
         match self.read(&name) {
-            Some(content) => Some(Reply::content(content_type(&name), content)),
-            None if !self.are_built() => Some(Reply::refusal(503, Pages::NOT_BUILT)),
+            Some(content) => {
+                let mut reply = Reply::content(content_type(&name), content);
+                let is_console = name.starts_with("console/");
+                reply.headers.extend(is_console.then(|| ("content-security-policy", CONSOLE_POLICY.into())));
+                Some(reply)
+            }
+            None if !self.are_built() => Some(Reply::text(503, Pages::NOT_BUILT)),
             None if path == "/" => Some(Reply::redirect(self.front)),
             None => self.read(&format!("{name}/index.html")).map(|_| Reply::redirect(&format!("/{name}/"))),
         }

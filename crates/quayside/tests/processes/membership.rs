@@ -28,8 +28,7 @@ fn lean_on(show: &mut Show, replica: Address) {
     let others = Vec::from_iter(show.launcher.config.layout.replicas_of(group).filter(|&it| it != replica));
     let operator = show.operator();
     for other in &others {
-        let monitor = operator.config.parts[other].monitor.as_ref().unwrap();
-        let drain = || quayside_server::monitor::ask(monitor, &operator.token, "POST /drain", "").is_ok();
+        let drain = || operator.monitors.ask(*other, &operator.token, "POST /drain").is_ok();
         wait_until("it has taken the call", drain);
     }
     wait_until(&format!("{replica} leads"), || show.status(replica).leads);

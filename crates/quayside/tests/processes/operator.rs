@@ -2,10 +2,8 @@ use std::{fs, thread};
 
 use quayside_client::Error;
 use quayside_cluster::Address;
-use quayside_cluster::address::DirectorId;
 use quayside_rehearsal::replay::{self, Projector};
 use quayside_server::archive::History;
-use quayside_server::monitor::ask;
 use quayside_server::{Config, Operator};
 use quayside_wire::Turnaway;
 use quayside_world::{Block, Bounds, Ground, Tick, metres, units};
@@ -39,16 +37,18 @@ fn nothing_is_done_or_shown_without_the_operators_token() {
         forged.save().unwrap();
         fs::create_dir(forged.keys_folder()).unwrap();
         fs::write(forged.keys_folder().join("operator.token"), "guess").unwrap();
+        fs::copy(up.config.keys_folder().join("authority.pem"), forged.keys_folder().join("authority.pem"))
+            .unwrap();
         for call in ["close-doors", "remove-barrier 0", "drain sim-0", "restart sim-0"] {
             let complaint = operate(&forged, call).unwrap_err();
             assert!(complaint.contains("operator.token"), "{call}: {complaint}");
         }
 
         let looks = ["notice", "surveys", "deposits", "diary?after=0"].map(|path| format!("GET /{path}"));
-        let calls = ["drain", "leave", "doors/close", "venue"].map(|path| format!("POST /{path}"));
-        for monitor in up.config.parts.values().flat_map(|post| &post.monitor) {
+        let calls = ["drain", "leave"].map(|path| format!("POST /{path}"));
+        for &part in up.config.parts.keys() {
             for request in looks.iter().chain(&calls) {
-                let refusal = ask(monitor, "", request, "blocks = []").unwrap_err().to_string();
+                let refusal = operator(up).monitors.ask(part, "", request).unwrap_err().to_string();
                 assert!(refusal.contains("operator.token"), "{request}: {refusal}");
             }
         }
@@ -85,8 +85,14 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
 
         assert!(operate(&up.config, "move-barrier 1 1 1 2 2").unwrap_err().contains("no block 1"));
         assert!(operate(&up.config, "add-barrier 1 1 1.01 2").unwrap_err().contains("thick"));
-        let director = up.config.parts[&Address::Director(DirectorId(0))].monitor.as_ref().unwrap();
-        assert!(ask(director, &operator.token, "POST /venue", "size = [5, 5]").is_err());
+        assert!(
+            operator
+                .api
+                .call::<()>("PUT", "venue", "size = [5, 5]")
+                .unwrap_err()
+                .to_string()
+                .contains("walls")
+        );
 
         operate(&up.config, "add-barrier 1 1 2 2 --height 1").unwrap();
         operate(&up.config, &format!("move-barrier 1 {}", rect.map(|it| it.to_string()).join(" "))).unwrap();

@@ -4,9 +4,8 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use quayside_cluster::address::Group;
-use quayside_cluster::control::Proposal;
+use quayside_cluster::calls::{Action, Call};
 use quayside_server::mesh::Mesh;
-use quayside_server::monitor::ask;
 use quayside_server::operator::Operator;
 use serde_json::Value;
 
@@ -65,14 +64,17 @@ fn a_gates_key_does_not_close_the_doors_and_the_attempt_is_counted() {
     let operator = Operator::new(up.config.clone()).unwrap();
     let replicas = up.config.layout.replicas_of(Group::Control);
     let has_denied = |replica| {
-        let metrics =
-            ask(up.config.parts[&replica].monitor.as_ref().unwrap(), &operator.token, "GET /metrics", "");
+        let metrics = operator.monitors.ask(replica, &operator.token, "GET /metrics");
         metrics.is_ok_and(|text| !String::from_utf8_lossy(&text).contains("quayside_messages_denied_total 0"))
     };
     let began = Instant::now();
     while !replicas.clone().all(has_denied) {
         assert!(began.elapsed() < PATIENCE, "nobody minded");
-        thief.send(replicas.clone().map(|replica| (replica, Proposal::Closed(true).into())));
+        thief.send(
+            replicas
+                .clone()
+                .map(|replica| (replica, Call::by_operator(1, Action::Doors { closed: true }).into())),
+        );
         poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
         events.iter().for_each(|event| thief.notice(event));
         thief.receive(&mut Vec::new());

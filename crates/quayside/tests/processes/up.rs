@@ -3,8 +3,8 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use quayside_client::{Client, Error, Update};
+use quayside_server::Operator;
 use quayside_server::launcher::{Child, Home, Signal};
-use quayside_server::monitor::ask_status;
 use quayside_server::{Config, gate, keys, process};
 use quayside_wire::{Answer, Finding, Tier};
 use quayside_world::{Body, BodyId, Intent, Stance, Tick};
@@ -25,8 +25,8 @@ impl Up {
         let process = Child::spawn(&mut command, &folder.join("up.log")).unwrap();
         let open = || {
             let config = Config::load(&home.config()).ok()?;
-            let token = keys::operator_token(&config).ok()?;
-            let tick_of = |gate| ask_status(config.parts[&gate].monitor.as_ref()?, &token).ok()?.tick;
+            let operator = Operator::new(config.clone()).ok()?;
+            let tick_of = |gate| operator.status(gate).ok()?.tick;
             let is_open = config.gates().all(|(gate, _)| tick_of(gate).is_some());
             is_open.then_some(config)
         };
@@ -107,16 +107,22 @@ fn strangers_get_nothing_from_inner_ports_and_only_health_from_the_monitor() {
     let token = keys::operator_token(&up.config).unwrap();
     let get = |address: &str, path: &str, token: &str| {
         let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), Vec::new());
-        let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        let request =
+            format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\nConnection: close\r\n\r\n");
         stream.write_all(request.as_bytes()).unwrap();
         let _ = stream.read_to_end(&mut reply);
         String::from_utf8_lossy(&reply).into_owned()
     };
-    for post in up.config.parts.values() {
+    let monitors = Operator::new(up.config.clone()).unwrap().monitors;
+    for (&part, post) in &up.config.parts {
         let monitor = post.monitor.as_deref().unwrap();
         assert_eq!(get(&post.inner, "/", &token), "");
-        assert!(get(monitor, "/metrics", "guess").starts_with("HTTP/1.1 401"));
-        assert!(get(monitor, "/metrics", &token).contains("quayside_finality_lag_seconds_bucket"));
+        assert!(get(monitor, "/metrics", &token).starts_with("HTTP/1.1 403"), "it was served in the clear");
+        assert!(
+            monitors.ask(part, "guess", "GET /metrics").unwrap_err().to_string().contains("viewer.token")
+        );
+        let metrics = String::from_utf8(monitors.ask(part, &token, "GET /metrics").unwrap()).unwrap();
+        assert!(metrics.contains("quayside_finality_lag_seconds_bucket"));
         assert!(get(monitor, "/healthz", "").starts_with("HTTP/1.1 200"));
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use quayside_cluster::archive::{Link, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::calls::CallRecord;
 use quayside_cluster::lineage::{Lineage, WorldId};
 use quayside_wire::{PlayerId, Profile};
 use quayside_world::{BodyId, RULES_VERSION, Tick};
@@ -96,6 +97,7 @@ pub struct Opening {
     pub players: Vec<(BodyId, PlayerId)>,
     pub profiles: BTreeMap<BodyId, Profile>,
     pub last_body: BodyId,
+    pub banned: Vec<(PlayerId, CallRecord)>,
 }
 
 /// A file that is ready to be stored.

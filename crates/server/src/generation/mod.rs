@@ -73,6 +73,7 @@ impl Generation {
             players,
             profiles: residents.profiles.clone(),
             last_body,
+            banned: Vec::from_iter(residents.banned.clone()),
         };
         let (opening, link) = StoredFile::opening(&header, &opening);
         let files = [StoredFile::checkpoint(&header, &snapshot), opening];

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use quayside_cluster::calls::Action;
 use quayside_cluster::lineage::Lineage;
 use quayside_cluster::log::Residents;
 use quayside_wire::Schedule;
@@ -83,6 +84,7 @@ fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>)
         (residents.players, residents.last_body) =
             (opening.players.iter().copied().collect(), opening.last_body);
         residents.profiles = opening.profiles.clone();
+        residents.banned.extend(opening.banned.iter().cloned());
     }
     let ((mut last, mut link), mut schedule, mut flaw) = (stretch.start, None::<Schedule>, None);
     for read in history.follow(stretch, stretch.start.0) {
@@ -103,13 +105,22 @@ fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>)
                 residents.profiles.remove(body);
             }
             residents.last_body = orders.joins.last().map_or(residents.last_body, |join| join.body);
+            for call in orders.calls.iter().filter(|call| call.refused.is_none()) {
+                match call.action {
+                    Action::Ban { player, .. } => _ = residents.banned.insert(player, call.clone()),
+                    Action::Unban { player } => _ = residents.banned.remove(&player),
+                    _ => {}
+                }
+            }
             (last, schedule) = (orders.tick, orders.schedule.or(schedule));
         }
         link = its_link;
     }
     // Of a player's two bodies, the earlier was leaving.
     let latest = BTreeMap::from_iter(residents.players.iter().map(|(&body, &player)| (player, body)));
-    residents.players.retain(|body, player| latest[player] == *body);
+    residents
+        .players
+        .retain(|body, player| latest[player] == *body && !residents.banned.contains_key(player));
     residents.last_body = BodyId(residents.last_body.0.saturating_add(SKIPPED_BODY_IDS));
 
     let by_now = schedule.map_or(last, |schedule| schedule.tick_at(wall_time()));

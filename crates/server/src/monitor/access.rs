@@ -1,10 +1,11 @@
 //! Who may look at a part's monitor, and who may make calls on it.
 //!
-//! All of it follows from one secret, the operator's token, which no part has. Monitors speak plain HTTP and
-//! a part may have been broken into, so our own tools never send that token either:
+//! All of it follows from one secret, the operator's token, which no part has. Monitors speak TLS, but
+//! a part may have been broken into, so our own tools never send that token:
 //!
 //! - To look, they send the *viewer's token*, a hash of the operator's. It can make no call.
-//! - To call, they sign the call, the part's name and a challenge from that part, with a key made from the
+//! - To use the API, they send a director the *pass*, a signature that can do nothing which a director cannot.
+//! - To drain or stop a part, they sign the call, the part's name and a challenge from that part, with a key made from the
 //!   operator's token. So a call is good for one part, once.
 //!
 //! A part has only a [`Verifier`]: the public half of that key, and a hash of the viewer's token.
@@ -16,28 +17,34 @@ use quayside_cluster::Address;
 use ring::digest::{SHA256, digest};
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 
+/// What the pass is a signature of. No call begins like it.
+const API_PASS: &[u8] = b"the API";
+
 /// What a signature covers.
 #[derive(Clone, Copy, Debug)]
 pub struct SignedCall<'a> {
     pub part: Address,
     pub challenge: &'a str,
     pub path: &'a str,
-    pub body: &'a [u8],
 }
 
 impl SignedCall<'_> {
     pub fn sign(self, operator_token: &str) -> String {
-        to_hex(signing_key(operator_token).sign(&self.to_bytes()).as_ref())
+        hex::encode(signing_key(operator_token).sign(&self.to_bytes()).as_ref())
     }
 
     fn to_bytes(self) -> Vec<u8> {
-        let SignedCall { part, challenge, path, body } = self;
-        [format!("{part}\n{challenge}\n{path}\n").as_bytes(), body].concat()
+        let SignedCall { part, challenge, path } = self;
+        format!("{part}\n{challenge}\n{path}\n").into()
     }
 }
 
+pub fn api_pass(operator_token: &str) -> String {
+    hex::encode(signing_key(operator_token).sign(API_PASS).as_ref())
+}
+
 pub fn viewer_token(operator_token: &str) -> String {
-    to_hex(&hash("viewer", operator_token))
+    hex::encode(hash("viewer", operator_token))
 }
 
 /// It holds no secret, so it need not compare in constant time.
@@ -62,15 +69,23 @@ impl Verifier {
         self.is_viewer(&viewer_token(token))
     }
 
+    pub fn is_api_pass(&self, token: &str) -> bool {
+        self.verifies(API_PASS, token)
+    }
+
     pub fn has_signed(&self, call: SignedCall, signature: &str) -> bool {
+        self.verifies(&call.to_bytes(), signature)
+    }
+
+    fn verifies(&self, message: &[u8], signature: &str) -> bool {
         let key = UnparsedPublicKey::new(&ED25519, &self.public_key);
-        from_hex(signature).is_some_and(|signature| key.verify(&call.to_bytes(), &signature).is_ok())
+        hex::decode(signature).is_ok_and(|signature| key.verify(message, &signature).is_ok())
     }
 }
 
 impl fmt::Display for Verifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{} {}", to_hex(&self.public_key), to_hex(&self.viewer_hash))
+        writeln!(f, "{} {}", hex::encode(&self.public_key), hex::encode(&self.viewer_hash))
     }
 }
 
@@ -80,7 +95,10 @@ impl FromStr for Verifier {
     fn from_str(text: &str) -> anyhow::Result<Verifier> {
         let read = || {
             let (public_key, viewer_hash) = text.trim().split_once(' ')?;
-            Some(Verifier { public_key: from_hex(public_key)?, viewer_hash: from_hex(viewer_hash)? })
+            Some(Verifier {
+                public_key: hex::decode(public_key).ok()?,
+                viewer_hash: hex::decode(viewer_hash).ok()?,
+            })
         };
         read().ok_or_else(|| anyhow::anyhow!("it is not two hexadecimal numbers"))
     }
@@ -92,12 +110,4 @@ fn signing_key(operator_token: &str) -> Ed25519KeyPair {
 
 fn hash(purpose: &str, secret: &str) -> Vec<u8> {
     digest(&SHA256, format!("quayside {purpose}\n{secret}").as_bytes()).as_ref().to_vec()
-}
-
-fn to_hex(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
-}
-
-fn from_hex(text: &str) -> Option<Vec<u8>> {
-    (0..text.len()).step_by(2).map(|at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok()).collect()
 }

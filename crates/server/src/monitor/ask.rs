@@ -1,78 +1,113 @@
-//! The other end of a part's monitor.
+//! The other end of the parts' monitors. Nothing is sent until the part has shown the certificate of its name.
 
 use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use quayside_cluster::Address;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
-use super::Status;
 use super::access::SignedCall;
-use super::http::NOT_THE_OPERATOR;
+use super::routes::NOT_THE_OPERATOR;
+use crate::{Config, keys, misuse};
 
 const MOST_RACES: usize = 5;
-const PATIENCE: Duration = Duration::from_millis(300);
+const CONNECT_WITHIN: Duration = Duration::from_millis(300);
+/// For the handshake, and for any answer that does not wait for the log.
+const PATIENCE: Duration = Duration::from_millis(900);
 /// Many times a full house's checkpoint.
 const MOST_RESPONSE_BYTES: u64 = 64 << 20;
 
 /// The part answered, and said no.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Refused(String);
-
-pub fn ask_status(address: &str, token: &str) -> anyhow::Result<Status> {
-    Ok(serde_json::from_slice(&ask(address, token, "GET /status", "")?)?)
+#[error("{words}")]
+pub struct Refused {
+    pub status: u16,
+    pub words: String,
 }
 
-/// `request` is a method and a path. The token is sent as it is.
-pub fn ask(address: &str, token: &str, request: &str, body: &str) -> anyhow::Result<Vec<u8>> {
-    exchange(address, &format!("Bearer {token}"), request, body)
+pub(crate) struct Outgoing<'a> {
+    /// A method and a path.
+    pub line: &'a str,
+    /// Each ends with its line break.
+    pub headers: &'a str,
+    pub body: &'a [u8],
+    pub patience: Duration,
 }
 
-/// Makes an operator's call without sending their token.
-pub fn call(
-    address: &str,
-    part: Address,
-    operator_token: &str,
-    path: &str,
-    body: &str,
-) -> anyhow::Result<()> {
-    let challenge = || anyhow::Ok(String::from_utf8(ask(address, "", "GET /challenge", "")?)?);
-    let mut current = challenge()?;
-    for _ in 0..MOST_RACES {
-        let signature =
-            SignedCall { part, challenge: current.trim(), path, body: body.as_bytes() }.sign(operator_token);
-        match exchange(address, &format!("Signature {signature}"), &format!("POST {path}"), body) {
-            // If the challenge has moved on, another operator's call may have come first.
-            Err(error) if error.is::<Refused>() && error.to_string() == NOT_THE_OPERATOR => {
-                let earlier = std::mem::replace(&mut current, challenge()?);
-                ensure!(current != earlier, error);
-            }
-            answer => return answer.map(drop),
-        }
+#[derive(Clone)]
+pub struct Monitors {
+    pub config: Config,
+    tls: Arc<ClientConfig>,
+}
+
+impl Monitors {
+    pub fn new(config: &Config) -> anyhow::Result<Monitors> {
+        Ok(Monitors { tls: keys::monitor_client(config)?, config: config.clone() })
     }
-    bail!("other calls keep coming first; try again")
-}
 
-fn exchange(address: &str, authorization: &str, request: &str, body: &str) -> anyhow::Result<Vec<u8>> {
-    let address =
-        address.to_socket_addrs()?.min_by_key(|address| address.is_ipv6()).context("no such host")?;
-    let mut stream = TcpStream::connect_timeout(&address, PATIENCE)?;
-    stream.set_read_timeout(Some(3 * PATIENCE))?;
-    stream.set_write_timeout(Some(3 * PATIENCE))?;
-    let head = format!("Authorization: {authorization}\r\nContent-Length: {}", body.len());
-    stream.write_all(format!("{request} HTTP/1.0\r\n{head}\r\n\r\n{body}").as_bytes())?;
-    let mut bytes = Vec::new();
-    stream.take(MOST_RESPONSE_BYTES).read_to_end(&mut bytes).context("it does not answer")?;
+    /// `line` is a method and a path. The token is sent as it is.
+    pub fn ask(&self, part: Address, token: &str, line: &str) -> anyhow::Result<Vec<u8>> {
+        self.ask_with(part, &format!("Bearer {token}"), line)
+    }
 
-    let mut headers = [httparse::EMPTY_HEADER; 8];
-    let mut response = httparse::Response::new(&mut headers);
-    let head = response.parse(&bytes).ok().filter(httparse::Status::is_complete);
-    let (head, code) = head.map(|head| head.unwrap()).zip(response.code).context("it does not speak HTTP")?;
-    let content = bytes.split_off(head);
-    let words = || String::from_utf8_lossy(&content).trim().to_owned();
-    ensure!(code < 500, words());
-    ensure!(code < 400, Refused(words()));
-    Ok(content)
+    /// Makes an operator's call without sending their token.
+    pub fn call(&self, part: Address, operator_token: &str, path: &str) -> anyhow::Result<()> {
+        let challenge = || anyhow::Ok(String::from_utf8(self.ask(part, "", "GET /challenge")?)?);
+        let mut current = challenge()?;
+        for _ in 0..MOST_RACES {
+            let signature = SignedCall { part, challenge: current.trim(), path }.sign(operator_token);
+            match self.ask_with(part, &format!("Signature {signature}"), &format!("POST {path}")) {
+                // If the challenge has moved on, another operator's call may have come first.
+                Err(error) if error.is::<Refused>() && error.to_string() == NOT_THE_OPERATOR => {
+                    let earlier = std::mem::replace(&mut current, challenge()?);
+                    ensure!(current != earlier, error);
+                }
+                answer => return answer.map(drop),
+            }
+        }
+        bail!("other calls keep coming first; try again")
+    }
+
+    fn ask_with(&self, part: Address, authorization: &str, line: &str) -> anyhow::Result<Vec<u8>> {
+        let headers = &format!("Authorization: {authorization}\r\n");
+        self.exchange(part, &Outgoing { line, headers, body: &[], patience: PATIENCE })
+    }
+
+    pub(crate) fn exchange(&self, part: Address, request: &Outgoing) -> anyhow::Result<Vec<u8>> {
+        let (Outgoing { line, headers, body, patience }, mut stream) = (request, self.connect(part)?);
+        stream.sock.set_read_timeout(Some(*patience))?;
+        let head = format!("{line} HTTP/1.0\r\n{headers}Content-Length: {}\r\n\r\n", body.len());
+        stream.write_all(&[head.as_bytes(), body].concat())?;
+        let mut bytes = Vec::new();
+        stream.take(MOST_RESPONSE_BYTES).read_to_end(&mut bytes).context("it does not answer")?;
+
+        let mut headers = [httparse::EMPTY_HEADER; 8];
+        let mut response = httparse::Response::new(&mut headers);
+        let head = response.parse(&bytes).ok().filter(httparse::Status::is_complete);
+        let (head, status) =
+            head.map(|it| it.unwrap()).zip(response.code).context("it does not speak HTTP")?;
+        let content = bytes.split_off(head);
+        let words = || String::from_utf8_lossy(&content).trim().to_owned();
+        ensure!(status < 500, words());
+        ensure!(status < 400, Refused { status, words: words() });
+        Ok(content)
+    }
+
+    fn connect(&self, part: Address) -> anyhow::Result<StreamOwned<ClientConnection, TcpStream>> {
+        let missing = || misuse!("parts.{part} has no `monitor` address; give it one, and restart it");
+        let address = self.config.post(part)?.monitor.as_deref().ok_or_else(missing)?;
+        let address = address.to_socket_addrs()?.min_by_key(|it| it.is_ipv6()).context("no such host")?;
+        let mut socket = TcpStream::connect_timeout(&address, CONNECT_WITHIN)?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.set_write_timeout(Some(PATIENCE))?;
+        let mut tls = ClientConnection::new(self.tls.clone(), keys::server_name(part))?;
+        while tls.is_handshaking() {
+            tls.complete_io(&mut socket).context("it does not answer with this cluster's certificate")?;
+        }
+        Ok(StreamOwned::new(tls, socket))
+    }
 }

@@ -6,9 +6,8 @@
 pub mod access;
 mod ask;
 mod glimpses;
-mod http;
-mod listener;
 mod metrics;
+mod routes;
 mod touch;
 mod vitals;
 
@@ -17,22 +16,23 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use mio::Waker;
-use quayside_cluster::control::Proposal;
 use quayside_cluster::message::WallOffset;
 use quayside_cluster::permissions::Denial;
-use quayside_cluster::{Address, Event, Message};
+use quayside_cluster::{Address, Event, Message, calls};
 use quayside_wire::Time;
 
-pub use self::ask::{Refused, ask, ask_status, call};
+pub(crate) use self::ask::Outgoing;
+pub use self::ask::{Monitors, Refused};
 pub use self::glimpses::Diary;
 use self::glimpses::Glimpses;
 use self::metrics::Metrics;
 use self::touch::Touch;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
-use crate::{Launch, keys};
+use crate::api::Relay;
+use crate::{Launch, http, keys};
 
-const MOST_CALLS_WAITING: usize = 16;
+const MOST_CALLS_WAITING: usize = 256;
 /// Clocks that are further apart than this are complained of.
 const CLOCKS_APART_US: i64 = 60_000_000;
 
@@ -43,14 +43,32 @@ pub(crate) enum Call {
     Drain,
     /// Hand the work over, and end.
     Leave,
-    Propose(Proposal),
+    /// For a director to send to the log.
+    Relay(calls::Call),
+}
+
+/// The way from the monitor's threads to the part's loop.
+#[derive(Clone)]
+struct Calls {
+    queue: SyncSender<Call>,
+    waker: Arc<Waker>,
+}
+
+impl Calls {
+    fn pass_on(&self, call: Call) {
+        // Relayed calls are sent again, and leave room for the others unless the loop hangs.
+        if self.queue.try_send(call).is_ok() {
+            let _ = self.waker.wake();
+        }
+    }
 }
 
 #[derive(Clone)]
 pub(crate) struct Monitor {
     me: Address,
-    calls: SyncSender<Call>,
-    waker: Arc<Waker>,
+    calls: Calls,
+    /// A director's.
+    relay: Option<Arc<Relay>>,
     vitals: Arc<Mutex<Vitals>>,
     pub metrics: Metrics,
 }
@@ -61,26 +79,33 @@ impl Monitor {
         Launch { config, me, .. }: &Launch,
         waker: Arc<Waker>,
     ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
-        let (calls, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
-        let monitor = Monitor { me: *me, calls, waker, vitals: Arc::default(), metrics: Metrics::default() };
+        let (queue, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
+        let monitor = Monitor::new(*me, Calls { queue, waker });
         monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Touch::default);
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Some(address) = &config.post(*me)?.monitor {
             let listener = crate::mesh::listen(address, &format!("parts.{me}.monitor"))?;
-            let mut routes = http::Routes::new(monitor.clone(), keys::operator_verifier(config)?)?;
-            std::thread::Builder::new().name("monitor".into()).spawn(move || {
-                if let Err(error) = listener::serve(listener, |request| routes.respond(&request)) {
-                    tracing::error!("the monitor has stopped: {error}");
-                }
-            })?;
+            let routes = routes::Routes::new(monitor.clone(), keys::operator_verifier(config)?)?;
+            let tls = keys::Credentials::load(&config.keys_folder(), *me)?.monitor;
+            http::serve(listener.into(), Some(tls), None, routes)?;
         }
         Ok((monitor, called))
+    }
+
+    fn new(me: Address, calls: Calls) -> Monitor {
+        let to_the_loop = calls.clone();
+        let relay = Relay::new(move |call| to_the_loop.pass_on(Call::Relay(call)));
+        let relay = matches!(me, Address::Director(_)).then(|| relay.into());
+        Monitor { me, calls, relay, vitals: Arc::default(), metrics: Metrics::default() }
     }
 
     /// Call it with every message that the part receives.
     pub fn overhear(&self, from: Address, message: &Message) {
         self.keep_in_touch(from, message);
         self.metrics.messages_received.inc();
+        if let (Message::CallReply(reply), Some(relay)) = (message, &self.relay) {
+            relay.hear(reply);
+        }
         if Glimpses::cares_for(self.me, message) {
             self.vitals().glimpses.overhear(message);
         }
@@ -152,10 +177,6 @@ impl Monitor {
     /// The part's loop takes this lock too, so `look` must only copy pointers.
     fn glimpse<T>(&self, look: impl FnOnce(&Glimpses) -> T) -> T {
         look(&self.vitals().glimpses)
-    }
-
-    fn pass_on(&self, call: Call) -> bool {
-        self.calls.try_send(call).is_ok() && self.waker.wake().is_ok()
     }
 
     fn vitals(&self) -> MutexGuard<'_, Vitals> {

@@ -176,6 +176,7 @@ mod tests {
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
+            admission: Default::default(),
         };
         Bulletin {
             version,

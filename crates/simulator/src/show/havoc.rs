@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use quayside_cluster::address::{DirectorId, GateId, Group, NodeId};
-use quayside_cluster::control::Proposal;
+use quayside_cluster::calls::{Action, Call};
 use quayside_cluster::{Address, Event, Message};
 use quayside_world::{Bounds, Input, Intent, Place, Stance};
 use rand::RngExt;
@@ -205,8 +205,9 @@ impl Show {
         let Bounds { min, max } = venue.blocks[0].rect;
         let x = self.dice.random_range(0..venue.size.x - (max.x - min.x));
         venue.blocks[0].rect = Bounds { min: Place { x, ..min }, max: Place { x: x + max.x - min.x, ..max } };
+        let call = Call::by_operator(self.agenda.now.as_micros() as u64, Action::Venue(venue));
         for to in self.script.layout.replicas_of(Group::Control) {
-            self.send(Address::Director(DirectorId(0)), to, Proposal::Venue(venue.clone()).into());
+            self.send(Address::Director(DirectorId(0)), to, call.clone().into());
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::address::GateId;
-use quayside_cluster::control::Proposal;
+use quayside_cluster::calls::{Action, Call};
 use quayside_cluster::finality::Announcement;
 use quayside_cluster::message::{AskTime, Inquiry, Setting};
 use quayside_cluster::{Address, Message};
@@ -22,9 +22,9 @@ impl Show {
         let mut lies: Vec<Message> = vec![
             AskTime { life: 1, asked: Duration::ZERO, has: Some((next_year, Setting(1))) }.into(),
             Inquiry { close: (1..1_000).map(BodyId).collect(), ..Inquiry::default() }.into(),
-            Proposal::Closed(true).into(),
-            Proposal::Venue(Venue { blocks: Vec::new(), ..venue.clone() }).into(),
-            Proposal::Venue(Venue { size: Place { x: -1, y: -1 }, ..venue }).into(),
+            Call::by_operator(1, Action::Doors { closed: true }).into(),
+            Call::by_operator(2, Action::Venue(Venue { blocks: Vec::new(), ..venue.clone() })).into(),
+            Call::by_operator(3, Action::Venue(Venue { size: Place { x: -1, y: -1 }, ..venue })).into(),
         ];
         // Whichever tick comes next.
         for tick in Tick(1).through(Tick(30 * (self.agenda.now.as_secs() + 1))) {

@@ -9,7 +9,7 @@ const FINDINGS = ["Found", "Absent", "NotFinalYet", "NoLongerKept", "TryAgain"] 
 // prettier-ignore
 const REASONS = [
   "Malformed", "Version", "BadTicket", "Forbidden", "Replaced", "Idle", "Draining", "Flood", "ShownOut",
-  "Displaced",
+  "Displaced", "Removed", "Banned",
 ] as const;
 
 export type Turnaway = (typeof TURNAWAYS)[number];

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use quayside_world::{BodyId, RULES_VERSION, Roster};
 
+use super::call_queue::CallQueue;
 use super::door::Door;
 use super::pace::Due;
 use super::state::{Minutes, State};
@@ -17,6 +18,7 @@ const MOST_PROPOSALS: usize = 64;
 #[derive(Debug, Default)]
 pub struct Chair {
     pub door: Door,
+    pub calls: CallQueue,
     proposals: Vec<(Address, Proposal)>,
     /// An entry is on its way.
     in_flight: bool,
@@ -43,6 +45,7 @@ impl Chair {
     pub fn draw_up(&mut self, due: Option<Due>, state: &State, settings: &Settings) -> Option<Minutes> {
         self.proposals.retain(|(from, proposal)| state.would_heed(*from, proposal));
         let mut minutes = Minutes { proposals: std::mem::take(&mut self.proposals), ..Minutes::default() };
+        minutes.calls = self.calls.for_the_next_entry();
         if let Some(due) = due {
             let first = match state.notice {
                 None => opening(settings),
@@ -53,7 +56,7 @@ impl Chair {
                 first.tick.next().through(due.through).map(|tick| Orders { tick, ..unchanged.clone() });
             let first = Orders { schedule: due.schedule, ..first };
             minutes.orders = std::iter::once(first).chain(later).map(Arc::new).collect();
-        } else if minutes.proposals.is_empty() {
+        } else if minutes.proposals.is_empty() && minutes.calls.is_empty() {
             return None;
         }
         self.in_flight = true;
@@ -63,6 +66,7 @@ impl Chair {
     pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
         assert!(std::mem::take(&mut self.in_flight), "a leader's entries are all its own");
         self.door.committed(state, out);
+        self.calls.committed(state, out);
     }
 
     fn next_orders(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> Orders {
@@ -76,6 +80,7 @@ impl Chair {
             cast: agenda.recast.then(|| notice.cast.clone()),
             venue: agenda.rebuilt.then(|| (*notice.venue).clone()),
             announced: agenda.announced.clone(),
+            calls: agenda.calls.clone(),
             ..Orders::default()
         };
         self.door.admit(state, capacity, minutes, &mut orders);

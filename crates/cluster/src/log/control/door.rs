@@ -96,7 +96,8 @@ impl Door {
             }
             return true;
         }
-        state.past.end_of(session).map(|end| self.tell_end(asker, end)).is_some()
+        let ban = state.bans.has(session.player).then_some(SessionEnd::Banned(None));
+        state.past.end_of(session).or(ban).map(|end| self.tell_end(asker, end)).is_some()
     }
 
     fn answer_soon(&mut self, asker: Asker, state: &State) {
@@ -150,6 +151,7 @@ impl Door {
             let turnaway = match state.bodies.get(&session.player) {
                 // It was asked again while its entry was on its way.
                 _ if state.body_of(session).is_some() || state.past.end_of(session).is_some() => None,
+                _ if state.bans.has(session.player) => None,
                 _ if !decided.insert(session.player) => return false,
                 // They get a new body once the old one has gone.
                 Some(body) if state.leaving.contains(body) || minutes.leaving.contains_key(body) => {

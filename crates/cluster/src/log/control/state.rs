@@ -7,9 +7,12 @@ use quayside_wire::{PlayerId, Profile, SessionId, Turnaway};
 use quayside_world::{BodyId, Bounds, Digest, InputNumber, Place, PlayerRole, Roster, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::bans::Bans;
 use super::sessions::PastSessions;
+use super::staff::Staff;
 use crate::Address;
 use crate::address::DirectorId;
+use crate::calls::{Call, CallRecord};
 use crate::control::{Cast, LotId, Notice, Orders, Plan, PlanId, Proposal};
 use crate::finality::Checkpoint;
 use crate::lineage::{Lineage, Start};
@@ -36,6 +39,7 @@ pub struct Minutes {
     /// Logged so that no copy of their requests, through another gate, is admitted after all.
     pub turned_away: Vec<(SessionKey, Turnaway)>,
     pub proposals: Vec<(Address, Proposal)>,
+    pub calls: Vec<Call>,
     /// In the first entry that a replica proposes in its life.
     pub start: Option<Start>,
 }
@@ -51,6 +55,8 @@ impl Minutes {
 pub enum Departure {
     Left,
     ShownOut,
+    Removed,
+    Banned,
     /// Its new session found too few input numbers left, and is to get a new body.
     OutOfNumbers,
     /// Its player has shown a ticket for another role, and is to get a new body.
@@ -72,6 +78,7 @@ pub struct Agenda {
     pub recast: bool,
     pub rebuilt: bool,
     pub announced: Vec<(Tick, Digest)>,
+    pub calls: Vec<CallRecord>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -92,6 +99,8 @@ pub struct State {
     pub last_body: BodyId,
     pub past: PastSessions,
     pub agenda: Agenda,
+    pub staff: Staff,
+    pub bans: Bans,
     landings: Vec<(LotId, Bounds)>,
     cursors: Vec<(Bounds, u64)>,
 }
@@ -171,22 +180,27 @@ impl State {
         for (from, proposal) in &minutes.proposals {
             self.consider(*from, proposal);
         }
+        minutes.calls.iter().for_each(|call| self.apply_call(call));
+    }
+
+    pub(super) fn begin_leaving(&mut self, body: BodyId, departure: Departure) {
+        if let Some(&Member { session, epoch, .. }) = self.members.get(&body)
+            && self.leaving.insert(body)
+        {
+            let end = match departure {
+                Departure::Left => SessionEnd::Left(body, epoch),
+                Departure::ShownOut => SessionEnd::ShownOut(body, epoch),
+                Departure::NewRole => SessionEnd::Replaced(body, epoch),
+                Departure::Removed => SessionEnd::Removed(body, epoch),
+                Departure::Banned => SessionEnd::Banned(Some((body, epoch))),
+                Departure::OutOfNumbers => return,
+            };
+            self.past.end(self.sealed, session, end);
+        }
     }
 
     fn end_sessions(&mut self, minutes: &Minutes) {
-        for (&body, departure) in &minutes.leaving {
-            if let Some(&Member { session, epoch, .. }) = self.members.get(&body)
-                && self.leaving.insert(body)
-            {
-                let end = match departure {
-                    Departure::Left => SessionEnd::Left(body, epoch),
-                    Departure::ShownOut => SessionEnd::ShownOut(body, epoch),
-                    Departure::NewRole => SessionEnd::Replaced(body, epoch),
-                    Departure::OutOfNumbers => continue,
-                };
-                self.past.end(self.sealed, session, end);
-            }
-        }
+        minutes.leaving.iter().for_each(|(&body, &departure)| self.begin_leaving(body, departure));
         for &(body, id) in &minutes.takeovers {
             let member = self.members.get_mut(&body).expect("only members are taken over");
             self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
@@ -251,10 +265,6 @@ impl State {
                 (notice.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
             }
             Proposal::Archived(tick, _) => (notice.archived.next()..=self.sealed).contains(tick),
-            Proposal::Closed(closed) => *closed != notice.closed,
-            Proposal::Venue(venue) => {
-                *venue != *notice.venue && venue.size == notice.venue.size && venue.is_valid()
-            }
         }
     }
 
@@ -277,11 +287,6 @@ impl State {
                 self.revise(|notice| notice.kept = checkpoint.clone());
             }
             Proposal::Archived(tick, link) => self.revise(|it| (it.archived, it.link) = (*tick, *link)),
-            Proposal::Closed(closed) => self.revise(|notice| notice.closed = *closed),
-            Proposal::Venue(venue) => {
-                self.agenda.rebuilt = true;
-                self.revise(|notice| notice.venue = venue.clone().into());
-            }
         }
     }
 
@@ -318,7 +323,7 @@ impl State {
         self.notice.as_ref().expect("the world has opened")
     }
 
-    fn revise(&mut self, change: impl FnOnce(&mut Notice)) {
+    pub(super) fn revise(&mut self, change: impl FnOnce(&mut Notice)) {
         let notice = Arc::make_mut(self.notice.as_mut().expect("the world has opened"));
         change(notice);
         notice.version += 1;
@@ -342,5 +347,6 @@ fn opening(orders: &Orders) -> Notice {
         link: Default::default(),
         overloaded: false,
         closed: false,
+        admission: Default::default(),
     }
 }

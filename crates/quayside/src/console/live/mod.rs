@@ -114,14 +114,14 @@ impl Live {
 
 impl Route for Live {
     fn answer(&self, request: &Request) -> Option<Reply> {
-        let is_operator = bool::from(request.bearer.as_bytes().ct_eq(self.operator().token.as_bytes()));
+        let is_operator = bool::from(request.bearer().as_bytes().ct_eq(self.operator().token.as_bytes()));
         let reply = match request.path.as_str() {
             BOARD | OVERVIEW | CALL if !is_operator => {
-                Ok(Reply::refusal(401, "Give the operator's token, from the cluster's keys/operator.token."))
+                Ok(Reply::text(401, "Give the operator's token, from the cluster's keys/operator.token."))
             }
             BOARD => self.board(),
             OVERVIEW => Ok(self.overview(request.query == "pressure")),
-            CALL if request.is_post => self.call(&request.body),
+            CALL if request.is_post() => self.call(&request.body),
             _ => return None,
         };
         Some(reply.unwrap_or_else(failure))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_client::Event;
-use quayside_wire::{PlayerId, Reason, Time, Welcome};
+use quayside_wire::{PlayerId, Time, Welcome};
 use quayside_world::BodyId;
 
 use super::dialling::SERVED_WITHIN;
@@ -227,7 +227,7 @@ impl Player {
                 tracing::debug!("player {} was thrown out: {why}", self.attendance.player.0);
                 self.mourn(now, BreachKind::ThrownOut, &format!("was thrown out: {why}"), watch);
                 self.abandon_join(now, watch);
-                if matches!(reason, Reason::ShownOut | Reason::Replaced) {
+                if reason.ends_the_session() {
                     self.close_life(now, self.attendance.leaving.is_some(), watch);
                 }
                 self.go_outside(if now < backstage.end { now + SULK } else { Time::NEVER }, board);

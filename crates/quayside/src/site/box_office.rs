@@ -9,7 +9,7 @@ use quayside_wire::{Area, PlayerId, Ticket, TicketIssuer};
 use quayside_world::{Bounds, Venue};
 use serde::{Deserialize, Serialize};
 
-use crate::site::{Reply, Request, Route};
+use super::{Reply, Request, Route};
 
 const TICKET_LASTS: Duration = Duration::from_secs(60 * 60);
 /// Bots have the numbers below this.
@@ -65,8 +65,8 @@ impl BoxOffice {
 
 impl Route for BoxOffice {
     fn answer(&self, request: &Request) -> Option<Reply> {
-        let refuse = |flaw| Reply::refusal(400, &format!("Change the request: {flaw}."));
-        let is_ours = request.is_post && request.path == "/api/admission";
+        let refuse = |flaw| Reply::text(400, &format!("Change the request: {flaw}."));
+        let is_ours = request.is_post() && request.path == "/api/admission";
         is_ours.then(|| self.admit(&request.body).unwrap_or_else(refuse))
     }
 }

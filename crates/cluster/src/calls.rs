@@ -1,0 +1,253 @@
+//! What operators and stewards ask of a running show, and what the log records of it. See `docs/stewards.md`.
+//!
+//! A call reaches the control group's leader through a director. An action is answered once it is committed, and a
+//! query from the leader's state. The log itself decides who may do what, so dismissing a steward takes effect at once.
+
+use std::fmt;
+
+use quayside_wire::PlayerId;
+use quayside_world::{BodyId, Tick, Venue};
+use serde::{Deserialize, Serialize};
+
+/// The name under which the operator's calls are recorded. No steward may have it.
+pub const OPERATOR: &str = "operator";
+pub const MAX_NAME_BYTES: usize = 32;
+/// For a reason or a note.
+pub const MAX_TEXT_BYTES: usize = 200;
+
+/// Chosen at random by the caller. A call that is sent again gets its first answer, and has no second effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+/// The SHA-256 of a steward's token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenHash(pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// The director has checked that.
+    Operator,
+    Steward(TokenHash),
+}
+
+/// A director to every control replica, again and again until the leader sends a [`CallReply`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub id: CallId,
+    pub caller: Caller,
+    pub request: Request,
+}
+
+impl Call {
+    pub fn by_operator(id: u64, action: Action) -> Call {
+        Call { id: CallId(id), caller: Caller::Operator, request: Request::Act(action) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Act(Action),
+    Ask(Query),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// Ends the player's session and takes their body out. They may join again.
+    Remove {
+        player: PlayerId,
+        reason: String,
+    },
+    /// The same, and no ticket lets them in again.
+    Ban {
+        player: PlayerId,
+        reason: String,
+    },
+    Unban {
+        player: PlayerId,
+    },
+    /// Makes a steward, or gives one a new token.
+    Appoint {
+        name: String,
+        token: TokenHash,
+    },
+    Dismiss {
+        name: String,
+    },
+    Doors {
+        closed: bool,
+    },
+    Venue(Venue),
+    /// Only for the record, as of a drain, which does not go through the log.
+    Note(String),
+}
+
+impl Action {
+    pub fn is_open_to_stewards(&self) -> bool {
+        matches!(self, Action::Remove { .. } | Action::Ban { .. } | Action::Unban { .. })
+    }
+
+    pub fn player(&self) -> Option<PlayerId> {
+        match *self {
+            Action::Remove { player, .. } | Action::Ban { player, .. } | Action::Unban { player } => {
+                Some(player)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the call could be recorded at all.
+    pub fn validate(&self) -> Result<(), CallError> {
+        let is_name = |name: &str| {
+            let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+            is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.eq_ignore_ascii_case(OPERATOR)
+        };
+        match self {
+            Action::Remove { reason: text, .. } | Action::Ban { reason: text, .. } | Action::Note(text)
+                if text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control) =>
+            {
+                Err(CallError::BadText)
+            }
+            Action::Appoint { name, .. } | Action::Dismiss { name } if !is_name(name) => {
+                Err(CallError::BadName)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Without what is large, and is in the orders anyway.
+    pub fn abridged(&self) -> Action {
+        match self {
+            Action::Venue(_) => Action::Note(self.to_string()),
+            other => other.clone(),
+        }
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let why = |reason: &str| if reason.is_empty() { String::new() } else { format!(" ({reason})") };
+        match self {
+            Action::Remove { player, reason } => write!(f, "remove player {}{}", player.0, why(reason)),
+            Action::Ban { player, reason } => write!(f, "ban player {}{}", player.0, why(reason)),
+            Action::Unban { player } => write!(f, "unban player {}", player.0),
+            Action::Appoint { name, .. } => write!(f, "appoint the steward {name}"),
+            Action::Dismiss { name } => write!(f, "dismiss the steward {name}"),
+            Action::Doors { closed: true } => write!(f, "close the doors"),
+            Action::Doors { closed: false } => write!(f, "open the doors"),
+            Action::Venue(_) => write!(f, "change the venue"),
+            Action::Note(text) => write!(f, "{text}"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// The name that the caller's actions are recorded under.
+    Me,
+    Find(Search),
+    /// In the order of the players' numbers.
+    Bans {
+        from: PlayerId,
+    },
+    /// The latest, newest first.
+    Calls,
+    Stewards,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Search {
+    /// Any part of it, in either case.
+    Name(String),
+    Player(PlayerId),
+    Body(BodyId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallReply {
+    pub id: CallId,
+    pub result: Result<Reply, CallError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done(CallRecord),
+    Me(String),
+    Players(Vec<Found>),
+    /// For [`Query::Bans`], the calls that banned them.
+    Calls(Vec<CallRecord>),
+    Stewards(Vec<String>),
+}
+
+/// A player who is in the venue.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub player: PlayerId,
+    pub body: BodyId,
+    pub name: String,
+    pub since: Tick,
+}
+
+/// One action, with who asked for it and what came of it. It goes into the orders, and so into history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallRecord {
+    pub id: CallId,
+    /// The tick whose orders hold it.
+    pub tick: Tick,
+    pub by: String,
+    pub action: Action,
+    /// That of the action's player, if they had one.
+    pub body: Option<BodyId>,
+    /// If so, it changed nothing.
+    pub refused: Option<CallError>,
+}
+
+impl fmt::Display for CallRecord {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}{}", self.by, self.action, if self.refused.is_some() { " [refused]" } else { "" })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    #[error("that is neither this cluster's operator.token nor the token of one of its stewards")]
+    UnknownCaller,
+    #[error("only the operator may do that")]
+    NotAllowed,
+    #[error("a reason or a note is one line of at most {MAX_TEXT_BYTES} bytes")]
+    BadText,
+    #[error("a steward's name is 1 to {MAX_NAME_BYTES} letters, digits and -_.@, and is not `{OPERATOR}`")]
+    BadName,
+    #[error("that venue is not sound, or its walls are not this one's: they cannot move during a show")]
+    BadVenue,
+    #[error("there is no steward of that name")]
+    NoSuchSteward,
+    #[error("another steward has that token")]
+    TokenTaken,
+    #[error("that list is full; take something off it first")]
+    ListFull,
+    #[error("that idempotency key has been used for another call")]
+    IdTaken,
+}
+
+/// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sanction {
+    Removed(Tick),
+    Banned(Tick),
+    Unbanned,
+}
+
+/// A gate to any control replica, when the notice counts more sanctions than the gate has heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PullSanctions {
+    pub heard: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sanctions {
+    /// These follow so many others. None for a gate that is too far behind: it is to forget all bans first.
+    pub after: Option<u64>,
+    pub sanctions: Vec<(PlayerId, Sanction)>,
+    /// How many there have been, with these.
+    pub count: u64,
+}

@@ -1,0 +1,134 @@
+//! What operators' and stewards' calls do to the control group's state, and how they are answered.
+
+use quayside_wire::PlayerId;
+use quayside_world::BodyId;
+
+use super::state::{Departure, State};
+use crate::calls::{
+    Action, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction, Search,
+};
+
+/// In one answer.
+const MOST_PLAYERS: usize = 50;
+const MOST_CALLS: usize = 1000;
+
+impl State {
+    /// None for an action that has yet to be logged.
+    pub fn reply_to(&self, call: &Call) -> Option<Result<Reply, CallError>> {
+        let reply = || {
+            let by = self.staff.name_of(call.caller)?;
+            let action = match &call.request {
+                Request::Ask(query) => return Ok(Some(self.look_up(query, by))),
+                Request::Act(action) => action,
+            };
+            action.validate()?;
+            match self.staff.record_of(call.id) {
+                Some(first) if first.by != by || first.action != action.abridged() => Err(CallError::IdTaken),
+                Some(first) => first.refused.map_or(Ok(Some(Reply::Done(first.clone()))), Err),
+                None => Ok(None),
+            }
+        };
+        reply().transpose()
+    }
+
+    /// An earlier call of the same entry may have been this one, or have dismissed its caller.
+    pub(super) fn apply_call(&mut self, call: &Call) {
+        let (None, Request::Act(action)) = (self.reply_to(call), &call.request) else { return };
+        let mut record = CallRecord {
+            id: call.id,
+            tick: self.sealed.next(),
+            by: self.staff.name_of(call.caller).expect("strangers have had their reply").into(),
+            action: action.abridged(),
+            body: action.player().and_then(|player| self.staying_body_of(player)),
+            refused: None,
+        };
+        record.refused = match call.caller == Caller::Operator || action.is_open_to_stewards() {
+            true => self.act(action, &record).err(),
+            false => Some(CallError::NotAllowed),
+        };
+        self.agenda.calls.push(record.clone());
+        self.staff.record(record);
+    }
+
+    fn act(&mut self, action: &Action, record: &CallRecord) -> Result<(), CallError> {
+        match *action {
+            Action::Remove { player, .. } => {
+                record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Removed));
+                self.sanction(player, Sanction::Removed(record.tick), record);
+            }
+            Action::Ban { player, .. } if !self.bans.has_room_for(player) => return Err(CallError::ListFull),
+            Action::Ban { player, .. } => {
+                record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Banned));
+                self.sanction(player, Sanction::Banned(record.tick), record);
+            }
+            Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),
+            Action::Appoint { ref name, token } => self.staff.appoint(name, token)?,
+            Action::Dismiss { ref name } => {
+                self.staff.stewards.remove(name).ok_or(CallError::NoSuchSteward)?;
+            }
+            Action::Doors { closed } => self.revise(|notice| notice.closed = closed),
+            Action::Venue(ref venue) => {
+                if venue.size != self.open_notice().venue.size || !venue.is_valid() {
+                    return Err(CallError::BadVenue);
+                } else if *venue != *self.open_notice().venue {
+                    self.agenda.rebuilt = true;
+                    self.revise(|notice| notice.venue = venue.clone().into());
+                }
+            }
+            Action::Note(_) => {}
+        }
+        Ok(())
+    }
+
+    fn sanction(&mut self, player: PlayerId, sanction: Sanction, record: &CallRecord) {
+        self.bans.impose(player, sanction, record);
+        let count = self.bans.count();
+        self.revise(|notice| notice.admission.sanctions = count);
+    }
+
+    fn staying_body_of(&self, player: PlayerId) -> Option<BodyId> {
+        self.bodies.get(&player).copied().filter(|body| !self.leaving.contains(body))
+    }
+
+    fn look_up(&self, query: &Query, caller: &str) -> Reply {
+        match query {
+            Query::Me => Reply::Me(caller.into()),
+            Query::Find(search) => Reply::Players(self.find(search)),
+            Query::Bans { from } => Reply::Calls(
+                self.bans.banned.range(from..).take(MOST_CALLS).map(|(_, it)| it.clone()).collect(),
+            ),
+            Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
+            Query::Stewards => Reply::Stewards(self.staff.stewards.keys().cloned().collect()),
+        }
+    }
+
+    fn find(&self, search: &Search) -> Vec<Found> {
+        let bodies = match search {
+            Search::Body(body) => vec![*body],
+            Search::Player(player) => Vec::from_iter(self.bodies.get(player).copied()),
+            Search::Name(name) => self.named_like(name),
+        };
+        let found = |body| {
+            let member = self.members.get(&body).filter(|_| !self.leaving.contains(&body))?;
+            let name = self.profiles.get(&body).map(|it| it.name.to_string()).unwrap_or_default();
+            Some(Found { player: member.session.player, body, name, since: member.since })
+        };
+        bodies.into_iter().filter_map(found).take(MOST_PLAYERS).collect()
+    }
+
+    /// The shortest names first, so that nobody can hide behind many who have longer ones.
+    fn named_like(&self, part: &str) -> Vec<BodyId> {
+        let fold = |name: &str, folded: &mut String| {
+            folded.clear();
+            folded.extend(name.chars().flat_map(char::to_lowercase));
+        };
+        let (mut wanted, mut name, mut matches) = (String::new(), String::new(), Vec::new());
+        fold(part, &mut wanted);
+        for (&body, profile) in &self.profiles {
+            fold(&profile.name, &mut name);
+            matches.extend(name.contains(&wanted).then_some((name.len(), body)));
+        }
+        matches.sort_unstable();
+        matches.into_iter().map(|(_, body)| body).collect()
+    }
+}

@@ -1,0 +1,217 @@
+openapi: 3.1.0
+info:
+  title: Quayside's API for operators and stewards
+  version: "1"
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: |
+    Every director serves this at its `monitor` address, over TLS with a certificate from the cluster's own authority
+    (keys/authority.pem). Any of them will do. A console serves it too. See docs/stewards.md.
+
+    An action is answered once the log has committed it, and is recorded with who asked for it, even if they may not.
+    After a 503 or a lost connection it may or may not have happened: send it again, to any director, with the same
+    `Idempotency-Key`. For at least 30 seconds that gets the first answer, and has no second effect.
+
+    Stewards may make every GET, and the calls that are tagged `stewards`. The rest is the operator's.
+servers:
+  - url: https://{director}/api/v1
+    variables: { director: { default: "127.0.0.1:7401" } }
+security: [{ token: [] }]
+tags: [{ name: stewards }, { name: operator }]
+paths:
+  /me:
+    get:
+      tags: [stewards]
+      operationId: me
+      summary: Whose token this is
+      responses:
+        "200":
+          description: The name that the caller's actions are recorded under
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, operator]
+                properties: { name: { type: string }, operator: { type: boolean } }
+        default: { $ref: "#/components/responses/Refusal" }
+  /players:
+    get:
+      tags: [stewards]
+      operationId: findPlayers
+      summary: Find players who have a body in the venue. Give exactly one parameter
+      parameters:
+        - { name: name, in: query, description: "Any part of it, in either case", schema: { type: string } }
+        - { name: player, in: query, schema: { $ref: "#/components/schemas/PlayerNumber" } }
+        - { name: body, in: query, schema: { type: integer } }
+      responses:
+        "200":
+          description: At most 50, those with exactly that name first
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Player" } }
+        default: { $ref: "#/components/responses/Refusal" }
+  /players/{player}/remove:
+    parameters: [$ref: "#/components/parameters/Player", $ref: "#/components/parameters/Key"]
+    post:
+      tags: [stewards]
+      operationId: removePlayer
+      summary: End the player's session and take their body out. They may join again
+      requestBody: { $ref: "#/components/requestBodies/Reason" }
+      responses: &acted
+        "200":
+          description: It is in the log
+          content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+  /bans:
+    get:
+      tags: [stewards]
+      operationId: listBans
+      summary: The calls that banned those who are banned, by player
+      parameters:
+        - { name: from, in: query, description: The first player to list, schema: { $ref: "#/components/schemas/PlayerNumber" } }
+      responses: &records
+        "200":
+          description: At most 1,000
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/Record" } }
+        default: { $ref: "#/components/responses/Refusal" }
+  /bans/{player}:
+    parameters: [$ref: "#/components/parameters/Player", $ref: "#/components/parameters/Key"]
+    put:
+      tags: [stewards]
+      operationId: ban
+      summary: Remove the player if they are inside, and refuse every ticket of theirs. At most 50,000 are banned at once
+      requestBody: { $ref: "#/components/requestBodies/Reason" }
+      responses: *acted
+    delete:
+      tags: [stewards]
+      operationId: unban
+      summary: Let the player in again
+      responses: *acted
+  /calls:
+    get:
+      tags: [stewards]
+      operationId: listCalls
+      summary: The latest actions, newest first. History has them all
+      responses: *records
+  /stewards:
+    get:
+      tags: [stewards]
+      operationId: listStewards
+      summary: Who the stewards are
+      responses:
+        "200":
+          description: Their names
+          content: { application/json: { schema: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Refusal" }
+  /stewards/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, pattern: "^[A-Za-z0-9_.@-]{1,32}$" } }
+      - $ref: "#/components/parameters/Key"
+    put:
+      tags: [operator]
+      operationId: appoint
+      summary: Make a steward, or give one a new token. The token is yours to make, from 128 random bits or more
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token_sha256]
+              additionalProperties: false
+              properties: { token_sha256: { type: string, pattern: "^[0-9a-fA-F]{64}$" } }
+      responses: *acted
+    delete:
+      tags: [operator]
+      operationId: dismiss
+      summary: Make a steward's token worthless, at once
+      responses: *acted
+  /doors:
+    parameters: [$ref: "#/components/parameters/Key"]
+    put:
+      tags: [operator]
+      operationId: setDoors
+      summary: Refuse newcomers, or let them in again. Those who are inside stay
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [closed]
+              additionalProperties: false
+              properties: { closed: { type: boolean } }
+      responses: *acted
+  /venue:
+    parameters: [$ref: "#/components/parameters/Key"]
+    put:
+      tags: [operator]
+      operationId: setVenue
+      summary: Replace the venue with one of the same size
+      requestBody:
+        required: true
+        content: { application/toml: { schema: { type: string, description: A venue file } } }
+      responses: *acted
+  /notes:
+    parameters: [$ref: "#/components/parameters/Key"]
+    post:
+      tags: [operator]
+      operationId: note
+      summary: Only put a line in the record, as `operate` does for a drain or a restart
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [text]
+              additionalProperties: false
+              properties: { text: { $ref: "#/components/schemas/Line" } }
+      responses: *acted
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: A steward's token from `quayside operate appoint`, or the operator's pass from `quayside operate pass`
+  parameters:
+    Player: { name: player, in: path, required: true, schema: { $ref: "#/components/schemas/PlayerNumber" } }
+    Key: { name: Idempotency-Key, in: header, description: A random string for each action, schema: { type: string } }
+  requestBodies:
+    Reason:
+      description: For the record. The player is not shown it
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties: { reason: { $ref: "#/components/schemas/Line" } }
+  responses:
+    Refusal:
+      description: |
+        Nothing has changed, unless it is a 503. 400: the request is wrong. 401: the token is unknown. 403: it is not
+        the operator's, or was sent without TLS. 404: no such call, player or steward. 409: a list is full, or a token or
+        key is in use. 413: the body is too large. 503: the log did not answer in 3 s, or stewards are making too many calls.
+      content: { text/plain: { schema: { type: string, description: A sentence that says what to do } } }
+  schemas:
+    PlayerNumber: { type: string, pattern: "^[0-9]{1,20}$", description: The `sub` of the player's ticket }
+    Line: { type: string, maxLength: 200, description: One line of at most 200 bytes }
+    Player:
+      type: object
+      required: [player, body, name, since]
+      properties:
+        player: { $ref: "#/components/schemas/PlayerNumber" }
+        body: { type: integer }
+        name: { type: string, description: "From the ticket, or empty. It is not markup" }
+        since: { type: integer, description: The tick in which the body joined }
+    Record:
+      type: object
+      required: [tick, by, action, player, body, refused]
+      properties:
+        tick: { type: integer, description: The tick whose orders hold the call }
+        by: { type: string, description: "`operator`, or a steward's name" }
+        action: { type: string, description: In words }
+        player: { type: [string, "null"] }
+        body: { type: [integer, "null"], description: "The player's, if they had one" }
+        refused: { type: [string, "null"], description: Why it changed nothing }

@@ -1,0 +1,114 @@
+//! From an HTTP request to what it asks of the log. To add a call, add a row here and a path to `openapi.yaml`.
+
+use std::fmt::Display;
+
+use quayside_cluster::calls::{self, Action, Query, Search, TokenHash};
+use quayside_wire::PlayerId;
+use quayside_world::{BodyId, Venue};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::http::{Reply, Request};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Why {
+    #[serde(default)]
+    reason: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Appointment {
+    token_sha256: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Doors {
+    closed: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Note {
+    text: String,
+}
+
+/// `path` follows the API's prefix.
+pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
+    let ask = |query| Ok(calls::Request::Ask(query));
+    let action = match (request.method.as_str(), &Vec::from_iter(path.split('/'))[..]) {
+        ("GET", ["me"]) => return ask(Query::Me),
+        ("GET", ["players"]) => return ask(Query::Find(search(request)?)),
+        ("GET", ["bans"]) => {
+            return ask(Query::Bans { from: player(&request.parameter("from").unwrap_or("0".into()))? });
+        }
+        ("GET", ["calls"]) => return ask(Query::Calls),
+        ("GET", ["stewards"]) => return ask(Query::Stewards),
+
+        ("POST", ["players", id, "remove"]) => {
+            Action::Remove { player: player(id)?, reason: json::<Why>(request)?.reason }
+        }
+        ("PUT", ["bans", id]) => Action::Ban { player: player(id)?, reason: json::<Why>(request)?.reason },
+        ("DELETE", ["bans", id]) => Action::Unban { player: player(id)? },
+        ("PUT", ["stewards", name]) => {
+            let hash = hex::FromHex::from_hex(json::<Appointment>(request)?.token_sha256).map_err(bad)?;
+            Action::Appoint { name: (*name).into(), token: TokenHash(hash) }
+        }
+        ("DELETE", ["stewards", name]) => Action::Dismiss { name: (*name).into() },
+        ("PUT", ["doors"]) => Action::Doors { closed: json::<Doors>(request)?.closed },
+        ("PUT", ["venue"]) => Action::Venue(
+            Venue::from_toml("the venue", &String::from_utf8_lossy(&request.body)).map_err(bad)?,
+        ),
+        ("POST", ["notes"]) => Action::Note(json::<Note>(request)?.text),
+        _ => return Err(Reply::text(404, "there is no such call; see /api/v1/openapi.yaml")),
+    };
+    Ok(calls::Request::Act(action))
+}
+
+fn search(request: &Request) -> Result<Search, Reply> {
+    match ["name", "player", "body"].map(|name| request.parameter(name)) {
+        [Some(name), None, None] => Ok(Search::Name(name)),
+        [None, Some(id), None] => Ok(Search::Player(player(&id)?)),
+        [None, None, Some(id)] => Ok(Search::Body(BodyId(id.parse().map_err(bad)?))),
+        _ => Err(bad("give one of `name`, `player` and `body`")),
+    }
+}
+
+fn player(number: &str) -> Result<PlayerId, Reply> {
+    number.parse().map(PlayerId).map_err(|_| bad("a player is named by the number in their ticket's `sub`"))
+}
+
+/// No body is the same as `{}`.
+fn json<T: DeserializeOwned>(request: &Request) -> Result<T, Reply> {
+    serde_json::from_slice(if request.body.is_empty() { b"{}" } else { &request.body }).map_err(bad)
+}
+
+fn bad(flaw: impl Display) -> Reply {
+    Reply::text(400, &format!("change the request: {flaw}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_schema_has_every_call_and_no_other() {
+        let (mut path, mut documented) = (String::new(), 0);
+        for line in crate::api::SCHEMA.lines().skip_while(|line| *line != "paths:") {
+            if let Some(new) = line.strip_prefix("  /") {
+                path = new.trim_end_matches(':').replace(['{', '}'], "");
+            } else if let Some(method) =
+                ["get", "put", "post", "delete"].iter().find(|it| line == format!("    {it}:"))
+            {
+                let request =
+                    Request { method: method.to_uppercase().parse().unwrap(), ..Request::default() };
+                assert!(!read(&path, &request).is_err_and(|it| it.status == 404), "{method} {path}");
+                documented += 1;
+            }
+        }
+        let rows = include_str!("requests.rs").lines().filter(|line| line.starts_with("        (\""));
+        assert_eq!(documented, rows.count());
+    }
+}

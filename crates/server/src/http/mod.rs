@@ -1,0 +1,75 @@
+//! The one HTTP server, on hyper: for parts' monitors, the operators' API, the console and the pages.
+//!
+//! Connections share a thread, so one that is idle or slow keeps nobody waiting. A [`Route`] may block, and runs on a
+//! thread of its own.
+
+mod server;
+
+pub use hyper::{HeaderMap, Method};
+use serde::Serialize;
+
+pub use self::server::serve;
+
+pub trait Route: Send + Sync {
+    /// None for a request that is not its own.
+    fn answer(&self, request: &Request) -> Option<Reply>;
+}
+
+#[derive(Default)]
+pub struct Request {
+    pub method: Method,
+    pub path: String,
+    /// What follows the `?`.
+    pub query: String,
+    pub headers: HeaderMap,
+    pub body: Vec<u8>,
+    /// It came over TLS.
+    pub is_secure: bool,
+}
+
+impl Request {
+    pub fn is_post(&self) -> bool {
+        self.method == Method::POST
+    }
+
+    pub fn header(&self, name: &str) -> Option<&str> {
+        self.headers.get(name)?.to_str().ok()
+    }
+
+    /// The token of an `Authorization: Bearer` header, or nothing.
+    pub fn bearer(&self) -> &str {
+        self.header("authorization").and_then(|it| it.strip_prefix("Bearer ")).unwrap_or_default()
+    }
+
+    pub fn parameter(&self, name: &str) -> Option<String> {
+        let mut pairs = url::form_urlencoded::parse(self.query.as_bytes());
+        pairs.find(|(key, _)| key == name).map(|(_, value)| value.into())
+    }
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub headers: Vec<(&'static str, String)>,
+    pub body: Vec<u8>,
+    /// Done once the reply has been sent and its connection closed, such as ending the process.
+    pub afterwards: Option<Box<dyn FnOnce() + Send>>,
+}
+
+impl Reply {
+    pub fn content(kind: &str, body: Vec<u8>) -> Reply {
+        Reply { status: 200, headers: vec![("content-type", kind.into())], body, afterwards: None }
+    }
+
+    pub fn json(value: &impl Serialize) -> Reply {
+        Reply::content("application/json", serde_json::to_vec(value).expect("it is plain data"))
+    }
+
+    pub fn redirect(path: &str) -> Reply {
+        Reply { status: 302, headers: vec![("location", path.into())], body: Vec::new(), afterwards: None }
+    }
+
+    /// For a refusal, `words` say what to do.
+    pub fn text(status: u16, words: &str) -> Reply {
+        Reply { status, ..Reply::content("text/plain; charset=utf-8", format!("{words}\n").into()) }
+    }
+}

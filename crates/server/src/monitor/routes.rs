@@ -1,0 +1,146 @@
+//! What a monitor answers. Health and readiness are open to anyone, and need no TLS. For the rest, see
+//! [`super::access`].
+
+use std::sync::Mutex;
+
+use quayside_wire::Time;
+use serde::Serialize;
+
+use super::access::{SignedCall, Verifier};
+use super::{Call, Monitor};
+use crate::api::{self, Api};
+use crate::http::{Reply, Request, Route};
+
+pub const NOT_THE_OPERATOR: &str = "use `quayside operate`, with the cluster's keys/operator.token";
+const NOT_A_VIEWER: &str = "send keys/viewer.token as a bearer token; it is made from keys/operator.token";
+const IN_THE_CLEAR: &str =
+    "use https, with keys/authority.pem; a token that was sent here has crossed the network in the clear";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub struct Routes {
+    monitor: Monitor,
+    verifier: Verifier,
+    /// A director's.
+    api: Option<Api>,
+    /// It starts at random and moves on with each signed call, so that none can be played again.
+    challenge: Mutex<u128>,
+}
+
+impl Route for Routes {
+    fn answer(&self, request: &Request) -> Option<Reply> {
+        let verdict = |good| if good { Reply::text(200, "yes") } else { Reply::text(503, "no") };
+        Some(match request.path.as_str() {
+            "/healthz" => verdict(self.monitor.status().healthy),
+            "/readyz" => verdict(self.monitor.status().ready),
+            _ if !request.is_secure => Reply::text(403, IN_THE_CLEAR),
+            "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
+            path if path.starts_with(api::PREFIX) => match &self.api {
+                Some(api) => return api.answer(request),
+                None => Reply::text(404, "only directors serve the API"),
+            },
+            _ if !self.is_allowed(request) => {
+                Reply::text(401, if request.is_post() { NOT_THE_OPERATOR } else { NOT_A_VIEWER })
+            }
+            "/drain" if request.is_post() => self.pass_on(Call::Drain),
+            "/leave" if request.is_post() => self.pass_on(Call::Leave),
+            _ => tell(request, &self.monitor),
+        })
+    }
+}
+
+impl Routes {
+    pub fn new(monitor: Monitor, verifier: Verifier) -> anyhow::Result<Routes> {
+        let api = monitor.relay.clone().map(|relay| Api { verifier: verifier.clone(), relay });
+        Ok(Routes { monitor, verifier, api, challenge: Mutex::new(u128::from(getrandom::u64()?) << 64) })
+    }
+
+    fn is_allowed(&self, request: &Request) -> bool {
+        match request.header("authorization").and_then(|it| it.split_once(' ')) {
+            Some(("Bearer", token)) => {
+                (!request.is_post() && self.verifier.is_viewer(token)) || self.verifier.is_operator(token)
+            }
+            Some(("Signature", signature)) => {
+                let mut challenge = self.challenge.lock().expect("no holder panics");
+                let call = SignedCall {
+                    part: self.monitor.me,
+                    challenge: &challenge.to_string(),
+                    path: &request.path,
+                };
+                let is_signed = self.verifier.has_signed(call, signature);
+                *challenge += u128::from(is_signed);
+                is_signed
+            }
+            _ => false,
+        }
+    }
+
+    /// Only after the reply has left, or a part that leaves might take it along.
+    fn pass_on(&self, call: Call) -> Reply {
+        let calls = self.monitor.calls.clone();
+        Reply { afterwards: Some(Box::new(move || calls.pass_on(call))), ..Reply::text(202, "accepted") }
+    }
+}
+
+fn tell(request: &Request, monitor: &Monitor) -> Reply {
+    match request.path.as_str() {
+        "/metrics" => {
+            let notice = monitor.glimpse(|glimpses| glimpses.notice.clone());
+            Reply::content(OPEN_METRICS, monitor.metrics.encode(&monitor.status(), notice.as_deref()).into())
+        }
+        "/status" => Reply::json(&monitor.status()),
+        "/diary" => {
+            let after = request.parameter("after").and_then(|micros| micros.parse().ok());
+            packed(monitor.diary(Time(after.unwrap_or(0))))
+        }
+        "/notice" => packed(monitor.glimpse(|glimpses| glimpses.notice.clone())),
+        "/surveys" => packed(monitor.glimpse(|glimpses| glimpses.surveys())),
+        "/deposits" => packed(monitor.glimpse(|glimpses| glimpses.deposits())),
+        _ => Reply::text(404, "get /healthz, /readyz, /metrics or /status, or post to /drain or /leave"),
+    }
+}
+
+/// For the console, which is the same build.
+fn packed(value: impl Serialize) -> Reply {
+    Reply::content("application/octet-stream", postcard::to_stdvec(&value).expect("it is plain data"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use super::*;
+    use crate::monitor::Calls;
+    use crate::monitor::access::{api_pass, viewer_token};
+
+    #[test]
+    fn nothing_that_a_part_is_sent_lets_it_make_a_call() {
+        let poll = mio::Poll::new().unwrap();
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let (queue, _called) = mpsc::sync_channel(9);
+        let [gate, director] = ["gate-0", "director-0"].map(|name| {
+            let monitor =
+                Monitor::new(name.parse().unwrap(), Calls { queue: queue.clone(), waker: waker.clone() });
+            Routes { monitor, verifier: Verifier::of("secret"), api: None, challenge: 7.into() }
+        });
+        let ask = |routes: &Routes, method: &str, path: &str, authorization: &str| {
+            let mut request =
+                Request { method: method.parse().unwrap(), path: path.into(), ..Request::default() };
+            request.headers.insert("authorization", authorization.parse().unwrap());
+            assert_eq!(routes.answer(&request).unwrap().status, 403, "it was taken in the clear");
+            routes.answer(&Request { is_secure: true, ..request }).unwrap().status
+        };
+
+        let viewer = format!("Bearer {}", viewer_token("secret"));
+        assert_eq!(ask(&director, "GET", "/status", &viewer), 200);
+        assert_eq!(ask(&director, "POST", "/leave", &viewer), 401);
+        assert_eq!(ask(&director, "GET", "/leave", &viewer), 404);
+        assert_eq!(ask(&gate, "POST", "/leave", &format!("Bearer {}", api_pass("secret"))), 401);
+
+        let call = SignedCall { part: gate.monitor.me, challenge: "7", path: "/drain" };
+        let signed = format!("Signature {}", call.sign("secret"));
+        assert_eq!(ask(&director, "POST", "/drain", &signed), 401);
+        assert_eq!(ask(&gate, "POST", "/leave", &signed), 401);
+        assert_eq!(ask(&gate, "POST", "/drain", &signed), 202);
+        assert_eq!(ask(&gate, "POST", "/drain", &signed), 401);
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::address::Group;
 use quayside_cluster::{Address, Event};
-use quayside_wire::Time;
+use quayside_wire::{FINAL_WITHIN, Time};
 
 use super::finality::Passage;
 use super::waivers::{Reach, failures, reach};
@@ -77,6 +77,11 @@ impl<'a> Troubles<'a> {
     pub fn gate_stalls(&self, least: Duration) -> impl Iterator<Item = Range<Time>> {
         let sendings = self.passages.iter().filter_map(|it| Some(it.due..it.sent?.0));
         sendings.filter(move |span| span.end.since(span.start) >= least)
+    }
+
+    /// From the start of each tick that was held up before it came to any gate, until every player can have had it.
+    pub fn announced_late(&self) -> impl Iterator<Item = Range<Time>> {
+        self.passages.iter().filter(|it| was_announced_late(it)).map(|it| it.due..it.ends + FINAL_WITHIN)
     }
 
     pub fn is_excused(&self, passage: &Passage) -> bool {
@@ -174,10 +179,9 @@ impl<'a> Troubles<'a> {
     /// A tick is inside a recovery if it was not yet late when the fault struck, and is final in time.
     fn excuse(&self, passage: &Passage) -> Option<Excuse> {
         let inside = |from: Time, until: Time| passage.deadline() >= from && passage.settled() <= until;
-        let announced = passage.stages[Stage::Announced as usize].map_or(Time::NEVER, |(at, _)| at);
         let onsets = self.onsets.iter().filter(|(_, reach)| match reach {
             Reach::OneGate => false,
-            Reach::OneGateAndMore { .. } => announced > passage.due + ANNOUNCED_AS_USUAL,
+            Reach::OneGateAndMore => was_announced_late(passage),
             Reach::Elsewhere => true,
         });
         let mut recoveries = onsets.map(|&(at, _)| at..at).chain(self.outages.iter().cloned());
@@ -217,6 +221,10 @@ impl<'a> Troubles<'a> {
             .fold(outage.end, Time::max)
             .min(outage.end + LONGEST_CATCHING_UP)
     }
+}
+
+fn was_announced_late(passage: &Passage) -> bool {
+    passage.stages[Stage::Announced as usize].is_none_or(|(at, _)| at > passage.due + ANNOUNCED_AS_USUAL)
 }
 
 /// The faults that struck, and for how long they lasted.

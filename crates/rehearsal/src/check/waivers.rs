@@ -25,8 +25,9 @@ pub enum Subject {
 pub enum Reach {
     /// The gates of one machine, and nothing else. Their partners have to cover for them.
     OneGate,
-    /// The same, with other parts of that machine. Only what follows from losing those is waived.
-    OneGateAndMore { has_log: bool },
+    /// The same, with other parts of that machine. Those answer for a tick that the directors announced late, and for
+    /// nothing else that a partner should have covered.
+    OneGateAndMore,
     /// No gate, or the gates of several machines at once.
     Elsewhere,
 }
@@ -77,23 +78,23 @@ pub fn reach(evidence: &Evidence, strike: &Strike, onset: Time) -> Reach {
     match strike.victims.iter().filter(is_gate).count() {
         gates if gates == 0 || machines.len() > 1 => Reach::Elsewhere,
         gates if gates == strike.victims.len() => Reach::OneGate,
-        _ => Reach::OneGateAndMore {
-            has_log: strike.victims.iter().any(|part| matches!(part, Address::Log(..))),
-        },
+        _ => Reach::OneGateAndMore,
     }
 }
 
 pub fn waived(evidence: &Evidence, troubles: &Troubles, subject: Subject) -> Spans {
-    let waives = |reach| match (subject, reach) {
-        (Subject::AcceptingInputs | Subject::FinalState, Reach::OneGate) => false,
-        (Subject::AcceptingInputs, Reach::OneGateAndMore { has_log }) => has_log,
-        _ => true,
-    };
-    let onsets = failures(evidence).filter(|(strike, span)| waives(reach(evidence, strike, span.start)));
-    let recoveries =
-        onsets.map(|(_, span)| span.start..span.start + RECOVERY).chain(troubles.majority_lost());
     // What was in flight when a fault struck suffers from it too.
-    let mut spans = Vec::from_iter(recoveries.map(|span| span.start - FINAL_WITHIN..span.end));
+    let in_flight = |span: Range<Time>| span.start - FINAL_WITHIN..span.end;
+    let mut spans = Vec::from_iter(troubles.majority_lost().map(in_flight));
+    let held_up = Spans::from_iter(troubles.announced_late());
+    for (strike, Range { start, .. }) in failures(evidence) {
+        let recovery = in_flight(start..start + RECOVERY);
+        match (subject, reach(evidence, strike, start)) {
+            (Subject::FinalState, Reach::OneGateAndMore) => spans.extend(held_up.within(&recovery)),
+            (Subject::AcceptingInputs | Subject::FinalState, Reach::OneGate | Reach::OneGateAndMore) => {}
+            _ => spans.push(recovery),
+        }
+    }
     if subject == Subject::ProvisionalState {
         let always = evidence.scenario.overloads.then_some(Time::default()..Time::NEVER);
         let provoked = Spans::from_iter(failures(evidence).map(|(_, span)| span).chain(always));

@@ -49,8 +49,8 @@ fn a_drain_waives_nothing_and_a_slow_gate_no_more_than_its_onset() {
 fn one_gate_waives_nothing_about_accepting_inputs_or_final_state_but_two_do() {
     let cases: [(&[Address], _); 4] = [
         (&[GATES[0]], [false, false, true]),
-        (&[GATES[0], SIMS[0]], [false, true, true]),
-        (&[GATES[0], replica(0)], [true, true, true]),
+        (&[GATES[0], SIMS[0]], [false, false, true]),
+        (&[GATES[0], replica(0)], [false, false, true]),
         (&GATES, [true, true, true]),
     ];
     for (victims, waived) in cases {
@@ -60,6 +60,16 @@ fn one_gate_waives_nothing_about_accepting_inputs_or_final_state_but_two_do() {
             passes(&show)
         };
         assert_eq!([REFUSED, OLD_FINAL, OLD_PROVISIONAL].map(is_waived), waived, "{victims:?}");
+    }
+}
+
+#[test]
+fn a_gates_machine_waives_final_state_only_while_the_directors_were_held_up() {
+    for (at_s, is_waived) in [(5.2, true), (6.5, false)] {
+        let mut show = missing(at_s, OLD_FINAL);
+        show.strike(Harm::Pause, &[GATES[0], SIMS[0]], 5.0, 5.6);
+        show.hold_up(&[DIRECTOR, GATES[0], GATES[1]], 5.3, 5.6);
+        assert_eq!(passes(&show), is_waived, "at {at_s} s");
     }
 }
 

@@ -423,7 +423,7 @@ impl Frontend {
         self.end_seat(outlet.connection, seat, ending);
         if let (Some(had), Some(sitting)) = (end.body(), self.sitting(outlet.connection, seat)) {
             (sitting.former, sitting.retired) = (Some(had.0), Some(had));
-            self.retired.seat(had, outlet, seat);
+            self.retired.seat(had, player, outlet, seat);
         }
     }
 

@@ -76,12 +76,14 @@ impl Frontend {
         body: BodyId,
         inputs: Vec<Stamped>,
     ) {
-        let Some(sitting) = self.sitting(connection, seat) else { return };
+        let Some(sitting) = self.lines.get_mut(&connection).and_then(|it| it.seats.get_mut(&seat)) else {
+            return;
+        };
         let Some(session @ (_, epoch)) = sitting.retired.filter(|&(had, _)| had == body) else { return };
-        sitting.age = 0;
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
             if !relay.awaits(body, number) && !relay.is_full_for(body) && self.retired.may_ask(now, session) {
+                sitting.age = 0;
                 let (input, objection) = (Input { body, number, intent }, Some(Refusal::Absent));
                 relay.submit(now, Time::NEVER, Submitted { tick, input, epoch, objection });
             }

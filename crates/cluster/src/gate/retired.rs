@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use quayside_wire::{Answer, Down, MAX_ANSWERS, Seat, Time};
+use quayside_wire::{Answer, Down, MAX_ANSWERS, PlayerId, Seat, Time};
 use quayside_world::{BodyId, InputNumber};
 
-use super::allowance::Allowance;
 use super::line::{Outgoing, Outlet};
 use crate::message::Epoch;
+use crate::token_bucket::TokenBucket;
 
-/// In seconds since the session was last heard.
+/// In seconds since the session last asked, within its allowance.
 const KEPT_FOR: u8 = 10;
 
 #[derive(Debug, Default)]
@@ -17,29 +17,32 @@ pub struct Retired {
     sessions: BTreeMap<(BodyId, Epoch), Session>,
     /// Those that are owed answers.
     owed: BTreeMap<(BodyId, Epoch), Vec<(InputNumber, Answer)>>,
+    /// By player, as one ticket can end ten sessions a second.
+    allowances: BTreeMap<PlayerId, TokenBucket<60, 300>>,
 }
 
 #[derive(Debug)]
 struct Session {
     outlet: Outlet,
     seat: Seat,
-    inputs: Allowance<60, 300>,
+    player: PlayerId,
     silent: u8,
 }
 
 impl Retired {
-    /// Its answers go to this seat from now on. A new seat earns it no new allowance.
-    pub fn seat(&mut self, session: (BodyId, Epoch), outlet: Outlet, seat: Seat) {
-        let inputs = self.sessions.remove(&session).map(|known| known.inputs).unwrap_or_default();
-        self.sessions.insert(session, Session { outlet, seat, inputs, silent: 0 });
+    /// Its answers go to this seat from now on.
+    pub fn seat(&mut self, session: (BodyId, Epoch), player: PlayerId, outlet: Outlet, seat: Seat) {
+        self.sessions.insert(session, Session { outlet, seat, player, silent: 0 });
     }
 
     /// Whether one more of its inputs may be passed on to the log.
     pub fn may_ask(&mut self, now: Time, session: (BodyId, Epoch)) -> bool {
-        self.sessions.get_mut(&session).is_some_and(|session| {
+        let Some(session) = self.sessions.get_mut(&session) else { return false };
+        let is_paid = self.allowances.entry(session.player).or_default().take(now);
+        if is_paid {
             session.silent = 0;
-            session.inputs.take(now)
-        })
+        }
+        is_paid
     }
 
     pub fn owe(&mut self, session: (BodyId, Epoch), number: InputNumber, answer: Answer) {
@@ -58,7 +61,8 @@ impl Retired {
     }
 
     /// Called once a second.
-    pub fn sweep(&mut self) {
+    pub fn sweep(&mut self, now: Time) {
+        self.allowances.retain(|_, allowance| !allowance.is_full(now));
         self.sessions.retain(|_, session| {
             session.silent += 1;
             session.silent <= KEPT_FOR

@@ -327,7 +327,7 @@ impl Frontend {
         let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
         self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);
         self.retire_the_gone();
-        self.retired.sweep();
+        self.retired.sweep(self.now);
     }
 
     pub(super) fn close_players(&mut self, reason: Reason, why: &str, which: impl Fn(&Player) -> bool) {

@@ -1,7 +1,9 @@
 //! What strangers and ticket-holders can cost the others (P11).
 
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_wire::{Area, Down, PlayerId, Reason, Seat, Stamped, Ticket, TicketIssuer, Time, Up, VERSION};
+use quayside_wire::{
+    Area, Down, PlayerId, Purpose, Reason, Seat, SessionId, Stamped, Ticket, TicketIssuer, Time, Up, VERSION,
+};
 use quayside_world::{BodyId, InputNumber, Intent};
 
 use crate::crowd::Crowd;
@@ -17,13 +19,17 @@ fn open(rig: &mut Rig, connection: u32) {
 }
 
 fn burst(rig: &mut Rig, player: u32, first: u32) {
+    burst_from(rig, player, Seat(0), first);
+}
+
+fn burst_from(rig: &mut Rig, player: u32, seat: Seat, first: u32) {
     for message in 0..5 {
         let stamp = |nth| Stamped {
             number: InputNumber(64 * (first + 60 * message + nth)),
             tick: rig.tick(),
             intent: Intent::default(),
         };
-        rig.say(player, Seat(0), Up::Inputs { body: BodyId(player), inputs: (1..=60).map(stamp).collect() });
+        rig.say(player, seat, Up::Inputs { body: BodyId(player), inputs: (1..=60).map(stamp).collect() });
     }
 }
 
@@ -103,4 +109,24 @@ fn hundreds_who_share_a_connection_come_in_on_their_first_hello() {
         (rig.gate.players(), rig.gate.frontends[0].poll_recount()),
         (600, Some((ConnectionId(0), 600)))
     );
+}
+
+#[test]
+fn sessions_that_have_been_replaced_share_one_players_allowance() {
+    let (mut rig, ticket) = (venue(), ticket(1));
+    open(&mut rig, 1);
+    for id in 0..20 {
+        let (session, purpose) = (SessionId(id), Purpose::Join);
+        rig.say(
+            1,
+            Seat(id as u16),
+            Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket: &ticket },
+        );
+        rig.run(ms(100));
+    }
+    for seat in 0..19 {
+        burst_from(&mut rig, 1, Seat(seat), 300 * u32::from(seat));
+        rig.run(ms(50));
+    }
+    assert!((300..=360).contains(&rig.answered.len()), "{}", rig.answered.len());
 }

@@ -67,6 +67,8 @@ pub enum Event {
     Lineage(Box<Lineage>),
     /// An archive will not write to the object store, and says why; or history goes on again.
     StoreRefused(Option<String>),
+    /// The archive on duty has found that the object store has lost older history; or no longer finds that.
+    StoreHasHole(Option<String>),
     /// A part's disk is full or failing, or takes writes again.
     DiskRefuses(bool),
     /// The leading director has waited in vain for these lots' second lanes, and keeps a checkpoint without them.

@@ -353,6 +353,7 @@ fn log(event: &Event) {
         Event::Leads(leads) => tracing::info!(leads, "leadership changed"),
         Event::Lineage(lineage) => tracing::info!("this is {lineage}"),
         Event::StoreRefused(Some(why)) => tracing::error!("history stays in the live log: {why}"),
+        Event::StoreHasHole(Some(hole)) => tracing::error!("{hole}; see `quayside status`"),
         Event::StoreRefused(None) => tracing::info!("history reaches the object store again"),
         Event::Trusted => tracing::info!("this replica lacks nothing, and is trusted"),
         Event::Waits(what) => tracing::warn!("the venue waits: {what}"),

@@ -43,6 +43,7 @@ pub(super) struct Historian {
     kept: Tick,
     /// Why the store was last refused, if it was.
     refusal: Option<String>,
+    hole: Option<String>,
     propose_at: Time,
     duty: Duty,
     /// By shard.
@@ -71,6 +72,7 @@ impl Historian {
             shipped: Default::default(),
             kept: Tick::OPENING,
             refusal: None,
+            hole: None,
             propose_at: Time::default(),
             duty: Duty::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
@@ -103,9 +105,9 @@ impl Historian {
                 *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone())));
                 self.note_refusal(Some(why), out);
             }
-            Shipping::Arrived(link) => {
+            Shipping::Arrived { link, hole } => {
                 let last = parcel.last();
-                self.reach(last, link, out);
+                self.reach(last, link, hole, out);
                 self.propose_at = now;
                 self.duty = self.gather();
             }
@@ -115,7 +117,7 @@ impl Historian {
     pub fn wake(&mut self, now: Time, notice: &Notice, follower: &mut Follower, out: &mut Outbox<Job>) {
         self.next_wake = Time::NEVER;
         self.kept = notice.kept.tick;
-        self.reach(notice.archived, notice.link, out);
+        self.reach(notice.archived, notice.link, None, out);
         self.review_duty(now, notice.archived);
         if let Duty::Gathering(gathering) = &mut self.duty {
             gathering.copy_orders(follower);
@@ -155,10 +157,14 @@ impl Historian {
         self.next_wake
     }
 
-    fn reach(&mut self, tick: Tick, link: Link, out: &mut Outbox<Job>) {
+    /// Only the archive that has written the latest segment tells of a hole.
+    fn reach(&mut self, tick: Tick, link: Link, hole: Option<String>, out: &mut Outbox<Job>) {
         if tick > self.shipped.0 {
             self.shipped = (tick, link);
             self.note_refusal(None, out);
+            if std::mem::replace(&mut self.hole, hole) != self.hole {
+                out.note(Event::StoreHasHole(self.hole.clone()));
+            }
         }
     }
 

@@ -103,8 +103,11 @@ pub enum Done {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Shipping {
     UnderWay,
-    /// It is durable in the store. The link is its last segment's.
-    Arrived(Link),
+    /// It is durable in the store. The link is its last segment's. `hole` says what older history the store has lost.
+    Arrived {
+        link: Link,
+        hole: Option<String>,
+    },
     Failed,
     /// The store is not this cluster's, or does not hold its history so far. It says which.
     Refused(String),

@@ -12,7 +12,7 @@ use crate::control::{Notice, Proposal};
 use crate::message::{Bulletin, Deposit, Inputs, Keep, LogIndex, Stored, Whose, Withdraw};
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
-const ARRIVED: Shipping = Shipping::Arrived(Link([0; 16]));
+const ARRIVED: Shipping = Shipping::Arrived { link: Link([0; 16]), hole: None };
 const DIRECTOR: Address = Address::Director(DirectorId(0));
 const NODE: Address = Address::Sim(NodeId(0));
 
@@ -206,7 +206,7 @@ impl Rig {
                     notice: Some(self.notice.clone().into()),
                     orders,
                     sealed,
-                    leader: None,
+                    ..Bulletin::default()
                 }
                 .into()
             }

@@ -171,7 +171,7 @@ mod tests {
         control.keep_from(Some(Tick(1)));
         let orders = |tick| Arc::new(Orders { tick, rosters: LOTS.map(roster).into(), ..Orders::default() });
         let orders = Tick(1).through(Tick(9)).map(orders).collect();
-        control.hear(Bulletin { version: 0, notice: None, orders, sealed: Tick(9), leader: None });
+        control.hear(Bulletin { orders, sealed: Tick(9), ..Bulletin::default() });
         let mut tally = Tally::start(&Checkpoint::opening(Venue::plaza()));
         reports.into_iter().try_for_each(|report| tally.hear(report))?;
         Ok(tally.close(&control)?.is_some())

@@ -21,6 +21,9 @@ use crate::lineage::Lineage;
 /// The first schedule lies this far in the past, so that the first leader starts it afresh.
 const OPENED_AGO: Duration = Duration::from_secs(60);
 
+/// The control group waits for a shard that is half as far behind it.
+const MOST_TICKS_BEHIND: u64 = 90;
+
 /// Who is in the venue, apart from their bodies.
 #[derive(Clone, Debug, Default)]
 pub struct Residents {
@@ -46,6 +49,8 @@ pub struct Remains {
     /// Both have at least every tick after `kept` and after `archived`.
     pub orders: BTreeMap<Tick, Arc<Orders>>,
     pub inputs: BTreeMap<Tick, Vec<Input>>,
+    /// The last tick that each shard has sealed.
+    pub seals: BTreeMap<Group, Tick>,
 }
 
 impl Remains {
@@ -55,9 +60,17 @@ impl Remains {
         entries.iter().try_for_each(|entry| vet_entry(group, &entry.data))?;
         match group {
             Group::Control => self.read_control(base, entries),
-            Group::Shard(_) => self.read_shard(base, entries),
+            Group::Shard(_) => self.read_shard(group, base, entries),
         }
         Ok(())
+    }
+
+    /// A group whose log is older than the others', as if from a backup: it has lost acknowledged entries.
+    pub fn left_behind(&self) -> Option<Group> {
+        let ordered = self.orders.keys().next_back().copied().unwrap_or_default();
+        let least = self.kept.max(self.archived.0).max(ordered - MOST_TICKS_BEHIND);
+        let control = self.seals.values().any(|&sealed| sealed > ordered).then_some(Group::Control);
+        control.or(self.seals.iter().find(|(_, sealed)| **sealed < least).map(|(&group, _)| group))
     }
 
     fn read_control(&mut self, base: Option<&Base>, entries: &[Entry]) {
@@ -76,13 +89,15 @@ impl Remains {
         (self.residents.banned, self.residents.stewards) = (state.bans.banned, state.staff.stewards);
     }
 
-    fn read_shard(&mut self, base: Option<&Base>, entries: &[Entry]) {
+    fn read_shard(&mut self, group: Group, base: Option<&Base>, entries: &[Entry]) {
+        let sealed = self.seals.entry(group).or_insert(base.map_or(Tick::OPENING, shard::Summary::sealed_in));
         let answered = &mut self.residents.answered;
         answered.extend(base.into_iter().flat_map(shard::Summary::highest_in));
         let mut note = |body, number: InputNumber| {
             answered.entry(body).and_modify(|highest| *highest = number.max(*highest)).or_insert(number);
         };
         for batch in entries.iter().map(shard::Batch::of) {
+            *sealed = batch.sealed.max(*sealed);
             batch.refused.iter().for_each(|&(body, number, _)| note(body, number));
             for (tick, inputs) in &batch.accepted {
                 inputs.iter().for_each(|input| note(input.body, input.number));

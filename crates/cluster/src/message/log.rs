@@ -189,7 +189,7 @@ pub struct PullOrders {
     pub from: Option<Tick>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bulletin {
     /// That of the notice which goes with `sealed`. The asker may have restarted since, and have an older one.
     pub version: u64,
@@ -200,4 +200,6 @@ pub struct Bulletin {
     /// The last tick that this replica knows to be sealed, and who it believes leads.
     pub sealed: Tick,
     pub leader: Option<ReplicaId>,
+    /// No body with a higher id had joined by `sealed`.
+    pub last_body: BodyId,
 }

@@ -258,14 +258,7 @@ impl Rig {
                 let notice = Some(Arc::new(self.notice.clone()));
                 self.tell(
                     to,
-                    Bulletin {
-                        version: self.notice.version,
-                        notice,
-                        orders: Vec::new(),
-                        sealed: Tick(0),
-                        leader: None,
-                    }
-                    .into(),
+                    Bulletin { version: self.notice.version, notice, ..Bulletin::default() }.into(),
                 );
             }
             (Address::Log(_, replica), Message::Submit(_) | Message::Usher(_)) if replica != self.leader => {

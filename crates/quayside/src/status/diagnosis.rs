@@ -26,7 +26,7 @@ pub struct Diagnosis<'a> {
 
 impl Diagnosis<'_> {
     /// Causes come before their effects. There is none if ticks are final in time, and players can join or are
-    /// meant not to, and the object store is not refused.
+    /// meant not to, and the object store is sound.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.alarms();
         let finality = self.finality();
@@ -43,6 +43,7 @@ impl Diagnosis<'_> {
         problems.extend(self.doors().filter(|_| self.awaited_ms().is_some_and(|ms| ms <= STOPPED_AFTER_MS)));
         problems.extend(finality);
         problems.extend(self.store());
+        problems.extend(self.hole());
         problems
     }
 
@@ -61,6 +62,13 @@ impl Diagnosis<'_> {
         let refusals =
             self.running(|_| true).filter_map(|(part, it)| Some((it.store_refused.as_ref()?, part)));
         by_words(refusals).map(|(why, parts)| format!("{parts} will not write to the store: {why}")).collect()
+    }
+
+    fn hole(&self) -> Option<String> {
+        let hole = self.running(|_| true).find_map(|(_, status)| status.store_hole.as_ref())?;
+        Some(format!(
+            "{hole}, and `restore` would stop there; put it back, or accept that with `quayside claim`"
+        ))
     }
 
     /// The least that any director says.
@@ -272,6 +280,7 @@ mod tests {
                 "gate-1: hears nothing",
             ),
             (&[("gate", |it| it.strained = true)], "is strained"),
+            (&[("archive-1", |it| it.store_hole = Some("a hole".into()))], "`restore` would stop there"),
             (&[("director", |it| it.overloaded = true)], "overloaded"),
         ];
         for (changes, cause) in cases {

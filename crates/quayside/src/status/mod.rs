@@ -60,14 +60,14 @@ pub struct Survey {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Answer {
-    Given(Status),
+    Given(Box<Status>),
     None { unreachable: String },
 }
 
 impl Survey {
     pub fn take(operator: &Operator) -> Survey {
         let parts = operator.ask_all(|part| match operator.status(part) {
-            Ok(status) => Answer::Given(status),
+            Ok(status) => Answer::Given(status.into()),
             Err(error) => Answer::None { unreachable: error.to_string() },
         });
         let config = &operator.config;

@@ -210,3 +210,64 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     assert_eq!(History::in_folder(&store).unwrap().claim().unwrap().unwrap().generation, 2);
     assert!(succeed(&lost, "replay show").contains("restored"));
 }
+
+#[test]
+fn upgrade_refuses_a_group_whose_folders_are_all_older_than_the_rest() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, show, backup) = (top.path(), top.path().join("show"), top.path().join("backup"));
+    unpack_old_world(folder);
+    succeed(folder, "upgrade --data show");
+    copy(&show.join("parts"), &backup);
+    let up = Up::start(folder, 2);
+    let (_, acted) = visit(&up, 1);
+    wait_until("it is archived", || archived(&up.config) > acted);
+    up.stop(Signal::INT);
+
+    let exchange = || {
+        for part in ["shard0-0", "shard0-1", "shard0-2"] {
+            let paths = [show.join("parts").join(part), backup.join(part), folder.join("spare")];
+            [(0, 2), (1, 0), (2, 1)]
+                .iter()
+                .for_each(|&(from, to)| fs::rename(&paths[from], &paths[to]).unwrap());
+        }
+    };
+    exchange();
+    let (before, refused) = (contents(&show), quayside(folder, "upgrade --data show --anew"));
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(
+        refused.status.code() == Some(2) && said.contains("shard0") && contents(&show) == before,
+        "{said}"
+    );
+    exchange();
+    succeed(folder, "upgrade --data show --anew");
+}
+
+#[test]
+fn a_trial_upgrade_of_a_world_of_0b08bf4_leaves_a_store_outside_its_folder_alone() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, store, file) = (top.path(), top.path().join("store"), top.path().join("show/cluster.toml"));
+    unpack_old_world(folder);
+    fs::rename(folder.join("show/history"), &store).unwrap();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("\"history\"", "\"../store\"")).unwrap();
+    let before = contents(&store);
+    assert_eq!(quayside(folder, "upgrade --data show").status.code(), Some(2));
+    assert!(contents(&store) == before);
+    succeed(folder, "upgrade --data show --take-over");
+    assert!(contents(&store) != before);
+}
+
+#[test]
+fn damage_to_an_earlier_generation_or_to_the_claim_does_not_stop_a_restore() {
+    let top = tempfile::tempdir().unwrap();
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    unpack_old_world(folder);
+    succeed(folder, "upgrade --data show");
+    let earlier = last_opening(folder);
+    succeed(folder, "restore --store show/history --data second --take-over");
+    for name in [Kind::Opening.name(earlier), "claims/000000000001.json".into()] {
+        fs::write(store.join(name), "rot").unwrap();
+    }
+    assert!(
+        succeed(folder, "restore --store show/history --data third --take-over").contains("with 12 bodies")
+    );
+}

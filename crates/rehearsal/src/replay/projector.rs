@@ -30,7 +30,7 @@ pub struct Still {
 
 impl Projector {
     pub fn new(history: History) -> Result<Projector, ReplayError> {
-        let stretch = history.stretches()?.pop().expect("there is always one");
+        let stretch = history.last_stretch()?;
         let mut projector = Projector {
             landmarks: history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect(),
             world: world_at(&history, &stretch, stretch.start.0)?,

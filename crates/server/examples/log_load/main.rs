@@ -24,7 +24,8 @@ use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::{Config, Launch, Shell, keys, recorder};
 use stand_ins::{Figures, GATES, LANES, Load};
 
-const WARM_UP: Duration = Duration::from_secs(4);
+/// Long enough for a full house to join.
+const WARM_UP: Duration = Duration::from_secs(15);
 
 fn main() -> anyhow::Result<()> {
     let args: Vec<String> = env::args().skip(1).collect();

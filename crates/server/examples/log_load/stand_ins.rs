@@ -1,17 +1,19 @@
 //! Just enough of a gate, a lane and an archive to load the log as the real ones do.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use quayside_cluster::address::{ArchiveId, Group, ReplicaId, ShardId};
-use quayside_cluster::control::Proposal;
+use quayside_cluster::address::{ArchiveId, Group, NodeId, ReplicaId, ShardId};
+use quayside_cluster::control::{Cast, CastId, Plan, Proposal, Role};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::follower::Follower;
-use quayside_cluster::message::{LogIndex, PullInputs, Submit, Submitted, TellOpened, Whose};
+use quayside_cluster::message::{
+    JoinRequest, LogIndex, PullInputs, SessionKey, Submit, Submitted, TellOpened, Usher, Whose,
+};
 use quayside_cluster::{Address, Layout, Message, Outbox};
-use quayside_server::Shell;
-use quayside_wire::{Answer, Schedule, Time};
+use quayside_server::{Shell, keys};
+use quayside_wire::{Answer, Area, PlayerId, Schedule, SessionId, Ticket, TicketIssuer, Time};
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use rustc_hash::FxHashMap;
 
@@ -54,7 +56,10 @@ impl Load {
         let layout = shell.launch.config.layout;
         let mut act: Box<dyn FnMut(Turn) -> Time> = match shell.launch.me {
             Address::Gate(gate) => {
-                Box::new(submit(gate.0.into(), layout, self.inputs_a_second / u64::from(GATES)))
+                let mut join =
+                    join(gate.0.into(), layout, keys::ticket_issuer(&shell.launch.config).unwrap());
+                let mut submit = submit(gate.0.into(), layout, self.inputs_a_second / u64::from(GATES));
+                Box::new(move |mut turn| join(&mut turn).unwrap_or_else(|| submit(turn)))
             }
             Address::Sim(lane) => Box::new(pull(Some(lane.0.into()))),
             Address::Director(_) => Box::new(keep),
@@ -94,6 +99,33 @@ impl Load {
         for (tick, after) in figures.deliveries {
             all.deliveries.entry(tick).and_modify(|worst| *worst = after.max(*worst)).or_insert(after);
         }
+    }
+}
+
+/// A shard answers only for bodies that have joined. Gives none once all of this gate's share have.
+fn join(gate: u64, layout: Layout, issuer: TicketIssuer) -> impl FnMut(&mut Turn) -> Option<Time> {
+    let players = u64::from(BODIES_IN_A_SHARD * u32::from(layout.shards) / u32::from(GATES));
+    let ticket = |player| issuer.issue(&Ticket::new(player, Area::Anywhere, Time::NEVER)).into();
+    let ids = (gate * players..(gate + 1) * players).map(PlayerId);
+    let mut outside = BTreeMap::<_, Arc<str>>::from_iter(ids.map(|player| (player, ticket(player))));
+    let mut next_ask = Time(0);
+    move |turn| {
+        for (_, message) in &turn.arrivals {
+            let Message::Ushered(ushered) = message else { continue };
+            ushered.admitted.iter().for_each(|admitted| _ = outside.remove(&admitted.session.player));
+        }
+        outside.first_key_value()?;
+        if turn.now >= next_ask {
+            next_ask = turn.now + 10 * PATIENCE;
+            let ask = |(&player, ticket): (_, &Arc<str>)| JoinRequest {
+                session: SessionKey { player, id: SessionId(1) },
+                ticket: ticket.clone(),
+                asked: turn.now,
+            };
+            let usher = Usher { joins: outside.iter().map(ask).collect(), ..Usher::default() };
+            layout.replicas_of(Group::Control).for_each(|replica| turn.out.send(replica, usher.clone()));
+        }
+        Some(next_ask)
     }
 }
 
@@ -207,8 +239,14 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
     }
 }
 
-/// A director, which claims a checkpoint of whatever has been archived.
-fn keep(Turn { follower, out, .. }: Turn) -> Time {
+/// A director, which casts one lot for all to join, and claims a checkpoint of whatever has been archived.
+fn keep(Turn { layout, follower, out, .. }: Turn) -> Time {
+    if let Some(notice) = follower.notice().filter(|notice| notice.cast.roles.is_empty()) {
+        let roles = vec![Role { owner: NodeId(0), understudies: Vec::new() }];
+        let plan = Plan { cast: Some(Cast { id: CastId(notice.cast.id.0 + 1), roles }), ..Plan::default() };
+        let replicas = layout.replicas_of(Group::Control);
+        replicas.for_each(|replica| out.send(replica, Proposal::Plan(plan.clone())));
+    }
     if let Some(notice) = follower.notice().filter(|notice| notice.archived > notice.kept.tick) {
         let checkpoint = Checkpoint { tick: notice.archived, ..(*notice.kept).clone() }.into();
         follower.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);

@@ -5,7 +5,7 @@ use quayside_cluster::archive::{Link, Replayer, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::finality::Checkpoint;
 use quayside_world::{RULES_VERSION, Tick};
 
-use super::stored::{Header, Kind, Opening};
+use super::stored::{Damaged, Header, Kind, Opening};
 use super::{History, HistoryError, Segment};
 
 /// The history of one generation.
@@ -23,6 +23,10 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    fn first(header: Header, last: Tick) -> Stretch {
+        Stretch { header, start: Default::default(), last, opening: None, end: None }
+    }
+
     pub fn is_replayable(&self) -> bool {
         self.header.rules == RULES_VERSION
     }
@@ -31,31 +35,39 @@ impl Stretch {
 impl History {
     /// Oldest first. There is always one.
     pub fn stretches(&self) -> Result<Vec<Stretch>, HistoryError> {
-        let (mut openings, segments) = (self.ticks(Kind::Opening)?, self.segments()?);
-        let (mut last, mut later) =
-            (segments.last().map_or(Tick::OPENING, |&(tick, _)| tick), None::<Opening>);
-        let mut stretches = Vec::new();
-        while let Some((tick, _)) = openings.pop() {
-            // A restore that went back before this generation has abandoned it.
-            if later.is_some() && tick > last {
-                continue;
-            }
-            let (header, link, opening) = self
-                .read(Kind::Opening, tick, |file| Ok((file.header.clone(), file.link(), file.opening()?)))?;
-            let end = later.replace(opening.clone()).map(|later| later.after.1);
-            let last = std::mem::replace(&mut last, opening.after.0).max(tick);
-            stretches.push(Stretch { header, start: (tick, link), last, opening: Some(opening), end });
+        let (openings, mut stretches) = (self.ticks(Kind::Opening)?, vec![self.last_stretch()?]);
+        while let Some(Opening { after: (last, end), earlier, .. }) = stretches[0].opening.clone() {
+            // Any generation that opened in between was abandoned by a restore.
+            let stretch =
+                match openings.iter().rfind(|&&(tick, _)| tick <= last && tick < stretches[0].start.0) {
+                    Some(&(tick, _)) => self.stretch_from(tick, last)?,
+                    None => Stretch::first(earlier, last),
+                };
+            stretches.insert(0, Stretch { end: Some(end), ..stretch });
         }
-        let (header, end) = match later {
-            Some(later) => (later.earlier, Some(later.after.1)),
-            None => {
-                let first = segments.first().map_or(Tick(SEGMENT_TICKS), |&(tick, _)| tick);
-                (self.read(Kind::Segment, first, |file| Ok(file.header.clone()))?, None)
-            }
-        };
-        stretches.push(Stretch { header, start: Default::default(), last, opening: None, end });
-        stretches.reverse();
         Ok(stretches)
+    }
+
+    /// That of the latest generation. It needs no file of an earlier one.
+    pub fn last_stretch(&self) -> Result<Stretch, HistoryError> {
+        let segments = self.segments()?;
+        let last = segments.last().map_or(Tick::OPENING, |&(tick, _)| tick);
+        if let Some(&(tick, _)) = self.ticks(Kind::Opening)?.last() {
+            return self.stretch_from(tick, last);
+        }
+        let header = |tick| self.read(Kind::Segment, tick, |file| Ok(file.header.clone()));
+        let mut headers = segments.iter().map(|&(tick, _)| header(tick));
+        let is_rotten =
+            |read: &Result<_, _>| matches!(read, Err(HistoryError::Damaged(_, Damaged::Bytes(_))));
+        let first = headers.find(|read| !is_rotten(read)).unwrap_or_else(|| header(Tick(SEGMENT_TICKS)));
+        Ok(Stretch::first(first?, last))
+    }
+
+    fn stretch_from(&self, tick: Tick, last: Tick) -> Result<Stretch, HistoryError> {
+        self.read(Kind::Opening, tick, |file| {
+            let (header, opening) = (file.header.clone(), Some(file.opening()?));
+            Ok(Stretch { header, start: (tick, file.link()), last: last.max(tick), opening, end: None })
+        })
     }
 
     /// The segments of a stretch that follow `after`, each with its link. One that is missing, damaged or from

@@ -6,7 +6,7 @@ use quayside_cluster::lineage::{ClusterId, Lineage, WorldId};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::stored::{StoredFile, damaged};
+use super::stored::{Header, Kind, StoredFile, damaged};
 use super::{History, HistoryError};
 
 const FOLDER: &str = "claims";
@@ -59,6 +59,36 @@ impl fmt::Display for Claim {
 impl History {
     pub fn claim(&self) -> Result<Option<Claim>, HistoryError> {
         self.wait(self.last_claim())
+    }
+
+    /// On an operator's word: shuts out whichever cluster had the store, even if its claim cannot be read.
+    pub fn add_claim(&self, ours: &Lineage, excused_through: Tick) -> Result<(), HistoryError> {
+        let number = self.wait(self.list(FOLDER, ".json"))?.last().map_or(1, |&(number, _)| number + 1);
+        self.put(&[Claim { number, excused_through, ..Claim::after(None, ours) }.file()])
+    }
+
+    /// The same for a running cluster, whose history has reached `archived`, unless that would mix two histories.
+    /// Gives the last tick that the store has.
+    pub fn hand_to(&self, ours: &Lineage, archived: Tick) -> Result<Tick, HistoryError> {
+        let earlier = match self.claim() {
+            Err(HistoryError::Damaged(..)) => None,
+            read => read?,
+        };
+        if let Some(claim) = earlier.filter(|it| it.world != ours.world || it.generation > ours.generation) {
+            return Err(claim.refuse(ours));
+        }
+        let stored = [self.segments()?, self.ticks(Kind::Opening)?].concat();
+        let last = stored.iter().map(|&(tick, _)| tick).max().unwrap_or_default();
+        if last > Tick::OPENING && !earlier.is_some_and(|claim| claim.is_of(ours)) {
+            let Header { world, generation, .. } = self.last_stretch()?.header;
+            if world != ours.world || generation > ours.generation || last > archived {
+                return Err(HistoryError::Claimed(format!(
+                    "the store holds the history of world {world}, generation {generation}, up to tick {last}, and \
+                     this is {ours}, whose history has reached {archived}; give this one an empty `store`"
+                )));
+            }
+        }
+        self.add_claim(ours, archived).map(|()| last)
     }
 
     pub(super) async fn last_claim(&self) -> Result<Option<Claim>, HistoryError> {

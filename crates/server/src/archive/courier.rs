@@ -18,6 +18,8 @@ use crate::files::Files;
 /// What was shipped lately is kept, to mend a store that is rolled back: ten minutes, or this much.
 const MOST_RECENT_PARCELS: usize = 300;
 const MOST_RECENT_BYTES: usize = 128 << 20;
+/// The store is listed after so many parcels, and one more for each hundred files, so the cost does not grow.
+const PARCELS_TO_A_SURVEY: usize = 4;
 const OUTBOX: &str = "outbox";
 
 /// How a store relates to the cluster's own folders.
@@ -48,6 +50,11 @@ pub struct Courier {
     build: String,
     /// Consecutive, oldest first.
     recent: VecDeque<Shipment>,
+    /// By the latest claim.
+    excused_through: Tick,
+    /// What the last survey found, and how many parcels go before the next.
+    hole: Option<String>,
+    parcels_to_survey: usize,
 }
 
 struct Shipment {
@@ -58,7 +65,8 @@ struct Shipment {
 
 impl Courier {
     pub fn new(sharing: Sharing, build: &str) -> Courier {
-        Courier { sharing, build: build.into(), recent: VecDeque::new() }
+        let (recent, excused_through, hole, parcels_to_survey) = Default::default();
+        Courier { sharing, build: build.into(), recent, excused_through, hole, parcels_to_survey }
     }
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
@@ -81,8 +89,12 @@ impl Courier {
         ));
         let claim = claim?;
         let new_claim = self.check_claim(history, claim, parcel, before.as_ref().ok().copied().flatten())?;
-        let (before, lacking) = (before?, lacking?);
-        let is_excused = claim.is_some_and(|claim| shipment.after.0 <= claim.excused_through);
+        self.excused_through = claim.map_or(Tick::OPENING, |claim| claim.excused_through);
+        let is_excused = claim.is_some() && shipment.after.0 <= self.excused_through;
+        let (before, lacking) = match before {
+            Err(HistoryError::Damaged(..)) if is_excused => (None, lacking?),
+            before => (before?, lacking?),
+        };
         if before.is_none() && !is_excused && !self.may_begin(parcel) {
             self.mend(history, shipment.after.0)?;
         }
@@ -97,6 +109,35 @@ impl Courier {
             self.recent.pop_front();
         }
         Ok(link)
+    }
+
+    /// Follows each parcel that has arrived. Says what older history the store has lost, unless it can be mended:
+    /// `restore` stops at a hole, and an operator must know that before it is needed.
+    pub fn survey(&mut self, history: &History) -> Option<String> {
+        self.parcels_to_survey = self.parcels_to_survey.saturating_sub(1);
+        if self.parcels_to_survey == 0 && self.sharing != Sharing::Scattered {
+            match self.first_missing(history) {
+                Ok(missing) => self.hole = missing.map(|name| HistoryError::Hole(name).to_string()),
+                Err(error) => tracing::warn!(%error, "cannot look for holes in the history"),
+            }
+        }
+        self.hole.clone()
+    }
+
+    fn first_missing(&mut self, history: &History) -> Result<Option<String>, HistoryError> {
+        let (stored, openings) = (history.segments()?, history.ticks(Kind::Opening)?);
+        self.parcels_to_survey = PARCELS_TO_A_SURVEY + stored.len() / 100;
+        let start = openings.last().map_or(Tick::OPENING, |&(tick, _)| tick).max(self.excused_through);
+        let end = self.recent.back().map_or(start, |shipment| shipment.end.0);
+        let due = (start + SEGMENT_TICKS).through(end).step_by(SEGMENT_TICKS as usize);
+        for tick in due.filter(|tick| stored.binary_search_by_key(tick, |&(tick, _)| tick).is_err()) {
+            let name = Kind::Segment.name(tick);
+            match self.recent.iter().flat_map(|shipment| &shipment.files).find(|file| file.name == name) {
+                Some(file) => history.put(std::slice::from_ref(file))?,
+                None => return Ok(Some(name)),
+            }
+        }
+        Ok(None)
     }
 
     fn pack(&self, parcel: &Parcel) -> Shipment {

@@ -80,13 +80,14 @@ impl Keeper {
         let mut ship = move |parcel: &Parcel| {
             let history = reached.take().map_or_else(|| reach_store(courier.may_begin(parcel)), Ok)?;
             outbox.deliver(&history)?;
-            courier.ship(&history, parcel).inspect(|_| reached = Some(history))
+            let link = courier.ship(&history, parcel)?;
+            Ok::<_, HistoryError>((link, courier.survey(reached.insert(history))))
         };
         thread::Builder::new().name("courier".into()).spawn(move || {
             for parcel in outbound {
                 // If nobody is listening the keeper has gone, and the loop is about to end.
                 let _ = inbound.send(match ship(&parcel) {
-                    Ok(link) => Shipping::Arrived(link),
+                    Ok((link, hole)) => Shipping::Arrived { link, hole },
                     Err(error) if error.is_in_the_history() => Shipping::Refused(error.to_string()),
                     Err(error) => {
                         tracing::warn!(%error, "{STORE_IS_AWAY}");
@@ -129,8 +130,7 @@ impl Keeper {
         let (reach, tick) = (self.reach.clone(), checkpoint.tick);
         let replay = move || {
             let history = reach(false)?;
-            let replayer =
-                history.replay_to(&history.stretches()?.pop().expect("there is always one"), tick)?;
+            let replayer = history.replay_to(&history.last_stretch()?, tick)?;
             if replayer.world().digest() != checkpoint.digest {
                 return Err(HistoryError::Fork(format!("the store's tick {tick} is not this cluster's")));
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_transport::{CertificateHash, Identity, Trust};
+use quayside_wire::Time;
 use x509_parser::pem::Pem;
 use x509_parser::time::ASN1Time;
 
@@ -61,6 +62,12 @@ fn expiry(folder: &Path, name: &str) -> anyhow::Result<ASN1Time> {
 
 fn ends_soon(end: ASN1Time) -> bool {
     end.timestamp() < ASN1Time::now().timestamp() + RENEW_BEFORE.as_secs() as i64
+}
+
+/// Of the certificate that a gate would show if it started now.
+pub(crate) fn ends(config: &Config) -> anyhow::Result<Time> {
+    let folder = config.keys_folder();
+    Ok(Time(1_000_000 * u64::try_from(expiry(&folder, files(&folder).0)?.timestamp())?))
 }
 
 pub(crate) fn identity(config: &Config) -> anyhow::Result<Identity> {

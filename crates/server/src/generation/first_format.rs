@@ -127,12 +127,14 @@ mod frozen {
     pub struct Batch {
         pub accepted: Vec<(u64, Vec<u8>)>,
         pub refused: Vec<(u32, u32, u8)>,
+        closed: Vec<u32>,
+        pub sealed: u64,
     }
 
     /// The beginning of a shard's base.
     #[derive(Deserialize)]
     pub struct Summary {
-        sealed: u64,
+        pub sealed: u64,
         reach: u64,
         pub highest: Vec<(u32, u32)>,
     }
@@ -156,7 +158,7 @@ impl Tail {
         let entries = log.entries.iter().map(|entry| &entry.data[..]).filter(|data| !data.is_empty());
         match group {
             Group::Control => self.read_control(base, entries, remains),
-            Group::Shard(_) => read_shard(base, entries, remains),
+            Group::Shard(_) => read_shard(group, base, entries, remains),
         }
     }
 
@@ -236,14 +238,16 @@ impl Tail {
 }
 
 fn read_shard<'a>(
+    group: Group,
     base: Option<&[u8]>,
     entries: impl Iterator<Item = &'a [u8]>,
     remains: &mut Remains,
 ) -> anyhow::Result<()> {
-    let mut answered =
-        base.map(postcard::from_bytes::<frozen::Summary>).transpose()?.map_or(Vec::new(), |it| it.highest);
+    let summary = base.map(postcard::from_bytes::<frozen::Summary>).transpose()?;
+    let (mut last_seal, mut answered) = summary.map(|it| (it.sealed, it.highest)).unwrap_or_default();
     for entry in entries {
-        let frozen::Batch { accepted, refused } = postcard::from_bytes(entry)?;
+        let frozen::Batch { accepted, refused, sealed, .. } = postcard::from_bytes(entry)?;
+        last_seal = last_seal.max(sealed);
         answered.extend(refused.iter().map(|&(body, number, _)| (body, number)));
         for (tick, bytes) in accepted {
             for input in bytes.chunks_exact(INPUT_BYTES) {
@@ -255,6 +259,7 @@ fn read_shard<'a>(
             }
         }
     }
+    remains.seals.insert(group, Tick(last_seal));
     answered.sort_unstable();
     remains
         .residents

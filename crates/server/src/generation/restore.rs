@@ -10,7 +10,7 @@ use quayside_wire::Schedule;
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
 use super::{Ending, Generation};
-use crate::archive::{Claim, Damaged, History, HistoryError, Kind, StorePlace, Stretch, Unpacked};
+use crate::archive::{Damaged, History, HistoryError, Kind, StorePlace, Stretch, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
@@ -46,7 +46,7 @@ pub fn restore(
 ) -> anyhow::Result<Restored> {
     let unusable = |error: HistoryError| misuse!("cannot restore from {place}: {error}");
     let source = History::open(place).map_err(unusable)?;
-    let stretch = source.stretches().map_err(unusable)?.pop().expect("there is always one");
+    let stretch = source.last_stretch().map_err(unusable)?;
     if !stretch.is_replayable() {
         let build = &stretch.header.build;
         return Err(misuse!(
@@ -65,7 +65,7 @@ pub fn restore(
     }
     generation.prepare_disks(config, &draft)?;
     if take_over {
-        target.put(&[Claim::after(source.claim()?, &lineage).file()])?;
+        target.add_claim(&lineage, Tick::OPENING)?;
     } else {
         copy(&source, &target, whole_through)?;
     }

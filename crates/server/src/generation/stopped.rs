@@ -74,6 +74,14 @@ impl Stopped {
             })?;
         }
         let sealed = *remains.orders.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
+        if let Some(group) = remains.left_behind() {
+            return Err(misuse!(
+                "the folders of {group} are older than the others in {}, so acknowledged inputs would be lost. Put \
+                 that group's latest folders there, or use `quayside restore`",
+                self.parts.display()
+            )
+            .into());
+        }
         // Inputs may have been accepted for ticks whose orders were never sealed. In those nothing else happens.
         let last = remains.inputs.keys().next_back().map_or(sealed, |&tick| tick.max(sealed));
         remains.inputs.values_mut().for_each(|inputs| inputs.sort_unstable());

@@ -97,8 +97,8 @@ impl Upgrade<'_> {
         let mut config = Config { path: new.config(), ..config.clone() };
         let (place, scratch) = (StorePlace::of(&config)?, new.0.join("scratch"));
         let store = History::create(&place)?;
-        if let Some(ours) = stopped.lineage.filter(|_| Sharing::of(&config, &place) == Sharing::Shared) {
-            self.check_claim(&store, &ours, old, &config)?;
+        if Sharing::of(&config, &place) == Sharing::Shared {
+            self.check_claim(&store, stopped.lineage, old, &config)?;
         }
         let (ending, mut files) = stopped.read(&store, &scratch)?;
         fs::remove_dir_all(scratch)?;
@@ -131,20 +131,22 @@ impl Upgrade<'_> {
     fn check_claim(
         &self,
         store: &History,
-        ours: &Lineage,
+        ours: Option<Lineage>,
         old: &Home,
         config: &Config,
     ) -> anyhow::Result<()> {
+        let named = ours.unwrap_or_default();
         if let Some(claim) = store.claim()?.filter(|claim| {
-            !claim.is_of(ours) && claim.generation >= ours.generation || claim.world != ours.world
+            !claim.is_of(&named) && claim.generation >= named.generation || claim.world != named.world
         }) {
-            return Err(misuse!("{}", claim.refuse(ours)).into());
+            return Err(misuse!("{}", claim.refuse(&named)).into());
         }
-        let is_copy = |part| Stamp::is_copy(&old.disk(part), config.parts[&part].host());
+        // Nothing tells a folder of the first format from its copies.
+        let is_copy = |part| ours.is_none() || Stamp::is_copy(&old.disk(part), config.parts[&part].host());
         if !self.take_over && config.layout.replicas_of(Group::Control).any(is_copy) {
             return Err(misuse!(
-                "these folders are copies, and the store {} is outside them. If they are the live cluster's, \
-                 gathered here, add --take-over. For a trial, give them a `store` of their own",
+                "these folders may be copies, and the store {} is outside them. If they are the live cluster's, \
+                 add --take-over. For a trial, give them a `store` of their own",
                 config.store
             )
             .into());

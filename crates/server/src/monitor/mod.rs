@@ -30,6 +30,7 @@ use self::touch::Touch;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::Relay;
+use crate::gate::certificate;
 use crate::{Launch, http, keys};
 
 const MOST_CALLS_WAITING: usize = 256;
@@ -82,6 +83,9 @@ impl Monitor {
         let (queue, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
         let monitor = Monitor::new(*me, Calls { queue, waker });
         monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Touch::default);
+        // One that cannot be read keeps the gate from starting, with a better message.
+        monitor.vitals().certificate_ends =
+            certificate::ends(config).ok().filter(|_| matches!(me, Address::Gate(_)));
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Some(address) = &config.post(*me)?.monitor {
             let listener = crate::mesh::listen(address, &format!("parts.{me}.monitor"))?;

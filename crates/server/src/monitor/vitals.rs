@@ -18,6 +18,8 @@ use super::touch::{OUT_OF_TOUCH, Touch};
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 /// How far back "lately" goes.
 const LATELY: Duration = Duration::from_secs(5);
+const EXPIRED: &str =
+    "its certificate has expired; renew it, or run `quayside keys`, and start the gate again";
 const OWNING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,7 +48,8 @@ pub struct Status {
     pub players: u32,
     /// For a gate: it cannot keep up, so it thins its frames and refuses joins.
     pub strained: bool,
-    /// For a gate: which of the parts that its players need it is out of touch with.
+    /// For a gate: which of the parts that its players need it is out of touch with, or that they will
+    /// refuse its certificate.
     pub cut_off: Option<String>,
     /// For a log replica: what it last said that it waits for, unless it has got further since.
     pub waits: Option<String>,
@@ -60,6 +63,8 @@ pub struct Status {
     pub alarm: Option<String>,
     /// For an archive: why it will not write to the object store.
     pub store_refused: Option<String>,
+    /// For the archive on duty: what older history the object store has lost.
+    pub store_hole: Option<String>,
     /// For a log replica or an archive: its disk is full or failing.
     pub disk_refuses: bool,
     /// Used by its process so far.
@@ -72,6 +77,7 @@ pub(super) struct Vitals {
     pub status: Status,
     /// For a gate.
     pub touch: Option<Touch>,
+    pub certificate_ends: Option<Time>,
     pub wall_offset: WallOffset,
     /// Whether the keepers' wall clocks are far from the venue's clock, and this machine's from theirs.
     pub clocks_apart: [bool; 2],
@@ -89,6 +95,7 @@ impl Vitals {
         match *event {
             Event::Leads(leads) => self.status.leads = leads,
             Event::StoreRefused(ref why) => self.status.store_refused.clone_from(why),
+            Event::StoreHasHole(ref hole) => self.status.store_hole.clone_from(hole),
             Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),
@@ -127,12 +134,14 @@ impl Vitals {
         let lack = |touch: &Touch| {
             touch.lack(Instant::now()).or((!hears_ticks).then(|| "hears of no final tick".into()))
         };
+        let ticket_time = time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros)));
+        let has_expired = self.certificate_ends.is_some_and(|ends| ticket_time > Some(ends));
         let notice = self.glimpses.notice.as_deref();
         Status {
             healthy,
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
-            cut_off: self.touch.as_ref().and_then(lack),
-            ticket_time: time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros))),
+            cut_off: self.touch.as_ref().and_then(lack).or(has_expired.then(|| EXPIRED.into())),
+            ticket_time,
             kept_tick: notice.map(|notice| notice.kept.tick),
             overloaded: notice.is_some_and(|notice| notice.overloaded),
             closed: notice.is_some_and(|notice| notice.closed),
@@ -178,12 +187,18 @@ mod tests {
             closed: false,
             admission: Default::default(),
         };
-        Bulletin {
-            version,
-            notice: Some(notice.into()),
-            orders: Vec::new(),
-            sealed: Tick::OPENING,
-            leader: None,
+        Bulletin { version, notice: Some(notice.into()), ..Bulletin::default() }
+    }
+
+    #[test]
+    fn a_gate_whose_certificate_expires_while_it_runs_says_so() {
+        let (day, started) = (Duration::from_secs(86_400), Time(1 << 50));
+        for (now, has_expired) in [(started + 13 * day, false), (started + 15 * day, true)] {
+            let (turned, certificate_ends) = (Some((Instant::now(), Some(now))), Some(started + 14 * day));
+            assert_eq!(
+                Vitals { turned, certificate_ends, ..Vitals::default() }.status().cut_off.is_some(),
+                has_expired
+            );
         }
     }
 

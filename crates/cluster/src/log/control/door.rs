@@ -18,7 +18,7 @@ use crate::address::Group;
 use crate::control::{Join, Orders};
 use crate::finality::HORIZON;
 use crate::log::Job;
-use crate::message::{Epoch, Findings, Inquiry, SessionEnd, SessionKey, Usher, Ushered};
+use crate::message::{Epoch, Findings, Inquiry, JoinRequest, SessionEnd, SessionKey, Usher, Ushered};
 use crate::{Address, Layout, Outbox};
 
 const MOST_WAITING: usize = 1 << 16;
@@ -61,7 +61,7 @@ impl Door {
         self.gates.insert(gate);
         self.presence.hear_a_gate();
         for request in usher.joins {
-            if !self.answer((request.session, gate), state) {
+            if !self.answer((request.session, gate), state) && !is_overtaken(&request, state) {
                 self.joins.push(now, gate, request, usher.crowded);
             }
         }
@@ -266,6 +266,13 @@ impl Door {
             }
         }
     }
+}
+
+/// Whether another session of its player's has begun or ended since its latest hello. A client that still wants a
+/// body says hello again. One that has gone must not put out its successor, or be given a body.
+fn is_overtaken(request: &JoinRequest, state: &State) -> bool {
+    let changed = state.last_change(request.session.player);
+    changed.is_some_and(|tick| request.asked < state.open_notice().schedule.start_of(tick))
 }
 
 /// Deals places for one tick's joins.

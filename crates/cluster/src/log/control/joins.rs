@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{Area, Profile, TicketChecker, Time};
+use quayside_wire::{Area, Profile, SessionId, TicketChecker, Time};
 
 use crate::Address;
 use crate::message::{JoinRequest, SessionKey};
 
 const MOST_WAITING: usize = 1 << 16;
+/// Each gate meters a ticket by itself, so one that is shown at all of them could fill the queue.
+const MOST_OF_ONE_PLAYER: usize = 4;
 /// A client repeats its hello several times a second. One that has not for this long wants no body any more.
 const BELIEVED_FOR: Duration = Duration::from_secs(10);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
@@ -44,7 +46,7 @@ pub struct JoinQueue {
 impl JoinQueue {
     pub fn push(&mut self, now: Time, gate: Address, request: JoinRequest, crowded: bool) {
         let JoinRequest { session, ticket, asked } = request;
-        if asked + BELIEVED_FOR < now || self.joiners.len() >= MOST_WAITING {
+        if asked + BELIEVED_FOR < now || !self.has_room_for(session) {
             return;
         }
         let joiner = self.joiners.entry(session).or_insert_with(|| {
@@ -61,6 +63,13 @@ impl JoinQueue {
         });
         joiner.gates.insert(gate);
         (joiner.crowded, joiner.asked) = (crowded, joiner.asked.max(asked.min(now)));
+    }
+
+    fn has_room_for(&self, session: SessionKey) -> bool {
+        let [first, last] = [0, u64::MAX].map(|id| SessionKey { id: SessionId(id), ..session });
+        self.joiners.contains_key(&session)
+            || (self.joiners.len() < MOST_WAITING
+                && self.joiners.range(first..=last).count() < MOST_OF_ONE_PLAYER)
     }
 
     /// Checks a few tickets if it is time to, and returns those who had a bad one.

@@ -50,6 +50,10 @@ impl PastSessions {
         ends.iter().find(|&&(id, _)| id == session.id).map(|&(_, end)| end)
     }
 
+    pub fn last_end(&self, player: PlayerId) -> Option<Tick> {
+        self.players.get(&player).map(|past| past.last_end)
+    }
+
     pub fn end(&mut self, tick: Tick, session: SessionKey, end: SessionEnd) {
         let past = self.players.entry(session.player).or_default();
         if past.ends.len() == MOST_REMEMBERED {

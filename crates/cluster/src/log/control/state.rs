@@ -142,6 +142,12 @@ impl State {
         (self.members[body].session == session && !self.leaving.contains(body)).then_some(*body)
     }
 
+    /// The last tick in which a session of this player's began or ended, as far as that is remembered.
+    pub fn last_change(&self, player: PlayerId) -> Option<Tick> {
+        let joined = self.bodies.get(&player).map(|body| self.members[body].since);
+        joined.max(self.past.last_end(player))
+    }
+
     pub fn admitted(&self, body: BodyId, last_input: InputNumber) -> Admitted {
         let Member { session, epoch, since, .. } = self.members[&body];
         Admitted { session, body, epoch, since, last_input, role: self.role_of(body) }

@@ -68,6 +68,10 @@ impl Summary {
         summary
     }
 
+    pub fn sealed_in(base: &Base) -> Tick {
+        decode::<Summary>(&base.summary).sealed
+    }
+
     pub fn highest_in(base: &Base) -> Vec<(BodyId, InputNumber)> {
         decode::<Summary>(&base.summary)
             .accounts

@@ -104,7 +104,7 @@ fn a_bulletin_that_goes_with_a_newer_schedule_seals_nothing_by_the_older() {
     let (seals, notice) = (rig.seals.len(), rig.witness.notice());
     let (version, schedule) = (notice.version + 100, notice.schedule);
     let sealed = schedule.tick_at(rig.now) - 60;
-    let bulletin = Bulletin { version, notice: None, orders: Vec::new(), sealed, leader: None };
+    let bulletin = Bulletin { version, sealed, ..Bulletin::default() };
     rig.witness.tell_all(control[0], SHARD, bulletin.into());
     rig.run_for(seconds(1));
     assert_eq!(rig.seals.len(), seals);

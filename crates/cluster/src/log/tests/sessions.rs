@@ -1,9 +1,11 @@
 //! A session begins once, one ticket plays in one place, and a player has one body at a time (P2, P6, P11).
 
+use std::sync::Arc;
+
 use quayside_wire::{
     Answer, Area, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, Time, Turnaway,
 };
-use quayside_world::{InputNumber, PlayerRole, Tick};
+use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
 use super::rig::Rig;
 use super::witness::{Player, issuer};
@@ -174,4 +176,44 @@ fn a_ticket_for_another_role_gets_a_new_body_and_ends_the_older_session() {
     rig.run_for(seconds(1));
     assert_eq!(rig.witness.ends[&fan.session], SessionEnd::Replaced(fan.body, fan.epoch));
     assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (2, 1));
+}
+
+#[test]
+fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
+    let (mut rig, _) = quiet_venue(99);
+    for player in (100..108).map(PlayerId) {
+        let (ticket, asked) = (Arc::<str>::from(ticket(&issuer(), player)), rig.now);
+        let ask = |id| JoinRequest {
+            session: SessionKey { player, id: SessionId(id) },
+            ticket: ticket.clone(),
+            asked,
+        };
+        rig.witness.usher(Usher { joins: (0..600).map(ask).collect(), ..Usher::default() });
+    }
+    assert!(matches!(rig.knock(1), Player::In(_)));
+}
+
+#[test]
+fn a_gate_can_open_no_account_for_a_body_that_has_yet_to_join() {
+    let (mut rig, first) = quiet_venue(9);
+    let next = BodyId(first.body.0 + 1);
+    assert_eq!([next, BodyId(u32::MAX)].map(|body| rig.ask(body, 1, 0)), [None; 2]);
+}
+
+#[test]
+fn a_hello_that_was_held_up_neither_takes_over_from_a_later_session_nor_makes_a_body_once_that_has_left() {
+    let (mut rig, _) = quiet_venue(9);
+    let (abandoned, asked) = (SessionKey { player: PLAYER, id: SessionId(u64::MAX) }, rig.now);
+    rig.run_for(seconds(1));
+    let playing = rig.take_over();
+    assert_eq!(rig.join_again(abandoned, &ticket(&issuer(), PLAYER), asked), None);
+    assert!(!rig.witness.ends.contains_key(&playing.session));
+
+    rig.witness.players.insert(PLAYER, Player::Leaving(playing.body));
+    rig.run_for(seconds(2));
+    rig.join_again(abandoned, &ticket(&issuer(), PLAYER), asked);
+    assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (1, 1));
+    // One that is still being repeated is somebody's wish.
+    rig.join_again(abandoned, &ticket(&issuer(), PLAYER), rig.now);
+    assert_eq!(rig.witness.history.joined.len(), 2);
 }

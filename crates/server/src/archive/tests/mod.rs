@@ -120,7 +120,7 @@ fn an_archive_starts_while_the_store_is_away_and_ships_once_it_is_back() {
     };
     assert_eq!(ship(), Shipping::Failed);
     fs::remove_file(&store).unwrap();
-    assert!(matches!(ship(), Shipping::Arrived(_)));
+    assert!(matches!(ship(), Shipping::Arrived { hole: None, .. }));
 }
 
 proptest! {

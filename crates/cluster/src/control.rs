@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{PlayerId, Profile, Schedule};
+use quayside_wire::{Cue, PlayerId, Profile, Schedule};
 use quayside_world::{Body, BodyId, Bounds, Digest, Headcount, Place, PlayerRole, Roster, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
 use crate::archive::Link;
 use crate::calls::CallRecord;
+use crate::cues::PerformersCue;
 use crate::finality::Checkpoint;
 use crate::lineage::Lineage;
 
@@ -49,6 +50,8 @@ pub struct Orders {
     pub schedule: Option<Schedule>,
     /// In tick 1: the version of the rules that this world is stepped by.
     pub rules: Option<u32>,
+    /// Those that the log has taken since the orders before, by number. Each is for a later tick, and moves no body.
+    pub cues: Vec<Cue>,
     /// The digests that were announced for some earlier ticks, each recorded once, for replay to match.
     pub announced: Vec<(Tick, Digest)>,
     /// What operators and stewards have asked for since the tick before.
@@ -191,4 +194,6 @@ pub enum Proposal {
         digests: Vec<Digest>,
     },
     Archived(Tick, Link),
+    /// From a gate. The cue sheet tells what became of it.
+    Cue(PerformersCue),
 }

@@ -9,6 +9,7 @@ use quayside_world::Tick;
 
 use crate::address::{Group, ReplicaId};
 use crate::control::{Notice, Orders, Proposal};
+use crate::cues::CueSheet;
 use crate::message::{Bulletin, NotLeader, PullOrders};
 use crate::{Address, Layout, Outbox};
 
@@ -26,6 +27,8 @@ pub struct Follower {
     replica: ReplicaId,
     leader: ReplicaId,
     notice: Option<Arc<Notice>>,
+    /// If it is wanted.
+    cues: Option<Arc<CueSheet>>,
     /// The tick of `orders[0]`, if orders are wanted.
     first: Option<Tick>,
     orders: VecDeque<Arc<Orders>>,
@@ -44,6 +47,7 @@ impl Follower {
             replica,
             leader: replica,
             notice: None,
+            cues: None,
             first: None,
             orders,
             overdue: None,
@@ -53,6 +57,15 @@ impl Follower {
 
     pub fn notice(&self) -> Option<&Arc<Notice>> {
         self.notice.as_ref()
+    }
+
+    /// Also follows the cue sheet.
+    pub fn with_cues(self) -> Follower {
+        Follower { cues: Some(Arc::default()), ..self }
+    }
+
+    pub fn cues(&self) -> Option<&Arc<CueSheet>> {
+        self.cues.as_ref()
     }
 
     pub fn orders(&self, tick: Tick) -> Option<&Arc<Orders>> {
@@ -88,10 +101,13 @@ impl Follower {
     }
 
     pub fn hear(&mut self, bulletin: Bulletin) {
-        let before = (self.version(), self.awaited());
+        let before = self.pull();
         self.leader = bulletin.leader.unwrap_or(self.leader);
         if let Some(notice) = bulletin.notice.filter(|notice| notice.version > self.version()) {
             self.notice = Some(notice);
+        }
+        if let Some(cues) = bulletin.cues.filter(|cues| before.cues.is_some_and(|has| cues.version > has)) {
+            self.cues = Some(cues);
         }
         for orders in bulletin.orders {
             if Some(orders.tick) == self.awaited() {
@@ -99,7 +115,7 @@ impl Follower {
             }
         }
         // Only news earns another pull at once. Otherwise two replicas' answers would each start a loop.
-        if (self.version(), self.awaited()) != before {
+        if self.pull() != before {
             self.overdue = None;
         }
     }
@@ -124,13 +140,18 @@ impl Follower {
             Some(_) => self.replica = self.layout.replica_after(self.replica),
             None => {}
         }
-        let pull = PullOrders { notice: self.version(), from: self.awaited() };
+        let pull = self.pull();
         self.overdue = Some(now + if pull.from.is_some() { ORDERS_PATIENCE } else { self.notice_patience });
         out.send(Address::Log(Group::Control, self.replica), pull);
     }
 
     pub fn next_wake(&self) -> Time {
         self.overdue.unwrap_or_default()
+    }
+
+    fn pull(&self) -> PullOrders {
+        let cues = self.cues.as_ref().map(|cues| cues.version);
+        PullOrders { notice: self.version(), from: self.awaited(), cues }
     }
 
     fn version(&self) -> u64 {

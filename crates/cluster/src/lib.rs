@@ -6,6 +6,7 @@ pub mod archive;
 pub mod calls;
 pub mod clock;
 pub mod control;
+pub mod cues;
 pub mod delta;
 pub mod director;
 pub mod event;

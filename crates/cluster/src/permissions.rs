@@ -12,7 +12,7 @@ use quayside_wire::Time;
 
 use crate::address::{GateId, Group};
 use crate::control::Proposal;
-use crate::message::AskTime;
+use crate::message::{AskPeople, AskTime};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Message};
 
@@ -121,12 +121,15 @@ fn proposer(proposal: &Proposal) -> Kind {
         Proposal::Lead { .. } | Proposal::Plan(_) | Proposal::Overloaded(_) | Proposal::Kept { .. } => {
             Kind::Director
         }
+        Proposal::Cue(_) => Kind::Gate,
     }
 }
 
 /// Whether what a gate asks for fits in a little memory.
 fn is_modest(message: &Message) -> bool {
     match message {
+        Message::AskPeople(ask) => ask.bodies.len().max(ask.players.len()) <= AskPeople::MOST,
+        Message::Proposal(Proposal::Cue(cue)) => cue.draft.check_size().is_ok(),
         Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
         Message::GateHeartbeat(heartbeat) => {
             heartbeat.address.as_ref().is_none_or(|address| address.len() <= LONGEST_ADDRESS)
@@ -193,7 +196,7 @@ mod tests {
     #[test]
     fn one_gates_flood_of_questions_is_cut_short_and_costs_other_gates_nothing() {
         let mut permissions = Permissions::new(CONTROL);
-        let pull = PullOrders { notice: 0, from: None };
+        let pull = PullOrders { notice: 0, from: None, cues: None };
         let mut ask = |from| permissions.check(Duration::ZERO, from, pull.into()).is_ok();
         assert_eq!((0..10_000).filter(|_| ask(GATE)).count(), 256);
         assert!(ask(Address::Gate(GateId(1))));

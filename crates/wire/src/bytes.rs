@@ -1,5 +1,7 @@
 //! How each plain value is written. Integers are little-endian, and nothing is padded.
 
+use std::sync::Arc;
+
 use quayside_world::{Body, BodyId, Digest, InputNumber, Intent, Place, Tick};
 
 use crate::{PlayerId, Schedule, Time};
@@ -39,6 +41,13 @@ impl<'a> Reader<'a> {
 
     pub fn text(&mut self) -> Result<&'a str, Malformed> {
         str::from_utf8(self.rest()).map_err(|_| Malformed("its text is not UTF-8"))
+    }
+
+    /// Items up to the end of the message.
+    pub fn list<F: Field>(&mut self, most: usize) -> Result<Vec<F>, Malformed> {
+        let items: Vec<F> =
+            std::iter::from_fn(|| (!self.0.is_empty()).then(|| self.get())).collect::<Result<_, _>>()?;
+        if items.len() <= most { Ok(items) } else { Err(Malformed("its list is too long")) }
     }
 
     /// Gives `value` back if nothing is left.
@@ -133,6 +142,41 @@ impl Field for Body {
 
     fn get(from: &mut Reader) -> Result<Body, Malformed> {
         from.bytes(size_of::<Body>()).map(bytemuck::pod_read_unaligned)
+    }
+}
+
+/// No body has the number 0.
+impl Field for Option<BodyId> {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.unwrap_or_default().put(out);
+    }
+
+    fn get(from: &mut Reader) -> Result<Option<BodyId>, Malformed> {
+        Ok(Some(from.get()?).filter(|&body| body != BodyId(0)))
+    }
+}
+
+/// Text with its length in front.
+impl Field for Arc<str> {
+    fn put(&self, out: &mut Vec<u8>) {
+        u16::try_from(self.len()).expect("a message is under 64 KiB").put(out);
+        out.extend_from_slice(self.as_bytes());
+    }
+
+    fn get(from: &mut Reader) -> Result<Arc<str>, Malformed> {
+        let length = from.get::<u16>()?;
+        Reader(from.bytes(length.into())?).text().map(Arc::from)
+    }
+}
+
+impl<A: Field, B: Field> Field for (A, B) {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+        self.1.put(out);
+    }
+
+    fn get(from: &mut Reader) -> Result<(A, B), Malformed> {
+        Ok((from.get()?, from.get()?))
     }
 }
 

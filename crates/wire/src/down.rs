@@ -4,7 +4,9 @@ use quayside_world::{Body, BodyId, Digest, InputNumber, Tick};
 
 use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
-use crate::{Answer, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat, Time, Turnaway};
+use crate::{
+    Answer, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat, Time, Turnaway, WhoDown,
+};
 
 /// The most answers in one message, so that it fits a datagram whatever their numbers and ticks are.
 pub const MAX_ANSWERS: usize = 64;
@@ -43,6 +45,8 @@ pub enum Down<'a> {
     Partner(Partner<'a>),
     /// The seat is freed, and its body stays. A connection with no other seat ends too.
     Close(Close<'a>),
+    Cue(CueDown),
+    Who(WhoDown),
 }
 
 /// Please keep a second connection to this other gate, and say hello there as to a partner.
@@ -229,6 +233,8 @@ impl<'a> Down<'a> {
                 close.reason.put(out);
                 out.extend(close.why.bytes());
             }),
+            Down::Cue(message) => message.encode(seat, out),
+            Down::Who(message) => message.encode(seat, out),
         }
     }
 
@@ -287,6 +293,8 @@ impl<'a> Down<'a> {
                 Down::Partner(Partner { attempt, serial, gate, address: from.text()? })
             }
             CLOSE => Down::Close(Close { attempt: from.get()?, reason: from.get()?, why: from.text()? }),
+            kind if CueDown::KINDS.contains(&kind) => Down::Cue(CueDown::read(kind, &mut from)?),
+            kind if WhoDown::KINDS.contains(&kind) => Down::Who(WhoDown::read(kind, &mut from)?),
             _ => return Ok(None),
         };
         from.end(Some(message))

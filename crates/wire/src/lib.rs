@@ -5,6 +5,7 @@
 
 mod answer;
 mod bytes;
+mod cue;
 mod down;
 mod frame;
 mod packet;
@@ -14,9 +15,13 @@ mod time;
 mod up;
 mod venue;
 mod view;
+mod who;
 
 pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
+pub use cue::{
+    Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, MAX_CUE_DATA_BYTES, MAX_TOPIC_BYTES,
+};
 pub use down::{
     Close, Down, Finding, MAX_ANSWERS, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,
 };
@@ -30,3 +35,4 @@ pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICK
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};
 pub use venue::{VENUE_PART_BYTES, describe_venue, read_venue, venue_tag};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};
+pub use who::{FOLLOWED_EVERY, MAX_FRIENDS, MAX_LOOKUPS, MAX_PERFORMERS, Person, WhoDown, WhoUp};

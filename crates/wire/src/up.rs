@@ -5,7 +5,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
-use crate::{Envelope, Malformed, Seat, SessionId};
+use crate::{CueUp, Envelope, Malformed, Seat, SessionId, WhoUp};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -24,24 +24,47 @@ pub enum Up<'a> {
         ticket: &'a str,
     },
     /// Asks for the time. It needs no ticket. `echo` comes back as it is.
-    Ping { echo: u64 },
+    Ping {
+        echo: u64,
+    },
     /// Every input that has no answer yet.
-    Inputs { body: BodyId, inputs: Vec<Stamped> },
+    Inputs {
+        body: BodyId,
+        inputs: Vec<Stamped>,
+    },
     /// Takes the body out of the venue. The reply is `Left`.
-    Leave { body: BodyId },
+    Leave {
+        body: BodyId,
+    },
     /// Asks for a body's exact final state. The reply is `Exact`.
-    AskExact { tick: Tick, body: BodyId },
+    AskExact {
+        tick: Tick,
+        body: BodyId,
+    },
     /// Asks for the venue's description from this byte on. The reply is `VenuePart`.
-    AskVenue { offset: u32 },
+    AskVenue {
+        offset: u32,
+    },
     /// Frees the seat, as the end of a connection would. The body stays. No reply.
-    Bye { attempt: u32 },
+    Bye {
+        attempt: u32,
+    },
     /// Keeps a connection open for a hello that may come later. The reply is `Ready`, if the gate is.
-    StandBy { ticket: &'a str },
+    StandBy {
+        ticket: &'a str,
+    },
     /// Ends the seat's frames, as another gate is about to send them. Inputs are still answered. No reply.
-    Hush { attempt: u32 },
+    Hush {
+        attempt: u32,
+    },
     /// How far the player has got with the partner of this `serial`, having hung up on any earlier one. If it is not
     /// the latest, the reply is `Partner`.
-    Partnered { serial: u32, state: PartnerState },
+    Partnered {
+        serial: u32,
+        state: PartnerState,
+    },
+    Cue(CueUp),
+    Who(WhoUp),
 }
 
 /// For one partner it only ever goes forward.
@@ -155,6 +178,8 @@ impl<'a> Up<'a> {
                 serial.put(out);
                 state.put(out);
             }),
+            Up::Cue(message) => message.encode(seat, out),
+            Up::Who(message) => message.encode(seat, out),
         }
     }
 
@@ -189,6 +214,8 @@ impl<'a> Up<'a> {
             STAND_BY => Up::StandBy { ticket: from.text()? },
             HUSH => Up::Hush { attempt: from.get()? },
             PARTNERED => Up::Partnered { serial: from.get()?, state: from.get()? },
+            kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),
+            kind if WhoUp::KINDS.contains(&kind) => Up::Who(WhoUp::read(kind, &mut from)?),
             _ => return Err(Malformed("its kind is not one that a player sends")),
         };
         from.end(message)

@@ -104,6 +104,11 @@ impl Record {
         (u128::from_le_bytes(self.0) >> (8 * at)) as u32
     }
 
+    #[inline]
+    pub fn is_performer(&self) -> bool {
+        self.0[2] & Body::PERFORMER != 0
+    }
+
     pub fn view(&self) -> View {
         let [x, y] = self.at();
         View { body: self.body(), x, y, z: height(&self.0), facing: self.0[1], pose: self.0[2] }

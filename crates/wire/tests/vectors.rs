@@ -103,6 +103,8 @@ fn up(message: Up) -> Value {
                 .map(|it| json!({ "number": it.number, "tick": wide(it.tick.0), "intent": it.intent }));
             json!({ "kind": "Inputs", "body": body, "inputs": inputs.collect::<Value>() })
         }
+        Up::Cue(it) => examples::show::cue_up(it),
+        Up::Who(it) => examples::show::who_up(it),
         Up::Leave { body } => json!({ "kind": "Leave", "body": body }),
         Up::AskExact { tick, body } => json!({ "kind": "AskExact", "tick": wide(tick.0), "body": body }),
         Up::AskVenue { offset } => json!({ "kind": "AskVenue", "offset": offset }),
@@ -142,6 +144,8 @@ fn down(message: Down) -> Value {
         Down::Frame(frame) => {
             json!({ "kind": "Frame", "sections": frame.sections().map(section).collect::<Value>() })
         }
+        Down::Cue(it) => examples::show::cue_down(it),
+        Down::Who(it) => examples::show::who_down(it),
         Down::Left { body } => json!({ "kind": "Left", "body": body }),
         Down::Exact { tick, body, finding: Finding::Found(digest, found) } => json!({
             "kind": "Exact", "tick": wide(tick.0), "body": body, "finding": "Found", "digest": wide(digest.0),

@@ -11,6 +11,7 @@ const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; ver
   text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
   (name, value) => {
     if (["player", "digest", "echo", "session"].includes(name)) return BigInt(value);
+    if (name === "players") return value.map(BigInt);
     return name !== "hex" && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
   },
 );

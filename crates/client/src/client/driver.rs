@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use quayside_transport::{self as transport, ConnectionId, Ending, Route};
-use quayside_wire::{Answer, Finding, Seat, Section};
+use quayside_wire::{Answer, CueVerdict, Finding, Person, Seat, Section};
 use quayside_world::{BodyId, InputNumber, Tick};
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 use super::dialler::{Dialler, Role};
 use super::{Error, Update};
@@ -22,6 +22,8 @@ pub struct Shared {
     pub session: Session,
     pub answers: BTreeMap<InputNumber, oneshot::Sender<Answer>>,
     pub findings: Vec<((Tick, BodyId), oneshot::Sender<Finding>)>,
+    pub verdicts: BTreeMap<u64, oneshot::Sender<CueVerdict>>,
+    pub people: Vec<(BodyId, oneshot::Sender<Option<Person>>)>,
     pub ending: Option<Error>,
 }
 
@@ -32,6 +34,7 @@ pub fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
 pub struct Driver {
     pub dialler: Dialler,
     pub updates: broadcast::Sender<Update>,
+    pub lasting: mpsc::UnboundedSender<Update>,
     /// Told once the player can act.
     pub entered: Option<oneshot::Sender<()>>,
 }
@@ -55,6 +58,8 @@ impl Driver {
         shared.ending = Some(ending);
         shared.answers.clear();
         shared.findings.clear();
+        shared.verdicts.clear();
+        shared.people.clear();
     }
 
     /// Returns how long to wait for the next.
@@ -167,6 +172,16 @@ impl Driver {
             }
             Event::Frame(frame) => frame.sections().for_each(|section| self.publish(owned(section))),
             Event::Venue(venue) => self.publish(Update::Venue(venue)),
+            Event::Cue(cue) => _ = self.lasting.send(Update::Cue(cue)),
+            Event::Following(friends) => _ = self.lasting.send(Update::Following(friends)),
+            Event::CueJudged { key, verdict } => {
+                let asker = shared.verdicts.remove(&key);
+                verdict.into_iter().zip(asker).for_each(|(verdict, asker)| reply(Some(asker), verdict));
+            }
+            Event::Person { body, person } => {
+                let askers = shared.people.extract_if(.., |(asked, _)| *asked == body);
+                askers.for_each(|(_, asker)| reply(Some(asker), person.clone()));
+            }
             Event::Move { .. } => {}
             Event::TurnedAway { reason, retry_after } => {
                 shared.ending = Some(Error::TurnedAway { reason, retry_after })

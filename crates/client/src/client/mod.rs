@@ -9,10 +9,13 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use quayside_transport::{Hub, Route, Transport, Trust, Waker};
-use quayside_wire::{Answer, Cell, Finding, GridShape, Reason, SessionId, Tier, Turnaway, View};
+use quayside_wire::{
+    Answer, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape, Person, PlayerId, Reason,
+    SessionId, Tier, Turnaway, View,
+};
 use quayside_world::{BodyId, Intent, Tick, Venue};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 
 use self::dialler::Dialler;
 use self::driver::{Driver, Shared, lock};
@@ -43,6 +46,10 @@ pub enum Update {
         first: u16,
         cells: Vec<Cell>,
     },
+    /// Each comes once, however far behind the caller is. [`Client::start_of`] says when its tick starts.
+    Cue(Cue),
+    /// Each friend with their body, if they are in the venue.
+    Following(Vec<(PlayerId, Option<BodyId>)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +62,10 @@ pub enum Error {
     Ended { reason: Reason, why: String },
     #[error(transparent)]
     CannotAct(#[from] CannotAct),
+    #[error(transparent)]
+    CueRefused(#[from] CueRefusal),
+    #[error("a player can follow eight friends, and have 256 questions open about who is who")]
+    TooMany,
     #[error("the player has left")]
     Gone,
 }
@@ -82,6 +93,8 @@ pub struct Client {
     shared: Arc<Mutex<Shared>>,
     waker: Waker,
     updates: broadcast::Receiver<Update>,
+    /// Those that must not be missed.
+    lasting: mpsc::UnboundedReceiver<Update>,
 }
 
 impl Client {
@@ -95,15 +108,23 @@ impl Client {
         let waker = hub.waker()?;
         let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
-        let (answers, findings) = Default::default();
-        let shared =
-            Arc::new(Mutex::new(Shared { origin: Instant::now(), session, answers, findings, ending: None }));
+        let (answers, findings, verdicts, people) = Default::default();
+        let shared = Arc::new(Mutex::new(Shared {
+            origin: Instant::now(),
+            session,
+            answers,
+            findings,
+            verdicts,
+            people,
+            ending: None,
+        }));
 
         let (publisher, updates) = broadcast::channel(UPDATES_KEPT);
+        let (keeper, lasting) = mpsc::unbounded_channel();
         let (entered, has_entered) = oneshot::channel();
         let dialler = Dialler::new(hub, routes, RandomState::new().hash_one(()) as usize);
-        let driver = Driver { dialler, updates: publisher, entered: Some(entered) };
-        let client = Client { shared: shared.clone(), waker, updates };
+        let driver = Driver { dialler, updates: publisher, lasting: keeper, entered: Some(entered) };
+        let client = Client { shared: shared.clone(), waker, updates, lasting };
         thread::Builder::new().name("quayside-client".into()).spawn(move || driver.run(shared))?;
         has_entered.await.map_err(|_| ending(&client.shared))?;
         Ok(client)
@@ -131,9 +152,35 @@ impl Client {
         .wait()
     }
 
+    /// Gives a cue, as a performer. Once it has its number it is in the log, and every player will get it.
+    pub fn cue(&self, draft: CueDraft) -> impl Future<Output = Result<CueNumber, Error>> + use<> {
+        let reply = self.ask(|shared, asker| {
+            shared.verdicts.insert(shared.session.give_cue(shared.origin.elapsed(), draft)?, asker);
+            Ok(())
+        });
+        async { Ok(reply.wait().await??) }
+    }
+
+    /// Whose a body is: their number, role, name and look. That never changes, so keep the answer.
+    pub fn who(&self, body: BodyId) -> impl Future<Output = Result<Option<Person>, Error>> + use<> {
+        self.ask(|shared, asker| {
+            shared.session.ask_who(body).then(|| shared.people.push((body, asker))).ok_or(Error::TooMany)
+        })
+        .wait()
+    }
+
+    /// Has up to eight friends shown ten times a second wherever they are, in place of any before.
+    pub fn follow(&self, friends: &[PlayerId]) -> Result<(), Error> {
+        self.change(|shared| shared.session.follow(friends)).then_some(()).ok_or(Error::TooMany)
+    }
+
     /// The next thing that the player sees, or why there will be no more.
     pub async fn next(&mut self) -> Result<Update, Error> {
         loop {
+            // A frame follows within a tick, so nothing waits here for long.
+            if let Ok(update) = self.lasting.try_recv() {
+                return Ok(update);
+            }
             match self.updates.recv().await {
                 Ok(update) => return Ok(update),
                 Err(RecvError::Lagged(_)) => {}

@@ -164,6 +164,7 @@ impl Session {
                     self.standby.on_frame(now);
                     tell(Event::Frame(frame));
                 }
+                Some(Down::Cue(message)) if self.inputs.is_some() => self.cues.hear(now, message, &mut tell),
                 Some(Down::Answers(body, answers)) => {
                     for (number, answer) in answers {
                         let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);

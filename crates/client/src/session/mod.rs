@@ -1,6 +1,7 @@
 //! One player's side of the protocol: bytes and time in, bytes and events out.
 
 mod clock;
+mod cues;
 mod distance;
 mod errands;
 mod inputs;
@@ -9,13 +10,18 @@ mod questions;
 mod receive;
 mod standby;
 mod watch;
+mod who;
 
 use std::time::Duration;
 
-use quayside_wire::{Purpose, Reason, Schedule, Seat, SessionId, Stamped, Terms, Time, Up, VERSION, Welcome};
+use quayside_wire::{
+    CueDraft, CueRefusal, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Stamped, Terms, Time, Up,
+    VERSION, Welcome,
+};
 use quayside_world::{BodyId, Intent, Tick};
 
 use self::clock::Clock;
+use self::cues::Cues;
 pub use self::errands::Errand;
 use self::errands::OldSeat;
 use self::inputs::Inputs;
@@ -24,6 +30,7 @@ use self::questions::Questions;
 pub use self::receive::Event;
 use self::standby::Standby;
 use self::watch::{WORD_WITHIN, Watch};
+use self::who::Who;
 
 const NEVER: Duration = Duration::MAX;
 /// As soon as there is a connection, which is no promise of any time.
@@ -38,6 +45,8 @@ const HURRIED_PING_EVERY: Duration = Duration::from_millis(100);
 const KEEPALIVE_AFTER: Duration = Duration::from_millis(500);
 /// Beyond the round trip, before a question or a leave is sent again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A packet that is no fuller than this has room for a cue, and for questions about who is who.
+const ROOM_FOR_THE_SHOW: usize = 350;
 /// Until one has been measured.
 const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 
@@ -72,6 +81,9 @@ pub struct Session {
     /// The last body that the player has left. No welcome to it is believed.
     gone: Option<BodyId>,
     questions: Questions,
+    cues: Cues,
+    /// Once the player has asked.
+    who: Option<Box<Who>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -128,6 +140,8 @@ impl Session {
             inputs: None,
             gone: None,
             questions: Questions::default(),
+            cues: Cues::default(),
+            who: None,
         }
     }
 
@@ -190,6 +204,24 @@ impl Session {
     /// Asks for [`Event::Venue`], now and whenever the venue changes.
     pub fn follow_venue(&mut self) {
         self.questions.follow_venue();
+    }
+
+    /// Gives a cue, as a performer. Returns the key of the [`Event::CueJudged`] that will follow.
+    pub fn give_cue(&mut self, now: Duration, draft: CueDraft) -> Result<u64, CueRefusal> {
+        let time = self.venue_time(now).filter(|_| self.inputs.is_some());
+        self.cues.give(time.ok_or(CueRefusal::NotAllowed)?, draft)
+    }
+
+    /// Asks whose a body is, to come as [`Event::Person`]. About 40 are answered in a second. Returns false, and
+    /// does not ask, while 256 such questions are open.
+    pub fn ask_who(&mut self, body: BodyId) -> bool {
+        self.who.get_or_insert_default().ask(body)
+    }
+
+    /// Has these friends shown wherever they are, in place of any before. [`Event::Following`] says which bodies
+    /// are theirs. Returns false, and changes nothing, if there are more than eight.
+    pub fn follow(&mut self, friends: &[PlayerId]) -> bool {
+        self.who.get_or_insert_default().follow(friends)
     }
 
     pub fn body(&self) -> Option<BodyId> {
@@ -305,6 +337,8 @@ impl Session {
                 .min(self.keepalive_due())
                 .min(inputs.due())
                 .min(self.questions.due())
+                .min(self.cues.due())
+                .min(self.who.as_ref().map_or(NEVER, |who| who.due()))
                 .min(self.leave_due())
                 .min(self.report_due()),
             _ => NEVER,
@@ -334,8 +368,15 @@ impl Session {
         let (round_trip, leave_due) = (self.round_trip(), self.leave_due());
         let again_at = now + round_trip + ASK_AGAIN_AFTER;
         let inputs = self.inputs.as_mut().expect("a seated player has a body");
+        let start = out.len();
         inputs.write(now, round_trip, self.standby.takes_copies(), seat, out);
         self.questions.write(now, again_at, seat, out);
+        // If inputs have filled the packet, these are still due, and make another.
+        if out.len() - start < ROOM_FOR_THE_SHOW {
+            self.cues.write_reply(seat, out);
+            self.cues.write_own(now, seat, out);
+            self.who.iter_mut().for_each(|who| who.write(now, again_at, seat, out));
+        }
         if let Wish::Leave { due, .. } = &mut self.wish
             && leave_due <= now
         {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Close, Down, Finding, Frame, Malformed, Reason, Refusal, Section, Stamped, Terms, Turnaway,
-    Welcome, envelopes,
+    Answer, Close, Cue, CueVerdict, Down, Finding, Frame, Malformed, Person, PlayerId, Reason, Refusal,
+    Section, Stamped, Terms, Turnaway, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Tick, Venue};
 
@@ -40,6 +40,20 @@ pub enum Event<'a> {
         finding: Finding,
     },
     Venue(Venue),
+    /// Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold.
+    Cue(Cue),
+    /// What became of the player's own cue. If the session ended first, that is not known.
+    CueJudged {
+        key: u64,
+        verdict: Option<CueVerdict>,
+    },
+    /// A body that is not in the venue may be nobody's.
+    Person {
+        body: BodyId,
+        person: Option<Person>,
+    },
+    /// Each friend with their body, if they are in the venue. It comes again when that changes.
+    Following(Vec<(PlayerId, Option<BodyId>)>),
     /// The gate asks the player to move to their partner, which is at this address if it is given. The errands
     /// see to it.
     Move {
@@ -75,6 +89,7 @@ impl Session {
                 self.hear(now, message, &mut tell);
             }
         }
+        self.who.iter_mut().for_each(|who| who.expire(now, &mut tell));
         self.finish_settling(now, &mut tell);
         Ok(())
     }
@@ -127,6 +142,10 @@ impl Session {
                 self.asked_to_move = Some(now);
                 self.standby.ask_at_once(now);
                 tell(Event::Move { address });
+            }
+            Down::Cue(message) if self.inputs.is_some() => self.cues.hear(now, message, tell),
+            Down::Who(message) => {
+                self.who.iter_mut().zip([message]).for_each(|(who, it)| who.hear(now, it, tell))
             }
             Down::Close(close) => self.on_close(now, close, tell),
             // A reply to something that is over.
@@ -195,6 +214,7 @@ impl Session {
         let welcome = **welcome;
         (self.line, self.old_seat) = (Line::Seated, None);
         self.watch.on_welcome(now);
+        self.who.iter_mut().for_each(|who| who.on_new_gate());
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
             inputs.resume(now);
             self.see_leave_through(now);
@@ -254,6 +274,7 @@ impl Session {
     }
 
     fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
+        self.cues.abandon(tell);
         if let Some(inputs) = self.inputs.take() {
             inputs.unanswered().copied().map(Event::Abandoned).for_each(tell);
         }

@@ -203,6 +203,7 @@ impl Rig {
                 let orders = ticks.map(|tick| Arc::new(Orders { tick, ..Orders::default() })).collect();
                 Bulletin {
                     version: self.notice.version,
+                    cues: None,
                     notice: Some(self.notice.clone().into()),
                     orders,
                     sealed,

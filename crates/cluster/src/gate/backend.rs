@@ -83,7 +83,7 @@ impl Backend {
     pub fn new(layout: Layout, me: Identity, frontends: usize) -> Backend {
         Backend {
             layout,
-            control: Follower::new(layout, me.id.index()),
+            control: Follower::new(layout, me.id.index()).with_cues(),
             me,
             peers: Peers::default(),
             sanctions: SanctionFeed::default(),
@@ -188,7 +188,10 @@ impl Part for Backend {
             }
             (_, Message::Bulletin(bulletin)) => {
                 let known = self.control.notice().map(|notice| notice.version);
+                let known_cues = self.control.cues().map(|cues| cues.version);
                 self.control.hear(bulletin.clone());
+                let cues = self.control.cues().filter(|cues| Some(cues.version) != known_cues);
+                self.updates.extend(cues.map(|cues| Update::Snapshot(Snapshot::Cues(cues.clone()))));
                 let news = self.control.notice().filter(|notice| Some(notice.version) != known);
                 news.inspect(|notice| self.sanctions.expect(notice.admission.sanctions));
                 self.updates.extend(news.cloned().map(Update::Notice));

@@ -11,6 +11,7 @@ use quayside_wire::{
 use quayside_world::BodyId;
 
 use super::allowance::Allowance;
+use super::cues::CueCursor;
 use super::fair_queue::FairQueue;
 use super::line::{ConnectionId, Outlet};
 use super::meters::Showing;
@@ -31,6 +32,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(1);
 const MOST_JOINING: usize = 16_384;
 const USHER_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// How long a join waits to learn where the friend that its ticket names is.
+const LOOK_FOR_A_FRIEND: Duration = Duration::from_millis(300);
 
 /// One try by one seat.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +59,8 @@ struct Joining {
     purpose: Purpose,
     ticket: Arc<str>,
     asked: Option<Time>,
+    /// The friend to arrive beside, and until when they are looked for.
+    beside: Option<(PlayerId, Time)>,
 }
 
 #[derive(Debug)]
@@ -276,7 +281,11 @@ impl Frontend {
                     return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
                 };
                 let session = SessionKey { player: ticket.player, id };
-                self.queue(Joining { caller, session, purpose, ticket: token, asked: None });
+                let beside = ticket
+                    .beside
+                    .filter(|_| purpose == Purpose::Join)
+                    .map(|it| (it, now + LOOK_FOR_A_FRIEND));
+                self.queue(Joining { caller, session, purpose, ticket: token, asked: None, beside });
             }
             Err(bad) => {
                 self.expel(caller.outlet.connection, caller.seat, Reason::BadTicket, &bad.to_string())
@@ -330,8 +339,11 @@ impl Frontend {
             due
         };
         let mut usher = Usher { crowded: self.is_overloaded(), ..Usher::default() };
-        for Joining { caller, session, purpose, ticket, asked } in self.door.joining.values_mut() {
-            if !is_due(asked) {
+        for Joining { caller, session, purpose, ticket, asked, beside } in self.door.joining.values_mut() {
+            let friend = beside.map_or(Some(None), |(friend, until)| {
+                self.directory.body_of(now, friend).or((now >= until).then_some(None))
+            });
+            if friend.is_none() || !is_due(asked) {
                 continue;
             }
             let sitting = self.lines.get(&caller.outlet.connection).and_then(|it| it.seats.get(&caller.seat));
@@ -344,6 +356,7 @@ impl Frontend {
                     session: *session,
                     ticket: ticket.clone(),
                     asked: sitting.greeted,
+                    beside: friend.flatten().and_then(|body| self.egress.snapshots().place_of(body)),
                 }),
             }
         }
@@ -387,6 +400,9 @@ impl Frontend {
         let player = self.players.insert(player);
         if let Purpose::Resume { last_input } = purpose {
             player.answers.resume_at(last_input);
+        }
+        if let (Purpose::Join, Some(posted)) = (purpose, &self.posted) {
+            player.cues = CueCursor::of_newcomer(posted.terms.schedule.tick_at(self.now));
         }
         player.heard.note(self.now);
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;

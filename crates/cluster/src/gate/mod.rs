@@ -9,6 +9,8 @@ mod answers;
 mod backend;
 mod bans;
 mod batcher;
+mod cues;
+mod directory;
 mod door;
 mod egress;
 mod exact;
@@ -39,6 +41,8 @@ use rustc_hash::FxHashMap;
 
 pub use self::backend::{Backend, Identity, Status, Update};
 use self::bans::BanList;
+use self::cues::CueRelay;
+use self::directory::Directory;
 use self::door::Door;
 use self::egress::Egress;
 use self::exact::Queries;
@@ -99,6 +103,8 @@ pub struct Frontend {
     announcements: Announcements,
     egress: Egress,
     queries: Queries,
+    directory: Directory,
+    cues: CueRelay,
 
     next_sweep: Time,
     sweeps: u64,
@@ -145,6 +151,8 @@ impl Frontend {
             announcements: Announcements::default(),
             egress: Egress::default(),
             queries: Queries::default(),
+            directory: Directory::default(),
+            cues: CueRelay::default(),
             next_sweep: Time::default(),
             sweeps: 0,
             verdicts: Verdicts::default(),
@@ -286,6 +294,9 @@ impl Frontend {
                     &mut self.outgoing,
                 );
             }
+            (_, Message::People(people)) => {
+                self.directory.hear_control(now, people, &mut self.players, &mut self.outgoing);
+            }
             (_, Message::ExactReply(reply)) => self.hear_exact(reply),
             _ => {}
         }
@@ -307,6 +318,8 @@ impl Frontend {
             out.note(Event::SentOn { players });
         }
         self.send_due_answers(now);
+        self.directory.wake(now, self.layout, out);
+        self.cues.wake(self.layout, out);
         self.wake_queries(now, &notice.cast, out);
     }
 
@@ -321,6 +334,7 @@ impl Frontend {
             self.heard.next_wake(),
             self.next_answer_due(),
             self.queries.next_wake(),
+            self.directory.next_wake(),
         ]
         .into_iter()
         .chain(self.relays.iter().map(Relay::next_wake))

@@ -1,11 +1,12 @@
 //! A player who is in, through this gate. Nothing here matters if the gate dies.
 
 use quayside_wire::{Down, MAX_ANSWERS, Seat, Terms, Time, Welcome};
-use quayside_world::BodyId;
+use quayside_world::{BodyId, PlayerRole};
 
 use super::allowance::Allowance;
 use super::answers::Answers;
-use super::egress::{Sight, Traffic};
+use super::cues::CueCursor;
+use super::egress::{Friends, Sight, Traffic};
 use super::heard::LastHeard;
 use super::line::{Outgoing, Outlet};
 use super::meters::PlayerMeter;
@@ -41,6 +42,9 @@ pub struct Player {
     pub duty: Duty,
     pub sight: Sight,
     pub traffic: Traffic,
+    pub friends: Friends,
+    pub cues: CueCursor,
+    pub role: PlayerRole,
     pub session: SessionKey,
     pub warnings: Allowance<4, 1>,
 }
@@ -76,6 +80,9 @@ impl Player {
             answers: Answers::new(admitted.since, admitted.last_input),
             owed_by: Time::NEVER,
             sight: Sight::default(),
+            friends: Friends::default(),
+            cues: CueCursor::of_mover(admitted.since),
+            role: admitted.role,
         }
     }
 

@@ -179,6 +179,14 @@ impl Frontend {
             (Ok(Up::Hush { attempt }), Some(own)) => self.hush(own, attempt),
             (Ok(Up::Partnered { serial, state }), Some(own)) => self.partnered(own, serial, state),
             (Ok(Up::AskExact { tick, body }), Some(own)) => self.ask_exact(now, own, tick, body),
+            (Ok(Up::Cue(message)), Some(own)) => {
+                let player = self.players.get(own).expect("a seat's player is in");
+                self.cues.hear(now, message, &self.egress.snapshots().cues, player, &mut self.outgoing);
+            }
+            (Ok(Up::Who(question)), Some(own)) => {
+                let player = self.players.get(own).expect("a seat's player is in");
+                self.directory.hear_player(now, question, player, &mut self.outgoing);
+            }
             (Ok(Up::AskVenue { offset }), Some(own)) => self.send_venue(now, own, offset),
         }
     }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Answer, PlayerId, Refusal, SessionId, Time, Turnaway};
-use quayside_world::{BodyId, Input, InputNumber, PlayerRole, Tick};
+use quayside_wire::{Answer, Person, PlayerId, Refusal, SessionId, Time, Turnaway};
+use quayside_world::{BodyId, Input, InputNumber, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::ReplicaId;
 use crate::control::{Notice, Orders};
+use crate::cues::CueSheet;
 use crate::packed::Packed;
 
 /// A gate to a shard's leader. The gate sends an input again until it has its answer.
@@ -79,6 +80,8 @@ pub struct JoinRequest {
     pub ticket: Arc<str>,
     /// When the latest hello reached the gate.
     pub asked: Time,
+    /// Where the gate last saw the friend that the ticket names.
+    pub beside: Option<Place>,
 }
 
 /// The control group to a gate.
@@ -187,6 +190,8 @@ pub struct PullOrders {
     /// The version that the asker has, or 0.
     pub notice: u64,
     pub from: Option<Tick>,
+    /// The version of the cue sheet that the asker has, if it wants a newer one.
+    pub cues: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -195,6 +200,8 @@ pub struct Bulletin {
     pub version: u64,
     /// If it is newer than the asker's.
     pub notice: Option<Arc<Notice>>,
+    /// Likewise.
+    pub cues: Option<Arc<CueSheet>>,
     /// Of consecutive ticks, starting at `from`. There may be more to come. None if `from` is no longer kept.
     pub orders: Vec<Arc<Orders>>,
     /// The last tick that this replica knows to be sealed, and who it believes leads.
@@ -202,4 +209,23 @@ pub struct Bulletin {
     pub leader: Option<ReplicaId>,
     /// No body with a higher id had joined by `sealed`.
     pub last_body: BodyId,
+}
+
+/// A gate to any control replica: whose are these bodies, and which bodies have these players?
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AskPeople {
+    pub bodies: Vec<BodyId>,
+    pub players: Vec<PlayerId>,
+}
+
+impl AskPeople {
+    /// In each list. The replica that answers may also be the one that seals.
+    pub const MOST: usize = 256;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct People {
+    /// A body that has not joined yet is left out.
+    pub people: Vec<(BodyId, Option<Person>)>,
+    pub bodies: Vec<(PlayerId, Option<BodyId>)>,
 }

@@ -60,7 +60,9 @@ messages! {
     NotLeader: Control | Shard => Gate | Director | Archive;
     Usher: Gate => Control;
     Ushered: Control => Gate;
-    Proposal: Director | Archive => Control;
+    AskPeople: Gate => Control;
+    People: Control => Gate;
+    Proposal: Director | Archive | Gate => Control;
     PullInputs: Sim | Archive => Shard;
     Inputs: Shard => Sim | Archive;
     PullOrders: Any => Control;

@@ -1,12 +1,14 @@
 //! A crowd that moves by a formula, so that the truth about any tick is at hand.
 
-use quayside_world::{Body, BodyId, Bounds, Place, Tick, Venue, units};
+use quayside_world::{Body, BodyId, Bounds, Place, PlayerRole, Tick, Venue, units};
 
 #[derive(Clone, Debug)]
 pub struct Crowd {
     pub venue: Venue,
     /// By id. Each circles its place at a run or less.
     pub homes: Vec<(BodyId, Place)>,
+    /// The first so many.
+    pub performers: u32,
 }
 
 impl Crowd {
@@ -23,11 +25,18 @@ impl Crowd {
         random.shuffle(&mut places);
         let size = Bounds::around(places.iter().copied()).unwrap().grown(units(2.0)).max;
         let venue = Venue { size, zones: Default::default(), blocks: Vec::new() };
-        Crowd { venue, homes: (first_id..).map(BodyId).zip(places).collect() }
+        Crowd { venue, homes: (first_id..).map(BodyId).zip(places).collect(), performers: 0 }
     }
 
     pub fn at(&self, tick: Tick) -> Vec<Body> {
-        self.homes.iter().map(|&(id, home)| Body::arrive(id, circling(id, home, tick))).collect()
+        self.homes
+            .iter()
+            .map(|&(id, home)| Body::arrive(id, circling(id, home, tick)).in_role(self.role_of(id)))
+            .collect()
+    }
+
+    pub fn role_of(&self, body: BodyId) -> PlayerRole {
+        if body.0 <= self.performers { PlayerRole::Performer } else { PlayerRole::Fan }
     }
 
     /// Lots are strips of the venue, from west to east.

@@ -9,6 +9,7 @@ mod memory;
 mod overload;
 mod rig;
 mod sessions;
+mod show;
 
 use quayside_wire::{Down, Scene, Seat, Time, envelopes};
 

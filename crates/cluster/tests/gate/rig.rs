@@ -9,7 +9,8 @@ use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
 use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
 use quayside_cluster::message::{
-    Admitted, Answers, Bulletin, Epoch, Lane, NotLeader, SessionEnd, SessionKey, Submit, Usher, Ushered,
+    Admitted, Answers, Bulletin, Epoch, Lane, NotLeader, People, SessionEnd, SessionKey, Submit, Usher,
+    Ushered,
 };
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
@@ -269,6 +270,11 @@ impl Rig {
                 let when = |(body, millis): (_, u16)| (body, self.now - ms(millis.into()));
                 self.heard_reports.extend(heard.bodies.into_iter().map(when));
             }
+            (_, Message::AskPeople(ask)) => {
+                let bodies = ask.players.iter().map(|&it| (it, Some(BodyId(it.0 as u32)))).collect();
+                let people = People { people: ask.bodies.iter().map(|&it| (it, None)).collect(), bodies };
+                self.committing.push_back((self.now + COMMIT, to, people.into()));
+            }
             (_, Message::Usher(usher)) => self.usher(to, usher),
             (_, Message::Subscribe(subscribe)) => {
                 let first = subscribe.next.unwrap_or(self.next_announced);
@@ -326,7 +332,7 @@ impl Rig {
                         epoch,
                         since: Tick(4),
                         last_input,
-                        role: Default::default(),
+                        role: self.crowd.role_of(body),
                     });
                 }
                 Err(_) => ushered.ended.push((session, SessionEnd::TurnedAway(why))),

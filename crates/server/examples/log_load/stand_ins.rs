@@ -118,6 +118,7 @@ fn join(gate: u64, layout: Layout, issuer: TicketIssuer) -> impl FnMut(&mut Turn
         if turn.now >= next_ask {
             next_ask = turn.now + 10 * PATIENCE;
             let ask = |(&player, ticket): (_, &Arc<str>)| JoinRequest {
+                beside: None,
                 session: SessionKey { player, id: SessionId(1) },
                 ticket: ticket.clone(),
                 asked: turn.now,

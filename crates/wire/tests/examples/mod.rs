@@ -1,5 +1,7 @@
 //! A packet of every kind.
 
+pub mod show;
+
 use quayside_wire::{
     Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Partner, PartnerState, PlayerId, Pong,
     Purpose, Reason, Record, Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway,
@@ -50,6 +52,9 @@ pub fn up() -> Examples {
         one("partnered", Up::Partnered { serial: 3, state: PartnerState::Ready }),
         ("two seats in one packet", shared),
     ]
+    .into_iter()
+    .chain(show::up().map(|(name, message)| one(name, message)))
+    .collect()
 }
 
 pub fn down() -> Examples {
@@ -118,6 +123,9 @@ pub fn down() -> Examples {
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
         ("an unknown kind is skipped", vec![200, 0, 0, 2, 0, 1, 2, 135, 0, 0, 4, 0, 7, 0, 0, 0]),
     ]
+    .into_iter()
+    .chain(show::down().map(|(name, message)| one(name, message)))
+    .collect()
 }
 
 pub fn malformed() -> Examples {

@@ -224,6 +224,10 @@ export class Session {
         return [{ kind: "move", address: message.address }];
       case "Partner":
       case "Ready":
+      case "Cues":
+      case "CueVerdict":
+      case "People":
+      case "Following":
         return [];
       case "Close":
         return isOurs || message.attempt === 0 ? this.#onClose(now, isOurs, message) : [];

@@ -1,5 +1,6 @@
 import { Reader } from "./bytes.js";
 import { readFrame, type Section } from "./frame.js";
+import { type CueDown, readShow, type WhoDown } from "./show.js";
 import type { Terms } from "./time.js";
 import { readState, type State } from "./view.js";
 
@@ -54,7 +55,9 @@ export type Down =
   | ({ kind: "VenuePart" } & VenuePart)
   | { kind: "Move"; address: string }
   | { kind: "Partner"; attempt: number; serial: number; gate: number; address: string }
-  | { kind: "Ready" };
+  | { kind: "Ready" }
+  | CueDown
+  | WhoDown;
 
 /** Reads one packet, skipping kinds that it does not know. Throws `Malformed`. */
 export function decode(packet: Uint8Array): (Down & { seat: number })[] {
@@ -112,6 +115,8 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       const [attempt, serial, gate] = [from.unsigned(4), from.unsigned(4), from.unsigned(2)];
       return { kind: "Partner", attempt, serial, gate, address: from.text() };
     }
+    default:
+      return readShow(kind, from);
   }
 }
 

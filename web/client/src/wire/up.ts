@@ -1,5 +1,6 @@
 import { unsigned } from "./bytes.js";
 import type { Intent } from "./intent.js";
+import { SHOW_KINDS, showContents, type ShowUp } from "./show.js";
 
 export const VERSION = 2;
 /** In one message. */
@@ -20,6 +21,7 @@ export type PartnerState = (typeof PARTNER_STATES)[number];
 
 /** A message to a gate. */
 export type Up =
+  | ShowUp
   | ({ kind: "Hello"; version: number; attempt: number; session: bigint; ticket: string } & Purpose)
   | { kind: "Ping"; echo: bigint }
   | { kind: "Inputs"; body: number; inputs: Input[] }
@@ -41,6 +43,7 @@ const KINDS = {
   StandBy: 8,
   Hush: 9,
   Partnered: 10,
+  ...SHOW_KINDS,
 };
 
 /** Writes one packet. A player who is alone on a connection has seat 0. */
@@ -76,6 +79,8 @@ function contents(message: Up): number[] {
       return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
     case "StandBy":
       return [...new TextEncoder().encode(message.ticket)];
+    default:
+      return showContents(message);
   }
 }
 

@@ -20,6 +20,8 @@ export interface Figure {
   surfing: boolean;
   airborne: boolean;
   shoving: boolean;
+  /** It is a performer's, and so is shown at any distance. */
+  performer: boolean;
   emote: number;
 }
 
@@ -32,6 +34,7 @@ export function figureOf({ x, y, z, facing, pose }: View): Figure {
     surfing: (pose & 1) !== 0,
     airborne: (pose & 2) !== 0,
     shoving: (pose & 4) !== 0,
+    performer: (pose & 8) !== 0,
     emote: pose >> 4,
   };
 }
@@ -57,7 +60,7 @@ export function readState(from: Reader) {
     aloft: byte(),
     jumpWait: byte(),
     shoveLeft: byte(),
-    emote: byte(),
+    ...marks(byte()),
     emoteLeft: byte(),
     recline: byte(),
     spine: byte(),
@@ -71,6 +74,10 @@ export function readState(from: Reader) {
   };
 }
 
+function marks(byte: number) {
+  return { emote: byte & 15, performer: byte >= 128 };
+}
+
 export function viewOf(state: State): View {
   const across = (units: number) => Math.floor((Math.max(units, 0) + 256) / 512);
   const [surfing, airborne] = [state.recline >= 16, state.aloft > 0 || state.jumpWait > 0];
@@ -80,6 +87,11 @@ export function viewOf(state: State): View {
     y: across(state.y),
     z: Math.min(4095, Math.max(0, Math.floor((50 * state.z + 32_768) / UNITS_PER_METRE))),
     facing: state.intent.facing,
-    pose: (surfing ? 1 : 0) + (airborne ? 2 : 0) + (state.shoveLeft > 0 ? 4 : 0) + 16 * state.emote,
+    pose:
+      (surfing ? 1 : 0) +
+      (airborne ? 2 : 0) +
+      (state.shoveLeft > 0 ? 4 : 0) +
+      (state.performer ? 8 : 0) +
+      16 * state.emote,
   };
 }

@@ -100,6 +100,17 @@ impl FrameBuilder {
         self.make_sections(tick, tier, start, own.at(), reach);
     }
 
+    /// Adds those of these who are not among the nearest. They may be anywhere.
+    pub fn add_followed(&mut self, tick: Tick, followed: impl Iterator<Item = Record>) {
+        let start = self.records.len();
+        for record in followed {
+            if !self.records.iter().any(|held| held.body() == record.body()) {
+                self.records.push(record);
+            }
+        }
+        self.make_sections(tick, Tier::Others, start, self.anchor, Record::NEAR_STEPS as f32);
+    }
+
     /// How many more bodies the player's traffic allows.
     pub fn spare_room(&self) -> usize {
         let width = self.sections.first().map_or(Record::NARROW, |section| section.width);

@@ -6,6 +6,7 @@
 
 mod bandwidth;
 mod cover;
+mod followed;
 mod frame;
 mod overload;
 mod select;
@@ -17,10 +18,12 @@ use quayside_world::Tick;
 
 pub use self::bandwidth::{MAY_BUNCH_BY, Traffic};
 use self::cover::CoverPass;
+pub use self::followed::Friends;
 use self::frame::FrameBuilder;
 use self::overload::Strain;
 use self::select::Show;
 pub use self::select::Sight;
+use super::cues;
 use super::line::Outgoing;
 use super::partnership::{Duty, Matchmaker};
 use super::peers::PeerTable;
@@ -118,6 +121,10 @@ impl Egress {
     /// Every player who has a partner has been sent every final tick up to this one.
     pub fn sent(&self) -> Tick {
         self.sent
+    }
+
+    pub fn snapshots(&self) -> &Snapshots {
+        &self.snapshots
     }
 
     pub fn add(&mut self, snapshot: Snapshot, peers: &PeerTable) {
@@ -237,6 +244,7 @@ impl Sender<'_> {
     /// If the player `may_be_covered`, what their partner would send is taken to have been sent.
     fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) {
         let Show { now, pace, .. } = self.show;
+        self.offer_cues(player);
         if may_be_covered {
             let ticks = pace.period().div_duration_f32(TICK).round() as usize;
             player.traffic.spend(now, ticks * FrameBuilder::cover_bytes(player));
@@ -252,6 +260,7 @@ impl Sender<'_> {
 
     /// Sends the final ticks up to `last`, and nothing else. Returns whether there were any.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
+        self.offer_cues(player);
         let first = player.sight.next_final;
         loop {
             let next_final = player.sight.next_final;
@@ -263,6 +272,11 @@ impl Sender<'_> {
                 return next_final != first;
             }
         }
+    }
+
+    fn offer_cues(&mut self, player: &mut Player) {
+        let Show { now, schedule, snapshots, .. } = self.show;
+        cues::offer(now, || schedule.tick_at(now), &snapshots.cues, player, self.outgoing);
     }
 
     /// If the frame does not fit the player's traffic, its final ticks, from `next_final` on, wait for the next.

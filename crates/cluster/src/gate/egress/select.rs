@@ -90,6 +90,9 @@ impl Show<'_> {
     pub fn choose(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
         let (provisional, most_finals) = self.share_out(&mut player.sight);
         let near = if provisional { self.choose_near(player, frame, found) } else { None };
+        if near.is_some() {
+            frame.add_followed(self.provisional.tick, player.friends.next_share(self.provisional));
+        }
         self.choose_finals(player, most_finals, frame, found);
         if let Some((at, edge)) = near {
             self.choose_far(&mut player.sight, at, edge, frame, found);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{FAR_EVERY, Record, Schedule, Time};
+use quayside_wire::{FAR_EVERY, MAX_PERFORMERS, Record, Schedule, Time};
 use quayside_world::{BodyId, Tick};
 
 use super::index::SpatialIndex;
@@ -38,6 +38,8 @@ pub struct ProvisionalView {
     pub everyone: MergedScene,
     /// The share of the crowd whose turn it is to be shown to those who are far from it.
     pub in_turn: SpatialIndex,
+    /// Those whom everyone is shown, by id.
+    pub performers: Vec<Record>,
 }
 
 /// Who sent a scene, and of what.
@@ -161,6 +163,11 @@ impl Provisional {
                 count += usize::from(turn_of(record.body()) == self.turn);
             }
             view.in_turn.draw(self.scratch[..count].iter(), row_steps * 2);
+
+            view.performers.clear();
+            view.performers.extend(self.sieve.records().iter().filter(|record| record.is_performer()));
+            view.performers.sort_unstable_by_key(Record::body);
+            view.performers.truncate(MAX_PERFORMERS);
         })
     }
 }

@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use quayside_world::Tick;
+use quayside_world::{BodyId, Place, Tick};
 
 use super::coarse::CoarseGrid;
 use super::finals::{FinalView, KEPT_FINALS};
 use super::provisional::ProvisionalView;
+use crate::cues::CueSheet;
 
 #[derive(Clone, Debug)]
 pub enum Snapshot {
     Provisional(Arc<ProvisionalView>),
     Final(Arc<FinalView>),
     Grid(Arc<CoarseGrid>),
+    Cues(Arc<CueSheet>),
 }
 
 #[derive(Debug, Default)]
@@ -24,6 +26,7 @@ pub struct Snapshots {
     /// By tick.
     finals: VecDeque<Arc<FinalView>>,
     pub grid: Arc<CoarseGrid>,
+    pub cues: Arc<CueSheet>,
 }
 
 impl Snapshots {
@@ -40,6 +43,7 @@ impl Snapshots {
                 self.finals.push_back(view);
             }
             Snapshot::Grid(grid) => self.grid = grid,
+            Snapshot::Cues(cues) => self.cues = cues,
         }
     }
 
@@ -51,6 +55,12 @@ impl Snapshots {
     /// The next tick's view may come while a round is still under way. Its last players must not skip a tick.
     pub fn provisional(&self, round: Tick) -> &ProvisionalView {
         if self.provisional.round > round { &self.earlier } else { &self.provisional }
+    }
+
+    /// Where a body is, as best known.
+    pub fn place_of(&self, body: BodyId) -> Option<Place> {
+        let everyone = &self.provisional.everyone;
+        Some(everyone.index.records()[everyone.find(body, None)? as usize].view().place())
     }
 
     /// Those from `tick` on, or just the newest.

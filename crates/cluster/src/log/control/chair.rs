@@ -14,6 +14,8 @@ use crate::log::{Job, Settings};
 use crate::{Address, Outbox};
 
 const MOST_PROPOSALS: usize = 64;
+/// Gates face the public, so they cannot crowd out a director.
+const MOST_FROM_GATES: usize = 16;
 
 #[derive(Debug, Default)]
 pub struct Chair {
@@ -31,8 +33,9 @@ impl Chair {
         {
             self.door.landings.recount(&headcount);
         }
+        let most = if matches!(from, Address::Gate(_)) { MOST_FROM_GATES } else { MOST_PROPOSALS };
         let proposal = (from, proposal);
-        if self.proposals.len() < MOST_PROPOSALS && self.proposals.last() != Some(&proposal) {
+        if self.proposals.len() < most && self.proposals.last() != Some(&proposal) {
             self.proposals.push(proposal);
         }
     }
@@ -79,6 +82,7 @@ impl Chair {
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
             cast: agenda.recast.then(|| notice.cast.clone()),
             venue: agenda.rebuilt.then(|| (*notice.venue).clone()),
+            cues: state.cues.unrecorded().to_vec(),
             announced: agenda.announced.clone(),
             calls: agenda.calls.clone(),
             ..Orders::default()

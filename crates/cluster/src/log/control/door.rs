@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayside_wire::{Area, Profile, TicketChecker, Time, Turnaway};
 use quayside_world::{
-    BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, PlayerRole, Tick, Venue,
+    BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Place, PlayerRole, Tick, Venue, units,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -29,6 +29,9 @@ const INQUIRE_EVERY: Duration = Duration::from_millis(50);
 const MOST_IN_AN_INQUIRY: usize = 4096;
 /// A session that would have to begin after this number gets a new body. So each has numbers for a year.
 const LAST_START: InputNumber = InputNumber(1 << 31);
+
+/// How near to a friend one lands, along each axis, if there is room.
+const BESIDE: i32 = units(1.5);
 
 /// A gate that waits to hear what has become of a session.
 type Asker = (SessionKey, Address);
@@ -145,7 +148,8 @@ impl Door {
         }
         let mut dealer = Dealer::new(state, &mut self.landings);
         let mut decided = FxHashSet::default();
-        self.joins.decide(|&Joiner { session, ref area, ref profile, ref gates, crowded, .. }| {
+        self.joins.decide(|joiner| {
+            let Joiner { session, ref area, ref profile, ref gates, crowded, beside, .. } = *joiner;
             let inside = state.members.len() + joins.len();
             let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
             let turnaway = match state.bodies.get(&session.player) {
@@ -174,7 +178,7 @@ impl Door {
                 None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
                 None if notice.overloaded || crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
-                None => match dealer.deal(area, BodyId(id as u32), profile.role) {
+                None => match dealer.deal_beside(beside, area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.
                     Ok(None) => return false,
                     Ok(Some(join)) => {
@@ -293,6 +297,25 @@ impl<'a> Dealer<'a> {
         }
         landings.begin(state.sealed.next(), &state.open_notice().venue);
         Dealer { state, landings, areas: FxHashMap::default(), full: FxHashSet::default() }
+    }
+
+    /// As near to a friend as the area has ground. A gate says where they are, so it is not believed beyond the area.
+    fn deal_beside(
+        &mut self,
+        friend: Option<Place>,
+        area: &Area,
+        body: BodyId,
+        role: PlayerRole,
+    ) -> Result<Option<Join>, Turnaway> {
+        let near = friend.zip(bounds(area, &self.state.open_notice().venue)).and_then(|(at, area)| {
+            let nearest =
+                Place { x: at.x.min(area.max.x).max(area.min.x), y: at.y.min(area.max.y).max(area.min.y) };
+            Bounds::at(nearest).grown(BESIDE).overlap(area)
+        });
+        match near.map(|near| self.deal(&Area::Rect(near), body, role)) {
+            Some(Ok(Some(join))) => Ok(Some(join)),
+            _ => self.deal(area, body, role),
+        }
     }
 
     /// None if there is no room for now.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Area, Profile, SessionId, TicketChecker, Time};
+use quayside_world::Place;
 
 use crate::Address;
 use crate::message::{JoinRequest, SessionKey};
@@ -26,6 +27,8 @@ pub struct Joiner {
     pub session: SessionKey,
     pub area: Area,
     pub profile: Profile,
+    /// Where a friend is, if the ticket names one.
+    pub beside: Option<Place>,
     /// Those that have asked.
     pub gates: BTreeSet<Address>,
     pub crowded: bool,
@@ -45,7 +48,7 @@ pub struct JoinQueue {
 
 impl JoinQueue {
     pub fn push(&mut self, now: Time, gate: Address, request: JoinRequest, crowded: bool) {
-        let JoinRequest { session, ticket, asked } = request;
+        let JoinRequest { session, ticket, asked, beside } = request;
         if asked + BELIEVED_FOR < now || !self.has_room_for(session) {
             return;
         }
@@ -55,6 +58,7 @@ impl JoinQueue {
                 session,
                 area: Area::Anywhere,
                 profile: Profile::default(),
+                beside,
                 gates: BTreeSet::new(),
                 crowded,
                 asked: Time(0),
@@ -86,6 +90,7 @@ impl JoinQueue {
             match tickets.check(&joiner.ticket, now - BELIEVED_FOR) {
                 Ok(ticket) if ticket.player == session.player => {
                     (joiner.area, joiner.profile) = (ticket.area, ticket.profile);
+                    joiner.beside = ticket.beside.and(joiner.beside);
                     self.checked.push_back(session);
                 }
                 _ => bad.extend(self.joiners.remove(&session)),

@@ -14,6 +14,7 @@ use crate::Address;
 use crate::address::DirectorId;
 use crate::calls::{Call, CallRecord};
 use crate::control::{Cast, LotId, Notice, Orders, Plan, PlanId, Proposal};
+use crate::cues::CueBook;
 use crate::finality::Checkpoint;
 use crate::lineage::{Lineage, Start};
 use crate::log::{Entry, decode};
@@ -101,6 +102,7 @@ pub struct State {
     pub agenda: Agenda,
     pub staff: Staff,
     pub bans: Bans,
+    pub cues: CueBook,
     landings: Vec<(LotId, Bounds)>,
     cursors: Vec<(Bounds, u64)>,
 }
@@ -124,6 +126,7 @@ impl State {
             rosters: lots.iter().map(|&(_, roster, _)| roster).collect(),
             members: members.map(member).collect(),
             profiles,
+            cues: CueBook::opening(since),
             last_body,
             notice: Some(notice.into()),
             ..State::default()
@@ -253,6 +256,7 @@ impl State {
             self.profiles.remove(body);
         }
         self.past.forget_old(orders.tick);
+        self.cues.seal(orders.tick, &orders.cues, orders.leaves.iter().map(|&(body, _)| body));
     }
 
     /// Whether a proposal would change anything now. One that would not is not worth an entry.
@@ -271,6 +275,9 @@ impl State {
                 (notice.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
             }
             Proposal::Archived(tick, _) => (notice.archived.next()..=self.sealed).contains(tick),
+            Proposal::Cue(cue) => self.body_of(cue.session).is_some_and(|body| {
+                self.role_of(body) == PlayerRole::Performer && self.cues.sheet().awaits_verdict(body, cue.key)
+            }),
         }
     }
 
@@ -293,6 +300,9 @@ impl State {
                 self.revise(|notice| notice.kept = checkpoint.clone());
             }
             Proposal::Archived(tick, link) => self.revise(|it| (it.archived, it.link) = (*tick, *link)),
+            Proposal::Cue(cue) => {
+                self.cues.hear_performer(self.sealed, self.bodies[&cue.session.player], cue)
+            }
         }
     }
 

@@ -32,7 +32,7 @@ impl Rig {
     /// As a gate would that the witness knows nothing of. Returns how the session is said to have ended.
     fn join_again(&mut self, session: SessionKey, ticket: &str, asked: Time) -> Option<SessionEnd> {
         self.witness.ends.remove(&session);
-        let joins = vec![JoinRequest { session, ticket: ticket.into(), asked }];
+        let joins = vec![JoinRequest { session, ticket: ticket.into(), asked, beside: None }];
         self.witness.usher(Usher { joins, ..Usher::default() });
         self.run_for(ms(300));
         self.witness.ends.get(&session).copied()
@@ -184,6 +184,7 @@ fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
     for player in (100..108).map(PlayerId) {
         let (ticket, asked) = (Arc::<str>::from(ticket(&issuer(), player)), rig.now);
         let ask = |id| JoinRequest {
+            beside: None,
             session: SessionKey { player, id: SessionId(id) },
             ticket: ticket.clone(),
             asked,

@@ -1,0 +1,81 @@
+//! Taking each cue once, and giving a performer's own.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayside_wire::{CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Seat, Time, Up};
+
+use super::{Event, NEVER};
+
+/// The reply to cues waits this long to share a packet. A gate repeats them after 200 ms.
+const REPLY_WITHIN: Duration = Duration::from_millis(40);
+/// A gate tells the verdict only when it is asked, so a performer does not wait a round trip to ask again.
+const GIVE_AGAIN_AFTER: Duration = Duration::from_millis(150);
+/// Cues are given one at a time, so that they reach the log in order.
+const MOST_UNJUDGED: usize = 16;
+
+#[derive(Debug, Default)]
+pub struct Cues {
+    /// The player has had all that matter, up to this one.
+    heard: CueNumber,
+    reply_due: Option<Duration>,
+    /// Each with its key.
+    unjudged: VecDeque<(u64, CueDraft)>,
+    last_key: u64,
+    give_due: Duration,
+}
+
+impl Cues {
+    /// Returns the cue's key. Keys are taken from the clock, so they also rise from one of a body's sessions to the next.
+    pub fn give(&mut self, now: Time, draft: CueDraft) -> Result<u64, CueRefusal> {
+        draft.check_size()?;
+        if self.unjudged.len() == MOST_UNJUDGED {
+            return Err(CueRefusal::TooOften);
+        }
+        self.last_key = now.0.max(self.last_key + 1);
+        self.unjudged.push_back((self.last_key, draft));
+        Ok(self.last_key)
+    }
+
+    pub fn hear<'a>(&mut self, now: Duration, message: CueDown, tell: &mut impl FnMut(Event<'a>)) {
+        match message {
+            CueDown::Cues { after, through, cues } => {
+                self.reply_due.get_or_insert(now + REPLY_WITHIN);
+                if after <= self.heard {
+                    cues.into_iter().filter(|cue| cue.number > self.heard).map(Event::Cue).for_each(tell);
+                    self.heard = self.heard.max(through);
+                }
+            }
+            CueDown::Verdict { key, verdict } => {
+                if self.unjudged.pop_front_if(|(first, _)| *first == key).is_some() {
+                    self.give_due = now;
+                    tell(Event::CueJudged { key, verdict: Some(verdict) });
+                }
+            }
+        }
+    }
+
+    /// The body has gone, and its verdicts with it.
+    pub fn abandon<'a>(&mut self, tell: &mut impl FnMut(Event<'a>)) {
+        self.unjudged.drain(..).for_each(|(key, _)| tell(Event::CueJudged { key, verdict: None }));
+    }
+
+    pub fn due(&self) -> Duration {
+        self.reply_due.unwrap_or(NEVER).min(if self.unjudged.is_empty() { NEVER } else { self.give_due })
+    }
+
+    /// A few bytes, which go with any packet.
+    pub fn write_reply(&mut self, seat: Seat, out: &mut Vec<u8>) {
+        if self.reply_due.take().is_some() {
+            Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
+        }
+    }
+
+    /// Up to half a packet.
+    pub fn write_own(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+        if let Some((key, draft)) = self.unjudged.front().filter(|_| self.give_due <= now) {
+            self.give_due = now + GIVE_AGAIN_AFTER;
+            Up::Cue(CueUp::Give { key: *key, draft: draft.clone() }).encode(seat, out);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Cues and the set list, as the control group keeps them. See `docs/cues.md`.
+//!
+//! The [`CueBook`] is logged state, so every replica numbers the same cues alike and runs the set list to the same
+//! tick. Gates and directors follow its public half, the [`CueSheet`].
+
+mod set_list;
+mod sheet;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use quayside_wire::{Cue, CueDraft, CueNumber, CueRefusal, CueVerdict};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+
+use self::set_list::Runner;
+pub use self::set_list::{BadSetList, Item, ItemCue, SetCommand, SetList, SetStatus};
+pub use self::sheet::{CueSheet, Posted};
+use crate::message::SessionKey;
+
+/// A tick's orders are sealed this many ticks after it starts.
+const SEALED_AFTER: u64 = 3;
+/// Each counts from the last sealed tick. A second lets a gate send a far player a cue three times.
+const LEAST_LEAD: u64 = SEALED_AFTER + TICKS_PER_SECOND;
+const USUAL_LEAD: u64 = SEALED_AFTER + 2 * TICKS_PER_SECOND;
+const MOST_LEAD: u64 = 3600 * TICKS_PER_SECOND;
+/// Cues that hold or are still to come. Performers cannot take the operator's last places.
+const MOST_OPEN: usize = 64;
+const MOST_OPEN_FOR_PERFORMERS: usize = 48;
+/// Every cue costs every player a packet, so all performers together may give so many in so many ticks.
+const PERFORMERS_RATE: (usize, u64) = (8, 4 * TICKS_PER_SECOND);
+/// More than the log could ever take in a tick. A new generation's numbers start above all that came before.
+const NUMBERS_IN_A_TICK: u64 = 1000;
+
+/// A performer's cue, as their gate passes it on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PerformersCue {
+    pub session: SessionKey,
+    pub key: u64,
+    pub draft: CueDraft,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CueBook {
+    sheet: Arc<CueSheet>,
+    runner: Option<Runner>,
+    /// These go into the next orders, and so into history.
+    unrecorded: Vec<Cue>,
+}
+
+impl CueBook {
+    /// Of a generation that opens after this tick.
+    pub fn opening(tick: Tick) -> CueBook {
+        CueBook {
+            sheet: CueSheet::numbered_after(CueNumber(tick.0 * NUMBERS_IN_A_TICK)).into(),
+            ..CueBook::default()
+        }
+    }
+
+    pub fn sheet(&self) -> &Arc<CueSheet> {
+        &self.sheet
+    }
+
+    pub fn unrecorded(&self) -> &[Cue] {
+        &self.unrecorded
+    }
+
+    /// Takes a cue from the operator, or `by` a performer, or changes nothing.
+    pub fn give(&mut self, sealed: Tick, by: Option<BodyId>, draft: &CueDraft) -> CueVerdict {
+        draft.check_size()?;
+        let tick = if draft.tick == Tick(0) { sealed + USUAL_LEAD } else { draft.tick };
+        let (most_lately, lately) = PERFORMERS_RATE;
+        let count =
+            |counts: &dyn Fn(&Posted) -> bool| self.sheet.posted().iter().filter(|it| counts(it)).count();
+        let most_open = if by.is_some() { MOST_OPEN_FOR_PERFORMERS } else { MOST_OPEN };
+        // However full it is, there is a way to end what holds.
+        let replaces = count(&|it| it.cue.says.topic == draft.topic && it.ends > sealed + MOST_LEAD) > 0;
+        match () {
+            () if tick < sealed + LEAST_LEAD => Err(CueRefusal::TooLate),
+            () if tick > sealed + MOST_LEAD => Err(CueRefusal::TooEarly),
+            () if by.is_some()
+                && count(&|it| it.cue.by.is_some() && it.logged + lately > sealed) >= most_lately =>
+            {
+                Err(CueRefusal::TooOften)
+            }
+            () if count(&|it| it.ends > sealed) >= most_open + usize::from(replaces) => Err(CueRefusal::Full),
+            () => Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() })),
+        }
+    }
+
+    /// The verdict goes on the sheet, so that a repeat through any gate gets the same.
+    pub fn hear_performer(&mut self, sealed: Tick, body: BodyId, cue: &PerformersCue) {
+        let verdict = self.give(sealed, Some(body), &cue.draft);
+        self.revise().note_verdict(body, cue.key, verdict);
+    }
+
+    /// It takes effect in two seconds, since the cues before then are already on their way.
+    pub fn command(&mut self, sealed: Tick, command: &SetCommand) -> Result<(), BadSetList> {
+        let tick = sealed.next() + USUAL_LEAD;
+        let drafts = Runner::obey(&mut self.runner, command, tick)?;
+        drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft));
+        self.show_set(tick);
+        Ok(())
+    }
+
+    /// Called for every tick, with the cues that its orders have recorded and the bodies that leave in it.
+    pub fn seal(&mut self, tick: Tick, recorded: &[Cue], leavers: impl Iterator<Item = BodyId>) {
+        self.unrecorded.retain(|cue| recorded.last().is_none_or(|last| cue.number > last.number));
+        for body in leavers {
+            if self.sheet.has_verdicts_for(body) {
+                self.revise().forget_performer(body);
+            }
+        }
+        if tick.0.is_multiple_of(TICKS_PER_SECOND) && self.sheet.has_stale(tick) {
+            self.revise().forget_stale(tick);
+        }
+        let Some(runner) = &mut self.runner else { return };
+        let (drafts, is_new_item) = runner.advance(tick + USUAL_LEAD);
+        self.runner.take_if(|runner| runner.is_over());
+        drafts.into_iter().for_each(|draft| _ = self.post(tick, None, draft));
+        if is_new_item {
+            self.show_set(tick.next() + USUAL_LEAD);
+        }
+    }
+
+    fn post(&mut self, sealed: Tick, by: Option<BodyId>, says: CueDraft) -> CueNumber {
+        let cue = self.revise().post(sealed, by, says);
+        self.unrecorded.push(cue.clone());
+        cue.number
+    }
+
+    fn show_set(&mut self, next: Tick) {
+        self.revise().set = self.runner.as_ref().map(|runner| runner.status(next));
+    }
+
+    fn revise(&mut self) -> &mut CueSheet {
+        let sheet = Arc::make_mut(&mut self.sheet);
+        sheet.version += 1;
+        sheet
+    }
+}

@@ -1,0 +1,184 @@
+//! A show's running order, and how far it has got.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quayside_wire::{CueDraft, CueRefusal};
+use quayside_world::{TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+
+const MOST_ITEMS: usize = 100;
+const MOST_TITLE_BYTES: usize = 64;
+const MOST_TOPICS: usize = 16;
+/// Of all topics and data together. The list is one entry of the log.
+const MOST_BYTES: usize = 48 << 10;
+/// Within an item, so many cues in so many ticks.
+const MOST_DENSE: (usize, u32) = (8, TICKS_PER_SECOND as u32);
+const SHORTEST_ITEM: u32 = TICKS_PER_SECOND as u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetList {
+    pub items: Vec<Item>,
+}
+
+/// A song, say. Its cues end with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Item {
+    pub title: Arc<str>,
+    pub ticks: u32,
+    /// In order of time.
+    pub cues: Vec<ItemCue>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ItemCue {
+    /// Ticks into its item.
+    pub at: u32,
+    pub lasts: u32,
+    pub topic: Arc<str>,
+    pub data: Arc<str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SetCommand {
+    /// From its first item, in place of any that runs.
+    Run(Arc<SetList>),
+    /// Ends what holds. `Resume` gives it again, from where it was.
+    Pause,
+    Resume,
+    /// To the start of the next item.
+    Skip,
+    Stop,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum BadSetList {
+    #[error("no set list is running")]
+    NoneRuns,
+    #[error("a set list has 1 to {MOST_ITEMS} items, {MOST_TOPICS} topics and {} KiB of cues", MOST_BYTES >> 10)]
+    WrongSize,
+    #[error("item {0} must last at least a second, and have a title of at most {MOST_TITLE_BYTES} bytes")]
+    Item(usize),
+    #[error("the cues of item {0} must start before it ends, and be at most {most} in a second", most = MOST_DENSE.0)]
+    Timing(usize),
+    #[error("in item {0}: {1}")]
+    Cue(usize, CueRefusal),
+}
+
+/// What an operator is shown.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetStatus {
+    /// The title and the ticks of each.
+    pub items: Vec<(Arc<str>, u32)>,
+    pub item: usize,
+    /// So many ticks of that item will have gone by at `tick`. From then it goes on, unless it is paused.
+    pub position: u32,
+    pub tick: Tick,
+    pub paused: bool,
+}
+
+impl SetList {
+    /// Errors number the items from 1.
+    pub fn check(&self) -> Result<(), BadSetList> {
+        let cues = || self.items.iter().flat_map(|item| &item.cues);
+        let topics = BTreeSet::from_iter(cues().map(|cue| &cue.topic)).len();
+        let bytes: usize = cues().map(|cue| 8 + cue.topic.len() + cue.data.len()).sum();
+        if !(1..=MOST_ITEMS).contains(&self.items.len()) || topics > MOST_TOPICS || bytes > MOST_BYTES {
+            return Err(BadSetList::WrongSize);
+        }
+        (1..).zip(&self.items).try_for_each(|(nth, item)| item.check(nth))
+    }
+}
+
+impl Item {
+    fn check(&self, nth: usize) -> Result<(), BadSetList> {
+        let (most, ticks) = MOST_DENSE;
+        let in_order =
+            self.cues.is_sorted_by_key(|cue| cue.at) && self.cues.iter().all(|cue| cue.at < self.ticks);
+        if self.ticks < SHORTEST_ITEM || self.title.len() > MOST_TITLE_BYTES {
+            return Err(BadSetList::Item(nth));
+        } else if !in_order || self.cues.windows(most + 1).any(|run| run[most].at - run[0].at < ticks) {
+            return Err(BadSetList::Timing(nth));
+        }
+        let sized = self.cues.iter().try_for_each(|cue| self.draft(cue, cue.at, Tick(0)).check_size());
+        sized.map_err(|refusal| BadSetList::Cue(nth, refusal))
+    }
+
+    /// What is left of a cue once `position` ticks of the item have gone by, as they will have at `tick`.
+    fn draft(&self, cue: &ItemCue, position: u32, tick: Tick) -> CueDraft {
+        let lasts = cue.at.saturating_add(cue.lasts).min(self.ticks).saturating_sub(position);
+        CueDraft { tick, lasts, elapsed: position - cue.at, topic: cue.topic.clone(), data: cue.data.clone() }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Runner {
+    list: Arc<SetList>,
+    item: usize,
+    /// The item's cues before this many ticks have been given.
+    position: u32,
+    paused: bool,
+}
+
+impl Runner {
+    /// Returns the cues that make it so at `tick`, which is the next that would be given any.
+    pub fn obey(
+        slot: &mut Option<Runner>,
+        command: &SetCommand,
+        tick: Tick,
+    ) -> Result<Vec<CueDraft>, BadSetList> {
+        let ending = |draft: CueDraft| CueDraft { tick, topic: draft.topic, ..CueDraft::default() };
+        let playing = slot.iter().filter(|runner| !runner.paused);
+        let mut drafts = Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).map(ending));
+        match (command, slot.as_mut()) {
+            (SetCommand::Run(list), _) => {
+                list.check()?;
+                *slot = Some(Runner { list: list.clone(), item: 0, position: 0, paused: false });
+            }
+            (_, None) => return Err(BadSetList::NoneRuns),
+            (SetCommand::Pause, Some(runner)) => runner.paused = true,
+            (SetCommand::Resume, Some(runner)) => {
+                drafts = if std::mem::take(&mut runner.paused) { runner.holding(tick) } else { Vec::new() };
+            }
+            (SetCommand::Skip, Some(runner)) => (runner.item, runner.position) = (runner.item + 1, 0),
+            (SetCommand::Stop, Some(_)) => *slot = None,
+        }
+        slot.take_if(|runner| runner.is_over());
+        Ok(drafts)
+    }
+
+    /// Goes on by a tick. Returns the cues for `tick`, and whether it is the last of its item.
+    pub fn advance(&mut self, tick: Tick) -> (Vec<CueDraft>, bool) {
+        if self.paused {
+            return (Vec::new(), false);
+        }
+        let (item, position) = (&self.list.items[self.item], self.position);
+        let due = item.cues[item.cues.partition_point(|cue| cue.at < position)..].iter();
+        let drafts =
+            due.take_while(|cue| cue.at == position).map(|cue| item.draft(cue, position, tick)).collect();
+        let is_last = position + 1 == item.ticks;
+        (self.item, self.position) = if is_last { (self.item + 1, 0) } else { (self.item, position + 1) };
+        (drafts, is_last)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.item == self.list.items.len()
+    }
+
+    pub fn status(&self, tick: Tick) -> SetStatus {
+        let items = self.list.items.iter().map(|item| (item.title.clone(), item.ticks)).collect();
+        SetStatus { items, item: self.item, position: self.position, tick, paused: self.paused }
+    }
+
+    fn holding(&self, tick: Tick) -> Vec<CueDraft> {
+        let item = &self.list.items[self.item];
+        let given = item.cues.iter().take_while(|cue| cue.at < self.position);
+        let mut latest = BTreeMap::new();
+        given.for_each(|cue| _ = latest.insert(&cue.topic, cue));
+        latest
+            .into_values()
+            .map(|cue| item.draft(cue, self.position, tick))
+            .filter(|draft| draft.lasts > 0)
+            .collect()
+    }
+}

@@ -1,0 +1,103 @@
+//! The cues that anyone may still need.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::SetStatus;
+
+/// A cue that is over is kept for those who were cut off meanwhile: as long as their bodies are.
+const KEPT_TICKS: u64 = 90 * TICKS_PER_SECOND;
+/// But beyond so many cues, the oldest that are over go sooner.
+const MOST_KEPT: usize = 128;
+/// For each performer.
+const MOST_VERDICTS: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CueSheet {
+    /// Higher whenever anything below has changed. The same on every replica.
+    pub version: u64,
+    last: CueNumber,
+    /// By number.
+    posted: Vec<Posted>,
+    /// Each performer's latest, by key.
+    verdicts: BTreeMap<BodyId, VecDeque<(u64, CueVerdict)>>,
+    pub set: Option<SetStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Posted {
+    pub cue: Cue,
+    /// The last tick that was sealed when the log took it.
+    pub logged: Tick,
+    /// When it runs out, or the next on its topic starts.
+    pub ends: Tick,
+}
+
+impl CueSheet {
+    pub(super) fn numbered_after(last: CueNumber) -> CueSheet {
+        CueSheet { last, ..CueSheet::default() }
+    }
+
+    pub fn last(&self) -> CueNumber {
+        self.last
+    }
+
+    pub fn posted(&self) -> &[Posted] {
+        &self.posted
+    }
+
+    pub fn verdict(&self, body: BodyId, key: u64) -> Option<CueVerdict> {
+        self.verdicts.get(&body)?.iter().find(|&&(known, _)| known == key).map(|&(_, verdict)| verdict)
+    }
+
+    /// False also for a key so old that its verdict may have been forgotten.
+    pub fn awaits_verdict(&self, body: BodyId, key: u64) -> bool {
+        let is_too_old = |known: &VecDeque<(u64, _)>| known.len() == MOST_VERDICTS && key < known[0].0;
+        self.verdict(body, key).is_none() && !self.verdicts.get(&body).is_some_and(is_too_old)
+    }
+
+    pub(super) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft) -> Cue {
+        let mut ends = says.until();
+        for other in self.posted.iter_mut().filter(|other| other.cue.says.topic == says.topic) {
+            if other.cue.says.tick <= says.tick {
+                other.ends = other.ends.min(says.tick);
+            } else {
+                ends = ends.min(other.cue.says.tick);
+            }
+        }
+        if self.posted.len() >= MOST_KEPT
+            && let Some(over) = self.posted.iter().position(|it| it.ends < logged)
+        {
+            self.posted.remove(over);
+        }
+        self.last.0 += 1;
+        let cue = Cue { number: self.last, by, says };
+        self.posted.push(Posted { cue: cue.clone(), logged, ends });
+        cue
+    }
+
+    pub(super) fn note_verdict(&mut self, body: BodyId, key: u64, verdict: CueVerdict) {
+        let known = self.verdicts.entry(body).or_default();
+        known.insert(known.partition_point(|&(other, _)| other < key), (key, verdict));
+        known.drain(..known.len().saturating_sub(MOST_VERDICTS));
+    }
+
+    pub(super) fn has_verdicts_for(&self, body: BodyId) -> bool {
+        self.verdicts.contains_key(&body)
+    }
+
+    pub(super) fn forget_performer(&mut self, body: BodyId) {
+        self.verdicts.remove(&body);
+    }
+
+    pub(super) fn has_stale(&self, sealed: Tick) -> bool {
+        self.posted.iter().any(|it| it.ends < sealed - KEPT_TICKS)
+    }
+
+    pub(super) fn forget_stale(&mut self, sealed: Tick) {
+        self.posted.retain(|it| it.ends >= sealed - KEPT_TICKS);
+    }
+}

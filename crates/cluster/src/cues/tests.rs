@@ -1,0 +1,148 @@
+use quayside_wire::{PlayerId, SessionId};
+
+use super::*;
+
+const SINGER: BodyId = BodyId(1);
+
+/// A book, and the history that its orders would make.
+#[derive(Default)]
+struct Log {
+    book: CueBook,
+    sealed: Tick,
+    history: Vec<Cue>,
+}
+
+impl Log {
+    /// Each tick is sealed by a replica that has just read its state from disk.
+    fn run(&mut self, ticks: u64) {
+        for _ in 0..ticks {
+            self.book = postcard::from_bytes(&postcard::to_stdvec(&self.book).unwrap()).unwrap();
+            let recorded = self.book.unrecorded().to_vec();
+            self.sealed = self.sealed.next();
+            self.book.seal(self.sealed, &recorded, std::iter::empty());
+            self.history.extend(recorded);
+        }
+    }
+
+    fn give(&mut self, by: Option<BodyId>, draft: CueDraft) -> CueVerdict {
+        let before = self.book.sheet().clone();
+        let verdict = self.book.give(self.sealed, by, &draft);
+        assert_eq!(
+            verdict.is_err(),
+            *self.book.sheet() == before,
+            "only a cue that is taken changes anything"
+        );
+        verdict
+    }
+
+    fn command_then_run(&mut self, command: SetCommand, ticks: u64) {
+        self.book.command(self.sealed, &command).unwrap();
+        self.run(ticks);
+    }
+}
+
+fn draft(topic: &str, tick: u64, lasts: u32) -> CueDraft {
+    CueDraft { tick: Tick(tick), lasts, topic: topic.into(), ..CueDraft::default() }
+}
+
+fn two_songs() -> SetList {
+    let cue =
+        |at, lasts, topic: &str, data: &str| ItemCue { at, lasts, topic: topic.into(), data: data.into() };
+    let item = |title: &str| Item {
+        title: title.into(),
+        ticks: 300,
+        cues: vec![cue(0, u32::MAX, "song", title), cue(200, 0, "jump", title)],
+    };
+    SetList { items: vec![item("one"), item("two")] }
+}
+
+#[test]
+fn a_cue_that_is_too_large_late_early_or_frequent_changes_nothing() {
+    let mut log = Log::default();
+    log.run(100);
+    let large = CueDraft { data: "x".repeat(401).into(), ..draft("song", 0, 0) };
+    assert_eq!(log.give(None, large), Err(CueRefusal::WrongSize));
+    assert_eq!(log.give(None, draft("", 0, 0)), Err(CueRefusal::WrongSize));
+    assert_eq!(log.give(None, draft("song", 132, 0)), Err(CueRefusal::TooLate));
+    assert_eq!(log.give(None, draft("song", u64::MAX, 0)), Err(CueRefusal::TooEarly));
+    (0..8).for_each(|_| assert!(log.give(Some(SINGER), draft("jump", 133, 0)).is_ok()));
+    assert_eq!(log.give(Some(SINGER), draft("jump", 0, 0)), Err(CueRefusal::TooOften));
+    assert_eq!(log.give(None, draft("jump", 0, 0)), Ok(CueNumber(9)));
+}
+
+#[test]
+fn performers_cannot_fill_the_sheet_and_what_holds_for_ever_can_be_ended() {
+    let mut log = Log::default();
+    for (by, room) in [(Some(SINGER), 48), (None, 16)] {
+        let mut fill = |nth| {
+            log.run(15);
+            log.give(by, draft(&format!("{room} {nth}"), 0, u32::MAX))
+        };
+        (0..room).for_each(|nth| assert!(fill(nth).is_ok()));
+        assert_eq!(fill(room), Err(CueRefusal::Full));
+    }
+    assert!(log.give(None, draft("48 0", 0, 0)).is_ok());
+    log.run(100);
+    assert!(log.give(None, draft("new", 0, 0)).is_ok());
+}
+
+#[test]
+fn a_cue_ends_when_the_next_on_its_topic_starts_and_is_forgotten_later() {
+    let mut log = Log::default();
+    for (topic, tick, lasts) in
+        [("song", 300, u32::MAX), ("song", 100, 900), ("lights", 100, 50), ("song", 200, 10)]
+    {
+        log.give(None, draft(topic, tick, lasts)).unwrap();
+    }
+    let ends = |log: &Log| Vec::from_iter(log.book.sheet().posted().iter().map(|it| it.ends.0));
+    assert_eq!(ends(&log)[1..], [200, 150, 210]);
+    log.run(3000);
+    assert_eq!((ends(&log).len(), log.history.len()), (1, 4));
+}
+
+#[test]
+fn no_late_repeat_of_a_performers_cue_is_judged_again() {
+    let mut book = CueBook::default();
+    let session = SessionKey { player: PlayerId(1), id: SessionId(1) };
+    for key in 1..100 {
+        assert!(book.sheet().awaits_verdict(SINGER, key));
+        book.hear_performer(Tick(0), SINGER, &PerformersCue { session, key, draft: draft("jump", 0, 0) });
+        assert!((1..=key).all(|key| !book.sheet().awaits_verdict(SINGER, key)));
+    }
+    assert_eq!(book.sheet().verdict(SINGER, 99), Some(Err(CueRefusal::TooOften)));
+}
+
+#[test]
+fn a_set_list_runs_pauses_goes_on_from_where_it_was_and_skips() {
+    let mut log = Log::default();
+    log.command_then_run(SetCommand::Run(two_songs().into()), 100);
+    log.command_then_run(SetCommand::Pause, 500);
+    log.command_then_run(SetCommand::Pause, 500);
+    assert!(log.book.sheet().set.as_ref().is_some_and(|set| set.paused && set.position == 100));
+    log.command_then_run(SetCommand::Resume, 50);
+    log.command_then_run(SetCommand::Skip, 400);
+    let told = log.history.iter().map(|Cue { says, .. }| {
+        (says.tick.0 - USUAL_LEAD - 1, &*says.topic, &*says.data, says.elapsed, says.lasts)
+    });
+    let expected = [
+        (0, "song", "one", 0, 300),
+        (100, "song", "", 0, 0),
+        (1100, "song", "one", 100, 200),
+        (1150, "song", "", 0, 0),
+        (1150, "song", "two", 0, 300),
+        (1350, "jump", "two", 0, 0),
+    ];
+    assert_eq!(Vec::from_iter(told), expected);
+    assert_eq!(log.book.sheet().set, None);
+    assert_eq!(log.book.command(log.sealed, &SetCommand::Skip), Err(BadSetList::NoneRuns));
+}
+
+#[test]
+fn a_bad_set_list_leaves_the_one_that_runs_alone() {
+    let mut log = Log::default();
+    log.command_then_run(SetCommand::Run(two_songs().into()), 100);
+    let (mut bad, before) = (two_songs(), log.book.sheet().clone());
+    bad.items[1].cues[1].at = 300;
+    assert_eq!(log.book.command(log.sealed, &SetCommand::Run(bad.into())), Err(BadSetList::Timing(2)));
+    assert_eq!(*log.book.sheet(), before);
+}

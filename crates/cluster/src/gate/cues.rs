@@ -1,0 +1,133 @@
+//! Getting each cue to each player, and a performer's cues to the log.
+
+use std::time::Duration;
+
+use quayside_wire::{CueDown, CueNumber, CueRefusal, CueUp, Down, MAX_DATAGRAM, Time};
+use quayside_world::{PlayerRole, Tick};
+
+use super::Out;
+use super::allowance::Allowance;
+use super::line::Outgoing;
+use super::player::Player;
+use crate::Layout;
+use crate::address::Group;
+use crate::control::Proposal;
+use crate::cues::{CueSheet, PerformersCue};
+
+/// A gate does not wait a round trip to learn that a cue was lost. It repeats it for as long as it may be in time,
+/// and then seldom.
+const REPEAT_EVERY: Duration = Duration::from_millis(200);
+const QUICK_REPEATS: u8 = 10;
+const REPEAT_SLOWLY_EVERY: Duration = Duration::from_secs(2);
+
+/// How far one player has got through the cues. The player knows, so another gate can learn it again.
+#[derive(Debug, Default)]
+pub struct CueCursor {
+    /// As the player last said.
+    heard: Option<CueNumber>,
+    /// A cue that ended before this tick is nothing to them.
+    came: Tick,
+    /// The sheet's last when they were last sent any.
+    offered: CueNumber,
+    repeats: u8,
+    next_repeat: Time,
+    giving: Allowance<20, 20>,
+}
+
+impl CueCursor {
+    /// Of a session that has just begun.
+    pub fn of_newcomer(came: Tick) -> CueCursor {
+        CueCursor { heard: Some(CueNumber(0)), came, ..CueCursor::default() }
+    }
+
+    /// Of one that has been served elsewhere, with a body that `came` then.
+    pub fn of_mover(came: Tick) -> CueCursor {
+        CueCursor { came, ..CueCursor::default() }
+    }
+
+    fn hear(&mut self, number: CueNumber) {
+        if self.heard.replace(number) != Some(number) {
+            (self.repeats, self.next_repeat) = (0, Time::default());
+        }
+    }
+
+    #[inline]
+    fn is_due(&self, now: Time, sheet: &CueSheet) -> bool {
+        self.heard.unwrap_or_default() < sheet.last()
+            && (self.offered < sheet.last() || now >= self.next_repeat)
+    }
+
+    /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
+    /// more, their reply says so.
+    fn next_page(&mut self, now: Time, present: Tick, sheet: &CueSheet) -> CueDown {
+        let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
+        self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
+        self.next_repeat =
+            now + if self.repeats < QUICK_REPEATS { REPEAT_EVERY } else { REPEAT_SLOWLY_EVERY };
+
+        let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
+        let after = self.heard.unwrap_or(to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1)));
+        let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
+        for posted in sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came) {
+            bytes += posted.cue.bytes();
+            if bytes > MAX_DATAGRAM {
+                through = CueNumber(posted.cue.number.0 - 1);
+                break;
+            }
+            cues.push(posted.cue.clone());
+        }
+        CueDown::Cues { after, through, cues }
+    }
+}
+
+/// Sends the player the cues that they are not known to have, if that is due.
+#[inline]
+pub fn offer(
+    now: Time,
+    present: impl FnOnce() -> Tick,
+    sheet: &CueSheet,
+    player: &mut Player,
+    outgoing: &mut Outgoing,
+) {
+    if player.cues.is_due(now, sheet) {
+        let page = player.cues.next_page(now, present(), sheet);
+        // A partner hears no reply, so it has no use for a page that only asks for one.
+        if !(player.is_covered_only() && matches!(&page, CueDown::Cues { cues, .. } if cues.is_empty())) {
+            player.send(now, Down::Cue(page), outgoing);
+        }
+    }
+}
+
+/// Performers' cues on their way to the control group. Each performer repeats theirs until it has a verdict.
+#[derive(Debug, Default)]
+pub struct CueRelay(Vec<PerformersCue>);
+
+impl CueRelay {
+    pub fn hear(
+        &mut self,
+        now: Time,
+        message: CueUp,
+        sheet: &CueSheet,
+        player: &mut Player,
+        outgoing: &mut Outgoing,
+    ) {
+        let (key, draft) = match message {
+            CueUp::Heard(number) => return player.cues.hear(number),
+            CueUp::Give { .. } if !player.cues.giving.take(now) => return,
+            CueUp::Give { key, draft } => (key, draft),
+        };
+        let refusal = (player.role != PlayerRole::Performer).then_some(CueRefusal::NotAllowed);
+        match sheet.verdict(player.body, key).or(refusal.or(draft.check_size().err()).map(Err)) {
+            Some(verdict) => player.send(now, Down::Cue(CueDown::Verdict { key, verdict }), outgoing),
+            None => self.0.push(PerformersCue { session: player.session, key, draft }),
+        }
+    }
+
+    pub fn wake(&mut self, layout: Layout, out: &mut Out) {
+        for cue in self.0.drain(..) {
+            layout
+                .replicas_of(Group::Control)
+                .for_each(|replica| out.send(replica, Proposal::Cue(cue.clone())));
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Cues and who is who: what clients are told, held against the orders.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quayside_client::Event as Told;
+use quayside_cluster::control::Orders;
+use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, PlayerId};
+use quayside_world::{BodyId, PlayerRole, Tick};
+
+use super::promise;
+use crate::concert::profile;
+use crate::{Breach, Summary};
+
+/// A cue is owed in time to those who had been in for so many ticks when it began.
+const SETTLED_IN: u64 = 90;
+
+type AllOrders = BTreeMap<Tick, Arc<Orders>>;
+
+#[derive(Debug, Default)]
+pub struct Concert {
+    /// By the client's index.
+    listeners: BTreeMap<usize, Listener>,
+    /// By the client's index and the key.
+    given: BTreeMap<(usize, u64), Given>,
+    /// That a body is a player's.
+    claims: Vec<(BodyId, PlayerId)>,
+}
+
+#[derive(Debug, Default)]
+struct Listener {
+    /// When they last came in, unless they have gone since.
+    came: Option<Tick>,
+    cues: BTreeMap<CueNumber, Cue>,
+    late: u64,
+}
+
+#[derive(Debug)]
+struct Given {
+    player: PlayerId,
+    draft: CueDraft,
+    /// The inner is none if the session ended first.
+    verdict: Option<Option<CueVerdict>>,
+}
+
+impl Concert {
+    pub fn gave(&mut self, client: usize, player: PlayerId, key: u64, draft: CueDraft) {
+        self.given.insert((client, key), Given { player, draft, verdict: None });
+    }
+
+    /// `present` is the tick that the client believes it to be.
+    pub fn told(&mut self, client: usize, present: Tick, event: &Told) -> Result<(), Breach> {
+        let listener = self.listeners.entry(client).or_default();
+        match event {
+            Told::Joined(_) => listener.came = Some(present),
+            Told::Left(_) | Told::Ended { .. } | Told::TurnedAway { .. } => listener.came = None,
+            Told::Cue(cue) => {
+                let is_new = listener.cues.last_key_value().is_none_or(|(&last, _)| last < cue.number);
+                promise!(2, is_new, "client {client} was told {cue:?} twice, or out of order");
+                listener.cues.insert(cue.number, cue.clone());
+                let was_owed = listener.came.is_some_and(|came| came + SETTLED_IN <= cue.says.tick);
+                listener.late += u64::from(was_owed && present >= cue.says.tick);
+            }
+            Told::CueJudged { key, verdict } => {
+                let given = self.given.get_mut(&(client, *key)).expect("a client judges only its own cues");
+                promise!(2, given.verdict.replace(*verdict).is_none(), "{:?} was judged twice", given.draft);
+            }
+            Told::Person { body, person: Some(person) } => {
+                promise!(5, person.profile == profile(person.player), "{body:?} was said to be {person:?}");
+                self.claims.push((*body, person.player));
+            }
+            Told::Following(friends) => {
+                self.claims.extend(friends.iter().filter_map(|&(player, body)| Some((body?, player))));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn unsettled(&self, orders: &AllOrders) -> Option<String> {
+        let logged = logged(orders);
+        let ends = |cue: &Cue| {
+            let follows = |next: &&&Cue| {
+                next.says.topic == cue.says.topic
+                    && (next.says.tick, next.number) > (cue.says.tick, cue.number)
+            };
+            logged.values().filter(follows).map(|next| next.says.tick).fold(cue.says.until(), Tick::min)
+        };
+        for (client, Listener { came, cues, .. }) in &self.listeners {
+            let lacks = |cue: &&&Cue| {
+                !cues.contains_key(&cue.number) && came.is_some_and(|came| ends(cue) > came + 1)
+            };
+            if let Some(cue) = logged.values().find(lacks) {
+                return Some(format!("client {client} has not been told {cue:?}"));
+            }
+        }
+        let is_in = |client| self.listeners.get(client).is_some_and(|it| it.came.is_some());
+        let unjudged =
+            self.given.iter().find(|((client, _), given)| given.verdict.is_none() && is_in(client));
+        let unrecorded = self
+            .given
+            .values()
+            .find(|it| matches!(it.verdict, Some(Some(Ok(number))) if !logged.contains_key(&number)));
+        unjudged
+            .map(|(_, given)| given)
+            .or(unrecorded)
+            .map(|given| format!("{given:?} has no verdict, or is not in the orders"))
+    }
+
+    pub fn verdict(&self, orders: &AllOrders, summary: &mut Summary) -> Result<(), Breach> {
+        let logged = logged(orders);
+        for (client, listener) in &self.listeners {
+            for cue in listener.cues.values() {
+                promise!(
+                    5,
+                    logged.get(&cue.number) == Some(&cue),
+                    "client {client} was told {cue:?}, which is not in the log"
+                );
+            }
+            summary.cues_heard += listener.cues.len() as u64;
+            summary.cues_late += listener.late;
+        }
+        for Given { player, draft, verdict } in self.given.values() {
+            let numbers = Vec::from_iter(
+                logged.values().filter(|cue| cue.says.data == draft.data).map(|cue| cue.number),
+            );
+            let is_as_told = match verdict.flatten() {
+                Some(verdict) => numbers == Vec::from_iter(verdict),
+                None => numbers.len() <= 1,
+            };
+            promise!(2, is_as_told, "{draft:?} got {verdict:?}, and is in the log as {numbers:?}");
+            promise!(
+                11,
+                numbers.is_empty() || profile(*player).role == PlayerRole::Performer,
+                "a fan gave {draft:?}"
+            );
+            summary.cues_refused += u64::from(matches!(verdict, Some(Some(Err(_)))));
+        }
+        let joins = orders.values().flat_map(|it| it.joins.iter().map(|join| join.body).zip(&it.players));
+        let players = BTreeMap::from_iter(joins);
+        for (body, player) in &self.claims {
+            promise!(5, players.get(body) == Some(&player), "{body:?} was said to be {player:?}'s");
+        }
+        (summary.cues, summary.people_told) = (logged.len() as u64, self.claims.len() as u64);
+        Ok(())
+    }
+}
+
+fn logged(orders: &AllOrders) -> BTreeMap<CueNumber, &Cue> {
+    orders.values().flat_map(|orders| &orders.cues).map(|cue| (cue.number, cue)).collect()
+}

@@ -111,6 +111,12 @@ impl Hub {
         self.source = Some(source);
     }
 
+    /// Which certificates to accept from now on. Connections that are open stay so.
+    pub fn trust(&mut self, trust: &Trust) -> io::Result<()> {
+        self.webtransports.trust(trust)?;
+        self.websockets.trust(trust)
+    }
+
     /// Starts to connect. Messages may be sent at once, and the first few wait for the handshake.
     pub fn dial(&mut self, route: &Route, transport: Transport) -> io::Result<ConnectionId> {
         let key = match transport {

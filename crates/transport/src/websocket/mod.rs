@@ -97,6 +97,11 @@ impl WebSockets {
         Ok(WebSockets { dial_with: Some(Arc::new(trust.client_config(HTTP1)?)), ..WebSockets::new() })
     }
 
+    pub fn trust(&mut self, trust: &Trust) -> io::Result<()> {
+        self.dial_with = Some(Arc::new(trust.client_config(HTTP1)?));
+        Ok(())
+    }
+
     pub fn dial(
         &mut self,
         registry: &Registry,

@@ -11,8 +11,9 @@ use quinn_proto::{
 };
 
 use super::http3::{self, DATAGRAM_PREFIX, Http3};
-use super::tuning::{self, Gauges, HOLD_ACKS, PACKET_BYTES};
+use super::tuning::{HOLD_ACKS, PACKET_BYTES};
 use super::warmth::{KeySpots, Spot, Way};
+use super::window::{self, Gauges};
 use crate::allowance::Allowance;
 use crate::strangers::{Prefix, Standing};
 use crate::{Ending, Event};
@@ -76,7 +77,7 @@ impl Connection {
             was_jammed: false,
             all_room: quic.datagrams().send_buffer_space(),
             keys,
-            gauges: tuning::gauges(&quic),
+            gauges: window::gauges(&quic),
             last_hold_up: now,
             quic,
             http3,

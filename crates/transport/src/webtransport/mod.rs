@@ -8,6 +8,7 @@ mod tests;
 mod tuning;
 mod udp;
 mod warmth;
+mod window;
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -87,6 +88,11 @@ impl WebTransports {
 
     pub fn dialling(trust: &Trust) -> io::Result<Self> {
         Ok(WebTransports::new(EndpointConfig::default(), None, Some(tuning::client(trust)?)))
+    }
+
+    pub fn trust(&mut self, trust: &Trust) -> io::Result<()> {
+        self.dial_with = Some(tuning::client(trust)?);
+        Ok(())
     }
 
     fn new(config: EndpointConfig, server: Option<ServerConfig>, dial_with: Option<ClientConfig>) -> Self {

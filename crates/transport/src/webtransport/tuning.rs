@@ -1,20 +1,16 @@
 //! QUIC, set up for one small packet a tick rather than for files.
 
-use std::any::Any;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::crypto::{self, Keys, Session, UnsupportedVersion};
 use quinn_proto::transport_parameters::TransportParameters;
-use quinn_proto::{
-    ClientConfig, ConnectError, Connection, ConnectionId, RttEstimator, ServerConfig, Side, TransportConfig,
-};
+use quinn_proto::{ClientConfig, ConnectError, ConnectionId, ServerConfig, Side, TransportConfig};
 
 use super::warmth::Noting;
+use super::window::FreshWindow;
 use crate::{Identity, Trust};
 
 /// How long an acknowledgement waits for a message to ride with. Nothing is ever sent again, so there is no
@@ -24,7 +20,7 @@ pub const HOLD_ACKS: Duration = Duration::from_millis(150);
 /// connection sends about as many packets as Chromium does at 10 inputs a second, and at 30 fewer than Firefox.
 pub const BROWSERS_ACK_SOONER: Duration = Duration::from_millis(12);
 /// What the peer is told to expect: the hold, and some time for our loop to come round.
-const MAX_ACK_DELAY_MS: u16 = 200;
+pub const MAX_ACK_DELAY_MS: u16 = 200;
 /// The most that IPv6's least packet carries, so no path has to be probed.
 pub const PACKET_BYTES: u16 = 1232;
 /// Handshakes that may wait their turn.
@@ -65,93 +61,6 @@ fn transport() -> TransportConfig {
         .mtu_discovery_config(None)
         .congestion_controller_factory(Arc::new(FreshWindow::default()));
     config
-}
-
-/// What a connection and its congestion window tell each other. quinn gives no other way to it.
-#[derive(Debug)]
-pub struct Gauges {
-    /// For how many players the window is.
-    pub players: AtomicU32,
-    /// The longest that a packet took to be acknowledged, beyond the empty path's round trip, since this was last read.
-    most_delay_ms: AtomicU32,
-}
-
-impl Gauges {
-    /// How long the path held up what has just been acknowledged, if the peer's own wait does not explain it.
-    /// The acknowledgement itself has `waited` here to be read.
-    pub fn take_hold_up(&self, waited: Duration) -> Option<Duration> {
-        let delay = Duration::from_millis(self.most_delay_ms.load(Ordering::Relaxed).into());
-        self.most_delay_ms.store(0, Ordering::Relaxed);
-        Some(delay).filter(|&delay| delay > waited + Duration::from_millis(MAX_ACK_DELAY_MS.into()))
-    }
-}
-
-pub fn gauges(connection: &Connection) -> Arc<Gauges> {
-    let window = connection.congestion_state().clone_box().into_any().downcast::<FreshWindow>();
-    window.expect("every connection has this controller").gauges
-}
-
-/// Congestion control for a flow whose rate is fixed and whose bytes go stale.
-///
-/// It lets through what the players' full rate puts in flight on the empty path, and a little more. Loss
-/// does not shrink it, because on a radio link loss is not congestion, and halving would only queue frames.
-/// A queue does: once the round trip grows past the slack, the window is full and frames are skipped.
-#[derive(Clone, Debug)]
-struct FreshWindow {
-    gauges: Arc<Gauges>,
-    least_round_trip: Duration,
-}
-
-impl FreshWindow {
-    /// 300 kbit/s.
-    const PLAYER_BYTES_PER_MS: u64 = 38;
-    const SLACK: Duration = Duration::from_millis(MAX_ACK_DELAY_MS as u64 + 100);
-    /// Assumed until one has been measured, and the most that is allowed for.
-    const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(800);
-}
-
-impl Default for FreshWindow {
-    fn default() -> FreshWindow {
-        let gauges = Arc::new(Gauges { players: AtomicU32::new(1), most_delay_ms: AtomicU32::new(0) });
-        FreshWindow { gauges, least_round_trip: Self::LONGEST_ROUND_TRIP }
-    }
-}
-
-impl ControllerFactory for FreshWindow {
-    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
-        Box::new(FreshWindow::default())
-    }
-}
-
-impl Controller for FreshWindow {
-    fn on_ack(&mut self, now: Instant, sent: Instant, _bytes: u64, _app_limited: bool, _: &RttEstimator) {
-        let round_trip = now.saturating_duration_since(sent);
-        self.least_round_trip = self.least_round_trip.min(round_trip);
-        let (most, delay) =
-            (&self.gauges.most_delay_ms, (round_trip - self.least_round_trip).as_millis() as u32);
-        most.store(delay.max(most.load(Ordering::Relaxed)), Ordering::Relaxed);
-    }
-
-    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _persistent: bool, _lost_bytes: u64) {}
-
-    fn on_mtu_update(&mut self, _mtu: u16) {}
-
-    fn window(&self) -> u64 {
-        let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
-        u64::from(self.gauges.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms
-    }
-
-    fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(self.clone())
-    }
-
-    fn initial_window(&self) -> u64 {
-        FreshWindow::default().window()
-    }
-
-    fn into_any(self: Box<Self>) -> Box<dyn Any> {
-        self
-    }
 }
 
 /// Tells the peer how long we hold acknowledgements, so that it does not take the wait for loss. QUIC has

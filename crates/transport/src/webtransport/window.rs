@@ -1,0 +1,171 @@
+//! Congestion control for a flow whose rate is fixed and whose bytes go stale.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::{Connection, RttEstimator};
+
+use super::tuning::{MAX_ACK_DELAY_MS, PACKET_BYTES};
+
+/// What a connection and its congestion window tell each other. quinn gives no other way to it.
+#[derive(Debug)]
+pub struct Gauges {
+    /// For how many players the window is.
+    pub players: AtomicU32,
+    /// The longest that a packet took to be acknowledged, beyond the empty path's round trip, since this was last read.
+    most_delay_ms: AtomicU32,
+}
+
+impl Gauges {
+    /// How long the path held up what has just been acknowledged, if the peer's own wait does not explain it.
+    /// The acknowledgement itself has `waited` here to be read.
+    pub fn take_hold_up(&self, waited: Duration) -> Option<Duration> {
+        let delay = Duration::from_millis(self.most_delay_ms.load(Ordering::Relaxed).into());
+        self.most_delay_ms.store(0, Ordering::Relaxed);
+        Some(delay).filter(|&delay| delay > waited + Duration::from_millis(MAX_ACK_DELAY_MS.into()))
+    }
+}
+
+pub fn gauges(connection: &Connection) -> Arc<Gauges> {
+    let window = connection.congestion_state().clone_box().into_any().downcast::<FreshWindow>();
+    window.expect("every connection has this controller").gauges
+}
+
+/// Lets through what the players' full rate puts in flight on the empty path, and a little more. Loss
+/// does not shrink it, because on a radio link loss is not congestion, and halving would only queue frames.
+/// A queue does: once the round trip grows past the slack, the window is full and frames are skipped.
+///
+/// A path that has grown longer fills it too, as does a queue that somebody else has built. To tell those from a
+/// queue of our own, a full window is drained to half for a moment. Only our own queue then halves the round trip.
+#[derive(Clone, Debug)]
+pub struct FreshWindow {
+    gauges: Arc<Gauges>,
+    least_round_trip: Duration,
+    acked: Option<Acked>,
+    probe: Probe,
+}
+
+/// What the acknowledgement that is being read has covered so far.
+#[derive(Clone, Copy, Debug)]
+struct Acked {
+    bytes: u64,
+    /// The round trip of the newest packet, which has waited least for it.
+    round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Probe {
+    Resting {
+        until: Option<Instant>,
+    },
+    /// `full` is the round trip with a full window.
+    Draining {
+        full: Duration,
+    },
+    Sent {
+        full: Duration,
+        at: Instant,
+    },
+}
+
+impl FreshWindow {
+    /// 300 kbit/s.
+    const PLAYER_BYTES_PER_MS: u64 = 38;
+    const SLACK: Duration = Duration::from_millis(MAX_ACK_DELAY_MS as u64 + 100);
+    const LONGEST_BARE_ACK: u64 = 100;
+    /// Until one has been measured.
+    const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(800);
+    /// The most that is allowed for.
+    const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
+    /// A path that is no more than this much longer is not what has filled the window.
+    const LEAST_GROWTH: Duration = Duration::from_millis(50);
+    /// After a probe has found the queue to be our own.
+    const PROBE_REST: Duration = Duration::from_secs(3);
+}
+
+impl Default for FreshWindow {
+    fn default() -> FreshWindow {
+        let gauges = Arc::new(Gauges { players: AtomicU32::new(1), most_delay_ms: AtomicU32::new(0) });
+        FreshWindow {
+            gauges,
+            least_round_trip: Self::ASSUMED_ROUND_TRIP,
+            acked: None,
+            probe: Probe::Resting { until: None },
+        }
+    }
+}
+
+impl ControllerFactory for FreshWindow {
+    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(FreshWindow::default())
+    }
+}
+
+impl Controller for FreshWindow {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet: u64) {
+        // A bare acknowledgement leaves however full the window is.
+        if let (Probe::Draining { full }, true) = (self.probe, bytes > Self::LONGEST_BARE_ACK) {
+            self.probe = Probe::Sent { full, at: now };
+        }
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _app_limited: bool, _: &RttEstimator) {
+        let round_trip = now.saturating_duration_since(sent);
+        self.least_round_trip = self.least_round_trip.min(round_trip);
+        let (most, delay) =
+            (&self.gauges.most_delay_ms, (round_trip - self.least_round_trip).as_millis() as u32);
+        most.store(delay.max(most.load(Ordering::Relaxed)), Ordering::Relaxed);
+        let acked = self.acked.get_or_insert(Acked { bytes: 0, round_trip });
+        *acked = Acked { bytes: acked.bytes + bytes, round_trip: acked.round_trip.min(round_trip) };
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _app_limited: bool, _largest: Option<u64>) {
+        let Some(Acked { bytes, round_trip }) = self.acked.take() else { return };
+        let allowed = round_trip.min(Self::LONGEST_ROUND_TRIP);
+        match self.probe {
+            Probe::Resting { until } => {
+                let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.window();
+                if was_full && allowed > self.least_round_trip + Self::LEAST_GROWTH && Some(now) > until {
+                    self.probe = Probe::Draining { full: round_trip };
+                }
+            }
+            Probe::Sent { full, at } if now >= at + round_trip => {
+                let is_the_path = round_trip > full * 3 / 4;
+                if is_the_path {
+                    self.least_round_trip = allowed;
+                }
+                self.probe = Probe::Resting { until: (!is_the_path).then(|| now + Self::PROBE_REST) };
+            }
+            // These were still sent into the full window, and later than those before them.
+            Probe::Draining { ref mut full } | Probe::Sent { ref mut full, .. } => {
+                *full = round_trip.max(*full)
+            }
+        }
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _persistent: bool, _lost_bytes: u64) {}
+
+    fn on_mtu_update(&mut self, _mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
+        let whole =
+            u64::from(self.gauges.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms;
+        if matches!(self.probe, Probe::Draining { .. }) { whole / 2 } else { whole }
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        FreshWindow::default().window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

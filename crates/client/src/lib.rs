@@ -7,6 +7,6 @@
 mod client;
 mod session;
 
-pub use client::{Client, Error, Update};
+pub use client::{Admission, Client, Error, Update};
 pub use quayside_transport as transport;
 pub use session::{Acted, CannotAct, Errand, Event, Session};

@@ -35,6 +35,12 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// When a ticket says that it expires, unchecked: for its holder, who has no key to check it with.
+    pub fn expiry_of(token: &str) -> Option<Time> {
+        let claims = UntrustedToken::new(token).ok()?.deserialize_claims_unchecked::<Read>().ok()?;
+        claims.expiration?.timestamp_micros().try_into().ok().map(Time)
+    }
+
     /// For a fan with no name.
     pub fn new(player: PlayerId, area: Area, expires: Time) -> Ticket {
         Ticket { player, area, expires, profile: Profile::default(), beside: None }

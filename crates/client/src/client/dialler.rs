@@ -1,8 +1,9 @@
 //! Which gates a player uses, and over which transport.
 
+use std::io;
 use std::time::Duration;
 
-use quayside_transport::{ConnectionId, Ending, Hub, Route, Transport};
+use quayside_transport::{ConnectionId, Ending, Hub, Route, Transport, Trust};
 use quayside_wire::Turnaway;
 
 use super::Error;
@@ -10,6 +11,15 @@ use crate::Errand;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
 const FALL_BACK_AFTER: Duration = Duration::from_millis(300);
+/// Where a WebSocket is preferred, it is given long enough to win from any distance.
+const FALL_BACK_FROM_WEBSOCKET_AFTER: Duration = Duration::from_secs(2);
+/// A WebTransport connection that is given up as young as this, and as silent, may have been cut by a firewall.
+const YOUNG_FOR: Duration = Duration::from_secs(10);
+const SILENT_AFTER: Duration = Duration::from_millis(300);
+/// So many in a row are no chance. A line that goes down takes only two: the gate's and the partner's.
+const CUTS_BEFORE_WEBSOCKET: u32 = 3;
+/// The player may be on another network by then.
+const PREFER_WEBSOCKET_FOR: Duration = Duration::from_secs(600);
 /// The least time between two tries, for when they fail at once.
 const REST: Duration = Duration::from_millis(100);
 /// A gate that refuses a handshake can name no time. This is the one that it names to others, and up to as much
@@ -40,6 +50,10 @@ pub struct Dialler {
     pub last_failure: String,
     /// Whether a gate has said that it is too busy to shake hands.
     was_refused: bool,
+    /// A call has ended, or been given up, before it opened.
+    pub has_missed_a_gate: bool,
+    cuts: u32,
+    prefers_websocket_until: Duration,
     seed: usize,
 }
 
@@ -48,9 +62,14 @@ struct Call {
     route: Route,
     /// Where its packets go.
     line: Option<ConnectionId>,
-    /// A WebSocket that is racing that, and before then when one will.
+    /// A connection over the other transport that is racing that, and before then when one will.
     rival: Option<ConnectionId>,
+    fallback: Transport,
     falls_back_at: Option<Duration>,
+    is_open: bool,
+    /// When it was dialled or became the player's own, and when it was last heard.
+    since: Duration,
+    heard: Duration,
 }
 
 impl Dialler {
@@ -65,8 +84,16 @@ impl Dialler {
             rests_until: Duration::ZERO,
             last_failure: "nothing came back".into(),
             was_refused: false,
+            has_missed_a_gate: false,
+            cuts: 0,
+            prefers_websocket_until: Duration::ZERO,
             seed,
         }
+    }
+
+    pub fn renew(&mut self, gates: Vec<Route>, trust: &Trust) -> io::Result<()> {
+        self.gates = gates;
+        self.hub.trust(trust)
     }
 
     /// What to tell a newcomer whom no gate has let in.
@@ -87,14 +114,17 @@ impl Dialler {
     }
 
     pub fn run(&mut self, now: Duration, errand: Errand) {
+        if matches!(errand, Errand::Dial | Errand::Switch) {
+            self.learn_from_failure(now);
+        }
         match errand {
             Errand::Dial => self.call(now, Role::Present),
             Errand::DialStandby => self.call(now, Role::Standby),
             Errand::DropStandby => self.hang_up(Role::Standby),
-            Errand::Switch => self.recast(Role::Standby, Role::Present),
+            Errand::Switch => self.recast(now, Role::Standby, Role::Present),
             Errand::Move => {
-                self.recast(Role::Present, Role::Old);
-                self.recast(Role::Standby, Role::Present);
+                self.recast(now, Role::Present, Role::Old);
+                self.recast(now, Role::Standby, Role::Present);
             }
         }
     }
@@ -109,6 +139,10 @@ impl Dialler {
         }
     }
 
+    pub fn on_heard(&mut self, role: Role, now: Duration) {
+        self.calls[role as usize].iter_mut().for_each(|call| call.heard = now);
+    }
+
     pub fn role_of(&self, id: ConnectionId) -> Option<Role> {
         let has = |call: &Call| [call.line, call.rival].contains(&Some(id));
         Role::ALL.into_iter().find(|&role| self.calls[role as usize].as_ref().is_some_and(has))
@@ -117,7 +151,7 @@ impl Dialler {
     pub fn wake(&mut self, now: Duration) {
         for call in self.calls.iter_mut().flatten() {
             if call.falls_back_at.take_if(|at| now >= *at).is_some() {
-                let dialled = self.hub.dial(&call.route, Transport::WebSocket);
+                let dialled = self.hub.dial(&call.route, call.fallback);
                 call.rival = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
             }
         }
@@ -127,7 +161,7 @@ impl Dialler {
     pub fn on_opened(&mut self, role: Role, id: ConnectionId) -> bool {
         let call = self.calls[role as usize].as_mut().expect("the connection has this role");
         let (won, raced) = (call.rival == Some(id), [call.line.replace(id), call.rival.take()]);
-        call.falls_back_at = None;
+        (call.falls_back_at, call.is_open) = (None, true);
         self.last_failure = "a gate took the call, and the venue has not answered".into();
         for loser in raced.into_iter().flatten().filter(|&other| other != id) {
             self.hub.close(loser, "the player has another connection");
@@ -144,7 +178,9 @@ impl Dialler {
             call.rival.take_if(|rival| *rival == id);
             call.line.or(call.rival).is_none() && call.falls_back_at.is_none()
         };
-        self.calls[role as usize].take_if(is_over).is_some()
+        let ended = self.calls[role as usize].take_if(is_over);
+        self.has_missed_a_gate |= ended.as_ref().is_some_and(|call| !call.is_open);
+        ended.is_some()
     }
 
     pub fn hang_up(&mut self, role: Role) {
@@ -154,18 +190,35 @@ impl Dialler {
         }
     }
 
-    fn recast(&mut self, from: Role, to: Role) {
+    fn learn_from_failure(&mut self, now: Duration) {
+        let Some(call) = &self.calls[Role::Present as usize] else { return };
+        self.has_missed_a_gate |= !call.is_open;
+        if call.is_open && call.line.is_some_and(|line| line.transport() == Transport::WebTransport) {
+            let is_cut = now < call.since + YOUNG_FOR && now > call.heard + SILENT_AFTER;
+            self.cuts = if is_cut { self.cuts + 1 } else { 0 };
+            if self.cuts >= CUTS_BEFORE_WEBSOCKET {
+                self.prefers_websocket_until = now + PREFER_WEBSOCKET_FOR;
+            }
+        }
+    }
+
+    fn recast(&mut self, now: Duration, from: Role, to: Role) {
         self.hang_up(to);
-        self.calls[to as usize] = self.calls[from as usize].take();
+        self.calls[to as usize] = self.calls[from as usize].take().map(|call| Call { since: now, ..call });
     }
 
     fn call(&mut self, now: Duration, role: Role) {
         let route = self.named.take().unwrap_or_else(|| self.pick());
         self.hang_up(role);
-        let dialled = self.hub.dial(&route, Transport::WebTransport);
+        let (first, fallback, head_start) = match now < self.prefers_websocket_until {
+            true => (Transport::WebSocket, Transport::WebTransport, FALL_BACK_FROM_WEBSOCKET_AFTER),
+            false => (Transport::WebTransport, Transport::WebSocket, FALL_BACK_AFTER),
+        };
+        let dialled = self.hub.dial(&route, first);
         let line = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
-        let falls_back_at = Some(now + FALL_BACK_AFTER);
-        self.calls[role as usize] = Some(Call { route, line, rival: None, falls_back_at });
+        let (falls_back_at, since, heard) = (Some(now + head_start), now, now);
+        self.calls[role as usize] =
+            Some(Call { route, line, rival: None, fallback, falls_back_at, is_open: false, since, heard });
         self.rests_until = now + REST;
     }
 

@@ -1,20 +1,24 @@
 //! The thread behind a [`Client`](super::Client). It keeps repeats and pings on time whatever the caller does.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 
 use quayside_transport::{self as transport, ConnectionId, Ending, Route};
-use quayside_wire::{Answer, CueVerdict, Finding, Person, Seat, Section};
+use quayside_wire::{Answer, CueVerdict, Finding, Person, Reason, Seat, Section, Ticket};
 use quayside_world::{BodyId, InputNumber, Tick};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use super::dialler::{Dialler, Role};
-use super::{Error, Update};
+use super::mailbox::Mailbox;
+use super::renewal::Renewal;
+use super::{Admission, Error, Update};
 use crate::{Errand, Event, Session};
 
 /// For the first gate. A player who has been in keeps trying for ever.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// With no connection nothing else would wake the thread for the login service's reply.
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 
 /// What the caller and the thread both touch.
 pub struct Shared {
@@ -25,6 +29,13 @@ pub struct Shared {
     pub verdicts: BTreeMap<u64, oneshot::Sender<CueVerdict>>,
     pub people: Vec<(BodyId, oneshot::Sender<Option<Person>>)>,
     pub ending: Option<Error>,
+    pub login: Option<Login>,
+}
+
+/// The way to the thread that asks the login service, which takes no question while it is busy with one.
+pub struct Login {
+    pub ask: mpsc::SyncSender<()>,
+    pub replies: mpsc::Receiver<(Vec<Route>, Admission)>,
 }
 
 pub fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
@@ -33,8 +44,8 @@ pub fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
 
 pub struct Driver {
     pub dialler: Dialler,
-    pub updates: broadcast::Sender<Update>,
-    pub lasting: mpsc::UnboundedSender<Update>,
+    pub renewal: Renewal,
+    pub updates: Arc<Mailbox>,
     /// Told once the player can act.
     pub entered: Option<oneshot::Sender<()>>,
 }
@@ -60,6 +71,7 @@ impl Driver {
         shared.findings.clear();
         shared.verdicts.clear();
         shared.people.clear();
+        self.updates.close();
     }
 
     /// Returns how long to wait for the next.
@@ -75,6 +87,9 @@ impl Driver {
         shared.ending.clone().map_or(Ok(()), Err)?;
 
         let session = &mut shared.session;
+        if let Some(login) = &shared.login {
+            self.renew(login, session, now)?;
+        }
         while now >= self.dialler.rests_until()
             && let Some(errand) = session.errand(now)
         {
@@ -91,13 +106,37 @@ impl Driver {
             }
             self.dialler.run(now, errand);
         }
+        session.act_again(now);
         self.dialler.wake(now);
         self.transmit(session, now);
         self.see_in(session, now)?;
 
         // What is still due is an errand, which waits for the dialler.
         let due = Some(session.next_wake()).filter(|&due| due > now).unwrap_or(self.dialler.rests_until());
-        Ok(due.min(self.dialler.next_wake()).saturating_sub(now))
+        Ok(due.min(self.dialler.next_wake()).saturating_sub(now).min(LONGEST_SLEEP))
+    }
+
+    fn renew(&mut self, login: &Login, session: &mut Session, now: Duration) -> Result<(), Error> {
+        if std::mem::take(&mut self.dialler.has_missed_a_gate) {
+            self.renewal.on_unreachable(now);
+        }
+        for (gates, Admission { trust, ticket, .. }) in login.replies.try_iter().filter(|it| !it.0.is_empty())
+        {
+            self.dialler.renew(gates, &trust)?;
+            let was_refused = self.renewal.on_reply(ticket != session.ticket());
+            session.renew_ticket(&ticket);
+            if was_refused {
+                session.join(now);
+            }
+        }
+        let lasts = || {
+            let time = session.venue_time(now)?;
+            Some(Ticket::expiry_of(session.ticket()).map_or(Duration::MAX, |expires| expires.since(time)))
+        };
+        if self.renewal.ask(now, lasts) {
+            let _ = login.ask.try_send(());
+        }
+        Ok(())
     }
 
     fn see_in(&mut self, session: &Session, now: Duration) -> Result<(), Error> {
@@ -143,6 +182,7 @@ impl Driver {
             Heard::Packet(packet, arrived) => {
                 let now = arrived.saturating_duration_since(shared.origin);
                 let mut events = Vec::new();
+                self.dialler.on_heard(role, now);
                 let read = match role {
                     Role::Standby => {
                         shared.session.receive_from_standby(now, &packet, |event| events.push(event))
@@ -152,15 +192,16 @@ impl Driver {
                 if let Err(malformed) = read {
                     self.dialler.last_failure = malformed.to_string();
                 }
-                events.into_iter().for_each(|event| self.on_event(shared, id, event));
+                events.into_iter().for_each(|event| self.on_event(shared, now, id, event));
             }
         }
     }
 
-    fn on_event(&mut self, shared: &mut Shared, id: ConnectionId, event: Event<'_>) {
+    fn on_event(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, event: Event<'_>) {
         match event {
             Event::Joined(_) | Event::Resumed => {
                 self.dialler.hang_up(Role::Old);
+                self.renewal.on_seated();
                 let body = shared.session.body().expect("a seated player has a body");
                 self.publish(Update::Connected { body, transport: id.transport() });
             }
@@ -172,8 +213,8 @@ impl Driver {
             }
             Event::Frame(frame) => frame.sections().for_each(|section| self.publish(owned(section))),
             Event::Venue(venue) => self.publish(Update::Venue(venue)),
-            Event::Cue(cue) => _ = self.lasting.send(Update::Cue(cue)),
-            Event::Following(friends) => _ = self.lasting.send(Update::Following(friends)),
+            Event::Cue(cue) => self.publish(Update::Cue(cue)),
+            Event::Following(friends) => self.publish(Update::Following(friends)),
             Event::CueJudged { key, verdict } => {
                 let asker = shared.verdicts.remove(&key);
                 verdict.into_iter().zip(asker).for_each(|(verdict, asker)| reply(Some(asker), verdict));
@@ -186,14 +227,19 @@ impl Driver {
             Event::TurnedAway { reason, retry_after } => {
                 shared.ending = Some(Error::TurnedAway { reason, retry_after })
             }
+            Event::Ended { reason: Reason::BadTicket, .. }
+                if shared.login.is_some() && self.renewal.on_refused(now) =>
+            {
+                self.dialler.hang_up(Role::Present);
+                shared.session.disconnected();
+            }
             Event::Ended { reason, why } => shared.ending = Some(Error::Ended { reason, why: why.into() }),
             Event::Left(_) => shared.ending = Some(Error::Gone),
         }
     }
 
-    /// It fails only once the client is being dropped.
     fn publish(&self, update: Update) {
-        let _ = self.updates.send(update);
+        self.updates.post(update);
     }
 }
 

@@ -2,9 +2,11 @@
 
 mod dialler;
 mod driver;
+mod mailbox;
+mod renewal;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -14,19 +16,18 @@ use quayside_wire::{
     SessionId, Tier, Turnaway, View,
 };
 use quayside_world::{BodyId, Intent, Tick, Venue};
-use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use self::dialler::Dialler;
-use self::driver::{Driver, Shared, lock};
+use self::driver::{Driver, Login, Shared, lock};
+use self::mailbox::Mailbox;
+pub use self::renewal::Admission;
+use self::renewal::Renewal;
 use crate::{CannotAct, Session};
-
-/// About two seconds' worth. A caller who falls further behind misses the oldest.
-const UPDATES_KEPT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
-    /// The body is another than before only if the player was away for so long that it was shown out.
+    /// The body is always the same. A player who was away for too long to keep it gets [`Error::Ended`].
     Connected {
         body: BodyId,
         transport: Transport,
@@ -92,15 +93,13 @@ fn describe(reason: Turnaway) -> &'static str {
 pub struct Client {
     shared: Arc<Mutex<Shared>>,
     waker: Waker,
-    updates: broadcast::Receiver<Update>,
-    /// Those that must not be missed.
-    lasting: mpsc::UnboundedReceiver<Update>,
+    updates: Arc<Mailbox>,
 }
 
 impl Client {
     /// Joins through any of `gates`, each `host:port`, and returns once the player can act.
     pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
-        let routes: Vec<_> = gates.iter().filter_map(|gate| Route::resolve(gate.as_ref()).ok()).collect();
+        let routes = resolve(gates);
         if routes.is_empty() {
             return Err(Error::Unreachable("none is a known host:port".into()));
         }
@@ -108,7 +107,7 @@ impl Client {
         let waker = hub.waker()?;
         let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
-        let (answers, findings, verdicts, people) = Default::default();
+        let (answers, findings, verdicts, people, login) = Default::default();
         let shared = Arc::new(Mutex::new(Shared {
             origin: Instant::now(),
             session,
@@ -117,20 +116,21 @@ impl Client {
             verdicts,
             people,
             ending: None,
+            login,
         }));
 
-        let (publisher, updates) = broadcast::channel(UPDATES_KEPT);
-        let (keeper, lasting) = mpsc::unbounded_channel();
+        let (updates, seed) = (Arc::<Mailbox>::default(), RandomState::new().hash_one(()));
         let (entered, has_entered) = oneshot::channel();
-        let dialler = Dialler::new(hub, routes, RandomState::new().hash_one(()) as usize);
-        let driver = Driver { dialler, updates: publisher, lasting: keeper, entered: Some(entered) };
-        let client = Client { shared: shared.clone(), waker, updates, lasting };
+        let (dialler, renewal) = (Dialler::new(hub, routes, seed as usize), Renewal::new(seed));
+        let driver = Driver { dialler, renewal, updates: updates.clone(), entered: Some(entered) };
+        let client = Client { shared: shared.clone(), waker, updates };
         thread::Builder::new().name("quayside-client".into()).spawn(move || driver.run(shared))?;
         has_entered.await.map_err(|_| ending(&client.shared))?;
         Ok(client)
     }
 
-    /// Sends an input at once. Await the result only if you want its answer.
+    /// Sends an input at once. Await the result only if you want its answer. If the latest input is refused, or
+    /// lapses while the line is down, the client makes it again without its jump, shove or emote.
     pub fn act(&self, intent: Intent) -> impl Future<Output = Result<Answer, Error>> + use<> {
         self.ask(|shared, asker| {
             let acted = shared.session.act(shared.origin.elapsed(), intent)?;
@@ -174,19 +174,10 @@ impl Client {
         self.change(|shared| shared.session.follow(friends)).then_some(()).ok_or(Error::TooMany)
     }
 
-    /// The next thing that the player sees, or why there will be no more.
+    /// The next thing that the player sees, or why there will be no more. A caller who falls behind misses old
+    /// scenes and grids, and nothing else.
     pub async fn next(&mut self) -> Result<Update, Error> {
-        loop {
-            // A frame follows within a tick, so nothing waits here for long.
-            if let Ok(update) = self.lasting.try_recv() {
-                return Ok(update);
-            }
-            match self.updates.recv().await {
-                Ok(update) => return Ok(update),
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => return Err(ending(&self.shared)),
-            }
-        }
+        self.updates.take().await.ok_or_else(|| ending(&self.shared))
     }
 
     /// When a tick starts on this computer's clock: what music and animation keep time by.
@@ -197,9 +188,21 @@ impl Client {
         shared.origin.checked_add(starts.since(origin))?.checked_sub(origin.since(starts))
     }
 
-    /// A ticket is shown at every new gate, so one that expires during the show has to be renewed.
-    pub fn renew_ticket(&self, ticket: &str) {
-        lock(&self.shared).session.renew_ticket(ticket);
+    /// A ticket is shown at every new gate, so one that expires during the show has to be renewed. `renew` asks the
+    /// login service, on a thread of its own, where it may block. It is called before the ticket expires, when a
+    /// gate refuses it, and while gates cannot be reached. If it gives nothing, it is called again later.
+    pub fn renew_with(
+        &self,
+        mut renew: impl FnMut() -> Option<Admission> + Send + 'static,
+    ) -> io::Result<()> {
+        let ((ask, asked), (reply, replies)) = (mpsc::sync_channel(0), mpsc::channel());
+        thread::Builder::new().name("quayside-login".into()).spawn(move || {
+            for admission in asked.iter().filter_map(|()| renew()) {
+                let _ = reply.send((resolve(&admission.gates), admission));
+            }
+        })?;
+        lock(&self.shared).login = Some(Login { ask, replies });
+        Ok(())
     }
 
     /// Takes the body out of the venue, once every input has its answer.
@@ -252,4 +255,8 @@ impl<T> Reply<T> {
 
 fn ending(shared: &Mutex<Shared>) -> Error {
     lock(shared).ending.clone().unwrap_or(Error::Gone)
+}
+
+fn resolve(gates: &[impl AsRef<str>]) -> Vec<Route> {
+    gates.iter().filter_map(|gate| Route::resolve(gate.as_ref()).ok()).collect()
 }

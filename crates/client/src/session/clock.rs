@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Pong, Time};
 
 use super::distance::{Distance, NEAR, Noise};
+use super::offset::{Offset, Trips};
 
 /// Assumed of every path, since a few samples can agree by chance.
 pub const LEAST_JITTER_US: i64 = 15_000;
@@ -22,11 +23,18 @@ pub struct Sample {
     wait: i64,
     /// How long after it was due the session's owner asked for it.
     tardiness: i64,
+    /// By how much a queue made the way up longer than the way down, or 0.
+    skew: i64,
 }
 
 impl Sample {
     pub fn round_trip(self) -> i64 {
         self.up + self.down
+    }
+
+    /// Only the way up makes a player far, so a lopsided path counts as that way twice.
+    fn evened(self) -> Sample {
+        Sample { down: self.down + self.skew, ..self }
     }
 }
 
@@ -57,8 +65,9 @@ pub struct Clock {
     tardy: VecDeque<(u64, Duration)>,
     first_heard: Option<Duration>,
     near_until: Duration,
-    /// How many samples in a row have put the clock a step away from where it is held.
-    steps_doubted: usize,
+    offset: Option<Offset>,
+    /// How many samples in a row have met a queue on the way up.
+    queued_up: usize,
     estimate: Option<Estimate>,
 }
 
@@ -71,7 +80,6 @@ impl Clock {
     const ENOUGH: usize = 8;
     /// This many samples in a row that are unlike the others mean a new path, not jitter.
     const NEW_PATH_AFTER: usize = 3;
-    const STEP_AFTER: usize = 6;
     /// How far two good clocks drift apart while the samples are kept.
     const DRIFT_US: i64 = 3_000;
     /// A newcomer who may be far waits up to this long to be sure, or their first inputs would be late.
@@ -101,8 +109,13 @@ impl Clock {
     }
 
     /// No frame leaves before its tick starts, so a young one shows a short path, sooner than a ping can.
+    /// It says nothing of a queue on the way up, unless it is quicker than the pongs: the line then stalls both ways.
     pub fn on_frame(&mut self, now: Duration, tick_started: Time) {
         let down = micros(now.as_micros() as u64) - micros(tick_started.0);
+        let mut pongs = self.samples.iter().rev().take(self.queued_up);
+        if self.has_queue_up() && pongs.any(|pong| down >= pong.down - LEAST_JITTER_US) {
+            return;
+        }
         self.distance.iter_mut().for_each(|it| it.on_frame(down));
         if self.estimate.is_some_and(|path| path.venue_time(now).since(tick_started) < NEAR) {
             self.near_until = now + QUICK_FRAME_COUNTS_FOR;
@@ -111,14 +124,20 @@ impl Clock {
 
     /// So does a quick answer, which a busy gate's frames may be too old and too few to do.
     pub fn on_answer(&mut self, now: Duration, acted: Duration) {
-        if now < acted + 2 * NEAR {
+        if now < acted + NEAR + if self.has_queue_up() { Duration::ZERO } else { NEAR } {
             self.near_until = now + QUICK_FRAME_COUNTS_FOR;
         }
     }
 
     pub fn is_settled(&self) -> bool {
         let in_doubt = self.distance.as_ref().is_some_and(Distance::is_in_doubt);
-        self.on_this_path >= Self::ENOUGH && !in_doubt && self.steps_doubted == 0
+        self.on_this_path >= Self::ENOUGH
+            && !in_doubt
+            && !self.offset.as_ref().is_some_and(Offset::is_in_doubt)
+    }
+
+    fn has_queue_up(&self) -> bool {
+        self.queued_up >= Self::NEW_PATH_AFTER
     }
 
     /// Gives the echo for a ping that is sent `now`.
@@ -137,8 +156,8 @@ impl Clock {
         let down = micros(now.as_micros() as u64) - micros(pong.sent.0);
         let wait = (micros(pong.sent.0) - micros(pong.received.0)).max(0);
         let tardy = self.tardy.iter().find(|&&(echo, _)| echo == pong.echo);
-        let sample =
-            Sample { up, down, wait, tardiness: tardy.map_or(0, |it| micros(it.1.as_micros() as u64)) };
+        let tardiness = tardy.map_or(0, |it| micros(it.1.as_micros() as u64));
+        let sample = Sample { up, down, wait, tardiness, skew: 0 };
 
         // No trip takes less than no time. If these would, one of the clocks has jumped in between.
         self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);
@@ -150,11 +169,16 @@ impl Clock {
         if self.path_has_changed() {
             self.on_this_path = Self::NEW_PATH_AFTER;
         }
-        let noise = self.noise();
+        let busy = self.busy();
+        let sample = Sample { skew: self.skew(sample, busy), ..sample };
+        *self.samples.back_mut().expect("there is a sample") = sample;
+        self.queued_up = if sample.skew > 0 { self.queued_up + 1 } else { 0 };
+        let offset = self.follow_offset(now);
+
+        let jitter = self.spread(|it| it.up).1.max(self.spread(|it| it.evened().down).1).max(LEAST_JITTER_US);
         let distance = self.distance.get_or_insert_with(|| Distance::new(now));
-        distance.learn(now, sample, noise);
+        distance.learn(now, sample.evened(), Noise { jitter, busy });
         let (is_far, is_in_doubt) = (distance.is_far(), distance.is_in_doubt());
-        let offset = self.follow_offset();
         let first_after = if is_in_doubt { Self::SURE_WITHIN } else { Self::FIRST_AFTER };
         if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
             self.estimate = Some(self.reckon(offset, is_far));
@@ -187,30 +211,38 @@ impl Clock {
 
     /// A computer that is slow to take up one packet is about as slow to pass on another, and that would
     /// count as part of a trip.
-    fn noise(&self) -> Noise {
+    fn busy(&self) -> i64 {
         let latest = || self.samples.iter().rev().take(Self::ENOUGH);
         let longest = |delay: fn(&Sample) -> i64| latest().map(delay).max().expect("there is a sample");
-        Noise {
-            jitter: self.spread(|it| it.up).1.max(self.spread(|it| it.down).1).max(LEAST_JITTER_US),
-            busy: longest(|it| it.wait) + longest(|it| it.tardiness) / 2,
-        }
+        longest(|it| it.wait) + longest(|it| it.tardiness) / 2
     }
 
-    /// A ping that is under way when the path changes is slow one way and quick the other, which looks like
-    /// a step of the clock. So a step is believed only once it has lasted, or if nothing else is possible.
-    fn follow_offset(&mut self) -> i64 {
-        let least =
-            |trip: fn(&Sample) -> i64| self.samples.iter().map(trip).min().expect("there is a sample");
+    /// Neither jitter, which is on both ways, nor what busy computers may have added is a queue.
+    fn skew(&self, sample: Sample, busy: i64) -> i64 {
+        let Some(offset) = self.offset.as_ref().filter(|_| self.samples.len() > Self::ENOUGH) else {
+            return 0;
+        };
+        let jitter = self.spread(|it| it.up).1.min(self.spread(|it| it.down).1).max(LEAST_JITTER_US);
+        let skew = offset.skew(sample, 2 * jitter);
+        if skew < 0 || skew > 4 * busy { skew } else { 0 }
+    }
+
+    fn follow_offset(&mut self, now: Duration) -> i64 {
+        let least = |trip: fn(Sample) -> i64| {
+            self.samples.iter().copied().map(trip).min().expect("there is a sample")
+        };
         // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
-        let (up, down) = (least(|it| it.up), least(|it| it.down));
-        let measured = (up - down) / 2;
-        let known = self.estimate.map(|path| path.offset).filter(|_| self.samples.len() > Self::ENOUGH);
-        let kept = known.filter(|known| {
-            let is_step = (known - measured).abs() > LEAST_JITTER_US;
-            is_step && (-down..=up).contains(known) && self.steps_doubted < Self::STEP_AFTER
-        });
-        self.steps_doubted = kept.map_or(0, |_| self.steps_doubted + 1);
-        kept.unwrap_or(measured)
+        let trips = Trips {
+            up: least(|it| it.up),
+            down: least(|it| it.down),
+            round_trip: least(Sample::round_trip),
+            are_few: self.samples.iter().filter(|it| it.skew != 0).count() > Self::KEPT / 4,
+        };
+        let now = micros(now.as_micros() as u64);
+        let known = self.offset.take().filter(|_| self.samples.len() > Self::ENOUGH);
+        let offset = self.offset.insert(known.unwrap_or(Offset::measure(now, trips)));
+        offset.follow(now, trips);
+        offset.micros
     }
 
     /// The log seals a tick a few milliseconds after its window closes, so what reaches a busy gate just in

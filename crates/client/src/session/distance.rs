@@ -23,6 +23,8 @@ const LASTING_RISE_US: i64 = 5_000;
 /// Short enough for two clocks to drift by no more than a millisecond or two.
 const STRETCH: Duration = Duration::from_secs(10);
 const JITTER_FADES_OVER: i64 = 32;
+/// Pongs that come closer together than this were let go by one stall, and count as one.
+const TOGETHER: Duration = Duration::from_millis(2);
 /// More samples than these show nothing more.
 const PLENTY: i64 = 128;
 
@@ -89,13 +91,15 @@ pub struct Distance {
     rise: Option<Stretch>,
     /// The most of late. A few samples in a row often agree by chance, and one such moment would do.
     jitter: i64,
+    last_heard: Duration,
     is_far: bool,
 }
 
 impl Distance {
     pub fn new(now: Duration) -> Distance {
         let stretches = [Stretch::new(now); 2];
-        Distance { way: i64::MAX, since: now, count: 0, stretches, rise: None, jitter: 0, is_far: false }
+        let (count, rise, jitter, last_heard, is_far) = Default::default();
+        Distance { way: i64::MAX, since: now, count, stretches, rise, jitter, last_heard, is_far }
     }
 
     pub fn is_far(&self) -> bool {
@@ -127,7 +131,8 @@ impl Distance {
         let is_slower = is_plainly_slower(sample.up, self.stretches.map(|it| it.up))
             && is_plainly_slower(sample.down, self.stretches.map(|it| it.down));
         self.rise = is_slower.then(|| self.rise.unwrap_or(Stretch::new(now)).with(sample));
-        let present = self.stretches[0].with(sample);
+        let (present, heard_before) =
+            (self.stretches[0].with(sample), std::mem::replace(&mut self.last_heard, now));
 
         if let Some(rise) = self.rise.filter(|it| it.count >= PLAIN_AFTER && now >= it.began + FAR_AFTER) {
             self.begin_path(rise, noise);
@@ -137,7 +142,8 @@ impl Distance {
             self.begin_path(shorter, noise);
             self.stretches[0].began = now;
         } else {
-            (self.way, self.count) = (self.way.min(present.way(noise)), self.count + 1);
+            let is_apart = self.count == 0 || now >= heard_before + TOGETHER;
+            (self.way, self.count) = (self.way.min(present.way(noise)), self.count + i64::from(is_apart));
             self.stretches[0] = present;
             if now >= present.began + STRETCH {
                 self.end_stretch(now, noise);

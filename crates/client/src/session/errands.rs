@@ -168,7 +168,7 @@ impl Session {
                 Some(Down::Answers(body, answers)) => {
                     for (number, answer) in answers {
                         let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
-                        let input = inputs.and_then(|inputs| inputs.answer(number));
+                        let input = inputs.and_then(|inputs| inputs.answer(now, number, answer));
                         input.into_iter().for_each(|(input, _)| tell(Event::Answered { input, answer }));
                     }
                 }

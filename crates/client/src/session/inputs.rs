@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_wire::{INPUT_WINDOW, MAX_INPUTS, MAX_LEAD_TICKS, Schedule, Seat, Stamped, Time, Up, Welcome};
+use quayside_wire::{
+    Answer, INPUT_WINDOW, MAX_INPUTS, MAX_LEAD_TICKS, Schedule, Seat, Stamped, Time, Up, Welcome,
+};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use super::NEVER;
 use super::clock::Estimate;
+use super::holding::Holding;
 
 /// The least time between an input and its repeat. Sooner, and both would often be lost together.
 const REPEAT_GAP: Duration = Duration::from_millis(5);
@@ -22,6 +25,11 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
 const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(1);
 const MOST_UNANSWERED: usize = 1_024;
+/// Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due.
+const MOST_IN_A_PACKET: usize = 48;
+const _: () = assert!(MOST_IN_A_PACKET <= MAX_INPUTS);
+/// The least time between an input and its being made again, in case that is refused too.
+const REMAKE_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Acted {
@@ -61,6 +69,8 @@ pub struct Inputs {
     /// The tick in which the player last acted, and what was sent for it.
     present: Tick,
     last: Stamped,
+    last_acted: Duration,
+    holding: Holding,
     /// By number.
     unanswered: VecDeque<Unanswered>,
     /// The last moment at which a repeat of the unsent ones would still be in time.
@@ -80,6 +90,8 @@ impl Inputs {
             given_up: false,
             present: Tick(0),
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
+            last_acted: Duration::ZERO,
+            holding: Holding::new(welcome.last_input),
             unanswered: VecDeque::new(),
             last_chance: NEVER,
             repeat_at: NEVER,
@@ -135,9 +147,12 @@ impl Inputs {
         let number = InputNumber(number.ok_or(CannotAct::Backlogged)?);
 
         self.present = present;
+        if !self.is_active() {
+            self.holding.on_rest(now);
+        }
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
-        self.last = Stamped { number, tick, intent };
+        (self.last, self.last_acted) = (Stamped { number, tick, intent }, now);
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + SLOTH);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
@@ -153,9 +168,33 @@ impl Inputs {
         Ok(Acted { input: self.last, lead: tick.0 - present.0 })
     }
 
+    /// The player's latest intent, if it has its answer and the venue may not hold it.
+    pub fn unheld(&self, now: Duration) -> Option<Intent> {
+        let is_answered = self.unanswered.back().is_none_or(|it| it.input.number != self.last.number);
+        let is_due = is_answered && now >= self.last_acted + REMAKE_GAP;
+        (is_due && !self.holding.holds(self.last.intent)).then_some(self.last.intent.held())
+    }
+
+    pub fn on_pong(&mut self, now: Duration) {
+        self.holding.on_reply(now, &self.last);
+    }
+
     /// Gives the input and when the player acted, unless it has been answered before.
     #[inline]
-    pub fn answer(&mut self, number: InputNumber) -> Option<(Stamped, Duration)> {
+    pub fn answer(
+        &mut self,
+        now: Duration,
+        number: InputNumber,
+        answer: Answer,
+    ) -> Option<(Stamped, Duration)> {
+        let (input, acted) = self.cross_off(number)?;
+        self.holding.on_reply(now, &self.last);
+        self.holding.on_answer(&input, answer);
+        Some((input, acted))
+    }
+
+    #[inline]
+    fn cross_off(&mut self, number: InputNumber) -> Option<(Stamped, Duration)> {
         // Answers mostly come in order, and most are repeats.
         if number <= self.unanswered.front()?.input.number {
             let answered = self.unanswered.pop_front_if(|it| it.input.number == number)?;
@@ -202,7 +241,7 @@ impl Inputs {
         };
         let mut wanted = self.unanswered.iter_mut().filter(|it| it.again <= now).peekable();
         if wanted.peek().is_some() {
-            Up::encode_inputs(seat, self.body, wanted.take(MAX_INPUTS).map(send), out);
+            Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET).map(send), out);
         }
 
         // The next input usually comes first and carries these along, so most repeats cost no packet.

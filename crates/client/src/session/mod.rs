@@ -4,7 +4,9 @@ mod clock;
 mod cues;
 mod distance;
 mod errands;
+mod holding;
 mod inputs;
+mod offset;
 mod partner;
 mod questions;
 mod receive;
@@ -55,7 +57,7 @@ const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 /// Every `now` is the time on one monotonic clock of the owner's, from any origin. The owner's loop is:
 ///
 /// 1. run each [`Session::errand`] that is due;
-/// 2. [`Session::receive`] what has come, and [`Session::act`] as the player does;
+/// 2. [`Session::receive`] what has come, [`Session::act`] as the player does, and [`Session::act_again`];
 /// 3. [`Session::transmit`] until it returns false, and the same for the standby and the old gate;
 /// 4. sleep no later than [`Session::next_wake`].
 #[derive(Debug)]
@@ -150,6 +152,10 @@ impl Session {
         self.ticket = ticket.into();
     }
 
+    pub fn ticket(&self) -> &str {
+        &self.ticket
+    }
+
     /// Makes the player believe that the venue's clock is this far ahead of what was measured.
     pub fn set_clock_error(&mut self, micros: i64) {
         self.clock_error_us = micros;
@@ -183,6 +189,13 @@ impl Session {
             return Err(CannotAct::Outside);
         };
         inputs.act((now, time), terms.schedule, &path, intent)
+    }
+
+    /// Makes the latest input again, less any jump, shove or emote, if it was refused or may have lapsed while the
+    /// player was not heard. Call it after receiving, unless the player acts many times a second anyway.
+    pub fn act_again(&mut self, now: Duration) -> Option<Acted> {
+        let intent = self.inputs.as_ref()?.unheld(now).filter(|_| self.is_seated())?;
+        self.act(now, intent).ok()
     }
 
     /// Whether the player has a body whose first tick has started.

@@ -106,6 +106,7 @@ impl Session {
                     self.standby.on_path(now, round_trip);
                 }
                 self.on_terms(pong.terms);
+                self.inputs.iter_mut().for_each(|inputs| inputs.on_pong(now));
                 if greeting {
                     self.watch.on_first_word(now);
                 }
@@ -177,7 +178,9 @@ impl Session {
         tell: &mut impl FnMut(Event<'a>),
     ) {
         let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
-        let Some((input, acted)) = inputs.and_then(|inputs| inputs.answer(number)) else { return };
+        let Some((input, acted)) = inputs.and_then(|inputs| inputs.answer(now, number, answer)) else {
+            return;
+        };
         self.clock.on_answer(now, acted);
         if matches!(self.line, Line::Seated) {
             self.watch.on_answer(now);

@@ -9,7 +9,7 @@ const pages = readdirSync(root)
   .map((folder) => join(root, folder, "index.html"))
   .filter(existsSync);
 
-export default defineConfig({
+export default defineConfig(({ mode }) => ({
   base: "./",
   build: {
     outDir: "dist/pages",
@@ -17,5 +17,5 @@ export default defineConfig({
     rolldownOptions: { input: pages },
   },
   // Tests that start a cluster take turns, so that two cores are enough.
-  test: { fileParallelism: false },
-});
+  test: { fileParallelism: false, include: [`**/*.${mode === "timed" ? "timed" : "test"}.ts`] },
+}));

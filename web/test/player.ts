@@ -21,14 +21,14 @@ declare const heard: Heard;
  * Nothing tells the page which transport to use. Each of these only breaks the other one: a wrong hash
  * fails WebTransport's handshake, and no browser opens `wss://` to a self-signed certificate.
  */
-const LEAVING_ONLY: Record<Transport, Partial<Admission>> = {
+export const LEAVING_ONLY: Record<Transport, Partial<Admission>> = {
   WebTransport: { plainWebSocket: false },
   WebSocket: { certificates: ["00".repeat(32)] },
 };
 
 /** The venue's page, in a browser of its own. */
 export class Player {
-  /** Errors on the page, and requests to any other host. */
+  /** Errors on the page, and requests to any host but its own and the gates. */
   readonly complaints: string[] = [];
 
   private constructor(
@@ -47,7 +47,9 @@ export class Player {
     const { page, complaints } = this;
     page.on("pageerror", (error) => complaints.push(String(error)));
     page.on("console", (it) => it.text().includes("THREE.") && complaints.push(it.text()));
-    page.on("request", (it) => it.url().startsWith(demo.url) || complaints.push(`fetched ${it.url()}`));
+    const knocks = (await demo.admit(0)).gates.map((gate) => `://${gate}/certificate`);
+    const isOurs = (url: string) => url.startsWith(demo.url) || knocks.some((it) => url.endsWith(it));
+    page.on("request", (it) => isOurs(it.url()) || complaints.push(`fetched ${it.url()}`));
     await page.route("**/api/admission", async (route) => {
       await page.waitForFunction(() => "quayside" in window, undefined, { polling: 50 });
       await page.evaluate(listen);
@@ -85,6 +87,8 @@ export class Player {
 
 /** Runs in the page. */
 function listen(): void {
+  // It may ask for admission again.
+  if ("heard" in window) return;
   const heard: Heard = { connections: [], finals: [], inputs: [], answers: [] };
   Object.assign(window, { heard });
   quayside.link.subscribe((news) => {

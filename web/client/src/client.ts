@@ -1,29 +1,28 @@
+import { type Admission, Renewal } from "./admission.js";
 import { QuaysideError, type Setback } from "./errors.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
-import { type Event, PUMP_EVERY_MS, Session } from "./session/session.js";
+import { type Event, Session } from "./session/session.js";
+import { MS } from "./session/units.js";
 import { type Role, Switchboard } from "./switchboard.js";
 import { Malformed } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
-import { startOf } from "./wire/time.js";
+import { startOf, tickAt } from "./wire/time.js";
 import { encode, type Input, type Up } from "./wire/up.js";
 
-/** Timers that come this late mean that the program stood still, with packets waiting to be read. */
+const PUMP_EVERY_MS = 10;
+/** A browser asks for its WebTransport session only after QUIC's own handshake. */
+const PLATFORM = { handshakeTrips: 2, pumpEvery: PUMP_EVERY_MS * MS };
+/** After so long with no turn the program has stood still, and is given as long again to read what has waited. */
 const PAUSED_AFTER_MS = 100;
 
-/** What an operator's login service gives a player. */
-export interface Admission {
-  ticket: string;
-  /** Each as `host:port`. They are tried in turn, from any one. */
-  gates: string[];
-  /** For gates with a self-signed certificate: its SHA-256, in hex. */
-  certificates?: string[];
-  /** Use `ws://`, which a gate takes only from its own computer. */
-  plainWebSocket?: boolean;
-}
-
 export interface Options {
+  /**
+   * Asks the login service for a new admission. It is called before the ticket expires, when a gate refuses it,
+   * and while gates cannot be reached. Without it, set {@link Client.admission} in time.
+   */
+  renew?: () => Promise<Admission>;
   /** Makes connections, in place of WebTransport with its fallback. */
   dial?: Dial;
 }
@@ -39,26 +38,37 @@ export type UpdateOf<Kind extends Update["kind"]> = Extract<Update, { kind: Kind
 
 /** One player in a venue. It keeps time, repeats what is lost, and changes gate when one fails. */
 export class Client {
-  /** Shown at every new gate. Replace it before its ticket expires. */
+  /** Shown at every new gate. */
   admission: Admission;
   readonly #board: Switchboard;
-  readonly #session = new Session();
+  readonly #session = new Session("", crypto.getRandomValues(new BigUint64Array(1))[0]!, PLATFORM);
+  readonly #renew: Options["renew"];
+  readonly #renewal = new Renewal();
   readonly #subscribers = new Set<(update: Update) => void>();
   readonly #waiters = new Set<{ needsBody: boolean; fail(error: QuaysideError): void }>();
-  readonly #timer = setInterval(() => this.#onTimer(), PUMP_EVERY_MS);
-  #lastTimer = performance.now();
+  readonly #timer = setInterval(() => this.#turn(), PUMP_EVERY_MS);
+  #lastTurn = performance.now();
+  /** Until then no gate is blamed for its silence, as the program's own pause may be the reason. */
+  #catchesUpUntil: number | undefined;
+  /** When a player who was turned away tries again. */
+  #rejoinsAt = Infinity;
   #closedBy: Setback | undefined;
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
   constructor(admission: Admission, options: Options = {}) {
     if (admission.gates.length === 0) throw new RangeError("Name at least one gate.");
-    this.admission = admission;
+    [this.admission, this.#renew] = [admission, options.renew];
+    const session = this.#session;
+    session.questions.followsVenue = true;
     this.#board = new Switchboard(options.dial ?? dial, {
-      opened: (role) =>
-        role === "standby" ? this.#session.standby.onOpen() : this.#session.connected(performance.now()),
+      opened: (role) => (role === "standby" ? session.standby.onOpen(micros()) : session.opened(micros())),
       received: (role, packet) => this.#receive(role, packet),
-      closed: (role) =>
-        role === "standby" ? this.#dropStandby() : role === "present" && this.#session.disconnected(),
+      closed: (role) => {
+        if (role === "standby") (this.#board.hangUp(role), session.standby.hangUp());
+        // One that ends before its welcome is left to its deadline, so that tries do not come in a rush.
+        if (role === "present" && session.isSeated) session.disconnected();
+      },
+      unreachable: () => this.#renewal.onUnreachable(performance.now()),
     });
   }
 
@@ -75,23 +85,24 @@ export class Client {
   }
 
   get roundTripMs(): number | undefined {
-    return this.#session.path?.roundTrip;
+    return this.#session.path && this.#session.path.roundTrip / MS;
   }
 
   /** The venue's clock, in milliseconds since 1970, at a reading of `performance.now()`. */
   venueTime(now = performance.now()): number | undefined {
-    return this.#session.path && now + this.#session.path.offset;
+    return this.#session.path && now + this.#session.path.offset / MS;
   }
 
   /** The tick at a reading of `performance.now()`, with the fraction of it that has passed. */
   tick(now = performance.now()): number | undefined {
-    return this.#session.tickAt(now);
+    const { terms, path } = this.#session;
+    return terms && path && tickAt(terms, now * MS + path.offset);
   }
 
   /** What `performance.now()` reads when a tick starts. */
   timeOf(tick: number): number | undefined {
     const { terms, path } = this.#session;
-    return terms && path && startOf(terms, tick) - path.offset;
+    return terms && path && (startOf(terms, tick) - path.offset) / MS;
   }
 
   /** Returns the way to unsubscribe. */
@@ -114,12 +125,15 @@ export class Client {
     });
   }
 
-  /** Sends an input for the present tick, at once. Resolves to its answer, through whichever gate. */
+  /**
+   * Sends an input for the present tick, at once. Resolves to its answer, through whichever gate. If the latest
+   * input is refused, or lapses while the line is down, the client makes it again without its jump, shove or emote.
+   */
   async act(wish: Wish): Promise<Answer> {
-    const input = this.#session.act(performance.now(), intentOf(wish));
+    const input = this.#session.act(micros(), intentOf(wish));
     if (!input) throw new QuaysideError(this.body === undefined ? "Gone" : "Backlogged");
     const answer = this.next("answer", ({ number }) => number === input.number);
-    this.#pump();
+    this.#transmit();
     this.#publish({ kind: "acted", input });
     return answer;
   }
@@ -133,7 +147,7 @@ export class Client {
   /** Waits for every answer, takes the body out of the venue, and closes. */
   async leave(): Promise<void> {
     if (this.body === undefined) return this.close();
-    this.#session.leave(performance.now());
+    this.#session.leave(micros());
     await this.next("left");
   }
 
@@ -142,68 +156,84 @@ export class Client {
     this.#end("Gone");
   }
 
-  #onTimer(): void {
-    const now = performance.now();
-    const pause = now - this.#lastTimer;
-    if (pause > PAUSED_AFTER_MS)
-      [this.#session.watch, this.#session.standby].forEach((it) => it.excuse(pause));
-    this.#lastTimer = now;
-    const { ticket, gates, certificates = [], plainWebSocket = false } = this.admission;
-    const errand = this.#session.errand(now, ticket);
-    const wasTrying = this.#board.calls.present !== undefined;
-    if (errand) this.#board.run(errand, gates, { certificates, plainWebSocket });
-    if (wasTrying && (errand === "dial" || errand === "switch")) this.#publish({ kind: "reconnecting" });
-    this.#pump();
+  /** A hidden page's timers are slowed to one a second or less, but its packets still come. Each brings a turn. */
+  #turn(): void {
+    if (this.#closedBy) return;
+    const [now, session] = [performance.now(), this.#session];
+    session.ticket = this.admission.ticket;
+    if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
+    if (this.#renew && this.#renewal.ask(now, session.ticket, this.venueTime(now)))
+      void this.#askForAdmission();
+    // One pause is excused, and not the next as well, or slow timers would excuse everything.
+    if (now > this.#lastTurn + PAUSED_AFTER_MS) this.#catchesUpUntil ??= now + PAUSED_AFTER_MS;
+    this.#lastTurn = now;
+    if (now >= (this.#catchesUpUntil ?? now)) {
+      this.#catchesUpUntil = undefined;
+      this.#runErrands();
+    }
+    const input = session.actAgain(micros());
+    this.#transmit();
+    if (input) this.#publish({ kind: "acted", input });
   }
 
-  #dropStandby(): void {
-    this.#board.hangUp("standby");
-    this.#session.standby.drop();
+  #runErrands(): void {
+    const session = this.#session;
+    for (let errand; !this.#closedBy && (errand = session.errand(micros()));) {
+      const wasTrying = this.#board.calls.present !== undefined;
+      this.#board.run(errand, this.admission, session.standby.naming.address);
+      if (wasTrying && (errand === "dial" || errand === "switch")) this.#publish({ kind: "reconnecting" });
+    }
+  }
+
+  /** One that fails, or never replies, is asked again. */
+  async #askForAdmission(): Promise<void> {
+    const admission = await this.#renew!().catch(() => undefined);
+    if (!admission?.gates.length) return;
+    this.admission = admission;
+    if (this.#renewal.onReply()) this.#rejoinsAt = 0;
   }
 
   #receive(from: Role, packet: Uint8Array): void {
-    const now = performance.now();
-    for (const message of attempt(() => decode(packet)) ?? []) {
-      if (from === "standby") {
-        if (message.kind === "Ready") this.#session.standby.onReady(now);
-        if (message.kind === "Close") this.#dropStandby();
-        // The gate that is being left has no say in the new seat.
-      } else if (from === "present" || message.kind !== "Close") {
-        this.#session.receive(now, message).forEach((it) => this.#handle(it));
-      }
-    }
-    // A hidden page's timers are slowed to one a second or less, but its packets still come.
-    this.#pump();
+    const [session, messages] = [this.#session, attempt(() => decode(packet)) ?? []];
+    const events = session[from === "standby" ? "receiveFromStandby" : "receive"](micros(), messages);
+    events.forEach((it) => this.#handle(it));
+    this.#turn();
   }
 
   #handle(event: Event): void {
-    if (this.#closedBy) return;
-    if (event.kind === "move") {
-      if (!event.address || event.address === this.#board.calls.standby?.gate) return;
-      this.#board.named = event.address;
-      return this.#dropStandby();
-    }
+    if (this.#closedBy || event.kind === "move") return;
     if (event.kind === "seated") {
       this.#board.hangUp("old");
+      this.#renewal.onSeated();
       if (!event.resumed) this.#abandonInputs();
       const { gate, transport } = this.#board.calls.present!;
       return this.#publish({ ...event, kind: "connected", gate, transport: transport! });
     }
+    const isRefused = event.kind === "ended" && event.reason === "BadTicket";
+    if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
+      return this.#stepOut(Infinity);
     this.#publish(event);
-    if (event.kind === "turnedAway") (this.#board.hangUp(), this.#abandonInputs());
+    if (event.kind === "turnedAway")
+      (this.#stepOut(performance.now() + event.retryMs), this.#abandonInputs());
     if (event.kind === "left") this.#end("Gone");
     if (event.kind === "ended") this.#end(event.reason);
   }
 
-  #pump(): void {
-    const [now, session] = [performance.now(), this.#session];
+  #stepOut(until: number): void {
+    this.#board.hangUp();
+    this.#session.disconnected();
+    this.#session.standby.hangUp();
+    this.#rejoinsAt = until;
+  }
+
+  #transmit(): void {
+    const [now, session] = [micros(), this.#session];
     const send = (role: Role, due: () => Up[]) => {
       const to = this.#board.calls[role];
-      const messages = to?.transport ? due() : [];
-      if (messages.length > 0) to!.line.send(encode(messages));
+      for (let messages; to?.transport && (messages = due()).length > 0;) to.line.send(encode(messages));
     };
     send("present", () => session.transmit(now));
-    send("standby", () => session.transmitToStandby(now, this.admission.ticket));
+    send("standby", () => session.transmitToStandby(now));
     send("old", () => session.transmitToOldGate(now));
   }
 
@@ -221,6 +251,11 @@ export class Client {
     this.#board.hangUp();
     this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(reason)));
   }
+}
+
+/** The session's clock. */
+function micros(): number {
+  return Math.round(performance.now() * MS);
 }
 
 /** A packet that cannot be read counts as lost. A gate that sends only such is left for being silent. */

@@ -1,4 +1,5 @@
-export { type Admission, Client, type Options, type Update, type UpdateOf } from "./client.js";
+export type { Admission } from "./admission.js";
+export { Client, type Options, type Update, type UpdateOf } from "./client.js";
 export { ADVICE, QuaysideError, type Setback } from "./errors.js";
 export { dial } from "./line/dial.js";
 export type { Dial, Line, Listener, Route, Transport } from "./line/line.js";

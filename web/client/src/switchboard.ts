@@ -1,5 +1,6 @@
+import type { Admission } from "./admission.js";
 import type { Dial, Line, Route, Transport } from "./line/line.js";
-import type { Errand } from "./session/session.js";
+import type { Errand } from "./session/errands.js";
 
 export type Role = "present" | "standby" | "old";
 
@@ -8,6 +9,9 @@ export interface Connection {
   line: Line;
   /** Once it is open. */
   transport?: Transport;
+  /** When it was dialled or became the player's own, and when it was last heard. */
+  since: number;
+  heard: number;
 }
 
 /** What connections report, each under the role that it has by then. */
@@ -15,28 +19,45 @@ interface Listener {
   opened(role: Role): void;
   received(role: Role, packet: Uint8Array): void;
   closed(role: Role): void;
+  /** A connection has ended, or been given up, before it opened. */
+  unreachable(): void;
 }
 
 const ROLES = ["present", "standby", "old"] as const;
+/** A WebTransport connection that is given up as young as this, and as silent, may have been cut by a firewall. */
+const YOUNG_FOR_MS = 10_000;
+const SILENT_AFTER_MS = 300;
+/** So many in a row are no chance. A line that goes down takes only two: the gate's and the partner's. */
+const CUTS_BEFORE_WEBSOCKET = 3;
+/** The player may be on another network by then. */
+const PREFER_WEBSOCKET_FOR_MS = 10 * 60_000;
 
 /** A player's connections, and which gate is dialled next. */
 export class Switchboard {
   readonly calls: Partial<Record<Role, Connection>> = {};
-  /** The gate to dial next, if the present one has named it. */
-  named: string | undefined;
   #turn = Math.floor(Math.random() * 2 ** 16);
+  #cuts = 0;
+  #prefersWebSocketUntil = 0;
 
   constructor(
     private readonly dial: Dial,
     private readonly listener: Listener,
   ) {}
 
-  run(errand: Errand, gates: string[], trust: Omit<Route, "gate">): void {
+  /** A standby is dialled at `partner`, if the player's gate has named one. */
+  run(
+    errand: Errand,
+    { gates, certificates = [], plainWebSocket = false }: Admission,
+    partner?: string,
+  ): void {
+    const now = performance.now();
+    if (errand === "dial" || errand === "switch") this.#learnFromFailure(now);
+    const way = { certificates, plainWebSocket, prefersWebSocket: now < this.#prefersWebSocketUntil };
     if (errand === "dropStandby") this.hangUp("standby");
-    if (errand === "move") this.#recast("present", "old");
-    if (errand === "move" || errand === "switch") this.#recast("standby", "present");
-    if (errand === "dial") this.#call("present", { ...trust, gate: this.#pick(gates) });
-    if (errand === "dialStandby") this.#call("standby", { ...trust, gate: this.#pick(gates) });
+    if (errand === "move") this.#recast("present", "old", now);
+    if (errand === "move" || errand === "switch") this.#recast("standby", "present", now);
+    if (errand === "dial") this.#call("present", { ...way, gate: this.#pick(gates) }, now);
+    if (errand === "dialStandby") this.#call("standby", { ...way, gate: partner ?? this.#pick(gates) }, now);
   }
 
   /** All of them, unless some are named. */
@@ -47,16 +68,23 @@ export class Switchboard {
     }
   }
 
-  #recast(from: Role, to: Role): void {
+  #learnFromFailure(now: number): void {
+    const { present } = this.calls;
+    if (present && !present.transport) this.listener.unreachable();
+    if (present?.transport !== "WebTransport") return;
+    const isCut = now < present.since + YOUNG_FOR_MS && now > present.heard + SILENT_AFTER_MS;
+    this.#cuts = isCut ? this.#cuts + 1 : 0;
+    if (this.#cuts >= CUTS_BEFORE_WEBSOCKET) this.#prefersWebSocketUntil = now + PREFER_WEBSOCKET_FOR_MS;
+  }
+
+  #recast(from: Role, to: Role, now: number): void {
     this.hangUp(to);
-    this.calls[to] = this.calls[from];
+    this.calls[to] = this.calls[from] && Object.assign(this.calls[from], { since: now });
     delete this.calls[from];
   }
 
   /** The next of the list that is not in use. If all are, one address may still be many gates'. */
   #pick(gates: string[]): string {
-    const named = this.named;
-    this.named = undefined;
     const isUsed = (gate: string) => ROLES.some((role) => this.calls[role]?.gate === gate);
     const inTurn = gates.map((_, nth) => gates[(this.#turn + 1 + nth) % gates.length]!);
     const free = Math.max(
@@ -64,10 +92,10 @@ export class Switchboard {
       inTurn.findIndex((gate) => !isUsed(gate)),
     );
     this.#turn += 1 + free;
-    return named ?? inTurn[free]!;
+    return inTurn[free]!;
   }
 
-  #call(role: Role, route: Route): void {
+  #call(role: Role, route: Route, now: number): void {
     const tell = (news: (role: Role) => void) =>
       ROLES.filter((it) => this.calls[it] === connection).forEach(news);
     this.hangUp(role);
@@ -76,9 +104,15 @@ export class Switchboard {
         connection.transport = transport;
         tell((role) => this.listener.opened(role));
       },
-      received: (packet) => tell((role) => this.listener.received(role, packet)),
-      closed: () => tell((role) => this.listener.closed(role)),
+      received: (packet) => {
+        connection.heard = performance.now();
+        tell((role) => this.listener.received(role, packet));
+      },
+      closed: () => {
+        if (!connection.transport) this.listener.unreachable();
+        tell((role) => this.listener.closed(role));
+      },
     });
-    const connection: Connection = (this.calls[role] = { gate: route.gate, line });
+    const connection: Connection = (this.calls[role] = { gate: route.gate, line, since: now, heard: 0 });
   }
 }

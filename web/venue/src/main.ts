@@ -21,8 +21,7 @@ const controls = new Controls(canvas, (wish) => (world.intend(wish, link.tick), 
 link.subscribe((news) => {
   world.hear(news, link.tick);
   status.hear(news, performance.now());
-  if (news.kind === "connected" || (news.kind === "answer" && news.answer !== "Accepted"))
-    controls.sendAgain();
+  if (news.kind === "connected" && !news.resumed) controls.sendAgain();
 });
 setInterval(() => {
   show(status.words(performance.now(), link.timing?.roundTripMs), world.census?.total ?? 0);

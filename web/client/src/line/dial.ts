@@ -1,16 +1,19 @@
 import { dialWebSocket } from "#websocket";
+import { knock, knockingFirst } from "./knock.js";
 import type { Dial, Line } from "./line.js";
 import { dialWebTransport } from "./webtransport.js";
 
 /** A network that drops UDP does not say so, so the fallback cannot wait for the first choice to fail. */
 const HEAD_START_MS = 300;
+/** Enough for a WebSocket to win from any distance, though its handshake is the longer. */
+const LONG_HEAD_START_MS = 2_000;
 
 /** Tries `first`, and also `second` once that has failed or had its head start. The first to open is kept. */
-export function either(first: Dial, second: Dial): Dial {
+export function either(first: Dial, second: Dial, headStartMs = HEAD_START_MS): Dial {
   return (route, listener) => {
     const waiting = [first, second];
     const racing = new Set<Line>();
-    const headStart = setTimeout(startNext, HEAD_START_MS);
+    const headStart = setTimeout(startNext, headStartMs);
 
     function startNext() {
       const line: Line | undefined = waiting.shift()?.(route, {
@@ -39,5 +42,10 @@ export function either(first: Dial, second: Dial): Dial {
   };
 }
 
+const race: Dial = (route, listener) =>
+  route.prefersWebSocket
+    ? either(dialWebSocket, dialWebTransport, LONG_HEAD_START_MS)(route, listener)
+    : either(dialWebTransport, dialWebSocket)(route, listener);
+
 /** WebTransport where there is any and the network lets it through, and otherwise a WebSocket. */
-export const dial: Dial = either(dialWebTransport, dialWebSocket);
+export const dial: Dial = "WebTransport" in globalThis ? knockingFirst(race, knock) : dialWebSocket;

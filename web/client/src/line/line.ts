@@ -7,6 +7,8 @@ export interface Route {
   /** SHA-256 hashes in hex, of which a self-signed certificate must have one. Empty for a real one. */
   certificates: string[];
   plainWebSocket: boolean;
+  /** The network seems to cut UDP flows soon after their handshake. */
+  prefersWebSocket?: boolean;
 }
 
 /** What a connection reports. None of these is called before the dial has returned, or after `close`. */

@@ -1,4 +1,6 @@
-import { Distance, LEAST_JITTER_MS, NEAR_MS } from "./distance.js";
+import { Distance, LEAST_JITTER, NEAR } from "./distance.js";
+import { Offset } from "./offset.js";
+import { divide, MS } from "./units.js";
 
 /** One ping's two trips, each read across two clocks: `up` has their offset added, `down` taken away. */
 export interface Sample {
@@ -8,25 +10,26 @@ export interface Sample {
   wait: number;
   /** How long after it was due the player's program came round to it. */
   tardiness: number;
+  /** By how much a queue made the way up longer than the way down, or 0. */
+  skew: number;
 }
 
 const KEPT = 16;
 /** For how long pongs are heard first. The first few may have been held up, and would put the clock ahead. */
-const FIRST_AFTER_MS = 150;
+const FIRST_AFTER = 150 * MS;
 /** A newcomer who may be far waits up to this long to be sure, or their first inputs would be late. */
-const SURE_WITHIN_MS = 1500;
+const SURE_WITHIN = 1500 * MS;
 /** With fewer samples than this, ping quickly. */
 const ENOUGH = 8;
 /** This many samples in a row that are unlike the others mean a new path, not jitter. */
 const NEW_PATH_AFTER = 3;
-const STEP_AFTER = 6;
 /** How far two good clocks drift apart while the samples are kept. */
-const DRIFT_MS = 3;
-const MOST_FOR_A_BUSY_GATE_MS = 66;
+const DRIFT = 3 * MS;
+const MOST_FOR_A_BUSY_GATE = 66 * MS;
 /** For how long one quick frame or answer outweighs the pings. */
-const QUICK_COUNTS_FOR_MS = 300;
+const QUICK_COUNTS_FOR = 300 * MS;
 
-/** What a player knows of the venue's clock, and of the path to it. All in milliseconds. */
+/** What a player knows of the venue's clock, and of the path to it. */
 export interface Path {
   /** The venue's clock less the player's. */
   offset: number;
@@ -45,111 +48,141 @@ export class Clock {
   #recent: Sample[] = [];
   #tardy: { asked: number; tardiness: number }[] = [];
   #distance: Distance | undefined;
+  readonly #offset = new Offset();
   #firstHeard: number | undefined;
   #nearUntil = 0;
-  /** How many samples in a row have put the clock a step away from where it is held. */
-  #stepsDoubted = 0;
+  /** How many samples in a row have met a queue on the way up. */
+  #queuedUp = 0;
 
   get isSettled(): boolean {
-    return this.#recent.length >= ENOUGH && !this.#distance!.isInDoubt && this.#stepsDoubted === 0;
+    return this.#recent.length >= ENOUGH && !this.#distance!.isInDoubt && !this.#offset.isInDoubt;
   }
 
   /** It is known from the first pong on, well before there is a path. */
   get quickestRoundTrip(): number | undefined {
-    return this.#distance && Math.min(...this.#recent.map(roundTrip));
+    return this.#distance && Math.max(0, least(this.#recent, roundTrip));
   }
 
-  mayStampAhead(now: number): boolean {
-    return this.path!.isFar && now >= this.#nearUntil;
+  get #hasQueueUp(): boolean {
+    return this.#queuedUp >= NEW_PATH_AFTER;
   }
 
-  /** No frame leaves before its tick starts, so a young one shows a short path, sooner than a ping can. */
+  /** The path to stamp by. */
+  pathAt(now: number): Path | undefined {
+    return this.path && { ...this.path, isFar: this.path.isFar && now >= this.#nearUntil };
+  }
+
+  /**
+   * No frame leaves before its tick starts, so a young one shows a short path, sooner than a ping can. It says
+   * nothing of a queue on the way up, unless it is quicker than the pongs: the line then stalls both ways.
+   */
   onFrame(now: number, tickStarted: number): void {
-    this.#distance?.onFrame(now - tickStarted);
-    if (this.path && now + this.path.offset - tickStarted < NEAR_MS)
-      this.#nearUntil = now + QUICK_COUNTS_FOR_MS;
+    if (!this.#distance?.isFar && !this.#distance?.isRising) return;
+    const down = now - tickStarted;
+    const isLike = (pong: Sample) => down >= pong.down - LEAST_JITTER;
+    if (this.#hasQueueUp && this.#samples.slice(-this.#queuedUp).some(isLike)) return;
+    this.#distance.onFrame(down);
+    if (this.path && down + this.path.offset < NEAR) this.#nearUntil = now + QUICK_COUNTS_FOR;
   }
 
   /** So does a quick answer, which a busy gate's frames may be too old and too few to do. */
   onAnswer(now: number, acted: number): void {
-    if (now < acted + 2 * NEAR_MS) this.#nearUntil = now + QUICK_COUNTS_FOR_MS;
+    if (now < acted + (this.#hasQueueUp ? NEAR : 2 * NEAR)) this.#nearUntil = now + QUICK_COUNTS_FOR;
   }
 
   /** Gives the echo for a ping that is sent `now`. */
   ping(now: number, tardiness: number): bigint {
-    const echo = Math.round(now * 1000);
-    if (tardiness > 0) this.#tardy = [...this.#tardy, { asked: echo / 1000, tardiness }].slice(-KEPT);
-    return BigInt(echo);
+    if (tardiness > 0) this.#tardy = [{ asked: now, tardiness }, ...this.#tardy].slice(0, KEPT);
+    return BigInt(now);
   }
 
   /** `asked` and `now` are on the player's clock, `received` and `sent` on the venue's. */
   learn(asked: number, received: number, sent: number, now: number): void {
     const tardiness = this.#tardy.find((it) => it.asked === asked)?.tardiness ?? 0;
-    const sample = { up: received - asked, down: now - sent, wait: Math.max(0, sent - received), tardiness };
+    const [up, down, wait] = [received - asked, now - sent, Math.max(0, sent - received)];
+    const sample = { up, down, wait, tardiness, skew: 0 };
     // No trip takes less than no time. If these would, one of the clocks has jumped in between.
-    const agrees = (old: Sample) => Math.min(old.up + sample.down, sample.up + old.down) >= -DRIFT_MS;
+    const agrees = (old: Sample) => Math.min(old.up + down, up + old.down) >= -DRIFT;
     this.#samples = [...this.#samples.filter(agrees), sample].slice(-KEPT);
     this.#recent = this.#samples.slice(-this.#recent.length - 1);
     if (this.#pathHasChanged()) this.#recent = this.#recent.slice(-NEW_PATH_AFTER);
 
-    const [up, down] = [spread(this.#recent.map((it) => it.up)), spread(this.#recent.map((it) => it.down))];
     // A computer that is slow to take up one packet is about as slow to pass on another.
     const latest = this.#samples.slice(-ENOUGH);
-    const busy = longest(latest, "wait") + longest(latest, "tardiness") / 2;
-    this.#distance ??= new Distance(now);
-    this.#distance.learn(now, sample, Math.max(up.seen, down.seen, LEAST_JITTER_MS), busy);
+    const busy = longest(latest, "wait") + divide(longest(latest, "tardiness"), 2);
+    sample.skew = this.#skew(sample, busy);
+    this.#queuedUp = sample.skew > 0 ? this.#queuedUp + 1 : 0;
+    this.#followOffset(now);
 
-    const offset = this.#followOffset();
-    const firstAfter = this.#distance.isInDoubt ? SURE_WITHIN_MS : FIRST_AFTER_MS;
-    if (!this.path && now < (this.#firstHeard ??= now) + firstAfter) return;
-    const unseen = (2 * Math.max(up.seen, LEAST_JITTER_MS)) / this.#recent.length;
-    // What reaches a busy gate just in time is passed on too late for the log's seal.
-    const busyGate = Math.min(MOST_FOR_A_BUSY_GATE_MS, 2 * longest(this.#samples, "wait"));
-    // A path that has just turned slow must not be taken for a gate that does not answer.
-    const ofLate = Math.min(...this.#recent.slice(-NEW_PATH_AFTER).map(roundTrip));
-    this.path = {
-      offset,
-      isFar: this.#distance.isFar,
-      roundTrip: Math.max(ofLate, up.least + down.least + 2 * up.seen),
-      longestWayUp: up.least - offset + up.seen + unseen + busyGate,
-    };
+    const jitter = Math.max(this.#spread(wayUp), this.#spread(evenedDown), LEAST_JITTER);
+    this.#distance ??= new Distance(now);
+    this.#distance.learn(now, { ...sample, down: evenedDown(sample) }, jitter, busy);
+    const firstAfter = this.#distance.isInDoubt ? SURE_WITHIN : FIRST_AFTER;
+    if (this.path || now >= (this.#firstHeard ??= now) + firstAfter) this.path = this.#reckon();
   }
 
   #pathHasChanged(): boolean {
     const trips = this.#recent.map(roundTrip);
     const older = trips.slice(0, -NEW_PATH_AFTER);
-    const [least, most] = [Math.min(...older) - LEAST_JITTER_MS, Math.max(...older) + LEAST_JITTER_MS];
+    const [least, most] = [Math.min(...older) - LEAST_JITTER, Math.max(...older) + LEAST_JITTER];
     return older.length > 0 && trips.slice(-NEW_PATH_AFTER).every((it) => it < least || it > most);
   }
 
-  /**
-   * A ping that is under way when the path changes is slow one way and quick the other, which looks like a
-   * step of the clock. So a step is believed only once it has lasted, or if nothing else is possible.
-   */
-  #followOffset(): number {
-    const least = (way: "up" | "down") => Math.min(...this.#samples.map((it) => it[way]));
+  /** One ping that was held up says little about the next packet, so the median bounds the spread. */
+  #spread(trip: (sample: Sample) => number): number {
+    const sorted = this.#recent.map(trip).sort((a, b) => a - b);
+    const [least, median, most] = [sorted[0]!, sorted[sorted.length >> 1]!, sorted.at(-1)!];
+    return Math.min(most - least, 3 * (median - least) + LEAST_JITTER);
+  }
+
+  /** Neither jitter, which is on both ways, nor what busy computers may have added is a queue. */
+  #skew(sample: Sample, busy: number): number {
+    if (this.#samples.length <= ENOUGH) return 0;
+    const jitter = Math.max(Math.min(this.#spread(wayUp), this.#spread(wayDown)), LEAST_JITTER);
+    const skew = this.#offset.skew(sample, 2 * jitter);
+    return skew < 0 || skew > 4 * busy ? skew : 0;
+  }
+
+  #followOffset(now: number): void {
+    const samples = this.#samples;
     // Jitter only ever adds, so the quickest trip each way is the truest, and they need not be one ping's.
-    const [up, down] = [least("up"), least("down")];
-    const measured = (up - down) / 2;
-    const known = this.path && this.#samples.length > ENOUGH ? this.path.offset : measured;
-    const isStep = Math.abs(known - measured) > LEAST_JITTER_MS;
-    const isDoubted = isStep && -down <= known && known <= up && this.#stepsDoubted < STEP_AFTER;
-    this.#stepsDoubted = isDoubted ? this.#stepsDoubted + 1 : 0;
-    return isDoubted ? known : measured;
+    const trips = {
+      up: least(samples, wayUp),
+      down: least(samples, wayDown),
+      roundTrip: least(samples, roundTrip),
+      areFew: samples.filter((it) => it.skew !== 0).length > KEPT / 4,
+    };
+    if (samples.length <= ENOUGH) this.#offset.measure(now, trips);
+    this.#offset.follow(now, trips);
+  }
+
+  #reckon(): Path {
+    const [recent, offset, seen] = [this.#recent, this.#offset.micros, this.#spread(wayUp)];
+    const [up, down] = [least(recent, wayUp), least(recent, wayDown)];
+    const unseen = divide(2 * Math.max(seen, LEAST_JITTER), recent.length);
+    // What reaches a busy gate just in time is passed on too late for the log's seal.
+    const busyGate = Math.min(MOST_FOR_A_BUSY_GATE, 2 * longest(this.#samples, "wait"));
+    // A path that has just turned slow must not be taken for a gate that does not answer.
+    const ofLate = least(recent.slice(-NEW_PATH_AFTER), roundTrip);
+    return {
+      offset,
+      isFar: this.#distance!.isFar,
+      roundTrip: Math.max(0, ofLate, up + down + 2 * seen),
+      longestWayUp: Math.max(0, up - offset + seen + unseen + busyGate),
+    };
   }
 }
 
-function roundTrip({ up, down }: Sample): number {
-  return up + down;
+const wayUp = (sample: Sample) => sample.up;
+const wayDown = (sample: Sample) => sample.down;
+const roundTrip = (sample: Sample) => sample.up + sample.down;
+/** Only the way up makes a player far, so a lopsided path counts as that way twice. */
+const evenedDown = (sample: Sample) => sample.down + sample.skew;
+
+function least(samples: Sample[], trip: (sample: Sample) => number): number {
+  return Math.min(...samples.map(trip));
 }
 
 function longest(samples: Sample[], delay: "wait" | "tardiness"): number {
   return Math.max(...samples.map((it) => it[delay]));
-}
-
-/** One ping that was held up says little about the next packet, so the median bounds the spread. */
-function spread(trips: number[]): { least: number; seen: number } {
-  const sorted = trips.toSorted((a, b) => a - b);
-  const [least, median, most] = [sorted[0]!, sorted[sorted.length >> 1]!, sorted.at(-1)!];
-  return { least, seen: Math.min(most - least, 3 * (median - least) + LEAST_JITTER_MS) };
 }

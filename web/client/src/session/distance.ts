@@ -1,20 +1,23 @@
 import type { Sample } from "./clock.js";
+import { divide, MS } from "./units.js";
 
 /** A player who is nearer than this, one way, always stamps the tick in which they act. */
-export const NEAR_MS = 250;
+export const NEAR = 250 * MS;
 /** Assumed of every path, since a few samples can agree by chance. */
-export const LEAST_JITTER_MS = 15;
+export const LEAST_JITTER = 15 * MS;
 /** For how long pongs must keep saying otherwise. Those that a hiccup has held up all come at once. */
-const FAR_AFTER_MS = 700;
+const FAR_AFTER = 700 * MS;
 /** What two idle computers add to the quickest trip. */
-const OVERHEAD_MS = 1;
+const OVERHEAD = MS;
 /** A path that is this much longer both ways is another. A busy computer at one end lengthens one way. */
-const PLAIN_RISE_MS = 60;
+const PLAIN_RISE = 60 * MS;
 const PLAIN_AFTER = 8;
 /** So is one that has been this much longer for a whole stretch. */
-const LASTING_RISE_MS = 5;
-const STRETCH_MS = 10_000;
+const LASTING_RISE = 5 * MS;
+const STRETCH = 10_000 * MS;
 const JITTER_FADES_OVER = 32;
+/** Pongs that come closer together than this were let go by one stall, and count as one. */
+const TOGETHER = 2 * MS;
 /** More samples than these show nothing more. */
 const PLENTY = 128;
 
@@ -42,70 +45,77 @@ export class Distance {
   #rise: Stretch | undefined;
   /** The most of late. A few samples in a row often agree by chance, and one such moment would do. */
   #jitter = 0;
+  #lastHeard = 0;
 
   constructor(private since: number) {
     this.#stretches = [stretchFrom(since), stretchFrom(since)];
   }
 
+  get isRising(): boolean {
+    return this.#rise !== undefined;
+  }
+
   /** Whether more pings may soon show that the player is far. */
   get isInDoubt(): boolean {
     const { count, up, down } = this.#stretches[0];
-    const mayBeFar = this.#way >= NEAR_MS && this.#count < PLENTY;
-    const mayHaveGrown = count > 1 && (up + down) / 2 >= Math.max(NEAR_MS, this.#way + LASTING_RISE_MS);
-    return !this.isFar && (this.#rise !== undefined || mayBeFar || mayHaveGrown);
+    const mayBeFar = this.#way >= NEAR && this.#count < PLENTY;
+    const mayHaveGrown = count > 1 && divide(up + down, 2) >= Math.max(NEAR, this.#way + LASTING_RISE);
+    return !this.isFar && (this.isRising || mayBeFar || mayHaveGrown);
   }
 
   /** Frames come many times as often as pongs, and so find the gaps between stalls that those miss. */
   onFrame(down: number): void {
     if (!this.#rise) return;
-    if (!this.#isPlainlySlower("down", down) || down < this.#rise.down - LEAST_JITTER_MS)
-      this.#rise = undefined;
+    if (!this.#isPlainlySlower("down", down) || down < this.#rise.down - LEAST_JITTER) this.#rise = undefined;
   }
 
   /** `busy` is what busy computers may have added to each of the latest samples, one way. */
   learn(now: number, sample: Sample, jitter: number, busy: number): void {
-    this.#jitter = Math.max(jitter, this.#jitter - this.#jitter / JITTER_FADES_OVER);
-    const doubt = (count: number) => this.#luck(8, count) + busy + OVERHEAD_MS;
+    this.#jitter = Math.max(jitter, this.#jitter - divide(this.#jitter, JITTER_FADES_OVER));
+    const doubt = (count: number) => this.#luck(8, count) + busy + OVERHEAD;
     const isSlower = this.#isPlainlySlower("up", sample.up) && this.#isPlainlySlower("down", sample.down);
     const rise = (this.#rise = isSlower ? extend(this.#rise ?? stretchFrom(now), sample) : undefined);
     const present = extend(this.#stretches[0], sample);
+    const isApart = this.#count === 0 || now >= this.#lastHeard + TOGETHER;
+    this.#lastHeard = now;
 
-    if (rise && rise.count >= PLAIN_AFTER && now >= rise.began + FAR_AFTER_MS) {
-      this.#beginPath(rise, rise.began);
-    } else if (this.#count > 0 && (sample.up + sample.down) / 2 < this.#way - LEAST_JITTER_MS) {
+    if (rise && rise.count >= PLAIN_AFTER && now >= rise.began + FAR_AFTER) {
+      this.#beginPath(rise);
+    } else if (this.#count > 0 && divide(sample.up + sample.down, 2) < this.#way - LEAST_JITTER) {
       // Its few samples must not borrow the certainty of the old path's many.
-      this.#beginPath(extend(stretchFrom(now), sample), this.since);
+      this.#beginPath({ ...extend(stretchFrom(now), sample), began: this.since });
+      this.#stretches[0] = { ...this.#stretches[0], began: now };
     } else {
-      [this.#way, this.#count] = [Math.min(this.#way, this.#wayOf(present)), this.#count + 1];
+      [this.#way, this.#count] = [Math.min(this.#way, this.#wayOf(present)), this.#count + Number(isApart)];
       this.#stretches[0] = present;
-      if (now >= present.began + STRETCH_MS) {
-        const hasRisen = this.#wayOf(present) - doubt(present.count) >= this.#way + LASTING_RISE_MS;
-        if (hasRisen) this.#beginPath(present, present.began);
+      if (now >= present.began + STRETCH) {
+        const hasRisen = this.#wayOf(present) - doubt(present.count) >= this.#way + LASTING_RISE;
+        if (hasRisen) this.#beginPath(present);
         this.#stretches = [stretchFrom(now), present];
       }
     }
     // It takes more to become far than to stay so.
     const least = this.#way - (this.isFar ? this.#luck(3, this.#count) : doubt(this.#count));
-    this.isFar = least >= NEAR_MS && now >= this.since + FAR_AFTER_MS;
+    this.isFar = least >= NEAR && now >= this.since + FAR_AFTER;
   }
 
-  #beginPath(first: Stretch, since: number): void {
-    [this.#way, this.since, this.#count] = [this.#wayOf(first), since, first.count];
+  #beginPath(first: Stretch): void {
+    [this.#way, this.since, this.#count] = [this.#wayOf(first), first.began, first.count];
     [this.#stretches, this.#rise] = [[first, first], undefined];
   }
 
   #isPlainlySlower(way: "up" | "down", trip: number): boolean {
-    return trip - Math.min(...this.#stretches.map((it) => it[way])) >= PLAIN_RISE_MS;
+    return trip - Math.min(...this.#stretches.map((it) => it[way])) >= PLAIN_RISE;
   }
 
   /** The two quickest trips need not be one ping's, unless a clock has stepped between them. */
   #wayOf({ up, down, roundTrip }: Stretch): number {
-    return Math.max((up + down) / 2, roundTrip / 2 - this.#jitter);
+    return Math.max(divide(up + down, 2), divide(roundTrip, 2) - this.#jitter);
   }
 
   /** By how much the quickest of `count` trips may have missed the quickest possible. */
   #luck(sure: number, count: number): number {
-    return this.#jitter * Math.min(1, sure / Math.min(count, PLENTY));
+    return Math.min(this.#jitter, divide(sure * this.#jitter, Math.min(count, PLENTY)));
   }
 }
 

@@ -1,57 +1,101 @@
-import type { Welcome } from "../wire/down.js";
-import type { Intent } from "../wire/intent.js";
-import { INPUT_WINDOW_MS, MAX_LEAD_TICKS } from "../wire/time.js";
-import { type Input, MAX_INPUTS } from "../wire/up.js";
+import type { Answer, Welcome } from "../wire/down.js";
+import { held, type Intent, isActive } from "../wire/intent.js";
+import { MAX_LEAD_TICKS, startOf, type Terms, tickAt } from "../wire/time.js";
+import type { Input, Up } from "../wire/up.js";
+import type { Path } from "./clock.js";
+import { AT_REST, Holding } from "./holding.js";
+import { clamp, divide, INPUT_WINDOW, MS, NEVER } from "./units.js";
 
 /** The least time between an input and its repeat. Sooner, and both would often be lost together. */
-export const REPEAT_GAP_MS = 5;
+const REPEAT_GAP = 5 * MS;
+/** For the client's own work, between its coming round to a packet and that leaving. */
+const SLOTH = 3 * MS;
+/** A copy leaves for the partner this long before its last chance, for the sake of a clock that is a little off. */
+const COPY_AHEAD = 20 * MS;
+/** It rides in one more of the partner's packets, in case the first is lost. */
+const MOST_COPIES = 2;
+const MOST_COPIED = 32;
 /** An answer that takes this much longer than the round trip has probably been lost, or its input has. */
-const OVERDUE_AFTER_MS = 60;
+const OVERDUE_AFTER = 60 * MS;
 /** After a stall, the round trip is believed to be as long as the stall was. */
-const ASK_AT_LEAST_EVERY_MS = 1000;
+const ASK_AT_LEAST_EVERY = 1000 * MS;
 const MOST_UNANSWERED = 1024;
+/** Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due. */
+const MOST_IN_A_PACKET = 48;
+/** The least time between an input and its being made again, in case that is refused too. */
+const REMAKE_GAP = 100 * MS;
 
 interface Unanswered {
   input: Input;
   acted: number;
   /** When it may next be sent. Zero until the present gate has been sent it. */
   again: number;
+  /** The last moment at which it could leave and still be in time. */
+  lastChance: number;
+  /** How often the partner has been sent it. */
+  copies: number;
 }
 
-/** One body's inputs, from their numbering to their answers. */
+/** One body's inputs, from their stamping to their answers. */
 export class Inputs {
   readonly body: number;
-  readonly since: number;
-  /** Whether the latest input asks the body to move. */
-  isActive = false;
-  #lastNumber: number;
-  #lastTick = 0;
-  #due = Infinity;
-  /** The last moment at which a repeat of the unsent ones would still be in time. */
-  #lastChance = Infinity;
+  readonly #since: number;
+  /** A leave has been sent. The body may go at any moment, and the answer to a new input would go with it. */
+  givenUp = false;
+  /** The tick in which the player last acted, what was sent for it, and when. */
+  #present = 0;
+  #last: Input;
+  #lastActed = 0;
+  readonly #holding: Holding;
   /** Oldest first. */
-  readonly #unanswered = new Map<number, Unanswered>();
+  readonly #unanswered: Unanswered[] = [];
+  /** The last moment at which a repeat of the unsent ones would still be in time. */
+  #lastChance = NEVER;
+  /** When that repeat is to leave, once they have been sent. */
+  #repeatAt = NEVER;
+  /** How long an answer may take before it is overdue. */
+  #patience = NEVER;
+  #due = NEVER;
 
-  constructor(welcome: Welcome) {
-    [this.body, this.since, this.#lastNumber] = [welcome.body, welcome.since, welcome.lastInput];
+  constructor(
+    welcome: Welcome,
+    private readonly pumpEvery: number,
+  ) {
+    [this.body, this.#since] = [welcome.body, welcome.since];
+    this.#last = { number: welcome.lastInput, tick: 0, intent: AT_REST };
+    this.#holding = new Holding(welcome.lastInput);
   }
 
   get lastNumber(): number {
-    return this.#lastNumber;
+    return this.#last.number;
   }
 
-  get isBacklogged(): boolean {
-    return this.#unanswered.size >= MOST_UNANSWERED || this.#lastNumber >= 2 ** 32 - 1;
+  /** Whether the latest input asks the body to move. */
+  get isActive(): boolean {
+    return isActive(this.#last.intent);
   }
 
   /** When the oldest input that has no answer was made. */
   get waitingSince(): number | undefined {
-    return this.#unanswered.values().next().value?.acted;
+    return this.#unanswered[0]?.acted;
   }
 
   /** When they are worth a packet of their own. */
   get due(): number {
-    return this.#unanswered.size > 0 ? this.#due : Infinity;
+    return this.#unanswered.length > 0 ? this.#due : NEVER;
+  }
+
+  /**
+   * When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since
+   * most are answered before then, but at once while any answer is overdue.
+   */
+  get copiesDue(): number {
+    const first = this.#latest((it) => it.copies === 0)[0];
+    return first ? Math.min(first.lastChance - COPY_AHEAD, this.#overdue) : NEVER;
+  }
+
+  get #overdue(): number {
+    return (this.waitingSince ?? NEVER) + this.#patience;
   }
 
   /** A new gate has none of what was sent before. */
@@ -60,27 +104,53 @@ export class Inputs {
     this.#due = now;
   }
 
-  /** `lastChance` gives the last moment at which a copy for some tick can be sent and be in time. */
-  add(now: number, tick: number, intent: Intent, lastChance: (tick: number) => number): Input {
-    // A newer intent must not apply before an older one, unless the older stamp came of a wrong clock.
-    this.#lastTick = this.#lastTick <= tick + MAX_LEAD_TICKS ? Math.max(tick, this.#lastTick) : tick;
-    const input = { number: ++this.#lastNumber, tick: this.#lastTick, intent };
-    this.isActive = intent.pace !== 0 || [1, 2].includes(intent.deeds & 3);
-    this.#unanswered.set(input.number, { input, acted: now, again: 0 });
-    [this.#due, this.#lastChance] = [now, Math.min(this.#lastChance, lastChance(input.tick))];
+  /** Stamps and numbers an input, unless the player is leaving or far behind. */
+  act(now: number, terms: Terms, path: Path, intent: Intent): Input | undefined {
+    const number = this.#last.number + 1;
+    if (this.givenUp || this.#unanswered.length >= MOST_UNANSWERED || number >= 2 ** 32) return;
+    const time = now + path.offset;
+    const arrives = time + this.pumpEvery + SLOTH + path.longestWayUp;
+    // A new reading may set the clock back a little, and the player's ticks then stand still.
+    this.#present = Math.max(notBefore(this.#present, Math.floor(tickAt(terms, time))), this.#since);
+    if (!this.isActive) this.#holding.onRest(now);
+    // The first tick whose window a far player can reach, with one repeat in case the input is lost.
+    const inReach = path.isFar ? Math.floor(tickAt(terms, arrives + REPEAT_GAP - INPUT_WINDOW)) + 1 : 0;
+    // A newer intent must not apply before an older one.
+    const input = { number, tick: notBefore(this.#last.tick, Math.max(this.#present, inReach)), intent };
+    const lastChance = now + Math.max(0, startOf(terms, input.tick) + INPUT_WINDOW - arrives);
+    this.#unanswered.push({ input, acted: now, again: 0, lastChance, copies: 0 });
+    [this.#last, this.#lastActed, this.#due] = [input, now, now];
+    this.#lastChance = Math.min(this.#lastChance, lastChance);
+    this.#patience = path.roundTrip + OVERDUE_AFTER;
     return input;
   }
 
+  /** The player's latest intent, if it has its answer and the venue may not hold it. */
+  unheld(now: number): Intent | undefined {
+    const isDue = this.#unanswered.at(-1)?.input !== this.#last && now >= this.#lastActed + REMAKE_GAP;
+    return isDue && !this.#holding.holds(this.#last.intent) ? held(this.#last.intent) : undefined;
+  }
+
+  onPong(now: number): void {
+    this.#holding.onReply(now, this.#last);
+  }
+
   /** Gives when the player acted, unless the input has been answered before. */
-  crossOff(number: number): number | undefined {
-    const acted = this.#unanswered.get(number)?.acted;
-    this.#unanswered.delete(number);
+  answer(now: number, answer: Answer): number | undefined {
+    const at = this.#unanswered.findIndex((it) => it.input.number === answer.number);
+    if (at < 0) return;
+    const { input, acted } = this.#unanswered.splice(at, 1)[0]!;
+    // The repeat that was waiting for this answer now waits for the next.
+    if (at === 0 && this.#unanswered.at(-1)?.again)
+      this.#due = Math.max(this.#due, Math.min(this.#overdue, this.#repeatAt));
+    this.#holding.onReply(now, this.#last);
+    this.#holding.onAnswer(input, answer);
     return acted;
   }
 
   /** Repeats nothing of its own accord before `until`. */
   holdRepeats(until: number): void {
-    if (this.#unanswered.get(this.#lastNumber)?.again !== 0) this.#due = Math.max(this.#due, until);
+    if (this.#unanswered.at(-1)?.again !== 0) this.#due = Math.max(this.#due, until);
   }
 
   /**
@@ -90,22 +160,48 @@ export class Inputs {
    * doubled. After that only its answer is at stake, and it is asked for once in a round trip, as such
    * repeats count against the player's rate.
    */
-  take(now: number, roundTrip: number): Input[] {
+  take(now: number, roundTrip: number, hasPartner: boolean): Up[] {
     const oldest = this.waitingSince;
     if (oldest === undefined) return [];
-    const backoff = Math.min(8 * OVERDUE_AFTER_MS, Math.max(OVERDUE_AFTER_MS, (now - oldest) / 8));
-    const all = [...this.#unanswered.values()];
-    const sent = all.filter((it) => it.again <= now).slice(0, MAX_INPUTS);
+    const backoff = clamp(divide(now - oldest, 8), OVERDUE_AFTER, 8 * OVERDUE_AFTER);
+    const sent = this.#unanswered.filter((it) => it.again <= now).slice(0, MOST_IN_A_PACKET);
     for (const it of sent) {
-      const [age, asksAgain] = [now - it.acted, Math.min(roundTrip + backoff, ASK_AT_LEAST_EVERY_MS)];
-      it.again = now + (age < INPUT_WINDOW_MS ? Math.max(age, REPEAT_GAP_MS) : asksAgain);
+      const [age, asksAgain] = [now - it.acted, Math.min(roundTrip + backoff, ASK_AT_LEAST_EVERY)];
+      it.again = now + (age < INPUT_WINDOW ? Math.max(age, REPEAT_GAP) : asksAgain);
     }
 
     // The next input usually comes first and carries these along, so most repeats cost no packet.
-    const soonest = Math.min(...all.map((it) => it.again));
-    const overdue = Math.max(oldest + roundTrip + OVERDUE_AFTER_MS, now + backoff);
-    if (soonest <= now) this.#due = now;
-    else [this.#due, this.#lastChance] = [Math.max(Math.min(overdue, this.#lastChance), soonest), Infinity];
-    return sent.map((it) => it.input);
+    const soonest = Math.min(...this.#unanswered.map((it) => it.again));
+    if (soonest <= now) {
+      this.#due = now;
+    } else {
+      const overdue = Math.max(oldest + roundTrip + OVERDUE_AFTER, now + backoff);
+      // With a partner, the last chance is its copy's.
+      [this.#repeatAt, this.#lastChance] = [hasPartner ? NEVER : this.#lastChance, NEVER];
+      this.#due = Math.max(Math.min(overdue, this.#repeatAt), soonest);
+    }
+    return this.#message(sent);
   }
+
+  takeCopies(now: number): Up[] {
+    if (now < this.copiesDue) return [];
+    const copied = this.#latest((it) => it.copies < MOST_COPIES);
+    copied.forEach((it) => (it.copies += 1));
+    // Beyond that only its answer is at stake, and the player's own gate is asked for that.
+    return this.#message(copied.filter((it) => now < it.acted + INPUT_WINDOW).slice(-MOST_COPIED));
+  }
+
+  /** The newest unanswered ones, as far back as all of them `match`. */
+  #latest(match: (it: Unanswered) => boolean): Unanswered[] {
+    return this.#unanswered.slice(this.#unanswered.findLastIndex((it) => !match(it)) + 1);
+  }
+
+  #message(sent: Unanswered[]): Up[] {
+    return sent.length > 0 ? [{ kind: "Inputs", body: this.body, inputs: sent.map((it) => it.input) }] : [];
+  }
+}
+
+/** `tick`, or `earlier` if that is later. If it is much later it came of a wrong clock, and is forgotten. */
+function notBefore(earlier: number, tick: number): number {
+  return earlier <= tick + MAX_LEAD_TICKS ? Math.max(tick, earlier) : tick;
 }

@@ -1,9 +1,10 @@
 import type { VenuePart } from "../wire/down.js";
 import type { Up } from "../wire/up.js";
 import { readVenue, type Venue, venueTag } from "../wire/venue.js";
+import { MS, NEVER } from "./units.js";
 
 /** A gate answers five questions about exact state a second. */
-const EXACT_EVERY_MS = 200;
+const EXACT_EVERY = 200 * MS;
 
 /** What a player asks a gate, again and again until it is answered. */
 export class Questions {
@@ -12,6 +13,14 @@ export class Questions {
   /** The description that is being fetched, if one is. */
   #draft: { bytes: number[]; due: number } | undefined;
   #tag: number | undefined;
+
+  /** Whether to fetch the venue's description, now and whenever it changes. */
+  followsVenue = false;
+
+  get due(): number {
+    const exact = Math.max(this.#exactDue, Math.min(...this.#exact.map((it) => it.due)));
+    return Math.min(exact, this.#draft?.due ?? NEVER);
+  }
 
   askExact(tick: number, body: number): void {
     this.#exact.push({ tick, body, due: 0 });
@@ -25,7 +34,7 @@ export class Questions {
   }
 
   onVenueTag(tag: number): void {
-    if (tag !== this.#tag) [this.#tag, this.#draft] = [tag, { bytes: [], due: 0 }];
+    if (this.followsVenue && tag !== this.#tag) [this.#tag, this.#draft] = [tag, { bytes: [], due: 0 }];
   }
 
   onVenuePart(part: VenuePart): Venue | undefined {
@@ -42,7 +51,7 @@ export class Questions {
     const messages: Up[] = [];
     const exact = this.#exactDue <= now && this.#exact.find((it) => it.due <= now);
     if (exact) {
-      [exact.due, this.#exactDue] = [againAt, now + EXACT_EVERY_MS];
+      [exact.due, this.#exactDue] = [againAt, now + EXACT_EVERY];
       messages.push({ kind: "AskExact", tick: exact.tick, body: exact.body });
     }
     if (this.#draft && this.#draft.due <= now) {

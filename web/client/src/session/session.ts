@@ -1,32 +1,34 @@
-import type { Answer, Down, Finding, Reason, Turnaway, Welcome } from "../wire/down.js";
+import type { Answer, Down, Finding, Reason, Turnaway } from "../wire/down.js";
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
-import { INPUT_WINDOW_MS, startOf, type Terms, tickAt } from "../wire/time.js";
+import { startOf, type Terms, TICKS_PER_SECOND } from "../wire/time.js";
 import { type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
-import { Inputs, REPEAT_GAP_MS } from "./inputs.js";
+import { dueErrand, type Errand, errands, type Line, type Standing } from "./errands.js";
+import { Inputs } from "./inputs.js";
 import { Questions } from "./questions.js";
-import { Standby } from "./standby.js";
-import { type Deadlines, HANDSHAKE_TRIPS, Watch, WORD_WITHIN_MS } from "./watch.js";
+import { ASK_AGAIN_AFTER, Standby } from "./standby.js";
+import { divide, MS, NEVER, type Platform } from "./units.js";
+import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
 
-/** The session's owner comes round this often. */
-export const PUMP_EVERY_MS = 10;
-/** Between a packet being due and leaving. */
-const SLOTH_MS = PUMP_EVERY_MS + 3;
-const HUSH_EVERY_MS = 20;
-const PING_EVERY_MS = 1500;
+/** As soon as there is a connection, which is no promise of any time. */
+const AT_ONCE = 0;
+const TICK = divide(1000 * MS, TICKS_PER_SECOND);
+const HUSH_EVERY = 20 * MS;
+const PING_EVERY = 1500 * MS;
 /** A far player has to notice soon when they no longer are. */
-const FAR_PING_EVERY_MS = 300;
-const HURRIED_PING_EVERY_MS = 100;
+const FAR_PING_EVERY = 300 * MS;
+const HURRIED_PING_EVERY = 100 * MS;
 /** It shares a packet with each ping. */
-const HELLO_EVERY_MS = HURRIED_PING_EVERY_MS;
+const HELLO_EVERY = HURRIED_PING_EVERY;
 /** A body stops trying to move when its player has not been heard for 2 s. So two of these may be lost. */
-const KEEPALIVE_AFTER_MS = 500;
-const ASK_AGAIN_AFTER_MS = 200;
+const KEEPALIVE_AFTER = 500 * MS;
 /** How long a session that the venue has ended goes on asking for its answers. */
-const SETTLE_WITHIN_MS = 10_000;
-const ASSUMED_ROUND_TRIP_MS = 600;
+const SETTLE_WITHIN = 10_000 * MS;
+const ASSUMED_ROUND_TRIP = 600 * MS;
+/** After any other ending the session stands, and joining again resumes it. */
+const END_A_SESSION: Reason[] = ["Replaced", "ShownOut", "Removed", "Banned"];
 
 export type Event =
   /** Unless it is `resumed`, this is a new body, and what was unanswered never will be. */
@@ -42,42 +44,47 @@ export type Event =
   /** For a reason that another gate would share. If it was replaced or shown out, this follows its answers. */
   | { kind: "ended"; reason: Reason; why: string };
 
-/**
- * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
- * After a `move` the old one is kept until the player is seated, so that no input is late.
- */
-export type Errand = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
-
-type Line =
-  | { is: "none"; until: number }
-  | { is: "greeting"; ticket: string; helloDue: number; isOpen?: boolean; welcome?: Welcome }
-  | { is: "seated" };
+type Wish =
+  | { to: "play" | "stayOut" }
+  /** Once every input has its answer, which could not be asked for afterwards. */
+  | { to: "leave"; since: number; due: number }
+  /** The venue has ended the session, which stays only for the answers that it lacks. */
+  | { to: "settle"; ended: Event; until: number };
 
 /**
  * One player across any number of connections, without sockets or timers: messages and time go in, messages
- * and events come out. Every `now` is in milliseconds, on one clock that never goes back.
+ * and events come out. Every `now` is in whole microseconds, on one clock that never goes back.
  */
 export class Session {
   terms: Terms | undefined;
   readonly questions = new Questions();
-  readonly watch = new Watch();
   readonly standby = new Standby();
+  readonly #watch = new Watch();
   readonly #clock = new Clock();
-  #line: Line = { is: "none", until: 0 };
+  #wish: Wish = { to: "play" };
+  #line: Line = { is: "none" };
   #attempt = 0;
-  /** Names this stay to the venue, over all its connections. A try that is turned away has used it up. */
-  #id = randomId();
-  /** The venue has ended the session, which stays only for the answers that it lacks. */
-  #settling: { ended: Event; until: number } | undefined;
-  #pingDue = 0;
+  #pingDue = NEVER;
   #lastSent = 0;
   #askedToMove: number | undefined;
   #oldSeat: { attempt: number; hushDue: number } | undefined;
-  #leaving: { since: number; due: number } | undefined;
   #inputs: Inputs | undefined;
+  /** The last body that the player has left. No welcome to it is believed. */
+  #gone: number | undefined;
+
+  /** `id` must be random. It names this stay to the venue, and the next is taken when the venue has ended it. */
+  constructor(
+    public ticket: string,
+    private id: bigint,
+    private readonly platform: Platform,
+  ) {}
 
   get body(): number | undefined {
     return this.#inputs?.body;
+  }
+
+  get isSeated(): boolean {
+    return this.#line.is === "seated";
   }
 
   get path(): Path | undefined {
@@ -85,105 +92,223 @@ export class Session {
   }
 
   get roundTrip(): number {
-    return this.path?.roundTrip ?? ASSUMED_ROUND_TRIP_MS;
+    return this.path?.roundTrip ?? ASSUMED_ROUND_TRIP;
   }
 
-  /** With the fraction of it that has passed. */
-  tickAt(now: number): number | undefined {
-    return this.terms && this.path && tickAt(this.terms, now + this.path.offset);
+  /** When there will next be something to transmit, or an errand. */
+  get nextWake(): number {
+    const copies = this.standby.takesCopies ? (this.#inputs?.copiesDue ?? NEVER) : NEVER;
+    const packets = [this.#nextPacket, this.standby.call?.askDue ?? NEVER, copies, this.#nextToOldGate];
+    return Math.min(...packets, ...errands(this.#standing).map(([due]) => due));
   }
 
-  /** The next errand that is due, which the session takes to be done. */
-  errand(now: number, ticket: string): Errand | undefined {
-    const [errand, { standby, roundTrip }] = [this.#dueErrand(now), this];
-    if (errand === "dial") this.#greet(now, ticket, now + (HANDSHAKE_TRIPS + 1) * roundTrip + WORD_WITHIN_MS);
-    if (errand === "dial") standby.giveHeadStart(now);
-    if (errand === "dialStandby") standby.dial(now);
-    if (errand === "dropStandby") standby.drop();
-    if (errand === "move") this.#oldSeat = { attempt: this.#attempt, hushDue: now };
-    if (errand === "switch" || errand === "move") {
-      const hasRaced = this.#line.is === "greeting";
-      this.#greet(now, ticket, standby.wordDue(now, roundTrip));
-      if (standby.isOpen) this.connected(now);
-      standby.take(now, hasRaced);
-    }
-    return errand;
-  }
-
-  connected(now: number): void {
-    this.#pingDue = now;
-    if (this.#line.is !== "greeting") return;
-    [this.#line.helloDue, this.#line.isOpen] = [now, true];
-    this.watch.onOpen(now + this.roundTrip + WORD_WITHIN_MS);
-  }
-
-  /** One that ends before its welcome is left to its deadline, so that tries do not come in a rush. */
-  disconnected(): void {
-    if (this.#line.is === "seated") this.#line = { is: "none", until: 0 };
-  }
-
-  /** Stamps and numbers an input, unless the player has no body, is leaving, or is far behind. */
-  act(now: number, intent: Intent): Input | undefined {
-    const [inputs, present] = [this.#inputs, this.tickAt(now)];
-    if (!inputs || inputs.isBacklogged || this.#leaving || this.#settling || present === undefined) return;
-    const { offset, longestWayUp } = this.path!;
-    const longest = SLOTH_MS + longestWayUp;
-    // The first tick whose window this can reach, with one repeat.
-    const inReach = this.tickAt(now + REPEAT_GAP_MS + longest - INPUT_WINDOW_MS)! + 1;
-    const tick = Math.floor(Math.max(present, this.#clock.mayStampAhead(now) ? inReach : 0, inputs.since));
-    return inputs.add(
-      now,
-      tick,
-      intent,
-      (it) => startOf(this.terms!, it) + INPUT_WINDOW_MS - offset - longest,
-    );
+  /** Tries again, after being turned away, ended, or having left. A leave that has been sent cannot be taken back. */
+  join(now: number): void {
+    if (this.#wish.to === "settle") return;
+    this.#wish = { to: "play" };
+    if (this.#line.is === "unused") this.#greet(now, now + this.roundTrip + WORD_WITHIN);
+    this.#seeLeaveThrough(now);
   }
 
   /** Takes the body out of the venue, once every input has its answer. */
   leave(now: number): void {
-    this.#leaving ??= { since: now, due: now };
+    if (this.#wish.to === "play") this.#wish = { to: "leave", since: now, due: now };
+  }
+
+  /** Stamps and numbers an input, unless the player has no body, is leaving, or is far behind. */
+  act(now: number, intent: Intent): Input | undefined {
+    if (this.#wish.to === "play")
+      return this.#inputs?.act(now, this.terms!, this.#clock.pathAt(now)!, intent);
+  }
+
+  /** Makes the latest input again, less any jump, shove or emote, if it was refused or may have lapsed. */
+  actAgain(now: number): Input | undefined {
+    const intent = this.isSeated ? this.#inputs!.unheld(now) : undefined;
+    return intent && this.act(now, intent);
+  }
+
+  /** The next errand that is due, which the session takes to be done. */
+  errand(now: number): Errand | undefined {
+    const [{ standby, roundTrip }, { handshakeTrips }] = [this, this.platform];
+    const errand = dueErrand(now, this.#standing, handshakeTrips);
+    if (errand === "dial") {
+      this.#greet(now, now + (handshakeTrips + 1) * roundTrip + WORD_WITHIN);
+      standby.giveHeadStart(now);
+    }
+    if (errand === "dialStandby") standby.dial(now);
+    if (errand === "dropStandby") standby.hangUp();
+    if (errand === "switch" || errand === "move") {
+      const call = standby.take(now, this.#line.is === "greeting");
+      // A partner starts at its next round, so the old gate is left one more.
+      if (errand === "move")
+        this.#oldSeat = { attempt: this.#attempt, hushDue: now + (call.isSeated ? TICK : 0) };
+      const takesInputs = call.isSeated && this.#inputs !== undefined;
+      this.#greet(now, call.wordDue(now, roundTrip, handshakeTrips), takesInputs);
+      if (takesInputs) this.#inputs!.resume(now);
+      if (call.isOpen) this.opened(now);
+    }
+    return errand;
+  }
+
+  /** The present connection's handshake is over. */
+  opened(now: number): void {
+    if (this.#line.is !== "greeting") return;
+    this.#line.isOpen = true;
+    this.#watch.onOpen(now + this.roundTrip + WORD_WITHIN);
+  }
+
+  /** The player can go on acting, and their inputs wait for the next connection. */
+  disconnected(): void {
+    this.#line = { is: "none" };
   }
 
   /** One packet's worth of what is due. */
   transmit(now: number): Up[] {
-    const line = this.#line;
-    if (line.is === "none") return [];
-    const messages = line.is === "seated" ? this.#play(now) : [];
+    const [line, due, { standby }] = [this.#line, this.#nextPacket, this];
+    if (now < due) return [];
+    const messages = this.isSeated ? this.#play(now) : [];
     if (line.is === "greeting" && line.helloDue <= now) {
-      line.helloDue = now + HELLO_EVERY_MS;
-      const [attempt, session, lastInput] = [this.#attempt, this.#id, this.#inputs?.lastNumber];
-      const purpose: Purpose =
-        lastInput === undefined ? { purpose: "Join" } : { purpose: "Resume", lastInput };
-      messages.push({ kind: "Hello", version: VERSION, attempt, session, ...purpose, ticket: line.ticket });
+      line.helloDue = now + HELLO_EVERY;
+      const lastInput = this.#inputs?.lastNumber;
+      messages.push(
+        this.#hello(lastInput === undefined ? { purpose: "Join" } : { purpose: "Resume", lastInput }),
+      );
+    } else if (line.is === "greeting" && line.takesInputs) {
+      // In a packet of their own, as a hello may fill one.
+      messages.push(...(this.#inputs?.take(now, this.roundTrip, false) ?? []));
     }
-    const atEase = this.#clock.isSettled && line.is === "seated";
-    const every = !atEase ? HURRIED_PING_EVERY_MS : this.path!.isFar ? FAR_PING_EVERY_MS : PING_EVERY_MS;
-    const isQuiet = messages.length === 0 && now >= this.#lastSent + KEEPALIVE_AFTER_MS;
-    if (isQuiet && this.#inputs?.isActive) this.#pingDue = Math.min(this.#pingDue, now);
-    // A ping goes early if that lets it share a packet.
-    if (this.#pingDue <= now + (atEase && messages.length > 0 ? every / 3 : 0)) {
-      messages.push({ kind: "Ping", echo: this.#clock.ping(now, now - this.#pingDue - PUMP_EVERY_MS) });
-      this.#pingDue = now + every;
-    }
+    if (messages.length === 0 && this.#keepaliveDue <= now) this.#pingDue = now;
+    const ping = this.#ping(now, due === AT_ONCE ? 0 : now - due - this.platform.pumpEvery);
+    if (ping) messages.push(ping);
+    if (this.isSeated && (ping || this.#reportDue === AT_ONCE))
+      messages.push(standby.naming.report(standby.hasFormerPartner));
     if (messages.length > 0) this.#lastSent = now;
     return messages;
   }
 
-  transmitToStandby(now: number, ticket: string): Up[] {
-    return this.standby.ask(now, this.roundTrip) ? [{ kind: "StandBy", ticket }] : [];
+  transmitToStandby(now: number): Up[] {
+    const { call, naming } = this.standby;
+    const copies = (call?.isSeated && this.#inputs?.takeCopies(now)) || [];
+    if (!this.standby.ask(now, this.roundTrip)) return copies;
+    if (call!.isSeated) return [...copies, { kind: "Ping", echo: 0n }];
+    if (call!.kind === "partner") return [this.#hello({ purpose: "Partner", gate: naming.gate })];
+    return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
   }
 
   transmitToOldGate(now: number): Up[] {
-    const [old, inputs] = [this.#oldSeat, this.#dueInputs(now, false)];
-    if (!old || now < old.hushDue) return inputs;
-    old.hushDue = now + HUSH_EVERY_MS;
+    const old = this.#oldSeat;
+    if (!old) return [];
+    const inputs =
+      this.#inputs && this.#inputs.due <= now ? this.#inputs.take(now, this.roundTrip, false) : [];
+    if (now < old.hushDue) return inputs;
+    old.hushDue = now + HUSH_EVERY;
     return [{ kind: "Hush", attempt: old.attempt }, ...inputs];
   }
 
-  receive(now: number, message: Down): Event[] {
-    const [events, settling] = [this.#hear(now, message), this.#settling];
-    const isSettled = settling && (this.#inputs?.waitingSince === undefined || now >= settling.until);
-    return isSettled ? [...events, ...this.#goOut(settling.ended)] : events;
+  /** Takes one packet from the present gate, or the old one. */
+  receive(now: number, messages: Down[]): Event[] {
+    const [events, wish] = [messages.flatMap((it) => this.#hear(now, it)), this.#wish];
+    const isSettled = wish.to === "settle" && (this.#isAnswered || now >= wish.until);
+    return isSettled ? [...events, ...this.#goOut(wish.ended)] : events;
+  }
+
+  /** A partner's frames and answers are told like any others. They say nothing of the player's own gate or clock. */
+  receiveFromStandby(now: number, messages: Down[]): Event[] {
+    return messages.flatMap((message): Event[] => {
+      const [{ kind }, inputs] = [message, this.#inputs];
+      if (kind === "Ready" || kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
+      if (kind === "Close" || kind === "Left") this.standby.onRefused();
+      if (message.kind === "Frame" && inputs) {
+        this.standby.onFrame(now);
+        return [{ kind: "frame", sections: message.sections }];
+      }
+      if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
+      const news = message.answers.filter((it) => inputs.answer(now, it) !== undefined);
+      return news.map((it) => ({ kind: "answer", ...it }));
+    });
+  }
+
+  get #isAnswered(): boolean {
+    return this.#inputs?.waitingSince === undefined;
+  }
+
+  get #standing(): Standing {
+    const [line, askedToMove, { standby, roundTrip }] = [this.#line, this.#askedToMove, this];
+    return { ...this.#deadlines, line, standby, heard: this.#watch.heard, askedToMove, roundTrip };
+  }
+
+  get #deadlines(): Deadlines {
+    const [line, wish, at] = [this.#line, this.#wish, (both: number) => ({ doubt: both, giveUp: both })];
+    if (wish.to === "stayOut" || line.is === "unused") return at(NEVER);
+    if (line.is === "none") return at(0);
+    if (line.is === "greeting") {
+      const deadlines = this.#watch.forWelcome(this.roundTrip);
+      // After the welcome only a reading of the clock is missing, which another gate would not bring sooner.
+      return line.welcome ? at(deadlines.giveUp) : deadlines;
+    }
+    const leaving = wish.to === "leave" ? wish.since : undefined;
+    return this.#watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? leaving);
+  }
+
+  get #nextPacket(): number {
+    const [line, inputs] = [this.#line, this.#inputs?.due ?? NEVER];
+    if (line.is === "greeting")
+      return Math.min(this.#pingDue, line.helloDue, line.takesInputs ? inputs : NEVER);
+    if (line.is !== "seated") return NEVER;
+    const others = [this.#keepaliveDue, this.questions.due, this.#leaveDue, this.#reportDue];
+    return Math.min(this.#pingDue, inputs, ...others);
+  }
+
+  get #nextToOldGate(): number {
+    return this.#oldSeat ? Math.min(this.#oldSeat.hushDue, this.#inputs?.due ?? NEVER) : NEVER;
+  }
+
+  get #keepaliveDue(): number {
+    return this.#inputs?.isActive ? this.#lastSent + KEEPALIVE_AFTER : NEVER;
+  }
+
+  get #reportDue(): number {
+    return this.standby.naming.isNews && !this.standby.hasFormerPartner ? AT_ONCE : NEVER;
+  }
+
+  get #leaveDue(): number {
+    return this.#wish.to === "leave" && this.#isAnswered ? this.#wish.due : NEVER;
+  }
+
+  #greet(now: number, wordDue: number, takesInputs = false): void {
+    this.#line = { is: "greeting", isOpen: false, takesInputs, helloDue: now };
+    [this.#attempt, this.#pingDue, this.#askedToMove] = [this.#attempt + 1, AT_ONCE, undefined];
+    this.#watch.onNewGate(wordDue);
+    this.standby.onNewGate();
+  }
+
+  #hello(purpose: Purpose): Up {
+    const [attempt, session, ticket] = [this.#attempt, this.id, this.ticket];
+    return { kind: "Hello", version: VERSION, attempt, session, ticket, ...purpose };
+  }
+
+  #seeLeaveThrough(now: number): void {
+    if (this.isSeated && this.#inputs!.givenUp) this.leave(now);
+  }
+
+  #play(now: number): Up[] {
+    const [inputs, { roundTrip }] = [this.#inputs!, this];
+    const messages = inputs.take(now, roundTrip, this.standby.takesCopies);
+    messages.push(...this.questions.takeDue(now, now + roundTrip + ASK_AGAIN_AFTER));
+    if (this.#wish.to === "leave" && this.#leaveDue <= now) {
+      [this.#wish.due, inputs.givenUp] = [now + ASK_AGAIN_AFTER, true];
+      messages.push({ kind: "Leave", body: inputs.body });
+    }
+    return messages;
+  }
+
+  #ping(now: number, tardiness: number): Up | undefined {
+    const atEase = this.#clock.isSettled && this.isSeated;
+    const every = !atEase ? HURRIED_PING_EVERY : this.path!.isFar ? FAR_PING_EVERY : PING_EVERY;
+    // A ping goes early if that lets it share a packet.
+    if (now + (atEase ? every / 3 : 0) < this.#pingDue) return;
+    this.#pingDue = now + every;
+    return { kind: "Ping", echo: this.#clock.ping(now, tardiness) };
   }
 
   #hear(now: number, message: Down): Event[] {
@@ -191,38 +316,45 @@ export class Session {
     const isOurs = "attempt" in message && message.attempt === this.#attempt;
     switch (message.kind) {
       case "Frame":
-        if (line.is === "seated") this.#onFrame(now, message.sections[0]);
-        return this.#inputs ? [{ kind: "frame", sections: message.sections }] : [];
+        return this.#inputs ? this.#onFrame(now, message.sections) : [];
       case "Answers":
         return message.body === this.body ? message.answers.flatMap((it) => this.#onAnswer(now, it)) : [];
       case "Pong":
-        this.#clock.learn(Number(message.echo) / 1000, message.received / 1000, message.sent / 1000, now);
+        this.#clock.learn(Number(message.echo), message.received, message.sent, now);
         if (!this.#clock.isSettled) this.#hurryPing(now);
-        if (line.is === "greeting") this.watch.onWord(now);
         if (line.is === "seated") this.standby.onPath(now, this.#clock.quickestRoundTrip!);
+        if (line.is === "greeting") this.#watch.onFirstWord(now);
+        this.#inputs?.onPong(now);
         return this.#onTerms(now, message.terms);
       case "Welcome":
-        if (isOurs && line.is === "greeting") line.welcome = message;
+        if (!isOurs || message.body === this.#gone) return [];
+        if (line.is === "greeting") line.welcome = message;
         return this.#onTerms(now, message.terms);
       case "TurnedAway":
-        return isOurs && line.is === "greeting" ? this.#onTurnedAway(now, message) : [];
+        if (!isOurs || line.is !== "greeting") return [];
+        this.#watch.onAnswer(now);
+        return this.#goOut({ kind: "turnedAway", reason: message.reason, retryMs: message.retryMs });
       case "SlowDown":
-        this.#inputs?.holdRepeats(now + message.retryMs);
+        this.#inputs?.holdRepeats(now + message.retryMs * MS);
         return [];
       case "Left":
-        return message.body === this.body ? this.#goOut({ kind: "left" }) : [];
+        if (message.body !== this.body) return [];
+        this.#gone = message.body;
+        return this.#goOut({ kind: "left" });
       case "Exact":
         return this.questions.onExact(message.tick, message.body) ? [{ ...message, kind: "exact" }] : [];
       case "VenuePart": {
         const venue = this.questions.onVenuePart(message);
         return venue ? [{ kind: "venue", venue }] : [];
       }
+      case "Partner":
+        if (isOurs) this.standby.onNamed(message);
+        return [];
       case "Move":
         if (line.is !== "seated" || this.#askedToMove !== undefined) return [];
         this.#askedToMove = now;
-        this.standby.askAtOnce();
+        this.standby.askAtOnce(now);
         return [{ kind: "move", address: message.address }];
-      case "Partner":
       case "Ready":
       case "Cues":
       case "CueVerdict":
@@ -234,80 +366,27 @@ export class Session {
     }
   }
 
-  #dueErrand(now: number): Errand | undefined {
-    const { standby, roundTrip } = this;
-    const [line, asked, { doubt, giveUp }] = [this.#line, this.#askedToMove, this.#deadlines()];
-    if (line.is === "none" && now < line.until) return standby.isDialled ? "dropStandby" : undefined;
-    if (!standby.isDialled) {
-      if (now >= giveUp) return "dial";
-      return now >= standby.dialDue(asked ?? doubt) ? "dialStandby" : undefined;
-    }
-    const isServed = line.is === "seated" && asked === undefined;
-    if (now >= standby.dropDue(roundTrip, isServed ? this.watch.heard : undefined)) return "dropStandby";
-    // A gate that is leaving still serves, so there is time to hear that the other is sound.
-    if (line.is === "seated" && (standby.ready ?? 0) > (asked ?? Infinity)) return "move";
-    if (line.is === "greeting") {
-      // Of two that race, the first to open wins.
-      const isAhead = standby.isOpen && this.watch.heard === undefined;
-      if (isAhead && !line.isOpen) return "switch";
-      if ((isAhead || standby.ready !== undefined) && now >= doubt) return "switch";
-    }
-    // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
-    if (now >= giveUp) return now < standby.wordDue(now, roundTrip) ? "switch" : "dial";
-  }
-
-  #deadlines(): Deadlines {
-    if (this.#line.is === "none") return { doubt: this.#line.until, giveUp: this.#line.until };
-    if (this.#line.is === "greeting") return this.watch.forWelcome(this.roundTrip);
-    return this.watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? this.#leaving?.since);
-  }
-
-  #greet(now: number, ticket: string, wordDue: number): void {
-    this.#attempt += 1;
-    [this.#line, this.#askedToMove, this.#pingDue] = [
-      { is: "greeting", ticket, helloDue: now },
-      undefined,
-      now,
-    ];
-    this.watch.onNewGate(wordDue);
-  }
-
-  #dueInputs(now: number, mayRide: boolean): Up[] {
-    const inputs =
-      this.#inputs && (mayRide || this.#inputs.due <= now) ? this.#inputs.take(now, this.roundTrip) : [];
-    return inputs.length > 0 ? [{ kind: "Inputs", body: this.body!, inputs }] : [];
-  }
-
-  #play(now: number): Up[] {
-    const againAt = now + this.roundTrip + ASK_AGAIN_AFTER_MS;
-    const messages = this.questions.takeDue(now, againAt);
-    messages.unshift(...this.#dueInputs(now, messages.length > 0 || this.#pingDue <= now));
-    if (this.#leaving && this.#leaving.due <= now && this.#inputs!.waitingSince === undefined) {
-      this.#leaving.due = now + ASK_AGAIN_AFTER_MS;
-      messages.push({ kind: "Leave", body: this.body! });
-    }
-    return messages;
-  }
-
-  #onFrame(now: number, first: Section | undefined): void {
+  #onFrame(now: number, sections: Section[]): Event[] {
+    const [first] = sections;
+    if (this.#line.is !== "greeting") this.#watch.onFrame(now, this.#isAnswered);
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
-    const nothingIsOwed = this.#inputs!.waitingSince === undefined && !this.#leaving;
-    if (nothingIsOwed) this.watch.onAnswer(now);
-    else this.watch.onWord(now);
+    return [{ kind: "frame", sections }];
   }
 
   #onAnswer(now: number, answer: Answer): Event[] {
-    const acted = this.#inputs!.crossOff(answer.number);
+    const acted = this.#inputs!.answer(now, answer);
     if (acted === undefined) return [];
     this.#clock.onAnswer(now, acted);
-    if (this.#line.is === "seated") this.watch.onAnswer(now);
+    if (this.isSeated) this.#watch.onAnswer(now);
+    // The leave is not sent before the last answer, so the gate's time to reply runs from then.
+    if (this.#wish.to === "leave") this.#wish.since = now;
     // The path or a clock may have changed.
-    if (answer.answer !== "Accepted") this.#hurryPing(now);
+    if (answer.answer === "Late" || answer.answer === "Early") this.#hurryPing(now);
     return [{ kind: "answer", ...answer }];
   }
 
   #hurryPing(now: number): void {
-    this.#pingDue = Math.min(this.#pingDue, now + HURRIED_PING_EVERY_MS);
+    this.#pingDue = Math.min(this.#pingDue, now + HURRIED_PING_EVERY);
   }
 
   /** Play starts once there is both a welcome and a reading of the clock. */
@@ -319,49 +398,43 @@ export class Session {
     const welcome = this.#line.is === "greeting" && this.#line.welcome;
     if (welcome) this.standby.onWelcome(now, this.#clock.quickestRoundTrip);
     if (!welcome || !this.path) return [];
-    [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
-    this.watch.onWelcome(now);
     const resumed = welcome.body === this.body;
-    if (resumed) this.#inputs!.resume(now);
-    else this.#inputs = new Inputs(welcome);
+    if (!resumed) this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
+    this.#takeSeat(now);
+    this.#seeLeaveThrough(now);
     return [{ kind: "seated", body: welcome.body, resumed }];
   }
 
-  /** Only a player with no body is turned away. */
-  #onTurnedAway(now: number, { reason, retryMs }: { reason: Turnaway; retryMs: number }): Event[] {
-    this.watch.onAnswer(now);
-    return this.#goOut({ kind: "turnedAway", reason, retryMs }, now + retryMs);
+  #takeSeat(now: number): void {
+    [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
+    this.#watch.onWelcome(now);
+    this.#inputs!.resume(now);
   }
 
   #onClose(now: number, isOurs: boolean, { reason, why }: { reason: Reason; why: string }): Event[] {
-    if (this.#line.is === "none") return [];
-    if (isOurs && (reason === "Replaced" || reason === "ShownOut")) {
-      this.#settle(now, { kind: "ended", reason, why });
-      return [];
+    if (this.#wish.to === "stayOut") return [];
+    const ended: Event = { kind: "ended", reason, why };
+    if (reason === "Version") return this.#goOut(ended);
+    if (!isOurs) {
+      // The gate knows nothing of this seat. While greeting, that may be old news.
+      if (this.isSeated) this.disconnected();
+    } else if (reason === "Displaced" || reason === "Idle" || reason === "Draining") {
+      this.disconnected();
+    } else if (END_A_SESSION.includes(reason) && !this.#isAnswered) {
+      // The gate that has said so still answers the inputs of a session that is over.
+      if (this.#wish.to !== "settle") this.#wish = { to: "settle", ended, until: now + SETTLE_WITHIN };
+      if (this.#line.is === "greeting") this.#takeSeat(now);
+    } else {
+      return this.#goOut(ended);
     }
-    const isPassing = reason === "Displaced" || reason === "Idle" || reason === "Draining";
-    const anotherGateMayDo = isOurs ? isPassing : reason !== "Version";
-    if (!anotherGateMayDo) return this.#goOut({ kind: "ended", reason, why });
-    this.disconnected();
     return [];
   }
 
-  /** The gate that has said so still answers the inputs of a session that is over. */
-  #settle(now: number, ended: Event): void {
-    this.#settling ??= { ended, until: now + SETTLE_WITHIN_MS };
-    if (this.#line.is !== "greeting" || !this.#inputs) return;
-    [this.#line, this.#oldSeat] = [{ is: "seated" }, undefined];
-    this.watch.onWelcome(now);
-    this.#inputs.resume(now);
-  }
-
-  #goOut(event: Event, until = Infinity): Event[] {
-    [this.#id, this.#settling] = [randomId(), undefined];
-    [this.#line, this.#inputs] = [{ is: "none", until }, undefined];
+  #goOut(event: Event): Event[] {
+    [this.#wish, this.#oldSeat] = [{ to: "stayOut" }, undefined];
+    if (event.kind !== "ended" || END_A_SESSION.includes(event.reason))
+      [this.id, this.#inputs] = [BigInt.asUintN(64, this.id + 1n), undefined];
+    if (this.#line.is !== "none") this.#line = { is: "unused" };
     return [event];
   }
-}
-
-function randomId(): bigint {
-  return crypto.getRandomValues(new BigUint64Array(1))[0]!;
 }

@@ -1,119 +1,185 @@
-import { HANDSHAKE_TRIPS, WORD_WITHIN_MS } from "./watch.js";
+import { Naming, type Partner } from "./partner.js";
+import { MS, NEVER } from "./units.js";
+import { WORD_WITHIN } from "./watch.js";
 
+/** Beyond the round trip, before a question or a leave is sent again. */
+export const ASK_AGAIN_AFTER = 200 * MS;
 /** With a longer round trip, a browser that dials at the first doubt may not be playing within 2 s. */
-const NEEDED_ABOVE_MS = 220;
+const NEEDED_ABOVE = 220 * MS;
 /** With a longer one than this there is nothing to spare, and a newcomer does not wait to dial. */
-const URGENT_ABOVE_MS = 300;
-const NEEDLESS_BELOW_MS = 180;
+const URGENT_ABOVE = 300 * MS;
+const NEEDLESS_BELOW = 180 * MS;
 /** When a path turns long, and up to twice as long again: not in one rush with all who have met the same lag. */
-const DIAL_AFTER_MS = 1000;
-const ASK_EVERY_MS = 1500;
-const ASK_AGAIN_AFTER_MS = 200;
+const DIAL_AFTER = 1000 * MS;
+const FIRST_ASK_EVERY = 150 * MS;
+const ASK_EVERY = 1500 * MS;
 /** Beyond the round trips: for a first `Ready`, which may wait in a busy gate's queue, and for a later one. */
-const FIRST_READY_WITHIN_MS = 2500;
-const READY_WITHIN_MS = 800;
+const FIRST_READY_WITHIN = 2500 * MS;
+const READY_WITHIN = 800 * MS;
+/** The player's gate notices a dead partner sooner than they could, so a few lost pings must not cost a sound one. */
+const PARTNER_READY_WITHIN = 3000 * MS;
 /** One that was dialled in doubt is kept until the gate has served for this long. */
-const KEPT_FOR_MS = 3000;
+const KEPT_FOR = 3000 * MS;
 /** When a crowd dials at once, those who have no gate yet are served before those who want a second. */
-const HEAD_START_MS = 150;
-const REST_MS = 100;
+const HEAD_START = 150 * MS;
+const REST = 100 * MS;
+/** Three frames. */
+const COVERS_FOR = 100 * MS;
 const MOST_DOUBLINGS = 7;
 
-/** A second connection, to another gate, on which the player has shown their ticket and nothing more. */
+export class Call {
+  askDue: number;
+  /** When its gate last said so. */
+  ready: number | undefined;
+  isOpen = false;
+  /** It has been refused, or another partner has been named. */
+  isOver = false;
+  /** Until when it is believed to be covering for the player's own gate. */
+  coversUntil = 0;
+
+  /** A former partner is that of an earlier gate, or one that has been replaced. */
+  constructor(
+    readonly dialled: number,
+    public kind: "anyGate" | "partner" | "formerPartner",
+  ) {
+    this.askDue = dialled;
+  }
+
+  /** Whether its gate has welcomed the player. */
+  get isSeated(): boolean {
+    return this.kind !== "anyGate" && this.ready !== undefined;
+  }
+
+  /** When a sound gate should have replied to something that is sent `now`. */
+  wordDue(now: number, roundTrip: number, handshakeTrips: number): number {
+    return (this.isOpen ? now : this.dialled + handshakeTrips * roundTrip) + roundTrip + WORD_WITHIN;
+  }
+}
+
+/**
+ * The player's second connection. It goes to the partner that their gate has named, which takes copies of their
+ * inputs and sends the final ticks that the gate fails to. While none is named, a player who is far away or in
+ * doubt keeps one to any other gate, on which they have shown their ticket and nothing more.
+ */
 export class Standby {
-  #call: { dialled: number; askDue: number; isOpen?: true; ready?: number } | undefined;
+  call: Call | undefined;
+  naming = new Naming();
   /** From when one is wanted however well the gate serves. */
-  #farFrom = Infinity;
+  #farFrom = NEVER;
   /** Dialled since one was last ready. */
   #tries = 0;
   #restsUntil = 0;
 
-  get isDialled(): boolean {
-    return this.#call !== undefined;
+  get hasFormerPartner(): boolean {
+    return this.call?.kind === "formerPartner";
   }
 
-  get isOpen(): boolean {
-    return this.#call?.isOpen ?? false;
-  }
-
-  /** When its gate last said so. */
-  get ready(): number | undefined {
-    return this.#call?.ready;
+  get takesCopies(): boolean {
+    return this.call?.isSeated ?? false;
   }
 
   onPath(now: number, roundTrip: number): void {
-    if (roundTrip < NEEDLESS_BELOW_MS) this.#farFrom = Infinity;
-    else if (roundTrip > NEEDED_ABOVE_MS && this.#farFrom === Infinity)
-      this.#farFrom = now + DIAL_AFTER_MS * (1 + 2 * Math.random());
+    if (roundTrip < NEEDLESS_BELOW) this.#farFrom = NEVER;
+    else if (roundTrip > NEEDED_ABOVE && this.#farFrom === NEVER) this.#farFrom = aWhileAfter(now);
   }
 
   /** The gate may fail at any moment from now, so a far player does not wait. */
   onWelcome(now: number, quickestRoundTrip = 0): void {
-    if (quickestRoundTrip > URGENT_ABOVE_MS && this.#farFrom === Infinity) this.#farFrom = now;
+    if (quickestRoundTrip > URGENT_ABOVE && this.#farFrom === NEVER) this.#farFrom = now;
+  }
+
+  onNamed(partner: Partner): void {
+    if (!this.naming.hear(partner)) return;
+    this.#disown();
+    if (this.call && (this.naming.address || this.call.kind !== "anyGate")) this.call.isOver = true;
+  }
+
+  /** Its partner is kept, as it may be covering, until the new gate names another. */
+  onNewGate(): void {
+    this.naming = new Naming();
+    this.#disown();
+  }
+
+  hangUp(): void {
+    if (this.call?.kind === "partner") this.naming.advance("Unreachable");
+    this.call = undefined;
   }
 
   /** `needed` is from when the present gate gives cause. */
   dialDue(needed: number): number {
-    return Math.max(Math.min(needed, this.#farFrom), this.#restsUntil);
+    return Math.max(Math.min(this.naming.address ? 0 : needed, this.#farFrom), this.#restsUntil);
   }
 
   giveHeadStart(now: number): void {
-    this.#restsUntil = Math.max(this.#restsUntil, now + HEAD_START_MS);
+    this.#restsUntil = Math.max(this.#restsUntil, now + HEAD_START);
   }
 
   dial(now: number): void {
-    this.#call = { dialled: now, askDue: now };
-    this.#restsUntil = now + REST_MS * 2 ** Math.min(this.#tries++, MOST_DOUBLINGS);
+    this.call = new Call(now, this.naming.address ? "partner" : "anyGate");
+    this.#restsUntil = now + REST * 2 ** Math.min(this.#tries++, MOST_DOUBLINGS);
   }
 
   /** `served` is when the present gate last gave no cause to keep it. */
   dropDue(roundTrip: number, served = -Infinity): number {
-    const { dialled, ready } = this.#call!;
-    if (this.#farFrom === Infinity && served > dialled + KEPT_FOR_MS) return 0;
-    if (ready === undefined) return dialled + 4 * roundTrip + FIRST_READY_WITHIN_MS;
-    return ready + ASK_EVERY_MS + roundTrip + READY_WITHIN_MS;
-  }
-
-  drop(): void {
-    this.#call = undefined;
-  }
-
-  /** When a sound gate should have replied to something that is sent `now`. */
-  wordDue(now: number, roundTrip: number): number {
-    const { dialled, isOpen } = this.#call!;
-    return (isOpen ? now : dialled + HANDSHAKE_TRIPS * roundTrip) + roundTrip + WORD_WITHIN_MS;
+    const { dialled, ready, kind, isOver } = this.call!;
+    const isNeedless = kind === "anyGate" && this.#farFrom === NEVER;
+    if (isOver || (isNeedless && served > dialled + KEPT_FOR)) return 0;
+    // A WebSocket's handshake takes three.
+    if (ready === undefined) return dialled + 4 * roundTrip + FIRST_READY_WITHIN;
+    return ready + ASK_EVERY + roundTrip + (kind === "partner" ? PARTNER_READY_WITHIN : READY_WITHIN);
   }
 
   /**
    * It becomes the player's own connection, and a far player dials the next at once. Not so if it has won a
-   * race: gates are then likely to have queues, and the welcome is soon enough.
+   * race: gates are then likely to have queues, and the welcome is soon enough. Nor if it is a partner that has
+   * just been heard, and is about to name the next.
    */
-  take(now: number, hasRaced: boolean): void {
-    if (this.#farFrom < Infinity) this.#farFrom = hasRaced ? Infinity : now + HEAD_START_MS;
-    this.drop();
+  take(now: number, hasRaced: boolean): Call {
+    const call = this.call!;
+    const willName = call.isSeated && now < Math.max(call.coversUntil, call.ready! + COVERS_FOR);
+    if (this.#farFrom < NEVER) this.#farFrom = hasRaced || willName ? NEVER : now + HEAD_START;
+    this.call = undefined;
+    return call;
   }
 
   /** Whether it is time to ask, which is then taken to be done. */
   ask(now: number, roundTrip: number): boolean {
-    if (!this.#call || now < this.#call.askDue) return false;
-    this.#call.askDue = now + (this.ready === undefined ? 0 : roundTrip) + ASK_AGAIN_AFTER_MS;
+    if (!this.call || now < this.call.askDue) return false;
+    this.call.askDue = now + (this.call.ready === undefined ? FIRST_ASK_EVERY : roundTrip + ASK_AGAIN_AFTER);
     return true;
   }
 
-  askAtOnce(): void {
-    if (this.#call) this.#call.askDue = 0;
+  askAtOnce(now: number): void {
+    if (this.call) this.call.askDue = now;
   }
 
-  onOpen(): void {
-    if (this.#call) this.#call.isOpen = true;
+  onOpen(now: number): void {
+    if (this.call) [this.call.isOpen, this.call.askDue] = [true, now];
+  }
+
+  onRefused(): void {
+    if (this.call) this.call.isOver = true;
+  }
+
+  onFrame(now: number): void {
+    if (this.call) this.call.coversUntil = now + COVERS_FOR;
   }
 
   onReady(now: number): void {
-    if (this.#call) [this.#call.ready, this.#call.askDue, this.#tries] = [now, now + ASK_EVERY_MS, 0];
+    if (!this.call) return;
+    if (this.call.kind === "partner") this.naming.advance("Ready");
+    [this.call.isOpen, this.call.ready, this.call.askDue, this.#tries] = [true, now, now + ASK_EVERY, 0];
   }
 
-  /** The player's own program stood still for this long. */
-  excuse(pause: number): void {
-    if (this.#call?.ready !== undefined) this.#call.ready += pause;
+  #disown(): void {
+    if (this.call?.kind !== "partner") return;
+    this.call.kind = "formerPartner";
+    this.call.isOver ||= this.call.ready === undefined;
   }
+}
+
+/** The clock's last digits are as good as dice, and a recorded conversation still repeats. */
+function aWhileAfter(now: number): number {
+  const dice = Number(BigInt.asUintN(64, BigInt(now) * 0x9e37_79b9_7f4a_7c15n) >> 32n);
+  return now + DIAL_AFTER + (dice % (2 * DIAL_AFTER));
 }

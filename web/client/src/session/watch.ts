@@ -1,3 +1,5 @@
+import { clamp, MS, NEVER } from "./units.js";
+
 /** When to get another gate ready, and when to leave this one. */
 export interface Deadlines {
   doubt: number;
@@ -5,18 +7,16 @@ export interface Deadlines {
 }
 
 /** Eighteen frames. */
-const SILENT_MS = { doubt: 300, giveUp: 600 };
+const SILENT = { doubt: 300 * MS, giveUp: 600 * MS };
 /** Beyond the round trip. It outlasts an election in the log, which no other gate would cure. */
-const UNANSWERED_MS = { doubt: 500, giveUp: 700 };
-/** Round trips before a browser lets a first message go. */
-export const HANDSHAKE_TRIPS = 2;
+const UNANSWERED = { doubt: 500 * MS, giveUp: 700 * MS };
 /** Beyond the round trips, for a new gate's first word. */
-export const WORD_WITHIN_MS = 250;
+export const WORD_WITHIN = 250 * MS;
 /** Beyond that. Whoever gives up a busy gate goes to the back of a queue, so it is raced early and left late. */
-const UNHEARD_MS = { doubt: 0, giveUp: 1500 };
-const UNWELCOMED_MS = { doubt: 500, giveUp: 1500 };
+const UNHEARD = { doubt: 0, giveUp: 1500 * MS };
+const UNWELCOMED = { doubt: 500 * MS, giveUp: 1500 * MS };
 /** A new body joins a few ticks after its welcome. */
-const FIRST_FRAME_WITHIN_MS = 1500;
+const FIRST_FRAME_WITHIN = 1500 * MS;
 const MOST_DOUBLINGS = 2;
 
 /** Decides that a gate is of no more use. A dead, a paused and a cut-off gate all say nothing about it. */
@@ -31,7 +31,7 @@ export class Watch {
   heard: number | undefined;
 
   onNewGate(wordDue: number): void {
-    [this.#tried, this.#answered, this.heard] = [this.#tried + 1, wordDue, undefined];
+    [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
   }
 
   /** However long the handshake took, nothing could be said before it was over. */
@@ -39,46 +39,42 @@ export class Watch {
     if (this.heard === undefined) this.#answered = Math.max(this.#answered, wordDue);
   }
 
-  onWord(now: number): void {
+  onFirstWord(now: number): void {
     if (this.heard === undefined) this.#answered = now;
     this.heard = now;
   }
 
   onWelcome(now: number): void {
-    [this.#answered, this.#welcomed, this.heard] = [now, now, now + FIRST_FRAME_WITHIN_MS - SILENT_MS.giveUp];
+    [this.#answered, this.#welcomed, this.heard] = [now, now, now + FIRST_FRAME_WITHIN - SILENT.giveUp];
   }
 
-  /** Also a frame, when no answer is owed. */
+  /** Being turned away is an answer too. */
   onAnswer(now: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [0, now, 0, now];
   }
 
-  /** The player's own program stood still for this long, which is no fault of the gate's. */
-  excuse(pause: number): void {
-    this.#answered += pause;
-    this.#welcomed += pause;
-    if (this.heard !== undefined) this.heard += pause;
+  onFrame(now: number, allAnswered: boolean): void {
+    this.heard = now;
+    if (allAnswered) this.#tried = 0;
   }
 
   forWelcome(roundTrip: number): Deadlines {
-    const { doubt, giveUp } = this.#after(
-      this.#answered,
-      this.heard === undefined ? UNHEARD_MS : UNWELCOMED_MS,
-    );
+    const { doubt, giveUp } = this.#after(this.#answered, this.heard === undefined ? UNHEARD : UNWELCOMED);
     // A WebSocket's handshake takes a round trip more.
     return { doubt, giveUp: giveUp + roundTrip };
   }
 
-  inPlay(roundTrip: number, waitingSince = Infinity): Deadlines {
-    const silent = this.#after(this.heard ?? this.#answered, SILENT_MS);
+  /** `waitingSince` is when the oldest thing that has no answer was first sent. */
+  inPlay(roundTrip: number, waitingSince = NEVER): Deadlines {
+    const silent = this.#after(this.heard ?? this.#answered, SILENT);
     const answerDue = Math.max(waitingSince, this.#welcomed) + roundTrip;
-    const owed = this.#after(Math.max(answerDue, this.#answered), UNANSWERED_MS);
+    const owed = this.#after(Math.max(answerDue, this.#answered), UNANSWERED);
     return { doubt: Math.min(silent.doubt, owed.doubt), giveUp: Math.min(silent.giveUp, owed.giveUp) };
   }
 
   /** The first two get no longer: one machine's fault may take a second gate with it. */
   #after(from: number, patience: Deadlines): Deadlines {
-    const stretch = 2 ** Math.min(MOST_DOUBLINGS, Math.max(0, this.#tried - 2));
+    const stretch = 2 ** clamp(this.#tried - 2, 0, MOST_DOUBLINGS);
     return { doubt: from + patience.doubt * stretch, giveUp: from + patience.giveUp * stretch };
   }
 }

@@ -28,6 +28,12 @@ const paceScale = (stance: Stance) => (stance === "press" ? 255 : 50);
 
 export const radians = (angle: number): number => angle / STEPS_PER_RADIAN;
 
+/** The part that holds until the next input. */
+export const held = (intent: Intent): Intent => ({ ...intent, deeds: intent.deeds & 3 });
+
+/** Whether it asks for anything but to stand still, once its jump, shove and emote are over. */
+export const isActive = ({ pace, deeds }: Intent): boolean => pace !== 0 || [1, 2].includes(deeds & 3);
+
 export function intentOf(wish: Wish): Intent {
   const { stance = "walk", heading = 0, facing = heading, pace = 0, jump, shove, emote = 0 } = wish;
   return {

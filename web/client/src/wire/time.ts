@@ -12,12 +12,12 @@ export interface Terms {
   venue: number;
 }
 
-/** The tick at a time in milliseconds on the venue's clock, with the fraction of it that has passed. */
-export function tickAt(terms: Terms, venueMs: number): number {
-  return terms.tick + ((venueMs - terms.starts / 1000) * TICKS_PER_SECOND) / 1000;
+/** The tick at a time in microseconds on the venue's clock, with the fraction of it that has passed. */
+export function tickAt(terms: Terms, micros: number): number {
+  return terms.tick + ((micros - terms.starts) * TICKS_PER_SECOND) / 1_000_000;
 }
 
-/** When a tick starts, in milliseconds on the venue's clock. */
+/** When a tick starts, in microseconds on the venue's clock. */
 export function startOf(terms: Terms, tick: number): number {
-  return terms.starts / 1000 + ((tick - terms.tick) * 1000) / TICKS_PER_SECOND;
+  return terms.starts + Math.ceil(((tick - terms.tick) * 1_000_000) / TICKS_PER_SECOND);
 }

@@ -3,8 +3,6 @@ import type { Intent } from "./intent.js";
 import { SHOW_KINDS, showContents, type ShowUp } from "./show.js";
 
 export const VERSION = 2;
-/** In one message. */
-export const MAX_INPUTS = 64;
 
 export interface Input {
   number: number;
@@ -16,7 +14,7 @@ export interface Input {
 export type Purpose =
   { purpose: "Join" } | { purpose: "Resume"; lastInput: number } | { purpose: "Partner"; gate: number };
 
-const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
+export const PARTNER_STATES = ["Dialling", "Ready", "Unreachable"] as const;
 export type PartnerState = (typeof PARTNER_STATES)[number];
 
 /** A message to a gate. */

@@ -1,10 +1,9 @@
 import { type Admission, TICKS_PER_SECOND, type Wish } from "quayside-client";
 import { type FromWorker, sharedNow, type Timing, type ToWorker } from "./messages.js";
 
-const RENEW_TICKET_EVERY_MS = 10 * 60_000;
 const ASK_AGAIN_AFTER_MS = 2_000;
 
-export type News = Exclude<FromWorker, Timing> | { kind: "noTicket" };
+export type News = Exclude<FromWorker, Timing | { kind: "needsAdmission" }> | { kind: "noTicket" };
 
 /** The page's end of the worker that holds the client. */
 export class Link {
@@ -13,17 +12,23 @@ export class Link {
   readonly #subscribers: ((news: News) => void)[] = [];
 
   constructor(admit: () => Promise<Admission>, delayMs: number) {
-    this.#worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
-      if (data.kind === "timing") this.timing = data;
-      else this.#publish(data);
-    };
-    const renew = async () => {
+    const ask = async () => {
       const admission = await admit().catch(() => undefined);
       if (admission) this.#send({ kind: "admit", admission, delayMs });
-      else if (!this.timing) this.#publish({ kind: "noTicket" });
-      setTimeout(renew, admission ? RENEW_TICKET_EVERY_MS : ASK_AGAIN_AFTER_MS);
+      return admission !== undefined;
     };
-    void renew();
+    this.#worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
+      if (data.kind === "timing") this.timing = data;
+      else if (data.kind === "needsAdmission") void ask();
+      else this.#publish(data);
+    };
+    // Once there is a client, it says when to ask again.
+    const enter = async () => {
+      if (await ask()) return;
+      this.#publish({ kind: "noTicket" });
+      setTimeout(enter, ASK_AGAIN_AFTER_MS);
+    };
+    void enter();
   }
 
   /** With the fraction of it that has passed. */

@@ -11,7 +11,7 @@ export interface Timing {
   roundTripMs: number;
 }
 
-export type FromWorker = Update | Timing | { kind: "gaveUp" };
+export type FromWorker = Update | Timing | { kind: "gaveUp" } | { kind: "needsAdmission" };
 
 /** A page and its worker count `performance.now()` from different moments. This is the same in both. */
 export const sharedNow = (): number => performance.timeOrigin + performance.now();

@@ -61,7 +61,7 @@ export class Controls {
     setInterval(() => this.#send(), STEER_EVERY_MS);
   }
 
-  /** For when the venue does not hold what was last sent: a refusal, or a new body. */
+  /** For a new body, which holds nothing of what was last sent. */
   sendAgain(): void {
     this.#sent = "";
   }

@@ -3,6 +3,8 @@ import type { News } from "../net/link.js";
 
 const REFUSAL_SHOWN_MS = 4_000;
 const HINT_AFTER_MS = 8_000;
+const STILL_TRYING =
+  "No gate answers. Check your network. This page keeps trying, and your place is kept for 90 s.";
 const FAR_ONE_WAY_MS = 200;
 
 const REFUSALS: Record<Exclude<Answer["answer"], "Accepted">, string> = {
@@ -64,7 +66,7 @@ export class Status {
       return {
         state,
         line: "Reconnecting",
-        notice: hint || "Lost the gate. Trying another; your place is kept.",
+        notice: isLong ? STILL_TRYING : "Lost the gate. Trying another; your place is kept.",
       };
     }
     const delay = Math.max(1, Math.round(roundTripMs / 2));

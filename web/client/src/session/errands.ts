@@ -1,0 +1,75 @@
+import type { Welcome } from "../wire/down.js";
+import type { Standby } from "./standby.js";
+import { clamp, MS, NEVER } from "./units.js";
+import type { Deadlines } from "./watch.js";
+
+/** Beyond the usual patience with a silent gate. From 300 ms away, that still leaves time to be back in 2 s. */
+const COVERED_GRACE = 200 * MS;
+const STILL_HEARD_FOR = 200 * MS;
+
+/**
+ * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
+ * After a `move` the old one is kept until the player is seated, so that no input is late.
+ */
+export type Errand = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
+
+/** The present connection. One that is `unused` is there, and the player wants nothing of it. */
+export type Line =
+  | { is: "none" | "unused" | "seated" }
+  | {
+      is: "greeting";
+      isOpen: boolean;
+      /** It was the player's partner, and so takes inputs before its welcome. */
+      takesInputs: boolean;
+      helloDue: number;
+      welcome?: Welcome;
+    };
+
+/** All that decides when to dial, and when to change gate. */
+export interface Standing extends Deadlines {
+  line: Line;
+  standby: Standby;
+  /** When the present gate was last heard, and when it first asked the player to move. */
+  heard: number | undefined;
+  askedToMove: number | undefined;
+  roundTrip: number;
+}
+
+/** What may have to be done, and from when. Of two that are due, the first goes first. */
+export function errands(standing: Standing): [number, Errand][] {
+  const { line, standby, heard, askedToMove, roundTrip, doubt, giveUp } = standing;
+  const wantsGate = giveUp !== NEVER;
+  if (!standby.call) {
+    const dialStandby = wantsGate ? standby.dialDue(askedToMove ?? doubt) : NEVER;
+    return [
+      [giveUp, "dial"],
+      [dialStandby, "dialStandby"],
+    ];
+  }
+  const served = line.is === "seated" && askedToMove === undefined ? heard : undefined;
+  return [[wantsGate ? standby.dropDue(roundTrip, served) : 0, "dropStandby"], change(standing)];
+}
+
+export function dueErrand(now: number, standing: Standing, handshakeTrips: number): Errand | undefined {
+  const errand = errands(standing).find(([due]) => due <= now)?.[1];
+  if (errand !== "switch") return errand;
+  const { line, standby, heard = -Infinity, roundTrip } = standing;
+  // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
+  if (standby.call!.wordDue(now, roundTrip, handshakeTrips) <= now) return "dial";
+  // A gate that only fails to answer goes on sending final ticks until the partner has taken over.
+  return line.is === "seated" && now < heard + STILL_HEARD_FOR && standby.takesCopies ? "move" : "switch";
+}
+
+function change({ line, standby, heard, askedToMove = NEVER, doubt, giveUp }: Standing): [number, Errand] {
+  const { ready, isOpen, coversUntil } = standby.call!;
+  if (line.is === "seated") {
+    // A gate that is leaving still serves, so there is time to hear that the other is sound.
+    if (ready !== undefined && ready > askedToMove) return [0, "move"];
+    // While its partner covers, a gate that has only stalled is given time to come back.
+    return [clamp(coversUntil, giveUp, giveUp + COVERED_GRACE), "switch"];
+  }
+  if (line.is !== "greeting") return [giveUp, "switch"];
+  // Of two that race, the first to open wins.
+  if (isOpen && heard === undefined) return [line.isOpen ? doubt : 0, "switch"];
+  return [ready === undefined ? giveUp : doubt, "switch"];
+}

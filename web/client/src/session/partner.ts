@@ -1,0 +1,42 @@
+import type { Down } from "../wire/down.js";
+import { PARTNER_STATES, type PartnerState, type Up } from "../wire/up.js";
+
+export type Partner = Extract<Down, { kind: "Partner" }>;
+
+/** The partner that the player's gate has named, and what the gate is told of it. The standby is dialled there. */
+export class Naming {
+  /** The present gate's number, which the partner needs to know whom to watch. */
+  gate = 0;
+  /** The gate has not been told of the latest change. */
+  isNews = false;
+  /** Of the latest name from the present gate, or 0. */
+  #serial = 0;
+  /** Empty if the gate has no partner to offer. */
+  #address = "";
+  #state: PartnerState = "Dialling";
+
+  /** Where to dial, unless that has been tried and has failed. */
+  get address(): string | undefined {
+    return this.#address && this.#state !== "Unreachable" ? this.#address : undefined;
+  }
+
+  /** Returns whether it is a new name, which ends the use of any earlier partner. */
+  hear({ serial, gate, address }: Partner): boolean {
+    const isNew = serial > this.#serial;
+    if (isNew) [this.#serial, this.gate, this.#address, this.#state] = [serial, gate, address, "Dialling"];
+    this.isNews = true;
+    return isNew;
+  }
+
+  advance(state: PartnerState): void {
+    if (PARTNER_STATES.indexOf(state) > PARTNER_STATES.indexOf(this.#state))
+      [this.#state, this.isNews] = [state, true];
+  }
+
+  /** While the player has a former partner, the gate must go on leaving room for it, so the new name is not confirmed. */
+  report(hasFormer: boolean): Up {
+    this.isNews &&= hasFormer;
+    const [serial, state] = hasFormer ? ([0, "Ready"] as const) : [this.#serial, this.#state];
+    return { kind: "Partnered", serial, state };
+  }
+}

@@ -1,0 +1,121 @@
+import { vi } from "vitest";
+import { type Admission, Client, type Dial } from "../src/index.js";
+import { Reader, unsigned } from "../src/wire/bytes.js";
+import { venueTag } from "../src/wire/venue.js";
+
+export const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
+/** The venue's clock is this far ahead of the player's, and tick 0 starts when it reads 0. */
+export const AHEAD_MS = 5_000_000;
+export const [CLOSE, BAD_TICKET, REPLACED, DISPLACED] = [128, 3, 5, 10];
+const BODY = unsigned(4, 7);
+/** No size, no blocks and no zones. */
+const VENUE = new Uint8Array(16);
+const TAG = unsigned(4, venueTag(VENUE));
+const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...TAG];
+
+export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
+
+/** Gates that keep the protocol's window, behind a link with delay and loss, in simulated time. */
+export class Gates {
+  readonly dead = new Set<string>();
+  readonly dialled: string[] = [];
+  readonly draining = new Set<string>();
+  /** Those that a player has asked for no more frames. */
+  readonly hushed = new Set<string>();
+  isFull = false;
+  refusesTicket = (_ticket: string) => false;
+  /** A queue on the way down only, as when somebody in the house is downloading. */
+  downQueueMs = 0;
+  /** Longer packets to a gate are dropped without a word. */
+  mostBytesUp = Infinity;
+  handshakeTrips = 1;
+  /** A reply leaves this long after it was written, and what it replies to lay unread for as long. */
+  turnMs = 0;
+  readonly heard = { packets: 0, inputs: 0 };
+  readonly #verdicts = new Map<number, number[]>();
+  #packets = 0;
+  /** The gate that was last said hello to reads another hello with that ticket. */
+  close = (_reason: number) => {};
+  /** Of every hello: its session, and 0 to join or 1 to resume. */
+  readonly hellos = new Set<string>();
+
+  constructor(
+    public delayMs: number,
+    readonly losesEvery = Infinity,
+  ) {}
+
+  readonly dial: Dial = ({ gate }, listener) => {
+    let isOpen = true;
+    const carry = (arrive: () => void, afterMs = 0) => {
+      const isLost = ++this.#packets % this.losesEvery === 0 || this.dead.has(gate);
+      if (!isLost) setTimeout(() => isOpen && arrive(), afterMs + this.delayMs + ((this.#packets * 7) % 15));
+    };
+    const reply = (kind: number, contents: number[]) =>
+      carry(
+        () => listener.received(Uint8Array.of(kind, 0, 0, ...unsigned(2, contents.length), ...contents)),
+        2 * this.turnMs + this.downQueueMs,
+      );
+    const frames = setInterval(() => {
+      reply(134, [0, 0, 0, 0, 0, 0]);
+      if (this.draining.has(gate)) reply(138, []);
+    }, 33);
+    this.dialled.push(gate);
+    setTimeout(() => isOpen && listener.opened("WebSocket"), 2 * this.delayMs * this.handshakeTrips);
+    return {
+      send: (packet) =>
+        packet.length <= this.mostBytesUp && carry(() => this.#hear(gate, new Reader(packet), reply)),
+      close: () => ((isOpen = false), clearInterval(frames)),
+    };
+  };
+
+  #hear(gate: string, packet: Reader, reply: (kind: number, contents: number[]) => void): void {
+    const now = performance.now() + AHEAD_MS;
+    this.heard.packets += 1;
+    while (packet.left > 0) {
+      const kind = packet.take(3)[0];
+      const contents = packet.take(packet.unsigned(2));
+      const [attempt, micros] = [contents.subarray(2, 6), unsigned(8, now * 1000)];
+      const ticket = () => new TextDecoder().decode(contents.subarray(contents[14] === 0 ? 15 : 19));
+      if (kind === 1 && this.refusesTicket(ticket())) reply(CLOSE, [...attempt, BAD_TICKET]);
+      else if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
+      else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
+      if (kind === 1) this.close = (reason) => reply(CLOSE, [...attempt, reason]);
+      if (kind === 1) this.hellos.add(`${contents.subarray(6, 14)} ${contents[14]}`);
+      if (kind === 2)
+        reply(131, [...contents, ...micros, ...unsigned(8, (now + this.turnMs) * 1000), ...TERMS]);
+      if (kind === 6) reply(137, [...TAG, ...unsigned(4, VENUE.length), ...unsigned(4, 0), ...VENUE]);
+      if (kind === 8) reply(139, []);
+      if (kind === 9) this.hushed.add(gate);
+      const inputs = new Reader(kind === 3 ? contents.subarray(4) : new Uint8Array());
+      while (inputs.left > 0) {
+        const [number, tick] = [inputs.unsigned(4), inputs.unsigned(8), inputs.take(4)];
+        this.heard.inputs += 1;
+        const verdict = this.#verdicts.get(number) ?? (now <= tick / 0.03 + 300 ? [0, ...step(tick)] : [1]);
+        this.#verdicts.set(number, verdict);
+        reply(132, [...BODY, ...step(number), ...verdict]);
+      }
+    }
+  }
+}
+
+function step(value: number, zigzag = 2 * value): number[] {
+  return zigzag < 128 ? [zigzag] : [(zigzag & 127) | 128, ...step(value, zigzag >> 7)];
+}
+
+export async function joined(gates: Gates): Promise<Client> {
+  const client = Client.join(ADMISSION, gates);
+  await pass(4_000);
+  return client;
+}
+
+/** Gives each input's answer, and by how many ticks it was stamped ahead. */
+export async function play(client: Client, inputs: number) {
+  const outcomes = [];
+  while (outcomes.length < inputs) {
+    const present = Math.floor(client.tick()!);
+    outcomes.push(client.act({}).then((it) => ({ ...it, lead: "tick" in it ? it.tick - present : 0 })));
+    await pass(107);
+  }
+  await pass(5_000);
+  return Promise.all(outcomes);
+}

@@ -1,0 +1,155 @@
+// What the lines and the habits of real homes do to a client, in simulated time.
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Client, type Dial } from "../src/index.js";
+import { knockingFirst } from "../src/line/knock.js";
+import { ADMISSION, AHEAD_MS, DISPLACED, Gates, joined, pass, play } from "./gates.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+/** Joins with timers that come only this often. Packets still come at once, as they do to a hidden page. */
+async function joinedWithTimersEvery(ms: number, gates: Gates): Promise<Client> {
+  const every = setInterval;
+  const slowed = vi.spyOn(globalThis, "setInterval");
+  slowed.mockImplementationOnce(((run: () => void) => every(run, ms)) as typeof setInterval);
+  const client = new Client(ADMISSION, gates);
+  slowed.mockRestore();
+  await pass(8_000);
+  expect(client.body).toBe(7);
+  return client;
+}
+
+test.each([
+  { where: "a page that draws 9 pictures a second", ms: 111 },
+  { where: "a hidden page", ms: 1_000 },
+])("in $where, a gate that falls silent is left within seconds", async ({ ms }) => {
+  const gates = new Gates(20);
+  const client = await joinedWithTimersEvery(ms, gates);
+  const updates: string[] = [];
+  client.subscribe((it) => it.kind !== "frame" && updates.push(it.kind));
+  gates.dead.add(gates.dialled[0]!);
+  client.act({}).catch(() => {});
+  await pass(5_000);
+  expect(updates).toContain("connected");
+});
+
+test("a queue on the way down leaves inputs in time, and at the tick in which the player acts", async () => {
+  const gates = new Gates(15);
+  const client = await joined(gates);
+  await play(client, 200);
+  const wrong = { late: 0, backdated: 0 };
+  for (let nth = 0; nth < 300; nth++) {
+    gates.downQueueMs = Math.min(1_000, 50 * nth);
+    const acted = Math.floor((performance.now() + AHEAD_MS) * 0.03);
+    void client.act({}).then((it) => {
+      if (it.answer !== "Accepted") wrong.late += 1;
+      else if (it.tick < acted - 1) wrong.backdated += 1;
+    });
+    await pass(100);
+  }
+  await pass(5_000);
+  expect(wrong).toEqual({ late: 0, backdated: 0 });
+});
+
+test("a stop that is refused as late is made again, or the body would walk on", async () => {
+  const gates = new Gates(20);
+  const client = await joined(gates);
+  const paces = new Map<number, number>();
+  let holds = 0;
+  client.subscribe((it) => {
+    if (it.kind === "acted") paces.set(it.input.number, it.input.intent.pace);
+    if (it.kind === "answer" && it.answer === "Accepted") holds = paces.get(it.number)!;
+  });
+  void client.act({ pace: 4 });
+  await pass(500);
+  gates.dead.add(gates.dialled[0]!);
+  void client.act({ pace: 0 });
+  await pass(400);
+  gates.dead.clear();
+  await pass(10_000);
+  expect(holds).toBe(0);
+});
+
+test("every input is answered after an outage, in a browser whose datagrams hold 1,024 bytes", async () => {
+  const gates = Object.assign(new Gates(20), { mostBytesUp: 1_024 });
+  const client = await joined(gates);
+  let unanswered = 0;
+  gates.dead.add("a:1").add("b:1");
+  for (; unanswered < 90; await pass(33)) (unanswered++, void client.act({}).then(() => unanswered--));
+  gates.dead.clear();
+  const dials = gates.dialled.length;
+  await pass(60_000);
+  expect({ unanswered, hasSettled: gates.dialled.length - dials < 5 }).toEqual({
+    unanswered: 0,
+    hasSettled: true,
+  });
+});
+
+test("a page that has stood still does not blame its gate for the packets that it has yet to read", async () => {
+  const gates = new Gates(20);
+  const client = await joined(gates);
+  const now = performance.now.bind(performance);
+  const jump = vi.spyOn(performance, "now").mockImplementation(() => now() + 5_000);
+  await pass(3_000);
+  jump.mockRestore();
+  expect([client.body, gates.dialled.length]).toEqual([7, 1]);
+});
+
+function ticketLasting(ms: number): string {
+  return `a.${btoa(JSON.stringify({ exp: (performance.now() + AHEAD_MS + ms) / 1000 }))}.b`;
+}
+
+test("tickets are renewed before they expire, and no oftener than they need to be", async () => {
+  const gates = new Gates(20);
+  const renew = vi.fn(async () => ({ ...ADMISSION, ticket: ticketLasting(20_000) }));
+  const client = new Client(await renew(), { dial: gates.dial, renew });
+  for (let second = 0; second < 60; second++, await pass(1_000))
+    expect(JSON.parse(atob(client.admission.ticket.split(".")[1]!)).exp * 1000).toBeGreaterThan(
+      performance.now() + AHEAD_MS + 3_000,
+    );
+  expect(renew.mock.calls.length).toBeLessThan(8);
+});
+
+test("a ticket that is refused at a reconnect is replaced, and the session and its inputs go on", async () => {
+  const gates = new Gates(20);
+  const renew = vi.fn(async () => ({ ...ADMISSION, ticket: "new" })).mockRejectedValueOnce(new Error("down"));
+  const client = new Client(ADMISSION, { dial: gates.dial, renew });
+  await pass(4_000);
+  gates.refusesTicket = (ticket) => ticket !== "new";
+  gates.close(DISPLACED);
+  await pass(50);
+  const [answer, back] = [client.act({}), client.next("connected")];
+  await pass(5_000);
+  expect([(await back).resumed, (await answer).answer]).toEqual([true, "Late"]);
+
+  gates.refusesTicket = () => true;
+  gates.close(DISPLACED);
+  const ending = expect(client.next("connected")).rejects.toThrow("Sign in again");
+  await pass(10_000);
+  await ending;
+  expect(renew).toHaveBeenCalledTimes(5);
+});
+
+test.each([
+  { outageMs: 9_000, withinMs: 2_000 },
+  { outageMs: 45_000, withinMs: 5_000 },
+  { outageMs: 280_000, withinMs: 5_000 },
+])("an outage of $outageMs ms costs too few handshakes for Chromium to mind", async (it) => {
+  const gates = new Gates(50);
+  const silent: Dial = () => ((failed += 1), { send() {}, close() {} });
+  let failed = 0;
+  const dial = knockingFirst(
+    (route, listener) => (gates.dead.size > 0 ? silent : gates.dial)(route, listener),
+    () => new Promise((resolve) => gates.dead.size === 0 && setTimeout(resolve, 300, true)),
+  );
+  const client = new Client(ADMISSION, { dial });
+  await pass(4_000);
+  gates.dead.add("a:1").add("b:1");
+  await pass(it.outageMs);
+  gates.dead.clear();
+  const [returned, back] = [performance.now(), client.next("connected").then(() => performance.now())];
+  await pass(10_000);
+  // Seven would make it wait up to a second.
+  expect(failed).toBeLessThanOrEqual(7);
+  expect((await back) - returned).toBeLessThan(it.withinMs);
+});

@@ -244,7 +244,10 @@ fn wide_three_survive_any_one_restart_and_any_one_delayed_message() {
 fn wide_an_earlier_term_must_not_count_even_in_a_group_of_three() {
     let late = Bounds { delays: 1, delayed_from: &[2], delayed_to: &[0], ..lively(3, 4, 3) };
     let bounds = Bounds { holders: 1, may_stand: &[0, 1], counting: &[0], ..late };
-    assert!(with(Flaw::EarlierTermCounts, bounds).is_some());
+    // Breadth first, the states that wait their turn would not fit in memory.
+    let checker =
+        checker::<Recovery>(Bounds { flaw: Some(Flaw::EarlierTermCounts), ..bounds }).spawn_dfs().join();
+    assert_eq!(first_breach(&checker), Some(SAVED));
 }
 
 #[test]

@@ -185,7 +185,12 @@ impl Player {
         self.session.receive(uptime(arrived), packet, tell).expect("only what could be read was passed on");
         for event in news {
             match event {
-                Event::Exact { finding, .. } => self.close_question(Some(finding), &backstage.watch),
+                Event::Exact { tick, body, finding } => {
+                    // The session goes on asking a question that the bot gave up when it left.
+                    if self.question.as_ref().is_some_and(|it| (it.tick, it.body) == (tick, body)) {
+                        self.close_question(Some(finding), &backstage.watch);
+                    }
+                }
                 event => self.on_news(now, event, board, backstage),
             }
         }

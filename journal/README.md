@@ -37,6 +37,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [A leader that is slow but alive](a-leader-that-is-slow-but-alive.md): late words count as silence, and lanes spare the leader.
 - [A leader out of touch](a-leader-out-of-touch.md): one that reaches its own group, and not the others, or not the gates.
 - [Old disks](old-disks.md): a replica that may have forgotten its promises.
+- [Trusting a restarted replica](trusting-a-restarted-replica.md): five faults in those first rules, and the model that checks the new ones.
 - [A disk that rots](a-disk-that-rots.md): the bytes that no checksum covers.
 - [A full disk](a-full-disk.md): our worst loss of data, and faults under the real storage engine.
 - [Slow disks and slow names](slow-disks-and-slow-names.md): two queues that did only work that nobody wanted any more.

@@ -1,5 +1,7 @@
 # Old disks
 
+These rules had five faults, and [have been replaced](trusting-a-restarted-replica.md).
+
 ## The problem
 
 With each Raft library that was tried before the design, a killed leader and a rewound follower elected a leader that
@@ -8,7 +10,7 @@ until caught up, and a separate rule for when a majority restarts. That was unpr
 
 ## What we built instead
 
-A suspect has forgotten two kinds of promise, and each has its own cure (the rules are in `docs/log.md`).
+A suspect has forgotten two kinds of promise, and each has its own cure (the rules were in `docs/log.md`).
 
 - *I follow no earlier term* is restored by hearing the others' terms. After that its acknowledgements are true, so
   they may count at once. The leader needs no notion of a learner, and the group is back to full strength sooner.

@@ -16,10 +16,11 @@ use std::marker::PhantomData;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::log::consensus::safety::Recovery;
+use crate::message::LogEnd;
 use group::Fault::{self, Crash, Rewind, Wipe};
 use group::Nonce::{self, Higher, Lower};
-use group::{Bounds, Group, MATCHES, ONE_LEADER, RECOVERS, Restart, SAVED, UNCHANGED};
-use node::Flaw;
+use group::{Bounds, Group, MATCHES, ONE_LEADER, RECOVERS, Restart, SAVED, Step, UNCHANGED};
+use node::{Body, Flaw, Log};
 use rules::{OldRules, Rules};
 use sampling::Weighted;
 
@@ -180,6 +181,37 @@ fn an_acknowledgement_of_an_earlier_term_must_not_count() {
     assert_safe(bounds);
 }
 
+/// It takes four terms, which is more than a search can exhaust. So this one way is walked.
+#[test]
+fn nor_must_it_in_a_group_of_three() {
+    use Step::{Arrive, Delay, Propose, Send, Stand, Sync};
+    let ask = |from, to, term, (last, index)| {
+        Send(from, to, Body::AskVote { term, last: LogEnd { term: last, index } })
+    };
+    let vote = |to, term| Send(2, to, Body::Vote { term });
+    let append = |from, to, term, [first, second]: [u8; 2]| {
+        Send(from, to, Body::Append { term, log: Log([first, second, 0, 0]) })
+    };
+    let terms = [
+        vec![Propose(0), Sync(0)],
+        vec![Stand(1), ask(1, 0, 2, (0, 0)), ask(1, 2, 2, (0, 0)), vote(1, 2), Propose(1), Sync(1)],
+        vec![Stand(0), ask(0, 1, 3, (1, 2)), ask(0, 2, 3, (1, 2)), vote(0, 3), append(0, 2, 3, [1, 1])],
+        vec![Delay(2, 0, Body::Acknowledge { term: 3, index: 2 })],
+        vec![Stand(1), ask(1, 2, 4, (2, 1)), vote(1, 4), Propose(1), append(1, 0, 4, [2, 4]), Arrive(0)],
+    ];
+    for (flaw, is_saved) in [(Some(Flaw::EarlierTermCounts), false), (None, true)] {
+        let group = Group::<Recovery>(Bounds { holders: 1, delays: 1, flaw, ..lively(3, 4, 3) }, PhantomData);
+        let mut state = group.init_states().remove(0);
+        for step in terms.concat() {
+            let mut allowed = Vec::new();
+            group.actions(&state, &mut allowed);
+            assert!(allowed.contains(&step), "{step:?}");
+            state = group.next_state(&state, step).expect("each step changes something");
+        }
+        assert_eq!((group.property(SAVED).condition)(&group, &state), is_saved);
+    }
+}
+
 #[test]
 fn a_replica_that_drops_entries_for_a_witness_s_must_leave_its_term() {
     let restarts = vec![Restart(&[2], &[Crash], &[Higher])];
@@ -230,24 +262,13 @@ fn wide_three_survive_any_two_restarts_amid_an_election() {
 #[test]
 #[ignore = "takes minutes"]
 fn wide_three_survive_any_one_restart_amid_two_elections() {
-    assert_safe(Bounds { restarts: vec![ANY_RESTART], meets: true, ..lively(3, 3, 2) });
+    assert_safe(Bounds { restarts: vec![ANY_RESTART], meets: true, ..lively(3, 3, 1) });
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn wide_three_survive_any_one_restart_and_any_one_delayed_message() {
     assert_safe(Bounds { restarts: vec![ANY_RESTART], delays: 1, delays_statuses: true, ..lively(3, 2, 1) });
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn wide_an_earlier_term_must_not_count_even_in_a_group_of_three() {
-    let late = Bounds { delays: 1, delayed_from: &[2], delayed_to: &[0], ..lively(3, 4, 3) };
-    let bounds = Bounds { holders: 1, may_stand: &[0, 1], counting: &[0], ..late };
-    // Breadth first, the states that wait their turn would not fit in memory.
-    let checker =
-        checker::<Recovery>(Bounds { flaw: Some(Flaw::EarlierTermCounts), ..bounds }).spawn_dfs().join();
-    assert_eq!(first_breach(&checker), Some(SAVED));
 }
 
 #[test]

@@ -5,8 +5,8 @@
 
 use std::fmt;
 
-use quayside_wire::PlayerId;
-use quayside_world::{BodyId, Tick, Venue};
+use quayside_wire::{Area, MAX_TICKET_KEYS, PlayerId, TicketKey};
+use quayside_world::{BodyId, Tick, Venue, metres};
 use serde::{Deserialize, Serialize};
 
 /// The name under which the operator's calls are recorded. No steward may have it.
@@ -65,6 +65,10 @@ pub enum Action {
     Unban {
         player: PlayerId,
     },
+    Move {
+        player: PlayerId,
+        to: Area,
+    },
     /// Makes a steward, or gives one a new token.
     Appoint {
         name: String,
@@ -77,20 +81,23 @@ pub enum Action {
         closed: bool,
     },
     Venue(Venue),
+    /// From now on tickets must be signed with one of these.
+    TicketKeys(Vec<TicketKey>),
     /// Only for the record, as of a drain, which does not go through the log.
     Note(String),
 }
 
 impl Action {
     pub fn is_open_to_stewards(&self) -> bool {
-        matches!(self, Action::Remove { .. } | Action::Ban { .. } | Action::Unban { .. })
+        self.player().is_some()
     }
 
     pub fn player(&self) -> Option<PlayerId> {
         match *self {
-            Action::Remove { player, .. } | Action::Ban { player, .. } | Action::Unban { player } => {
-                Some(player)
-            }
+            Action::Remove { player, .. }
+            | Action::Ban { player, .. }
+            | Action::Unban { player }
+            | Action::Move { player, .. } => Some(player),
             _ => None,
         }
     }
@@ -102,13 +109,19 @@ impl Action {
             is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.eq_ignore_ascii_case(OPERATOR)
         };
         match self {
-            Action::Remove { reason: text, .. } | Action::Ban { reason: text, .. } | Action::Note(text)
+            Action::Remove { reason: text, .. }
+            | Action::Ban { reason: text, .. }
+            | Action::Note(text)
+            | Action::Move { to: Area::Zone(text), .. }
                 if text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control) =>
             {
                 Err(CallError::BadText)
             }
             Action::Appoint { name, .. } | Action::Dismiss { name } if !is_name(name) => {
                 Err(CallError::BadName)
+            }
+            Action::TicketKeys(keys) if !(1..=MAX_TICKET_KEYS).contains(&keys.len()) => {
+                Err(CallError::BadKeys)
             }
             _ => Ok(()),
         }
@@ -130,6 +143,20 @@ impl fmt::Display for Action {
             Action::Remove { player, reason } => write!(f, "remove player {}{}", player.0, why(reason)),
             Action::Ban { player, reason } => write!(f, "ban player {}{}", player.0, why(reason)),
             Action::Unban { player } => write!(f, "unban player {}", player.0),
+            Action::Move { player, to } => {
+                write!(f, "move player {} to ", player.0)?;
+                match to {
+                    Area::Anywhere => write!(f, "anywhere"),
+                    Area::Zone(name) => write!(f, "the zone {name}"),
+                    Area::Rect(rect) => {
+                        write!(f, "{:.1}, {:.1}", metres(rect.centre().x), metres(rect.centre().y))
+                    }
+                }
+            }
+            Action::TicketKeys(keys) => {
+                write!(f, "accept tickets of the keys")?;
+                keys.iter().try_for_each(|key| write!(f, " {key}"))
+            }
             Action::Appoint { name, .. } => write!(f, "appoint the steward {name}"),
             Action::Dismiss { name } => write!(f, "dismiss the steward {name}"),
             Action::Doors { closed: true } => write!(f, "close the doors"),
@@ -219,6 +246,12 @@ pub enum CallError {
     BadName,
     #[error("that venue is not sound, or its walls are not this one's: they cannot move during a show")]
     BadVenue,
+    #[error("give 1 to {MAX_TICKET_KEYS} ticket keys")]
+    BadKeys,
+    #[error("that player has no body in the venue")]
+    NotInside,
+    #[error("there is no such zone, or nowhere to stand there")]
+    NoGround,
     #[error("there is no steward of that name")]
     NoSuchSteward,
     #[error("another steward has that token")]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Cue, PlayerId, Profile, Schedule};
+use quayside_wire::{Cue, PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{Body, BodyId, Bounds, Digest, Headcount, Place, PlayerRole, Roster, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub struct Orders {
     pub profiles: Vec<(BodyId, Profile)>,
     /// By id. They go after the crowd has moved, so this tick's state is without them.
     pub leaves: Vec<(BodyId, LotId)>,
+    /// Bodies that a steward moves. Each arrives afresh as a joiner would, and stays in its lot.
+    pub relocations: Vec<Join>,
     /// Who is in each lot when the tick is over. A lot beyond the end is empty.
     pub rosters: Vec<Roster>,
     /// If it changes: who owns each lot, from this tick on.
@@ -59,6 +61,10 @@ pub struct Orders {
 }
 
 impl Orders {
+    pub fn relocated(&self) -> Vec<Body> {
+        self.relocations.iter().map(Join::newcomer).collect()
+    }
+
     pub fn roster(&self, lot: LotId) -> Roster {
         self.rosters.get(lot.index()).copied().unwrap_or_default()
     }
@@ -174,6 +180,8 @@ pub struct Notice {
 pub struct Admission {
     /// How many removals, bans and unbans there have been. A gate that has heard of fewer asks for the rest.
     pub sanctions: u64,
+    /// Unless there are none, these take the place of the cluster's `tickets.pub`.
+    pub ticket_keys: Vec<TicketKey>,
 }
 
 /// A change for the control group to record. Each can safely be proposed twice.

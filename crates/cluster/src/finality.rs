@@ -84,11 +84,12 @@ impl<'a> Outlook<'a> {
         merge(bodies.iter().map(|body| (destiny(body.id, lot, &self.orders), Bounds::at(body.place()))))
     }
 
-    /// The chart of the horizon's tick, from every lot's [`Outlook::ahead`] and the joins in between.
+    /// The chart of the horizon's tick, from every lot's [`Outlook::ahead`] and the joins and relocations in between.
     pub fn chart(&self, ahead: impl Iterator<Item = (LotId, Bounds)>) -> Chart {
         let joiners = self.orders.iter().enumerate().flat_map(|(i, orders)| {
             let later = &self.orders[i + 1..];
-            orders.joins.iter().map(|join| (destiny(join.body, join.lot, later), Bounds::at(join.place)))
+            let arrivals = orders.joins.iter().chain(&orders.relocations);
+            arrivals.map(|join| (destiny(join.body, join.lot, later), Bounds::at(join.place)))
         });
         let mut footprints = merge(ahead.chain(joiners));
         footprints.iter_mut().for_each(|(_, bounds)| *bounds = bounds.grown(HORIZON as i32 * MAX_MOVE));

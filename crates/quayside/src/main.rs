@@ -18,6 +18,7 @@ mod run;
 mod site;
 mod sizing;
 mod status;
+mod stewarding;
 mod targets;
 mod ticket;
 mod up;

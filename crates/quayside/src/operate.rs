@@ -1,21 +1,31 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_server::api::ApiClient;
+use quayside_server::monitor::access::api_pass;
 use quayside_server::operator::Rebuild;
-use quayside_server::{Config, Operator};
+use quayside_server::{Config, Operator, misuse};
 use quayside_world::metres;
 
-/// Makes an operator's call on a running cluster, as the console does. It needs keys/operator.token.
+use crate::stewarding;
+
+/// Makes an operator's call on a running cluster, as the console does. It needs keys/operator.token, or a
+/// steward's token.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   quayside operate --config show/cluster.toml drain sim-3
+  quayside operate --config show/cluster.toml --token ada.token ban 7
   quayside operate --config show/cluster.toml close-doors
   quayside operate --config show/cluster.toml add-barrier 80 30 120 30.5")]
 pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Call as the steward whose token is in this file. Of the keys, that needs only authority.pem
+    #[arg(long, value_name = "FILE")]
+    token: Option<PathBuf>,
     #[command(subcommand)]
     call: Call,
 }
@@ -61,6 +71,11 @@ enum Call {
     /// Take a block away. Those after it move up a number
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml remove-barrier 1")]
     RemoveBarrier { block: usize },
+    /// Print a token for the HTTP API with all the operator's rights there. It cannot drain or stop a part
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml pass")]
+    Pass,
+    #[command(flatten)]
+    Stewarding(stewarding::Call),
 }
 
 #[derive(clap::Args)]
@@ -72,13 +87,25 @@ struct Rect {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let operator = Operator::new(Config::load(&self.config)?)?;
+        let config = Config::load(&self.config)?;
+        if let Some(path) = &self.token {
+            let Call::Stewarding(call) = self.call else {
+                return Err(misuse!("only the operator may do that; leave out --token").into());
+            };
+            let token =
+                std::fs::read_to_string(path).with_context(|| misuse!("cannot read {}", path.display()))?;
+            println!("{}", call.make(&ApiClient::with_token(&config, token.trim())?)?);
+            return Ok(ExitCode::SUCCESS);
+        }
+        let operator = Operator::new(config)?;
         let rebuild = |change| operator.rebuild(&change).and_then(|()| list_blocks(&operator));
         let report = match self.call {
             Call::Drain { part } => operator.drain(part).map(|()| format!("{part} takes no more work.")),
             Call::Restart { part } => operator.restart(part).map(|()| format!("{part} is leaving.")),
             Call::CloseDoors => operator.set_doors(true).map(|()| "The doors are closed.".into()),
             Call::OpenDoors => operator.set_doors(false).map(|()| "The doors are open.".into()),
+            Call::Pass => Ok(api_pass(&operator.token)),
+            Call::Stewarding(call) => call.make(&operator.api),
             Call::Barriers => list_blocks(&operator),
             Call::AddBarrier { rect, height } => rebuild(Rebuild::Add { rect: rect.corners, height }),
             Call::MoveBarrier { block, rect } => rebuild(Rebuild::Move { block, rect: rect.corners }),

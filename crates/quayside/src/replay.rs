@@ -1,13 +1,16 @@
+use std::io::{Write, stdout};
 use std::num::{NonZeroU16, NonZeroU64};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_rehearsal::replay::{self, Export};
+use quayside_server::archive::History;
 use quayside_server::misuse;
 use quayside_world::Tick;
 
 use crate::console::{self, Recording};
+use crate::stewarding::describe;
 
 /// Recomputes a history from its archived log in one process, and compares every tick's digest.
 ///
@@ -31,6 +34,9 @@ pub struct Options {
     /// Export only every Nth tick
     #[arg(long, value_name = "N", default_value = "1", requires = "export")]
     every: NonZeroU64,
+    /// Only list every call of an operator or a steward, with who made it
+    #[arg(long, conflicts_with_all = ["pieces", "from", "export", "serve"])]
+    calls: bool,
     /// Open it in the console's page, with seeking
     #[arg(long, conflicts_with_all = ["pieces", "from", "export"])]
     serve: bool,
@@ -45,6 +51,10 @@ impl Options {
         }
         let options = replay::Options { pieces: self.pieces.map(|n| n.get().into()), from: Tick(self.from) };
         let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;
+        if self.calls {
+            list_calls(&history)?;
+            return Ok(ExitCode::SUCCESS);
+        }
         let create = |path: &PathBuf| {
             Export::create(path, self.every)
                 .with_context(|| misuse!("cannot write {}; name another file with --export", path.display()))
@@ -65,4 +75,15 @@ impl Options {
         println!("{}", serde_json::to_string(&outcome)?);
         Ok(if outcome.mismatches == 0 && outcome.ticks > 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+fn list_calls(history: &History) -> anyhow::Result<()> {
+    for stretch in history.stretches()?.iter().filter(|stretch| stretch.is_replayable()) {
+        for segment in history.follow(stretch, stretch.start.0) {
+            for call in segment?.0.entries.iter().flat_map(|entry| &entry.orders.calls) {
+                writeln!(stdout(), "{}", describe(&call.into()))?;
+            }
+        }
+    }
+    Ok(())
 }

@@ -14,7 +14,7 @@ use quayside_world::Venue;
 
 use crate::console::{self, Live};
 use crate::progress::Progress;
-use crate::site::{LOOPBACK, Site};
+use crate::site::{BoxOffice, LOOPBACK, Site};
 use crate::sizing::Sizing;
 use crate::status::Survey;
 
@@ -47,7 +47,7 @@ pub struct Options {
     /// The first gate's port; the other gates take the next ones [default: as last time, or any free]
     #[arg(long)]
     port: Option<u16>,
-    /// The console's port, on loopback [default: any free]
+    /// The port of the console and of the venue's page, on loopback [default: any free]
     #[arg(long, value_name = "PORT", default_value_t = 0, hide_default_value = true)]
     console_port: u16,
     /// Leave a part that dies dead
@@ -65,9 +65,15 @@ impl Options {
         config.save()?;
         keys::make_missing(&config)?;
         let operator = Operator::new(config.clone())?;
-        let site = Site::bind(LOOPBACK, Some(self.console_port))?.with(Live::new(operator.clone(), None));
+        let mut site = Site::bind(LOOPBACK, Some(self.console_port))?.with(Live::new(operator.clone(), None));
+        // An operator with a login service of their own may have left no key here to issue tickets with.
+        let issues_tickets = keys::ticket_issuer(&config).is_ok();
+        if issues_tickets {
+            site = site.with(BoxOffice::new(&config, config.venue.bounds())?);
+        }
         let address = site.with(console::pages(None)).open()?;
-        introduce(&config, &home, &console::link(address, Some(&operator.token)))?;
+        let page = issues_tickets.then(|| format!("http://{address}/venue/"));
+        introduce(&config, &home, page, &console::link(address, Some(&operator.token)))?;
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());
@@ -130,7 +136,7 @@ fn check_has_disks(config: &Config, home: &Home) -> anyhow::Result<()> {
     .into())
 }
 
-fn introduce(config: &Config, home: &Home, console: &str) -> anyhow::Result<()> {
+fn introduce(config: &Config, home: &Home, page: Option<String>, console: &str) -> anyhow::Result<()> {
     println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
     for (gate, public) in config.gates() {
         println!("  {gate}  https://{public}");
@@ -139,6 +145,7 @@ fn introduce(config: &Config, home: &Home, console: &str) -> anyhow::Result<()> 
         hashes.iter().for_each(|hash| println!("  SHA-256 {hash} of the gates' certificate"));
     }
     println!("  tickets quayside ticket --config {} --player 1", config.path.display());
+    page.inspect(|page| println!("  play    {page}"));
     println!("  console {console}");
     println!("  status  quayside status --config {}", config.path.display());
     println!("  logs    {}", home.logs().display());

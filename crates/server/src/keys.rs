@@ -71,8 +71,11 @@ fn make_operator_token(folder: &Path) -> anyhow::Result<()> {
             folder.display()
         ));
     }
-    let token = format!("{:016x}{:016x}\n", getrandom::u64()?, getrandom::u64()?);
-    write_secret(&folder.join(OPERATOR_TOKEN), token.as_bytes())
+    write_secret(&folder.join(OPERATOR_TOKEN), (new_token()? + "\n").as_bytes())
+}
+
+pub fn new_token() -> anyhow::Result<String> {
+    Ok(hex::encode(&new_secret()?[..16]))
 }
 
 fn derive_from_operator_token(config: &Config) -> anyhow::Result<()> {
@@ -131,11 +134,11 @@ fn new_key() -> anyhow::Result<KeyPair> {
 }
 
 pub fn ticket_issuer(config: &Config) -> anyhow::Result<TicketIssuer> {
-    Ok(TicketIssuer::from_pem(&read_key(config, TICKET_ISSUER)?)?)
+    Ok(TicketIssuer::from_pem(&read_key(config, TICKET_ISSUER)?)?.for_audience(config.audience.clone()))
 }
 
 pub fn ticket_checker(config: &Config) -> anyhow::Result<TicketChecker> {
-    Ok(TicketChecker::from_pem(&read_key(config, TICKET_CHECKER)?)?)
+    Ok(TicketChecker::from_pem(&read_key(config, TICKET_CHECKER)?)?.for_audience(config.audience.clone()))
 }
 
 fn read_key(config: &Config, name: &str) -> anyhow::Result<String> {

@@ -3,8 +3,9 @@
 //! A ticket is a JSON Web Token signed with Ed25519 (`"alg": "EdDSA"`), so that an operator's login service
 //! can issue one with any JWT library, and a gate holds nothing with which to forge one. Its claims are
 //! `sub`, the player's number as a string; `exp`; and optionally `area`, a zone's name or a rectangle
-//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; and `beside`, a friend's number as a string.
+//! `[x0, y0, x1, y1]` in metres; `role`, `name` and `look`; `beside`, a friend's number as a string; `nbf`; and `aud`.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
@@ -21,6 +22,10 @@ use crate::{BadProfile, PlayerId, Profile, Time};
 
 /// The longest ticket that a gate reads. It has to fit a datagram.
 pub const MAX_TICKET_BYTES: usize = 900;
+/// An old key and a new one. A forged ticket costs a gate a check for each.
+pub const MAX_TICKET_KEYS: usize = 2;
+/// A login service often sets `nbf` to the moment of issue, by a clock that may be a little ahead.
+const NOT_BEFORE_LEEWAY: Duration = Duration::from_secs(3);
 
 /// What a valid ticket says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +68,10 @@ pub enum BadTicket {
     Forged,
     #[error("the ticket has expired; ask the login service for a new one")]
     Expired,
+    #[error("the ticket is not valid yet; come back at its `nbf`")]
+    NotYet,
+    #[error("the ticket's `aud` does not name this venue; ask this venue's login service for one")]
+    OtherAudience,
     #[error(
         "the ticket is longer than {MAX_TICKET_BYTES} bytes; have the login service leave some claims out"
     )]
@@ -77,45 +86,88 @@ pub struct BadKey(&'static str);
 
 /// Signs tickets. Only the login service needs this.
 #[derive(Clone, Debug)]
-pub struct TicketIssuer(SigningKey);
+pub struct TicketIssuer {
+    key: SigningKey,
+    audience: Option<String>,
+}
+
+/// The public half of a key that signs tickets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketKey([u8; 32]);
+
+impl TicketKey {
+    /// Reads what `openssl pkey -pubout` writes.
+    pub fn from_pem(pem: &str) -> Result<TicketKey, BadKey> {
+        TicketChecker::from_pem(pem).map(|checker| TicketKey(checker.keys[0].to_bytes()))
+    }
+}
+
+/// Its first bytes, which are enough to tell it from another.
+impl std::fmt::Display for TicketKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
 
 /// Checks tickets, and cannot make one.
 #[derive(Clone, Debug)]
 pub struct TicketChecker {
-    key: VerifyingKey,
+    keys: Vec<VerifyingKey>,
+    audience: Option<String>,
     wall_offset_us: i64,
 }
 
 impl TicketIssuer {
     /// Outside of tests, `secret` must come from the operating system's source of randomness.
     pub fn from_secret(secret: [u8; 32]) -> TicketIssuer {
-        TicketIssuer(SigningKey::from_bytes(&secret))
+        TicketIssuer { key: SigningKey::from_bytes(&secret), audience: None }
     }
 
     /// Reads what `openssl genpkey -algorithm ed25519` writes.
     pub fn from_pem(pem: &str) -> Result<TicketIssuer, BadKey> {
-        SigningKey::from_pkcs8_pem(pem).map(TicketIssuer).map_err(|_| BadKey("private"))
+        SigningKey::from_pkcs8_pem(pem)
+            .map(|key| TicketIssuer { key, audience: None })
+            .map_err(|_| BadKey("private"))
     }
 
     pub fn to_pem(&self) -> String {
         // Without the public half, because OpenSSL cannot read the form that has it.
-        let key = KeypairBytes { secret_key: self.0.to_bytes(), public_key: None };
+        let key = KeypairBytes { secret_key: self.key.to_bytes(), public_key: None };
         key.to_pkcs8_pem(LineEnding::LF).expect("a key can be encoded").to_string()
     }
 
+    /// Puts that in every ticket's `aud`.
+    pub fn for_audience(self, audience: Option<String>) -> TicketIssuer {
+        TicketIssuer { audience, ..self }
+    }
+
     pub fn checker(&self) -> TicketChecker {
-        TicketChecker::new(self.0.verifying_key())
+        TicketChecker::new(self.key.verifying_key()).for_audience(self.audience.clone())
     }
 
     pub fn issue(&self, ticket: &Ticket) -> String {
         let header = Header::empty().with_token_type("JWT");
-        Ed25519.token(&header, &Claims::new(Written::from(ticket)), &self.0).expect("claims are plain JSON")
+        let claims = Claims::new(Written { aud: self.audience.clone(), ..Written::from(ticket) });
+        Ed25519.token(&header, &claims, &self.key).expect("claims are plain JSON")
     }
 }
 
 impl TicketChecker {
     fn new(key: VerifyingKey) -> TicketChecker {
-        TicketChecker { key, wall_offset_us: 0 }
+        TicketChecker { keys: vec![key], audience: None, wall_offset_us: 0 }
+    }
+
+    /// Every ticket's `aud` must name it. Without one no ticket may have an `aud`, as RFC 7519 has it.
+    pub fn for_audience(self, audience: Option<String>) -> TicketChecker {
+        TicketChecker { audience, ..self }
+    }
+
+    /// Accepts these keys from now on and no other, unless there are none.
+    pub fn rotate_to(&mut self, keys: &[TicketKey]) {
+        let are_ours = keys.iter().map(|key| &key.0).eq(self.keys.iter().map(VerifyingKey::as_bytes));
+        if !keys.is_empty() && !are_ours {
+            self.keys = keys.iter().flat_map(|key| VerifyingKey::from_bytes(&key.0)).collect();
+        }
     }
 
     /// Reads what `openssl pkey -pubout` writes.
@@ -124,7 +176,7 @@ impl TicketChecker {
     }
 
     pub fn to_pem(&self) -> String {
-        self.key.to_public_key_pem(LineEnding::LF).expect("a key can be encoded")
+        self.keys[0].to_public_key_pem(LineEnding::LF).expect("a key can be encoded")
     }
 
     /// A login service dates tickets by its wall clock. This is how far that is ahead of the times given to
@@ -134,21 +186,42 @@ impl TicketChecker {
     }
 
     pub fn check(&self, token: &str, now: Time) -> Result<Ticket, BadTicket> {
+        self.check_within(token, now..=now)
+    }
+
+    /// It need only be good at some moment of `span`.
+    pub fn check_within(&self, token: &str, span: RangeInclusive<Time>) -> Result<Ticket, BadTicket> {
         if token.len() > MAX_TICKET_BYTES {
             return Err(BadTicket::TooLong);
         }
         let token = UntrustedToken::new(token).map_err(|_| BadTicket::Malformed)?;
-        let token = Ed25519.validator::<Read>(&self.key).validate(&token).map_err(|error| match error {
-            ValidationError::MalformedClaims(_) => BadTicket::Malformed,
-            _ => BadTicket::Forged,
-        })?;
+        let mut verdicts = self.keys.iter().map(|key| Ed25519.validator::<Read>(key).validate(&token));
+        let token = match verdicts.find(|verdict| !matches!(verdict, Err(ValidationError::InvalidSignature)))
+        {
+            Some(Ok(token)) => token,
+            Some(Err(ValidationError::MalformedClaims(_))) => return Err(BadTicket::Malformed),
+            _ => return Err(BadTicket::Forged),
+        };
         let claims = token.claims();
         let expiry = claims.expiration.ok_or(BadTicket::Malformed)?;
         let expires = Time(u64::try_from(expiry.timestamp_micros()).unwrap_or(0));
-        if expires.0 <= now.0.saturating_add_signed(self.wall_offset_us) {
+        if expires.0 <= span.start().0.saturating_add_signed(self.wall_offset_us) {
             return Err(BadTicket::Expired);
         }
-        let Read { sub, area, who } = &claims.custom;
+        let latest = (*span.end() + NOT_BEFORE_LEEWAY).0.saturating_add_signed(self.wall_offset_us);
+        if claims
+            .not_before
+            .is_some_and(|start| u64::try_from(start.timestamp_micros()).unwrap_or(0) > latest)
+        {
+            return Err(BadTicket::NotYet);
+        }
+        let Read { sub, aud, area, who } = &claims.custom;
+        match (&self.audience, aud) {
+            (None, None) => {}
+            (Some(ours), Some(Audience::One(one))) if one == ours => {}
+            (Some(ours), Some(Audience::Many(many))) if many.contains(ours) => {}
+            _ => return Err(BadTicket::OtherAudience),
+        }
         Ok(Ticket {
             player: player_named(sub)?,
             area: area.clone().into(),
@@ -168,18 +241,28 @@ struct Written {
     sub: String,
     exp: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
+    aud: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     area: Option<AreaClaim>,
     #[serde(flatten)]
     who: WhoClaims,
 }
 
-/// The JWT library takes `exp` for itself.
+/// The JWT library takes `exp` and `nbf` for itself.
 #[derive(Deserialize)]
 struct Read {
     sub: String,
+    aud: Option<Audience>,
     area: Option<AreaClaim>,
     #[serde(flatten)]
     who: WhoClaims,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Audience {
+    One(String),
+    Many(Vec<String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -231,7 +314,7 @@ impl From<&Ticket> for Written {
             }
         };
         let exp = Duration::from_micros(ticket.expires.0).as_secs().min(LAST_EXPIRY_S);
-        Written { sub: ticket.player.0.to_string(), exp, area, who: WhoClaims::of(ticket) }
+        Written { sub: ticket.player.0.to_string(), exp, aud: None, area, who: WhoClaims::of(ticket) }
     }
 }
 
@@ -246,74 +329,4 @@ impl From<Option<AreaClaim>> for Area {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const NOW: Time = Time(1_800_000_000_000_000);
-
-    fn ticket(area: Area) -> Ticket {
-        Ticket::new(PlayerId(u64::MAX), area, NOW + Duration::from_secs(60))
-    }
-
-    #[test]
-    fn a_ticket_says_what_was_issued_until_it_expires() {
-        let issuer = TicketIssuer::from_pem(&TicketIssuer::from_secret([1; 32]).to_pem()).unwrap();
-        let checker = TicketChecker::from_pem(&issuer.checker().to_pem()).unwrap();
-        let rect = Area::Rect(Bounds::from_metres([0.1, 2.0, 3000.7, 4.0]));
-        for ticket in [Area::Anywhere, Area::Zone("pit".into()), rect].map(ticket) {
-            let token = issuer.issue(&ticket);
-            assert_eq!(checker.check(&token, ticket.expires), Err(BadTicket::Expired));
-            assert_eq!(checker.check(&token, NOW), Ok(ticket));
-        }
-        let for_ever = Ticket { expires: Time::NEVER, ..ticket(Area::Anywhere) };
-        assert!(checker.check(&issuer.issue(&for_ever), NOW).is_ok());
-    }
-
-    #[test]
-    fn a_ticket_says_who_its_holder_is_unless_that_is_too_long_or_unprintable() {
-        let issuer = TicketIssuer::from_secret([1; 32]);
-        let check = |name: &str, look: &str| {
-            let profile = Profile { role: PlayerRole::Performer, name: name.into(), look: look.into() };
-            let ticket = Ticket { profile, beside: Some(PlayerId(u64::MAX)), ..ticket(Area::Anywhere) };
-            issuer.checker().check(&issuer.issue(&ticket), NOW).map(|read| read == ticket)
-        };
-        assert_eq!(check(&"é".repeat(24), &"\"".repeat(64)), Ok(true));
-        assert_eq!(check(&"é".repeat(25), ""), Err(BadProfile::LongName.into()));
-        assert_eq!(check("", &"x".repeat(65)), Err(BadProfile::LongLook.into()));
-        assert_eq!(check("\x1b[2J", ""), Err(BadProfile::ControlCharacter.into()));
-        assert_eq!(check(&"x".repeat(900), ""), Err(BadTicket::TooLong));
-    }
-
-    #[test]
-    fn a_ticket_signed_by_node_with_a_key_from_openssl_is_good() {
-        let key = "-----BEGIN PUBLIC KEY-----\n\
-                   MCowBQYDK2VwAyEAz0CXqDaynmxKJmIDPyZiEGJe8QKmhPIzuYc/PeV+YR0=\n\
-                   -----END PUBLIC KEY-----\n";
-        let token = "eyJhbGciOiJFZERTQSJ9.\
-                     eyJzdWIiOiI0MiIsImV4cCI6MTgwMDAwMDA2MCwiaWF0IjoxODAwMDAwMDAwLCJhcmVhIjpbMSwyLDMuNSw0XX0.\
-                     1JN8aRo2Nx1kLONxNipbmaI3L2wIllf-ef0sw_soxlMk3omPft1VFBkIYUfyO1UQbdGcwAXXQaLr1WFJio4aAw";
-        let area = Area::Rect(Bounds::from_metres([1.0, 2.0, 3.5, 4.0]));
-        let expected = Ticket { player: PlayerId(42), ..ticket(area) };
-        assert_eq!(TicketChecker::from_pem(key).unwrap().check(token, NOW), Ok(expected));
-    }
-
-    #[test]
-    fn a_ticket_that_is_foreign_altered_or_unsigned_lets_nobody_in() {
-        let issuer = TicketIssuer::from_secret([1; 32]);
-        let check = |token: &str| issuer.checker().check(token, NOW);
-        let token = issuer.issue(&ticket(Area::Anywhere));
-
-        assert_eq!(
-            check(&TicketIssuer::from_secret([2; 32]).issue(&ticket(Area::Anywhere))),
-            Err(BadTicket::Forged)
-        );
-        let claims = token.split('.').nth(1).unwrap();
-        // The header is {"alg":"none"}.
-        assert_eq!(check(&format!("eyJhbGciOiJub25lIn0.{claims}.")), Err(BadTicket::Forged));
-        for at in 0..token.len() {
-            let mut altered = token.clone();
-            altered.replace_range(at..=at, if &token[at..=at] == "A" { "B" } else { "A" });
-            assert!(check(&altered).is_err() && check(&token[..at]).is_err(), "at byte {at}");
-        }
-    }
-}
+mod tests;

@@ -1,6 +1,8 @@
 //! The whole crowd in one place: what a replay steps, and what a cluster must agree with.
 
-use crate::{Body, BodyId, Digest, Ground, Input, Piece, Solver, StateSum, Tick, Touch, Venue, act_all};
+use crate::{
+    Body, BodyId, Digest, Ground, Input, Piece, Solver, StateSum, Tick, Touch, Venue, act_all, relocate_all,
+};
 
 /// All that the log says about one tick.
 #[derive(Clone, Copy, Debug, Default)]
@@ -9,6 +11,8 @@ pub struct Events<'a> {
     pub joins: &'a [Body],
     /// By id.
     pub leaves: &'a [BodyId],
+    /// Bodies that a steward moves, each as if it joined where it is to go.
+    pub relocations: &'a [Body],
     /// If it changes: the venue of every later move.
     pub venue: Option<&'a Venue>,
     /// Sorted.
@@ -124,7 +128,7 @@ impl Moved<'_> {
         whole.chain(self.pieces.unwrap_or_default().iter().flat_map(Piece::touches).copied())
     }
 
-    /// The second half of the tick: leaves, joins, a new venue, and then inputs. Gives the tick's digest.
+    /// The second half of the tick: leaves, joins, relocations, a new venue, and then inputs. Gives the tick's digest.
     pub fn act(self, events: Events) -> Digest {
         let world = self.world;
         if !events.leaves.is_empty() {
@@ -133,6 +137,7 @@ impl Moved<'_> {
         if !events.joins.is_empty() {
             world.admit(events.joins);
         }
+        relocate_all(&mut world.bodies, events.relocations.iter().copied());
         if let Some(venue) = events.venue {
             (world.venue, world.ground) = (venue.clone(), world.ground.rebuilt(venue, &mut world.bodies));
         }

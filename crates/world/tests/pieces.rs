@@ -60,7 +60,7 @@ impl Twins {
         let (mut pieces, mut solver) = (self.pieces(cut, halo), Solver::default());
         pieces.iter_mut().for_each(|piece| piece.advance(self.cut.ground(), &mut solver));
         let (joins, leaves, inputs) = (self.joins(), self.leaves(), self.inputs());
-        let events = Events { joins: &joins, leaves: &leaves, inputs: &inputs, venue: None };
+        let events = Events { joins: &joins, leaves: &leaves, inputs: &inputs, ..Events::default() };
         let mut piece_of = vec![0; self.cut.bodies().len()];
         for (number, piece) in pieces.iter().enumerate() {
             piece.own().for_each(|(index, _)| piece_of[index] = number);

@@ -37,7 +37,13 @@ impl Replayer {
         let joins = Vec::from_iter(orders.joins.iter().map(|join| join.newcomer()));
         let leaves = Vec::from_iter(orders.leaves.iter().map(|&(body, _)| body));
         leaves.iter().for_each(|body| _ = self.lots.remove(body));
-        self.world.step(Events { joins: &joins, leaves: &leaves, venue: orders.venue.as_ref(), inputs });
+        self.world.step(Events {
+            joins: &joins,
+            leaves: &leaves,
+            relocations: &orders.relocated(),
+            venue: orders.venue.as_ref(),
+            inputs,
+        });
     }
 
     /// Those that have any bodies.

@@ -210,6 +210,7 @@ impl Frontend {
     }
 
     fn post_notice(&mut self, notice: Arc<Notice>) {
+        self.door.tickets.rotate_to(&notice.admission.ticket_keys);
         let old = self.posted.as_ref().map(|posted| &*posted.notice);
         if let Some(old) = old.filter(|old| old.cast.id != notice.cast.id) {
             self.queries.recast(&old.cast, &notice.cast, self.announcements.latest());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{PlayerId, Profile, Schedule, Time};
+use quayside_wire::{PlayerId, Profile, Schedule, TicketKey, Time};
 use quayside_world::{
     Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, RULES_VERSION, Roster, StateSum, Tick, Venue,
 };
@@ -37,6 +37,7 @@ pub struct Residents {
     /// Each with the call that banned them.
     pub banned: BTreeMap<PlayerId, CallRecord>,
     pub stewards: BTreeMap<String, TokenHash>,
+    pub ticket_keys: Vec<TicketKey>,
 }
 
 /// What the logs of a stopped cluster hold.
@@ -85,6 +86,7 @@ impl Remains {
         let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
         self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
         (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);
+        self.residents.ticket_keys = notice.admission.ticket_keys.clone();
         self.residents.profiles = state.profiles;
         (self.residents.banned, self.residents.stewards) = (state.bans.banned, state.staff.stewards);
     }
@@ -193,7 +195,7 @@ impl Genesis {
             link: self.link,
             overloaded: false,
             closed: residents.doors_closed,
-            admission: Admission { sanctions: bans.count() },
+            admission: Admission { sanctions: bans.count(), ticket_keys: residents.ticket_keys.clone() },
         };
         let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
         let mut state =

@@ -105,6 +105,7 @@ impl Index {
     fn note(&mut self, orders: &Orders) {
         let (tick, mut news) = (orders.tick, Vec::new());
         self.last = tick;
+        news.extend(orders.calls.iter().map(ToString::to_string));
         self.digests.extend(orders.announced.iter().copied());
         orders.schedule.into_iter().for_each(|schedule| self.chronicle.keep_time_by(schedule));
         if let Some(cast) = &orders.cast {

@@ -197,7 +197,13 @@ fn step(
         None => world.advance(),
     };
     let touches = moved.touches().collect();
-    moved.act(Events { joins: &joins, leaves: &leaves, venue: orders.venue.as_ref(), inputs });
+    moved.act(Events {
+        joins: &joins,
+        leaves: &leaves,
+        relocations: &orders.relocated(),
+        venue: orders.venue.as_ref(),
+        inputs,
+    });
     Ok(touches)
 }
 

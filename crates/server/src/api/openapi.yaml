@@ -61,6 +61,26 @@ paths:
           description: It is in the log
           content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
         default: { $ref: "#/components/responses/Refusal" }
+  /players/{player}/move:
+    parameters: [$ref: "#/components/parameters/Player", $ref: "#/components/parameters/Key"]
+    post:
+      tags: [stewards]
+      operationId: movePlayer
+      summary: Put the player's body in a zone, or within half a metre of a point. It is eased in as a joiner is
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to]
+              additionalProperties: false
+              properties:
+                to:
+                  oneOf:
+                    - { type: string, description: A zone's name }
+                    - { type: array, items: { type: number }, minItems: 2, maxItems: 2, description: x and y in metres }
+      responses: *acted
   /bans:
     get:
       tags: [stewards]
@@ -152,6 +172,23 @@ paths:
       requestBody:
         required: true
         content: { application/toml: { schema: { type: string, description: A venue file } } }
+      responses: *acted
+  /ticket-keys:
+    parameters: [$ref: "#/components/parameters/Key"]
+    put:
+      tags: [operator]
+      operationId: setTicketKeys
+      summary: From now on accept tickets of just these keys, in place of keys/tickets.pub. Those who are seated stay
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [keys]
+              additionalProperties: false
+              properties:
+                keys: { type: array, minItems: 1, maxItems: 2, items: { type: string, description: An Ed25519 public key as PEM } }
       responses: *acted
   /notes:
     parameters: [$ref: "#/components/parameters/Key"]

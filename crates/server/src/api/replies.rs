@@ -62,7 +62,7 @@ pub(super) fn refusal(error: CallError) -> Reply {
     let status = match error {
         CallError::UnknownCaller => 401,
         CallError::NotAllowed => 403,
-        CallError::NoSuchSteward => 404,
+        CallError::NoSuchSteward | CallError::NotInside => 404,
         CallError::TokenTaken | CallError::ListFull | CallError::IdTaken => 409,
         _ => 400,
     };

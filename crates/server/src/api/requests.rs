@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use quayside_cluster::calls::{self, Action, Query, Search, TokenHash};
-use quayside_wire::PlayerId;
-use quayside_world::{BodyId, Venue};
+use quayside_wire::{Area, PlayerId, TicketKey};
+use quayside_world::{BodyId, Bounds, Venue};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -35,6 +35,36 @@ struct Note {
     text: String,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Keys {
+    keys: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Move {
+    to: Destination,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`to` is a zone's name, or [x, y]")]
+enum Destination {
+    Zone(String),
+    Point([f64; 2]),
+}
+
+impl From<Destination> for Area {
+    fn from(to: Destination) -> Area {
+        match to {
+            Destination::Zone(name) => Area::Zone(name),
+            Destination::Point([x, y]) => {
+                Area::Rect(Bounds::from_metres([x - 0.5, y - 0.5, x + 0.5, y + 0.5]))
+            }
+        }
+    }
+}
+
 /// `path` follows the API's prefix.
 pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
     let ask = |query| Ok(calls::Request::Ask(query));
@@ -50,6 +80,9 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         ("POST", ["players", id, "remove"]) => {
             Action::Remove { player: player(id)?, reason: json::<Why>(request)?.reason }
         }
+        ("POST", ["players", id, "move"]) => {
+            Action::Move { player: player(id)?, to: json::<Move>(request)?.to.into() }
+        }
         ("PUT", ["bans", id]) => Action::Ban { player: player(id)?, reason: json::<Why>(request)?.reason },
         ("DELETE", ["bans", id]) => Action::Unban { player: player(id)? },
         ("PUT", ["stewards", name]) => {
@@ -61,6 +94,10 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         ("PUT", ["venue"]) => Action::Venue(
             Venue::from_toml("the venue", &String::from_utf8_lossy(&request.body)).map_err(bad)?,
         ),
+        ("PUT", ["ticket-keys"]) => {
+            let keys = json::<Keys>(request)?.keys.into_iter().map(|pem| TicketKey::from_pem(&pem));
+            Action::TicketKeys(keys.collect::<Result<_, _>>().map_err(bad)?)
+        }
         ("POST", ["notes"]) => Action::Note(json::<Note>(request)?.text),
         _ => return Err(Reply::text(404, "there is no such call; see /api/v1/openapi.yaml")),
     };

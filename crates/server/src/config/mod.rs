@@ -30,6 +30,8 @@ pub struct Config {
     pub store: String,
     /// Joins are refused past this many bodies.
     pub capacity: Option<u32>,
+    /// What every ticket's `aud` must name. Without it, no ticket may have one.
+    pub audience: Option<String>,
     pub layout: Layout,
     /// The venue that a new world opens with. From then on the log says what it is.
     #[serde(with = "venue", default = "Venue::plaza")]
@@ -67,7 +69,16 @@ impl Config {
     /// A cluster in Quayside Plaza with no parts yet, whose keys and history are beside its file.
     pub fn new(path: PathBuf, layout: Layout) -> Config {
         let (keys, store) = ("keys".into(), "history".into());
-        Config { path, keys, store, capacity: None, layout, venue: Venue::plaza(), parts: BTreeMap::new() }
+        Config {
+            path,
+            keys,
+            store,
+            capacity: None,
+            audience: None,
+            layout,
+            venue: Venue::plaza(),
+            parts: BTreeMap::new(),
+        }
     }
 
     /// Replaces the file in one step, as running parts may read it at any time. It is synced first, since it

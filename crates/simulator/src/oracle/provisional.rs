@@ -18,7 +18,7 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
     let region = Bounds::around(world.bodies().iter().map(Body::place));
     let mut late = 0;
     for tick in basis.tick.next().through(*frame) {
-        let (mut joins, mut leaves) = (Vec::new(), Vec::new());
+        let (mut joins, mut leaves, mut relocated) = (Vec::new(), Vec::new(), Vec::new());
         if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
             for join in &orders.joins {
                 if join.lot == *lot || region.is_some_and(|region| region.contains(join.place)) {
@@ -26,6 +26,7 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
                 }
                 own.extend((join.lot == *lot).then_some(join.body));
             }
+            relocated = orders.relocated();
             leaves.extend(orders.leaves.iter().map(|&(body, _)| body));
         }
         let batches = pass.inputs.get(&tick).into_iter().flatten();
@@ -33,7 +34,13 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
         inputs.sort();
         inputs.dedup();
         late += if tick < *frame { inputs.len() as u64 } else { 0 };
-        world.step(Events { joins: &joins, leaves: &leaves, venue: None, inputs: &inputs });
+        world.step(Events {
+            joins: &joins,
+            leaves: &leaves,
+            relocations: &relocated,
+            venue: None,
+            inputs: &inputs,
+        });
     }
     let right = world.bodies().iter().filter(|body| own.contains(&body.id));
     promise!(

@@ -1,8 +1,9 @@
 //! What operators' and stewards' calls do to the control group's state, and how they are answered.
 
 use quayside_wire::PlayerId;
-use quayside_world::BodyId;
+use quayside_world::{BodyId, Lattice};
 
+use super::door::bounds;
 use super::state::{Departure, State};
 use crate::calls::{
     Action, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction, Search,
@@ -62,6 +63,16 @@ impl State {
                 self.sanction(player, Sanction::Banned(record.tick), record);
             }
             Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),
+            Action::Move { ref to, .. } => {
+                let (body, venue) = (record.body.ok_or(CallError::NotInside)?, &self.open_notice().venue);
+                // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
+                let place =
+                    bounds(to, venue).and_then(|area| Lattice::new(venue, area).deal(&mut body.0.into()));
+                self.agenda.relocations.insert(body, place.ok_or(CallError::NoGround)?);
+            }
+            Action::TicketKeys(ref keys) => {
+                self.revise(|notice| notice.admission.ticket_keys.clone_from(keys))
+            }
             Action::Appoint { ref name, token } => self.staff.appoint(name, token)?,
             Action::Dismiss { ref name } => {
                 self.staff.stewards.remove(name).ok_or(CallError::NoSuchSteward)?;

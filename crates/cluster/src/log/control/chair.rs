@@ -9,7 +9,7 @@ use super::call_queue::CallQueue;
 use super::door::Door;
 use super::pace::Due;
 use super::state::{Minutes, State};
-use crate::control::{Handoff, LotId, Orders, Proposal};
+use crate::control::{Handoff, Join, LotId, Orders, Proposal};
 use crate::log::{Job, Settings};
 use crate::{Address, Outbox};
 
@@ -80,6 +80,7 @@ impl Chair {
             plan: state.plan,
             handoffs: handoffs(state, &gone),
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
+            relocations: relocations(state),
             cast: agenda.recast.then(|| notice.cast.clone()),
             venue: agenda.rebuilt.then(|| (*notice.venue).clone()),
             cues: state.cues.unrecorded().to_vec(),
@@ -105,6 +106,15 @@ fn handoffs(state: &State, gone: &[BodyId]) -> Vec<Handoff> {
         moves.entry((state.members[&body].lot, taker)).or_default().push(body);
     }
     moves.into_iter().map(|((giver, taker), bodies)| Handoff { giver, taker, bodies }).collect()
+}
+
+fn relocations(state: &State) -> Vec<Join> {
+    let staying = state.agenda.relocations.iter().filter(|(body, _)| !state.leaving.contains(body));
+    let arrival = |(&body, &place)| {
+        let lot = state.agenda.takers.get(&body).copied().unwrap_or(state.members[&body].lot);
+        Join { body, place, lot, role: state.profiles.get(&body).map(|it| it.role).unwrap_or_default() }
+    };
+    staying.map(arrival).collect()
 }
 
 fn rosters_after(orders: &Orders, mut rosters: Vec<Roster>, lots: usize) -> Vec<Roster> {

@@ -344,7 +344,7 @@ impl<'a> Dealer<'a> {
     }
 }
 
-fn bounds(area: &Area, venue: &Venue) -> Option<Bounds> {
+pub fn bounds(area: &Area, venue: &Venue) -> Option<Bounds> {
     match area {
         Area::Anywhere => Some(venue.bounds()),
         Area::Zone(name) => venue.zones.get(name).copied(),

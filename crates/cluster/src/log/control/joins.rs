@@ -15,6 +15,8 @@ const MOST_WAITING: usize = 1 << 16;
 const MOST_OF_ONE_PLAYER: usize = 4;
 /// A client repeats its hello several times a second. One that has not for this long wants no body any more.
 const BELIEVED_FOR: Duration = Duration::from_secs(10);
+/// A gate may think that a ticket has begun a moment before the leader does.
+const CLOCKS_DIFFER_BY: Duration = Duration::from_millis(500);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 /// A signature takes about 50 microseconds to check, on the thread that seals. So a seal waits 0.4 ms at most,
 /// and up to 10,000 are checked in a second.
@@ -87,7 +89,7 @@ impl JoinQueue {
         for session in self.unchecked.drain(..self.unchecked.len().min(CHECKS_AT_ONCE)) {
             let joiner = self.joiners.get_mut(&session).expect("whoever is queued is a joiner");
             // It may have expired since its gate read it.
-            match tickets.check(&joiner.ticket, now - BELIEVED_FOR) {
+            match tickets.check_within(&joiner.ticket, now - BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
                 Ok(ticket) if ticket.player == session.player => {
                     (joiner.area, joiner.profile) = (ticket.area, ticket.profile);
                     joiner.beside = ticket.beside.and(joiner.beside);

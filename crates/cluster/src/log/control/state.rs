@@ -80,6 +80,7 @@ pub struct Agenda {
     pub rebuilt: bool,
     pub announced: Vec<(Tick, Digest)>,
     pub calls: Vec<CallRecord>,
+    pub relocations: BTreeMap<BodyId, Place>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -1,0 +1,159 @@
+//! The calls of `operate` that go through the API, and so need no more than a token.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use quayside_server::api::replies::{Player, Record};
+use quayside_server::api::{ApiClient, token_hash};
+use quayside_server::{keys, misuse};
+use serde_json::{Value, json};
+
+#[derive(clap::Subcommand)]
+pub enum Call {
+    /// List the players inside whose name has this in it
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml find ada")]
+    Find { name: String },
+    /// Take a player out of the venue. They may join again
+    #[command(
+        after_help = "Example:\n  quayside operate --config show/cluster.toml remove 7 --reason shoving"
+    )]
+    Remove(Offender),
+    /// Put a player's body in a zone, or near a point
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml move 7 100 120")]
+    Move {
+        /// Their number, from `find`
+        player: u64,
+        /// A zone's name, or X and Y in metres
+        #[arg(required = true, num_args = 1..=2)]
+        to: Vec<String>,
+    },
+    /// Take a player out, and refuse every ticket of theirs
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml ban 7 --reason shoving")]
+    Ban(Offender),
+    /// Let a banned player in again
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml unban 7")]
+    Unban { player: u64 },
+    /// List who is banned, by whom, and why
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml bans")]
+    Bans,
+    /// List the latest calls, with who made them. `replay --calls` lists them all
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml calls")]
+    Calls,
+    /// Make a steward, and print their token. It is kept nowhere, and replaces any that they had
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml appoint ada > ada.token")]
+    Appoint { name: String },
+    /// Make a steward's token worthless
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml dismiss ada")]
+    Dismiss { name: String },
+    /// List the stewards
+    #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml stewards")]
+    Stewards,
+    /// From now on accept tickets of just these one or two keys, in place of keys/tickets.pub
+    #[command(
+        after_help = "Example:\n  quayside operate --config show/cluster.toml ticket-keys old.pub new.pub"
+    )]
+    TicketKeys {
+        /// Ed25519 public keys, as `openssl pkey -pubout` writes them
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Offender {
+    /// Their number, from `find`
+    player: u64,
+    /// For the record. The player is not shown it
+    #[arg(long, default_value = "", hide_default_value = true)]
+    reason: String,
+}
+
+impl Call {
+    /// Returns what to print.
+    pub fn make(self, api: &ApiClient) -> anyhow::Result<String> {
+        let act = |method, path: String, body: Value| {
+            api.call::<Record>(method, &path, &body.to_string()).map(|record| describe(&record))
+        };
+        match self {
+            Call::Find { name } => {
+                let found: Vec<Player> = api.call("GET", &format!("players?name={}", escaped(&name)), "")?;
+                let row = |it: &Player| format!("\n{:>20} {:>10}  {}", it.player, it.body, it.name);
+                Ok(format!(
+                    "{:>20} {:>10}  name{}",
+                    "player",
+                    "body",
+                    String::from_iter(found.iter().map(row))
+                ))
+            }
+            Call::Remove(Offender { player, reason }) => {
+                act("POST", format!("players/{player}/remove"), json!({ "reason": reason }))
+            }
+            Call::Move { player, to } => {
+                let to = match &to[..] {
+                    [x, y] => json!([metres(x)?, metres(y)?]),
+                    zone => json!(zone[0]),
+                };
+                act("POST", format!("players/{player}/move"), json!({ "to": to }))
+            }
+            Call::Ban(Offender { player, reason }) => {
+                act("PUT", format!("bans/{player}"), json!({ "reason": reason }))
+            }
+            Call::Unban { player } => act("DELETE", format!("bans/{player}"), json!({})),
+            Call::Bans => all_bans(api).map(|bans| list(&bans, "Nobody is banned.")),
+            Call::Calls => {
+                api.call::<Vec<_>>("GET", "calls", "").map(|calls| list(&calls, "No call has been made."))
+            }
+            Call::Appoint { name } => {
+                let token = keys::new_token()?;
+                let hash = String::from_iter(token_hash(&token).0.map(|byte| format!("{byte:02x}")));
+                act("PUT", format!("stewards/{}", escaped(&name)), json!({ "token_sha256": hash }))
+                    .map(|_| token)
+            }
+            Call::Dismiss { name } => act("DELETE", format!("stewards/{}", escaped(&name)), json!({})),
+            Call::Stewards => api.call::<Vec<String>>("GET", "stewards", "").map(|names| names.join("\n")),
+            Call::TicketKeys { files } => {
+                let read = |path: &PathBuf| {
+                    fs::read_to_string(path).with_context(|| misuse!("cannot read {}", path.display()))
+                };
+                let keys: Vec<_> = files.iter().map(read).collect::<Result<_, _>>()?;
+                anyhow::ensure!(
+                    !keys.iter().any(|key| key.contains("PRIVATE")),
+                    misuse!("name the public half of each key")
+                );
+                act("PUT", "ticket-keys".into(), json!({ "keys": keys }))
+            }
+        }
+    }
+}
+
+pub fn describe(Record { tick, by, action, player, body, refused }: &Record) -> String {
+    let outcome = match refused {
+        Some(why) => format!(" [refused: {why}]"),
+        None if player.is_some() && body.is_none() => " [they had no body in the venue]".into(),
+        None => String::new(),
+    };
+    format!("tick {tick}  {by}: {action}{outcome}")
+}
+
+fn list(records: &[Record], if_none: &str) -> String {
+    if records.is_empty() { if_none.into() } else { Vec::from_iter(records.iter().map(describe)).join("\n") }
+}
+
+fn all_bans(api: &ApiClient) -> anyhow::Result<Vec<Record>> {
+    let (mut bans, mut from) = (Vec::new(), Some(0));
+    while let Some(first) = from {
+        let page: Vec<Record> = api.call("GET", &format!("bans?from={first}"), "")?;
+        from = page.last().and_then(|last| last.player.as_ref()?.parse::<u64>().ok()?.checked_add(1));
+        bans.extend(page);
+    }
+    Ok(bans)
+}
+
+fn metres(text: &str) -> anyhow::Result<f64> {
+    text.parse().with_context(|| misuse!("`{text}` is no number; give a zone's name, or X and Y"))
+}
+
+fn escaped(text: &str) -> String {
+    url::form_urlencoded::byte_serialize(text.as_bytes()).collect::<String>().replace("%40", "@")
+}

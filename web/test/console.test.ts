@@ -1,8 +1,9 @@
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
+import { Client } from "quayside-client";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import type { Board } from "../console/src/board.js";
 import { launchChromium } from "./chromium.js";
@@ -120,6 +121,46 @@ test("an operator closes the doors, and draws, moves and removes a barrier", asy
   await page.mouse.click(230, 300);
   await press(page, "Remove");
   await eventually(barrier).toBeUndefined();
+});
+
+test("a steward finds a player by name and by clicking, moves, bans and unbans them, and can stop nothing", async () => {
+  const config = ["--config", join(demo.folder, "cluster.toml")];
+  const run = (...words: string[]) => String(execFileSync(join(BUILD, "quayside"), words)).trim();
+  const theirs = run("operate", ...config, "appoint", "ada");
+  expect((await ask(demo.url, "call", theirs, { drain: "sim-0" })).status).toBe(403);
+
+  const name = "<img src=x> Eve";
+  const ticket = run("ticket", ...config, "--player", "77777", "--name", name);
+  const client = new Client({ ...(await demo.admit(1)), ticket });
+  const ended = new Promise((resolve) => client.subscribe((it) => it.kind === "ended" && resolve(it.reason)));
+  await eventually(() => client.body).toBeDefined();
+
+  const page = await open(`${demo.url}/console/#${theirs}`);
+  await page.getByText("you are ada").waitFor();
+  expect(await page.isVisible("#doors")).toBe(false);
+  await eventually(() => figure(page, "bodies")).toBe(BOTS + 1);
+  await page.fill("#search", "eve");
+  await press(page, name);
+  await press(page, "Fit venue");
+  await press(page, "Move");
+  const farCorner = [100, 160] as const;
+  await page.mouse.click(...farCorner);
+  await page.getByText("has been moved").waitFor();
+
+  await page.mouse.click(10, 300);
+  await page.locator("#player").waitFor({ state: "hidden" });
+  await eventually(() => page.mouse.click(...farCorner).then(() => page.isVisible("#player"))).toBe(true);
+  expect([await page.innerText("#player-name"), await page.locator("img").count()]).toEqual([name, 0]);
+  await page.fill("#reason", "shoving");
+  await press(page, "Ban");
+  expect(await ended).toBe("Banned");
+  await eventually(() => figure(page, "bodies")).toBe(BOTS);
+
+  await page.getByText("Banned", { exact: true }).click();
+  await page.getByText("ada: ban player 77777 (shoving)").waitFor();
+  await press(page, "Unban");
+  await page.getByText("may come in again").waitFor();
+  expect(run("operate", ...config, "bans")).toContain("Nobody");
 });
 
 test("the crowd carries on when an owner is killed, and when one is drained", async () => {

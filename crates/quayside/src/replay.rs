@@ -47,7 +47,10 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         if self.serve {
-            return self.page.serve(|| Ok((Recording::open(&self.dir)?, None)));
+            return self
+                .page
+                .bind()
+                .and_then(|site| self.page.serve(site, Recording::open(&self.dir)?, None));
         }
         let options = replay::Options { pieces: self.pieces.map(|n| n.get().into()), from: Tick(self.from) };
         let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;

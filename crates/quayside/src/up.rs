@@ -72,8 +72,8 @@ impl Options {
             site = site.with(BoxOffice::new(&config, config.venue.bounds())?);
         }
         let address = site.with(console::pages(None)).open()?;
-        let page = issues_tickets.then(|| format!("http://{address}/venue/"));
-        introduce(&config, &home, page, &console::link(address, Some(&operator.token)))?;
+        let page = issues_tickets.then(|| format!("{address}/venue/"));
+        introduce(&config, &home, page, &console::link(&address, Some(&operator.token)))?;
 
         let interrupt = Interrupt::catch()?;
         let parts = Vec::from_iter(config.parts.keys().copied());

@@ -253,7 +253,7 @@ fn roots(folder: &Path) -> anyhow::Result<Arc<RootCertStore>> {
     Ok(roots.into())
 }
 
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
     // The library's first choice is several times dearer, and a part that restarts is dialled by hundreds.
     let kx_groups = vec![ring::kx_group::X25519];

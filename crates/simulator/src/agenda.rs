@@ -36,6 +36,7 @@ pub enum Happening {
         packet: Vec<u8>,
     },
     PlayerTurn(usize),
+    StewardsTurn,
     /// The index of a fault in the script.
     Strike(usize),
     Undo(usize),

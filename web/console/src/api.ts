@@ -25,7 +25,7 @@ function askForToken(): Promise<unknown> {
 async function request(path: string, init: RequestInit = {}): Promise<Response> {
   for (;;) {
     const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` };
-    const response = await fetch(`../api/console/${path}`, { ...init, headers }).catch(() => {
+    const response = await fetch(`../api/${path}`, { ...init, headers }).catch(() => {
       throw new Error("The console's program does not answer. Start it again.");
     });
     if (response.ok) return response;
@@ -35,18 +35,44 @@ async function request(path: string, init: RequestInit = {}): Promise<Response> 
 }
 
 export async function fetchBoard(query = ""): Promise<Board> {
-  return (await request(`board?${query}`)).json();
+  return (await request(`console/board?${query}`)).json();
 }
 
 export async function fetchOverview(query: string): Promise<Overview> {
-  return readOverview(await (await request(`overview?${query}`)).arrayBuffer());
+  return readOverview(await (await request(`console/overview?${query}`)).arrayBuffer());
 }
 
-/** Tells the operator how it went, and says whether it went well. */
-export async function call(what: Call, done: string): Promise<boolean> {
+// The shapes of crates/server/src/api/openapi.yaml.
+export interface Player {
+  player: string;
+  body: number;
+  name: string;
+  since: number;
+}
+
+export interface CallRecord {
+  tick: number;
+  by: string;
+  action: string;
+  player: string | null;
+  refused: string | null;
+}
+
+/** A question for the cluster's own API, which the console passes on. */
+export async function ask<T>(path: string): Promise<T> {
+  return (await request(`v1/${path}`)).json();
+}
+
+export const act = (method: string, path: string, body: object, done: string) =>
+  send(method, `v1/${path}`, body, done);
+
+export const call = (what: Call, done: string) => send("POST", "console/call", what, done);
+
+/** Tells the person how it went, and says whether it went well. */
+async function send(method: string, path: string, body: object, done: string): Promise<boolean> {
   try {
     toast("Asking the cluster…");
-    await request("call", { method: "POST", body: JSON.stringify(what) });
+    await request(path, { method, body: JSON.stringify(body) });
     toast(done);
     return true;
   } catch (error) {

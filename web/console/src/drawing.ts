@@ -1,7 +1,7 @@
 // What is drawn under the crowd, and over it.
 
 import type { FloorPlan, Rect } from "./board";
-import type { Camera } from "./camera";
+import type { Camera, Point } from "./camera";
 import { css, nodeColour } from "./colours";
 import type { Lot } from "./overview";
 
@@ -71,6 +71,15 @@ export function drawOwners(pen: Pen, camera: Camera, lots: Map<number, Lot>, cas
     pen.fillStyle = css(nodeColour(owner));
     pen.fillText(owner, x, y + 0.5);
   }
+}
+
+/** Around the player that a steward has chosen. */
+export function drawRing(pen: Pen, camera: Camera, place: Point | undefined) {
+  if (!place) return;
+  pen.beginPath();
+  pen.arc(...camera.toScreen(...place), 0.25 * camera.pixelsPerMetre + 7, 0, 2 * Math.PI);
+  Object.assign(pen, { strokeStyle: "#f5bd4f", lineWidth: 2.5 });
+  pen.stroke();
 }
 
 export function drawRuler(pen: Pen, camera: Camera) {

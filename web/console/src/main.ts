@@ -1,11 +1,13 @@
-import { fetchBoard, fetchOverview } from "./api";
+import { ask, fetchBoard, fetchOverview } from "./api";
 import { type Board, TICKS_PER_SECOND } from "./board";
+import { write } from "./dom";
 import { Playhead } from "./playhead";
 import { pronounce, Screen } from "./screen";
 
 const BOARD_EVERY_MS = 1000;
 /** As often as lots are surveyed. */
 const CROWD_EVERY_MS = 200;
+const STAFF_EVERY_MS = 5000;
 const REPLAY_EVERY_MS = 66;
 
 const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -16,7 +18,17 @@ async function repeat(everyMs: number, work: () => Promise<void>): Promise<never
   for (;;) await Promise.all([sleep(everyMs), document.hidden || work().catch(complain)]);
 }
 
+/** The log says who we are. While it cannot, all is shown, as an operator needs the page most just then. */
+async function introduce() {
+  const { name, operator } = await ask<{ name: string; operator: boolean }>("me");
+  write("me", `you are ${operator ? "the operator" : name}`);
+  document.body.toggleAttribute("data-steward", !operator);
+}
+
 function followLive(screen: Screen) {
+  void repeat(STAFF_EVERY_MS, async () => {
+    await Promise.allSettled([introduce(), screen.map.players.showLists()]);
+  });
   void repeat(BOARD_EVERY_MS, async () => screen.showBoard(await fetchBoard()));
   void repeat(CROWD_EVERY_MS, async () => {
     screen.showCrowd(await fetchOverview(screen.map.colouring === "pressure" ? "pressure" : ""));

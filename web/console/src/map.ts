@@ -1,13 +1,19 @@
 import { Barriers } from "./barriers";
 import { type Board, type Rect, TICKS_PER_SECOND } from "./board";
-import { Camera } from "./camera";
+import { Camera, type Point } from "./camera";
 import * as colours from "./colours";
 import { blank, byId, swatch, toast } from "./dom";
 import { Dots } from "./dots";
-import { drawBlocks, drawCuts, drawFloor, drawOwners, drawRuler } from "./drawing";
-import { extent, type Lot, lotsOf, match, NOBODY, type Overview } from "./overview";
+import { drawBlocks, drawCuts, drawFloor, drawOwners, drawRing, drawRuler } from "./drawing";
+import { extent, type Lot, lotsOf, match, nearest, NOBODY, type Overview } from "./overview";
+import { Players } from "./players";
 
 const GRAB_SLACK_PX = 4;
+/** How far from a body's middle a click may be, beyond the body itself. */
+const PICK_SLACK_PX = 8;
+const BODY_METRES = 0.25;
+/** What is shown around a player who was found by name. */
+const AROUND_METRES = 10;
 /** With fewer bodies than this, the page opens on the whole venue. */
 const A_CROWD = 100;
 const LONGEST_GLIDE_MS = 400;
@@ -16,6 +22,7 @@ const LONGEST_GLIDE_MS = 400;
 export class VenueMap {
   colouring: colours.Colouring = "owner";
   lots = new Map<number, Lot>();
+  readonly players = new Players((shouldFollow) => this.pointOutChosen(shouldFollow));
   private overview = NOBODY;
   /** Bodies glide from where the last overview had them to where the latest has them. */
   private glide = { from: NOBODY.places, began: 0, ms: 1 };
@@ -67,6 +74,23 @@ export class VenueMap {
     this.paint();
   }
 
+  private chosenPlace(): Point | undefined {
+    const at = this.players.chosen ? this.overview.ids.indexOf(this.players.chosen.body) : -1;
+    return at < 0 ? undefined : [this.places[2 * at]!, this.places[2 * at + 1]!];
+  }
+
+  private pointOutChosen(shouldFollow: boolean) {
+    const place = this.chosenPlace();
+    if (!place || !shouldFollow) return this.redraw();
+    const [x, y] = place;
+    this.fit([x - AROUND_METRES, y - AROUND_METRES, x + AROUND_METRES, y + AROUND_METRES]);
+  }
+
+  private click(place: Point) {
+    const at = nearest(this.places, place, BODY_METRES + PICK_SLACK_PX / this.camera.pixelsPerMetre);
+    void this.players.click(place, at === undefined ? undefined : this.overview.ids[at]);
+  }
+
   private measure() {
     Object.assign(this.camera, { width: byId("map").clientWidth, height: byId("map").clientHeight });
     this.reframe();
@@ -110,17 +134,22 @@ export class VenueMap {
 
   private heedPointer(canvas: HTMLElement) {
     const { camera, barriers } = this;
-    const mayEdit = this.board.source.kind === "live";
+    const isLive = this.board.source.kind === "live";
+    const mayEdit = () => isLive && !this.players.isMoving && !("steward" in document.body.dataset);
     const at = (event: MouseEvent) =>
       [camera.toVenue(event), GRAB_SLACK_PX / camera.pixelsPerMetre, this.board.venue] as const;
     let drag: ((event: PointerEvent) => void) | undefined;
     canvas.onpointerdown = (down) => {
       canvas.setPointerCapture(down.pointerId);
-      const [place, edit] = [camera.toVenue(down), mayEdit && barriers.grab(...at(down))];
+      const [place, edit] = [camera.toVenue(down), mayEdit() && barriers.grab(...at(down))];
       drag = (event) => (edit ? edit(camera.toVenue(event)) : camera.hold(place, event));
+      canvas.onpointerup = (up) => {
+        const isClick = Math.hypot(up.clientX - down.clientX, up.clientY - down.clientY) <= GRAB_SLACK_PX;
+        if (isLive && isClick && !edit) this.click(place);
+      };
     };
     canvas.onpointermove = (event) => {
-      if (!drag) return void (canvas.style.cursor = mayEdit ? barriers.cursorAt(...at(event)) : "grab");
+      if (!drag) return void (canvas.style.cursor = mayEdit() ? barriers.cursorAt(...at(event)) : "grab");
       drag(event);
       this.reframe();
     };
@@ -151,6 +180,7 @@ export class VenueMap {
     drawBlocks(pen, camera, board.venue.blocks, this.barriers.draft?.rect);
     drawCuts(pen, camera, places, overview.cuts);
     if (this.colouring === "owner") drawOwners(pen, camera, this.lots, board.cast);
+    drawRing(pen, camera, this.chosenPlace());
     drawRuler(pen, camera);
     [this.frame, this.isFloorStale] = [0, false];
     if (share < 1) this.redraw();

@@ -59,6 +59,16 @@ export function match(before: Overview, now: Overview): Int32Array {
   });
 }
 
+/** The index of the place that is nearest to a point, if any is within reach. */
+export function nearest(places: Float32Array, [x, y]: [number, number], reach: number): number | undefined {
+  let found: number | undefined;
+  for (let body = 0; 2 * body < places.length; body++) {
+    const distance = Math.hypot(places[2 * body]! - x, places[2 * body + 1]! - y);
+    if (distance <= reach) [found, reach] = [body, distance];
+  }
+  return found;
+}
+
 /** Around all but the stragglers. */
 export function extent({ places, ids }: Overview): Rect | undefined {
   if (ids.length === 0) return undefined;

@@ -8,13 +8,14 @@ mod overview;
 mod recording;
 
 use std::io::{IsTerminal, stdout};
-use std::net::SocketAddr;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_server::launcher::Interrupt;
-use quayside_server::{Config, Operator};
+use quayside_server::monitor::Refused;
+use quayside_server::{Config, Misuse, Operator, gate};
 
 pub use self::live::Live;
 pub use self::recording::Recording;
@@ -24,7 +25,7 @@ const BOARD: &str = "/api/console/board";
 const OVERVIEW: &str = "/api/console/overview";
 const CALL: &str = "/api/console/call";
 
-/// Serves the console of a running cluster, on this computer's loopback, and stays in front.
+/// Serves the console of a running cluster, and stays in front.
 ///
 /// It needs the cluster's configuration file and keys/operator.token, and must reach the parts' monitors.
 #[derive(clap::Args)]
@@ -33,6 +34,9 @@ pub struct Options {
     /// The cluster's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Serve it at this address, for stewards elsewhere: over HTTPS, with the gates' certificate [default: loopback]
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
     #[command(flatten)]
     page: Page,
 }
@@ -50,23 +54,34 @@ pub struct Page {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let operator = Operator::new(Config::load(&self.config)?)?;
-        self.page.serve(|| Ok((Live::new(operator.clone(), None), Some(operator.token))))
+        let site = match self.listen {
+            Some(interface) => {
+                Site::bind(interface, self.page.port)?.secured(gate::web_tls(&operator.config)?)
+            }
+            None => self.page.bind()?,
+        };
+        self.page.serve(site, Live::new(operator.clone(), None), Some(&operator.token))
     }
 }
 
 impl Page {
-    /// Serves until Ctrl-C. `open` gives what to show, and the token that it asks for.
-    pub fn serve<R: Route + 'static>(
+    pub fn bind(&self) -> anyhow::Result<Site> {
+        Site::bind(LOOPBACK, self.port)
+    }
+
+    /// Serves until Ctrl-C. `token` is the one that `source` asks for.
+    pub fn serve(
         self,
-        open: impl FnOnce() -> anyhow::Result<(R, Option<String>)>,
+        site: Site,
+        source: impl Route + 'static,
+        token: Option<&str>,
     ) -> anyhow::Result<ExitCode> {
-        let (site, pages) = (Site::bind(LOOPBACK, self.port)?, pages(self.pages));
+        let pages = pages(self.pages);
         if !pages.are_built() {
             eprintln!("{}", Pages::NOT_BUILT);
         }
-        let (source, token) = open()?;
         let interrupt = Interrupt::catch()?;
-        println!("Open {}", link(site.with(source).with(pages).open()?, token.as_deref()));
+        println!("Open {}", link(&site.with(source).with(pages).open()?, token));
         while !interrupt.has_come() {
             std::thread::sleep(Duration::from_millis(100));
         }
@@ -79,9 +94,9 @@ pub fn pages(folder: Option<PathBuf>) -> Pages {
 }
 
 /// The token is shown to a person, and kept out of logs. Without it the page asks.
-pub fn link(site: SocketAddr, token: Option<&str>) -> String {
+pub fn link(site: &str, token: Option<&str>) -> String {
     let fragment = token.filter(|_| stdout().is_terminal()).map(|token| format!("#{token}"));
-    format!("http://{site}/console/{}", fragment.unwrap_or_default())
+    format!("{site}/console/{}", fragment.unwrap_or_default())
 }
 
 fn bytes(content: Vec<u8>) -> Reply {
@@ -89,5 +104,6 @@ fn bytes(content: Vec<u8>) -> Reply {
 }
 
 fn failure(error: anyhow::Error) -> Reply {
-    Reply::text(if error.is::<quayside_server::Misuse>() { 400 } else { 503 }, &format!("{error:#}"))
+    let status = error.downcast_ref::<Refused>().map(|refused| refused.status);
+    Reply::text(status.unwrap_or(if error.is::<Misuse>() { 400 } else { 503 }), &format!("{error:#}"))
 }

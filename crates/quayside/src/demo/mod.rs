@@ -69,8 +69,8 @@ impl Options {
             set.players,
             home.0.display()
         );
-        println!("\n    Open http://{address}\n");
-        println!("The console is at http://{address}/console/#{}\nCtrl-C stops everything.", operator.token);
+        println!("\n    Open {address}\n");
+        println!("The console is at {address}/console/#{}\nCtrl-C stops everything.", operator.token);
         let parts = Vec::from_iter(config.parts.keys().copied());
         let launcher = Launcher::new(&std::env::current_exe()?, config, home.clone());
         let (mut supervisor, mut crowd) = (Supervisor::new(launcher, parts), Crowd::new(set, home));

@@ -3,9 +3,11 @@
 mod box_office;
 mod pages;
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::sync::Arc;
 
 use anyhow::Context;
+use quayside_server::http::TlsConfig;
 pub use quayside_server::http::{Reply, Request, Route};
 use quayside_server::process::Precedence;
 use quayside_server::{http, misuse};
@@ -20,10 +22,14 @@ pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// Holds its port from the start, so that a taken one is found before anything else is started.
 pub struct Site {
     listener: TcpListener,
-    routes: Routes,
+    tls: Option<Arc<TlsConfig>>,
+    routes: Vec<Box<dyn Route>>,
 }
 
-struct Routes(Vec<Box<dyn Route>>);
+struct Routes {
+    routes: Vec<Box<dyn Route>>,
+    needs_tls: bool,
+}
 
 impl Site {
     /// Without a port it takes the usual one, or any if that is taken.
@@ -33,29 +39,44 @@ impl Site {
             Some(port) => bind(port).with_context(|| misuse!("port {port} is taken; name another"))?,
             None => bind(USUAL_PORT).or_else(|_| bind(0))?,
         };
-        Ok(Site { listener, routes: Routes(Vec::new()) })
+        Ok(Site { listener, tls: None, routes: Vec::new() })
+    }
+
+    /// It then serves nothing without TLS.
+    pub fn secured(self, tls: Arc<TlsConfig>) -> Site {
+        Site { tls: Some(tls), ..self }
     }
 
     pub fn with(mut self, route: impl Route + 'static) -> Site {
-        self.routes.0.push(Box::new(route));
+        self.routes.push(Box::new(route));
         self
     }
 
-    /// Serves on threads of its own, until the process ends.
-    pub fn open(self) -> anyhow::Result<SocketAddr> {
-        let address = self.listener.local_addr()?;
+    /// Serves on threads of its own, until the process ends. Returns its URL.
+    pub fn open(self) -> anyhow::Result<String> {
+        let (address, needs_tls) = (self.listener.local_addr()?, self.tls.is_some());
         // It may share a computer with the show.
-        http::serve(self.listener, None, Some(Precedence::Spare), self.routes)?;
-        Ok(address)
+        http::serve(
+            self.listener,
+            self.tls,
+            Some(Precedence::Spare),
+            Routes { routes: self.routes, needs_tls },
+        )?;
+        Ok(format!("{}://{address}", if needs_tls { "https" } else { "http" }))
     }
 }
 
 impl Route for Routes {
     fn answer(&self, request: &Request) -> Option<Reply> {
-        if !is_our_own(request.header("host").unwrap_or_default(), request.header("origin")) {
+        if self.needs_tls && !request.is_secure {
+            return Some(Reply::text(403, "Open this site with https."));
+        // Under TLS the certificate vouches for the name, and all else needs a token.
+        } else if !self.needs_tls
+            && !is_our_own(request.header("host").unwrap_or_default(), request.header("origin"))
+        {
             return Some(Reply::text(403, "Open this site at its IP address, or at localhost."));
         }
-        let mut reply = self.0.iter().find_map(|route| route.answer(request))?;
+        let mut reply = self.routes.iter().find_map(|route| route.answer(request))?;
         reply
             .headers
             .extend([("cache-control", "no-cache".into()), ("x-content-type-options", "nosniff".into())]);

@@ -43,14 +43,14 @@ fn unpack_old_world(folder: &Path) {
     assert!(tar.wait().unwrap().success());
 }
 
-fn succeed(folder: &Path, line: &str) -> String {
+pub fn succeed(folder: &Path, line: &str) -> String {
     let output = quayside(folder, line);
     let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
     assert!(output.status.success(), "{line}: {said}");
     said
 }
 
-fn run<T>(story: impl Future<Output = T>) -> T {
+pub fn run<T>(story: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, story).await }).unwrap()
 }

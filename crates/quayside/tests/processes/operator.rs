@@ -13,7 +13,7 @@ use crate::up::{Up, act, final_state};
 use crate::{quayside, wait_until};
 
 /// What it printed, if it succeeded, or else its complaint.
-fn operate(config: &Config, call: &str) -> Result<String, String> {
+pub fn operate(config: &Config, call: &str) -> Result<String, String> {
     let output = quayside(config.path.parent().unwrap(), &format!("operate --config cluster.toml {call}"));
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }

@@ -29,11 +29,18 @@ impl ApiClient {
 
     /// `path` follows the API's prefix. An action has its effect once, however many directors are tried.
     pub fn call<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> anyhow::Result<T> {
-        let key = format!("{:032x}", fastrand::u128(..));
-        Ok(serde_json::from_slice(&self.forward(method, path, &key, body.as_bytes())?)?)
+        Ok(serde_json::from_slice(&self.forward(method, path, None, body.as_bytes())?)?)
     }
 
-    pub fn forward(&self, method: &str, path: &str, key: &str, body: &[u8]) -> anyhow::Result<Vec<u8>> {
+    /// `key` is the caller's own idempotency key, if they have one.
+    pub fn forward(
+        &self,
+        method: &str,
+        path: &str,
+        key: Option<&str>,
+        body: &[u8],
+    ) -> anyhow::Result<Vec<u8>> {
+        let key = key.map_or_else(|| format!("{:032x}", fastrand::u128(..)), String::from);
         let request = Outgoing {
             line: &format!("{method} {PREFIX}{path}"),
             headers: &format!("Authorization: Bearer {}\r\nIdempotency-Key: {key}\r\n", self.bearer),

@@ -2,15 +2,19 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use quayside_transport::{CertificateHash, Identity, Trust};
 use quayside_wire::Time;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::pem::Pem;
 use x509_parser::time::ASN1Time;
 
-use crate::keys::write_secret;
+use crate::keys::{provider, write_secret};
 use crate::{Config, misuse};
 
 /// The operator's chain and key, as a certificate authority's client writes them.
@@ -75,6 +79,16 @@ pub(crate) fn identity(config: &Config) -> anyhow::Result<Identity> {
     let (chain, key) = files(&folder);
     Identity::from_pem(&read(&folder, chain)?, &read(&folder, key)?)
         .with_context(|| misuse!("cannot use {chain} and {key} in {}; replace them", folder.display()))
+}
+
+/// The same certificate, for a web site.
+pub fn web_tls(config: &Config) -> anyhow::Result<Arc<ServerConfig>> {
+    let folder = config.keys_folder();
+    let (chain, key) = files(&folder);
+    let chain = CertificateDer::pem_slice_iter(read(&folder, chain)?.as_bytes()).collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_slice(read(&folder, key)?.as_bytes())?;
+    let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    Ok(builder.with_no_client_auth().with_single_cert(chain, key)?.into())
 }
 
 /// What a player who has this cluster's keys can pin.

@@ -17,7 +17,7 @@ use quayside_cluster::gate::{Backend, Frontend, Identity};
 use quayside_cluster::{Outbox, Part};
 use quayside_transport::{Hub, MAX_DATAGRAM_BYTES, MAX_WEBSOCKET_BYTES, Page, Pages, Port};
 
-pub use self::certificate::trust;
+pub use self::certificate::{trust, web_tls};
 use self::frontend::{FrontendThread, Report};
 use self::shared::Shared;
 use crate::mesh::bind_address;

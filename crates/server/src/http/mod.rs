@@ -6,6 +6,7 @@
 mod server;
 
 pub use hyper::{HeaderMap, Method};
+pub use rustls::ServerConfig as TlsConfig;
 use serde::Serialize;
 
 pub use self::server::serve;

@@ -121,7 +121,7 @@ impl Deadlines {
     }
 
     /// A gate that is itself a victim hears nothing in time, and its players go elsewhere.
-    fn is_out(&self, gate: &Address, tick_starts: Duration) -> bool {
+    pub fn is_out(&self, gate: &Address, tick_starts: Duration) -> bool {
         self.faults.values().any(|fault| fault.victims.contains(gate) && fault.is_felt(tick_starts))
     }
 }

@@ -1,6 +1,7 @@
 //! The console of a running cluster. It asks the parts only while a page is open, and no more often for
 //! many pages than for one.
 
+mod callers;
 mod crowd;
 mod watch;
 
@@ -11,10 +12,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_server::operator::Rebuild;
-use quayside_server::{Config, Misuse, Operator, misuse};
+use quayside_server::{Config, Misuse, Operator, api, misuse};
 use serde::Deserialize;
-use subtle::ConstantTimeEq;
 
+use self::callers::{Stewards, forward, is_operator};
 use self::crowd::Crowd;
 use self::watch::Watch;
 use super::{BOARD, CALL, OVERVIEW, bytes, failure};
@@ -30,6 +31,7 @@ pub struct Live {
     kills: Option<SyncSender<Address>>,
     watch: Mutex<Watch>,
     crowd: Mutex<Crowd>,
+    stewards: Stewards,
 }
 
 #[derive(Deserialize)]
@@ -63,6 +65,7 @@ impl Live {
             kills,
             watch: Mutex::default(),
             crowd: Mutex::default(),
+            stewards: Stewards::default(),
         }
     }
 
@@ -114,14 +117,15 @@ impl Live {
 
 impl Route for Live {
     fn answer(&self, request: &Request) -> Option<Reply> {
-        let is_operator = bool::from(request.bearer().as_bytes().ct_eq(self.operator().token.as_bytes()));
+        let operator = self.operator();
+        let is_operator = is_operator(&operator, request);
+        let may_look = || if is_operator { Ok(()) } else { self.stewards.check(&operator, request.bearer()) };
         let reply = match request.path.as_str() {
-            BOARD | OVERVIEW | CALL if !is_operator => {
-                Ok(Reply::text(401, "Give the operator's token, from the cluster's keys/operator.token."))
-            }
-            BOARD => self.board(),
-            OVERVIEW => Ok(self.overview(request.query == "pressure")),
+            BOARD => may_look().and_then(|()| self.board()),
+            OVERVIEW => may_look().map(|()| self.overview(request.query == "pressure")),
+            CALL if !is_operator => may_look().map(|()| Reply::text(403, "only the operator may do that")),
             CALL if request.is_post() => self.call(&request.body),
+            path if path.starts_with(api::PREFIX) => forward(&operator, request),
             _ => return None,
         };
         Some(reply.unwrap_or_else(failure))

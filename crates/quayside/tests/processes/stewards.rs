@@ -1,0 +1,157 @@
+//! Stewards and ticket keys, on real processes and through the command line.
+
+use std::fs;
+use std::path::Path;
+
+use quayside_client::{Client, Error};
+use quayside_server::launcher::Signal;
+use quayside_server::{Config, Operator, gate, keys};
+use quayside_wire::{Area, PlayerId, Profile, Reason, Ticket, TicketIssuer, Time};
+use quayside_world::{PlayerRole, Tick, metres};
+
+use crate::generations::{run, succeed};
+use crate::operator::operate;
+use crate::players::with_venue;
+use crate::up::{Up, act, final_state};
+use crate::worlds::archived;
+use crate::{take_turn, wait_until};
+
+/// A folder with what a steward is given: the cluster's file, the authority's certificate, and a token.
+fn appoint(up: &Up, folder: &Path) -> Config {
+    let theirs = Config { path: folder.join("cluster.toml"), ..up.config.clone() };
+    fs::create_dir_all(theirs.keys_folder()).unwrap();
+    theirs.save().unwrap();
+    fs::copy(up.config.keys_folder().join("authority.pem"), theirs.keys_folder().join("authority.pem"))
+        .unwrap();
+    fs::write(folder.join("ada.token"), operate(&up.config, "appoint ada").unwrap()).unwrap();
+    theirs
+}
+
+async fn join(up: &Up, issuer: &TicketIssuer, player: u64, name: &str) -> Result<Client, Error> {
+    let profile = Profile::new(PlayerRole::Fan, name, "").unwrap();
+    let ticket =
+        issuer.issue(&Ticket { profile, ..Ticket::new(PlayerId(player), Area::Anywhere, Time::NEVER) });
+    let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
+    Client::join(&gates, &gate::trust(&up.config).unwrap(), &ticket).await
+}
+
+async fn ending(mut client: Client) -> Option<Reason> {
+    loop {
+        if let Err(error) = client.next().await {
+            return reason(error);
+        }
+    }
+}
+
+fn reason(error: Error) -> Option<Reason> {
+    if let Error::Ended { reason, .. } = error { Some(reason) } else { None }
+}
+
+fn is_banned(up: &Up, player: u64) -> bool {
+    run(up.join_as(player)).err().is_some_and(|error| reason(error) == Some(Reason::Banned))
+}
+
+#[test]
+fn a_steward_finds_moves_removes_and_bans_and_the_ban_outlives_a_kill_and_a_restore() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let (theirs, issuer) = (appoint(&up, &top.path().join("ada")), keys::ticket_issuer(&up.config).unwrap());
+    let steward = |call: &str| operate(&theirs, &format!("--token ada.token {call}"));
+    run(async {
+        let _bystander = join(&up, &issuer, 8, "Grace").await.unwrap();
+        drop(join(&up, &issuer, 7, "<b>Griefer</b>").await.unwrap());
+        let found = steward("find GRIEF").unwrap();
+        assert!(
+            found.contains(" 7 ") && found.contains("<b>Griefer</b>") && !found.contains("Grace"),
+            "{found}"
+        );
+
+        let (mut client, body) = up.join_as(7).await.unwrap();
+        assert!(steward("move 7 moon").unwrap_err().contains("no such zone"));
+        assert!(steward("move 9 pit").unwrap_err().contains("no body"));
+        for (x, y) in [(5.0, 150.0), (190.0, 20.0)] {
+            let said = steward(&format!("move 7 {x} {y}")).unwrap();
+            let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+            let place = final_state(&mut client, body, tick).await.place();
+            assert!((metres(place.x) - x).hypot(metres(place.y) - y) < 1.0, "{place:?}");
+        }
+        act(&client).await;
+
+        steward("remove 7").unwrap();
+        assert_eq!(ending(client).await, Some(Reason::Removed));
+        let (client, next_body) = up.join_as(7).await.unwrap();
+        assert_ne!(next_body, body);
+        steward("ban 7 --reason shoving").unwrap();
+        assert_eq!(ending(client).await, Some(Reason::Banned));
+    });
+    assert!(is_banned(&up, 7) && !is_banned(&up, 8));
+    up.stop(Signal::KILL);
+
+    let up = Up::start(top.path(), 2);
+    assert!(is_banned(&up, 7));
+    let bans = operate(&up.config, "--token ../ada/ada.token bans").unwrap();
+    let tick = Tick(bans.split(' ').nth(1).unwrap().parse().unwrap());
+    wait_until("the ban is in history", || archived(&up.config) > tick);
+    up.stop(Signal::INT);
+    assert!(succeed(top.path(), "replay show --calls").contains("ada: ban player 7 (shoving)"));
+    succeed(top.path(), "replay show");
+
+    succeed(top.path(), "restore --store show/history --data again/show");
+    let up = Up::start(&top.path().join("again"), 2);
+    assert!(is_banned(&up, 7));
+    operate(&up.config, "unban 7").unwrap();
+    wait_until("every gate has heard", || !is_banned(&up, 7));
+    up.stop(Signal::INT);
+}
+
+#[test]
+fn a_stewards_token_stops_nothing_and_is_worthless_once_they_are_dismissed() {
+    with_venue(async |up| {
+        let (folder, operator) = (tempfile::tempdir().unwrap(), Operator::new(up.config.clone()).unwrap());
+        let theirs = appoint(up, folder.path());
+        let steward = |call: &str| operate(&theirs, &format!("--token ada.token {call}"));
+        let token = fs::read_to_string(folder.path().join("ada.token")).unwrap();
+        for &part in up.config.parts.keys() {
+            for line in ["POST /drain", "POST /leave", "GET /metrics"] {
+                assert!(operator.monitors.ask(part, token.trim(), line).is_err(), "{line} at {part}");
+            }
+        }
+        for call in ["appoint mallory", "dismiss ada", "close-doors"] {
+            assert!(steward(call).unwrap_err().contains("only the operator"), "{call}");
+        }
+        assert!(steward(&format!("ban 7 --reason {}", "x".repeat(201))).unwrap_err().contains("200 bytes"));
+        assert_eq!(steward("stewards").unwrap().trim(), "ada");
+
+        operate(&up.config, "restart sim-1").unwrap();
+        let calls = steward("calls").unwrap();
+        assert!(
+            calls.contains("ada: appoint the steward mallory [refused")
+                && calls.contains("operator: restart sim-1")
+        );
+        operate(&up.config, "dismiss ada").unwrap();
+        assert!(steward("ban 7").unwrap_err().contains("neither"));
+        up.join_as(7).await.unwrap();
+    });
+}
+
+#[test]
+fn ticket_keys_are_rotated_while_players_play() {
+    with_venue(async |up| {
+        let (old, new) = (keys::ticket_issuer(&up.config).unwrap(), TicketIssuer::from_secret([9; 32]));
+        fs::write(up.config.beside("new.pub"), new.checker().to_pem()).unwrap();
+        let is_refused = async |issuer, player| {
+            join(up, issuer, player, "").await.err().is_some_and(|it| reason(it) == Some(Reason::BadTicket))
+        };
+        let seated = join(up, &old, 1, "").await.unwrap();
+        assert!(is_refused(&new, 2).await);
+
+        operate(&up.config, "ticket-keys keys/tickets.pub new.pub").unwrap();
+        while is_refused(&new, 2).await {}
+        assert!(!is_refused(&old, 3).await);
+
+        operate(&up.config, "ticket-keys new.pub").unwrap();
+        while !is_refused(&old, 4).await {}
+        assert!(!is_refused(&new, 5).await);
+        act(&seated).await;
+    });
+}

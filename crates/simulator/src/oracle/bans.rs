@@ -1,0 +1,127 @@
+//! P11: a steward's call is logged once, a banned player gets no body, and within a second no gate serves them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use quayside_cluster::calls::{Action, Call, CallId, CallRecord, CallReply, Reply, Request};
+use quayside_cluster::control::Orders;
+use quayside_wire::{Down, PlayerId, envelopes};
+use quayside_world::BodyId;
+
+use super::{Breach, Summary, promise};
+
+const HOLDS_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Bans {
+    called: BTreeMap<CallId, (Duration, Action)>,
+    confirmed: BTreeMap<CallId, CallRecord>,
+    /// When each was called for and when confirmed, until its unban is called for.
+    in_force: BTreeMap<PlayerId, (Duration, Duration)>,
+    unbanned: BTreeMap<PlayerId, CallId>,
+    /// The longest from a call to a gate's last frame or welcome for its player.
+    slowest: Duration,
+}
+
+impl Bans {
+    pub fn called(&mut self, now: Duration, call: &Call) {
+        let Request::Act(action) = &call.request else { return };
+        if let Action::Unban { player } = *action {
+            self.in_force.remove(&player);
+            self.unbanned.insert(player, call.id);
+        }
+        self.called.insert(call.id, (now, action.clone()));
+    }
+
+    /// Returns the body that the call has taken out, if any.
+    pub fn answered(&mut self, now: Duration, reply: &CallReply) -> Result<Option<BodyId>, Breach> {
+        let (Ok(Reply::Done(record)), Some((called, _))) = (&reply.result, self.called.get(&reply.id)) else {
+            return Ok(None);
+        };
+        let first = self.confirmed.entry(reply.id).or_insert_with(|| record.clone());
+        promise!(10, first == record, "a call was answered {first:?}, and then {record:?}");
+        if let Action::Ban { player, .. } = record.action
+            && self.unbanned.get(&player).is_none_or(|&unban| unban < reply.id)
+        {
+            self.in_force.entry(player).or_insert((*called, now));
+        }
+        Ok(expelled_by(record))
+    }
+
+    /// `is_timed` unless a fault may have kept the ban from this gate.
+    pub fn sent(
+        &mut self,
+        now: Duration,
+        player: PlayerId,
+        packet: &[u8],
+        is_timed: impl Fn(Duration) -> bool,
+    ) -> Result<(), Breach> {
+        let Some(&(called, confirmed)) = self.in_force.get(&player).filter(|it| is_timed(it.1)) else {
+            return Ok(());
+        };
+        let serves = |envelope| matches!(Down::decode(envelope), Ok(Some(Down::Frame(_) | Down::Welcome(_))));
+        if envelopes(packet).flatten().any(serves) {
+            self.slowest = self.slowest.max(now - called);
+            promise!(
+                11,
+                now < confirmed + HOLDS_WITHIN,
+                "{player:?} is served, though banned at {confirmed:.3?}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn told_to_go(&self, player: PlayerId) -> Result<(), Breach> {
+        let is_cause = |action: &Action| matches!(*action, Action::Ban { player: it, .. } | Action::Remove { player: it, .. } if it == player);
+        promise!(
+            9,
+            self.called.values().any(|(_, action)| is_cause(action)),
+            "no steward sent {player:?} away"
+        );
+        Ok(())
+    }
+
+    /// Returns the bodies that stewards have taken out.
+    pub fn verdict<'a>(
+        &self,
+        orders: impl Iterator<Item = &'a Orders>,
+        summary: &mut Summary,
+    ) -> Result<BTreeSet<BodyId>, Breach> {
+        let (mut logged, mut banned) = (BTreeMap::new(), BTreeSet::new());
+        let (mut expelled, mut inside) = (BTreeSet::new(), BTreeMap::new());
+        for orders in orders {
+            for call in orders.calls.iter().filter(|call| self.called.contains_key(&call.id)) {
+                promise!(10, logged.insert(call.id, call).is_none(), "{call:?} was logged twice");
+                match call.action {
+                    Action::Ban { player, .. } => summary.bans += u64::from(banned.insert(player)),
+                    Action::Unban { player } => _ = banned.remove(&player),
+                    _ => {}
+                }
+                if let Action::Ban { player, .. } | Action::Remove { player, .. } = call.action {
+                    expelled.extend(inside.get(&player));
+                }
+            }
+            for (join, &player) in orders.joins.iter().zip(&orders.players) {
+                promise!(
+                    11,
+                    !banned.contains(&player),
+                    "{player:?} joined in tick {}, while banned",
+                    orders.tick
+                );
+                inside.insert(player, join.body);
+            }
+            inside.retain(|_, body| orders.leaves.iter().all(|(gone, _)| gone != body));
+        }
+        for (id, record) in &self.confirmed {
+            promise!(10, logged.get(id) == Some(&record), "{record:?} was confirmed, and is not in the log");
+        }
+        let stays = inside.values().find(|body| expelled.contains(*body));
+        promise!(11, stays.is_none(), "{stays:?} is still in the venue, though a steward took it out");
+        summary.slowest_ban = self.slowest;
+        Ok(expelled)
+    }
+}
+
+fn expelled_by(call: &CallRecord) -> Option<BodyId> {
+    call.body.filter(|_| matches!(call.action, Action::Ban { .. } | Action::Remove { .. }))
+}

@@ -1,0 +1,79 @@
+//! A steward who bans, removes and moves players all through a show, one call at a time, and at its end unbans them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quayside_cluster::address::{DirectorId, Group};
+use quayside_cluster::calls::{Action, Call, CallId, CallReply, Caller, Request, TokenHash};
+use quayside_cluster::{Address, Message};
+use quayside_wire::{Area, PlayerId};
+use rand::RngExt;
+
+use super::Show;
+use crate::agenda::Happening;
+
+/// As often as a director sends a call again.
+const TURN: Duration = Duration::from_millis(100);
+const BAN_LASTS: Duration = Duration::from_millis(2500);
+const TOKEN: TokenHash = TokenHash([7; 32]);
+
+#[derive(Default)]
+pub struct Steward {
+    calls: u64,
+    waiting: Option<Call>,
+    /// Each with when they may come back.
+    banned: VecDeque<(PlayerId, Duration)>,
+    pub is_finishing: bool,
+}
+
+impl Steward {
+    pub fn hear(&mut self, message: &Message) {
+        if let Message::CallReply(CallReply { id, .. }) = message {
+            self.waiting.take_if(|call| call.id == *id);
+        }
+    }
+
+    pub fn unsettled(&self) -> Option<String> {
+        (self.waiting.is_some() || !self.banned.is_empty()).then(|| "a steward's call has no answer".into())
+    }
+}
+
+impl Show {
+    pub(super) fn stewards_turn(&mut self) {
+        self.agenda.after(TURN, Happening::StewardsTurn);
+        if self.steward.waiting.is_none()
+            && let Some(action) = self.next_action()
+        {
+            self.steward.calls += 1;
+            let caller = if action.is_open_to_stewards() { Caller::Steward(TOKEN) } else { Caller::Operator };
+            let call = Call { id: CallId(self.steward.calls), caller, request: Request::Act(action) };
+            self.narrate(format_args!("CALL {:?}", call.request));
+            self.oracle.called(self.agenda.now, &call);
+            self.steward.waiting = Some(call);
+        }
+        let Some(call) = self.steward.waiting.clone() else { return };
+        let director = Address::Director(DirectorId(self.dice.random_range(0..self.script.layout.directors)));
+        for replica in self.script.layout.replicas_of(Group::Control) {
+            self.send(director, replica, call.clone().into());
+        }
+    }
+
+    fn next_action(&mut self) -> Option<Action> {
+        let (now, Steward { calls, banned, is_finishing, .. }) = (self.agenda.now, &mut self.steward);
+        if let Some((player, _)) = banned.pop_front_if(|(_, until)| *is_finishing || now >= *until) {
+            return Some(Action::Unban { player });
+        }
+        let player = PlayerId(self.dice.random_range(0..self.script.players as u64));
+        match self.dice.random_range(0..10) {
+            _ if *is_finishing => None,
+            _ if *calls == 0 => Some(Action::Appoint { name: "ada".into(), token: TOKEN }),
+            0 | 1 if banned.iter().all(|&(other, _)| other != player) => {
+                banned.push_back((player, now + BAN_LASTS));
+                Some(Action::Ban { player, reason: String::new() })
+            }
+            2 => Some(Action::Remove { player, reason: String::new() }),
+            3 | 4 => Some(Action::Move { player, to: Area::Anywhere }),
+            _ => None,
+        }
+    }
+}

@@ -4,10 +4,13 @@
 //! query from the leader's state. The log itself decides who may do what, so dismissing a steward takes effect at once.
 
 use std::fmt;
+use std::sync::Arc;
 
-use quayside_wire::{Area, MAX_TICKET_KEYS, PlayerId, TicketKey};
+use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, PlayerId, TicketKey};
 use quayside_world::{BodyId, Tick, Venue, metres};
 use serde::{Deserialize, Serialize};
+
+use crate::cues::{BadSetList, CueSheet, SetCommand};
 
 /// The name under which the operator's calls are recorded. No steward may have it.
 pub const OPERATOR: &str = "operator";
@@ -83,6 +86,8 @@ pub enum Action {
     Venue(Venue),
     /// From now on tickets must be signed with one of these.
     TicketKeys(Vec<TicketKey>),
+    Cue(CueDraft),
+    Set(SetCommand),
     /// Only for the record, as of a drain, which does not go through the log.
     Note(String),
 }
@@ -123,6 +128,8 @@ impl Action {
             Action::TicketKeys(keys) if !(1..=MAX_TICKET_KEYS).contains(&keys.len()) => {
                 Err(CallError::BadKeys)
             }
+            Action::Cue(draft) => Ok(draft.check_size()?),
+            Action::Set(SetCommand::Run(list)) => Ok(list.check()?),
             _ => Ok(()),
         }
     }
@@ -130,7 +137,7 @@ impl Action {
     /// Without what is large, and is in the orders anyway.
     pub fn abridged(&self) -> Action {
         match self {
-            Action::Venue(_) => Action::Note(self.to_string()),
+            Action::Venue(_) | Action::Set(SetCommand::Run(_)) => Action::Note(self.to_string()),
             other => other.clone(),
         }
     }
@@ -162,6 +169,12 @@ impl fmt::Display for Action {
             Action::Doors { closed: true } => write!(f, "close the doors"),
             Action::Doors { closed: false } => write!(f, "open the doors"),
             Action::Venue(_) => write!(f, "change the venue"),
+            Action::Cue(draft) => write!(f, "give a cue on {:?}", draft.topic),
+            Action::Set(SetCommand::Run(list)) => write!(f, "run a set list of {} items", list.items.len()),
+            Action::Set(SetCommand::Pause) => write!(f, "pause the set list"),
+            Action::Set(SetCommand::Resume) => write!(f, "resume the set list"),
+            Action::Set(SetCommand::Skip) => write!(f, "skip to the next item of the set list"),
+            Action::Set(SetCommand::Stop) => write!(f, "stop the set list"),
             Action::Note(text) => write!(f, "{text}"),
         }
     }
@@ -179,6 +192,7 @@ pub enum Query {
     /// The latest, newest first.
     Calls,
     Stewards,
+    Cues,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -203,6 +217,8 @@ pub enum Reply {
     /// For [`Query::Bans`], the calls that banned them.
     Calls(Vec<CallRecord>),
     Stewards(Vec<String>),
+    /// With the last tick that is sealed.
+    Cues(Tick, Arc<CueSheet>),
 }
 
 /// A player who is in the venue.
@@ -224,6 +240,8 @@ pub struct CallRecord {
     pub action: Action,
     /// That of the action's player, if they had one.
     pub body: Option<BodyId>,
+    /// The number and the tick of the cue that it gave.
+    pub cue: Option<(CueNumber, Tick)>,
     /// If so, it changed nothing.
     pub refused: Option<CallError>,
 }
@@ -260,6 +278,10 @@ pub enum CallError {
     ListFull,
     #[error("that idempotency key has been used for another call")]
     IdTaken,
+    #[error(transparent)]
+    Cue(#[from] CueRefusal),
+    #[error(transparent)]
+    Set(#[from] BadSetList),
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

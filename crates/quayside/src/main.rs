@@ -5,6 +5,7 @@ mod bots;
 mod check;
 mod claim;
 mod console;
+mod cueing;
 mod demo;
 mod fleet;
 mod init;

@@ -38,6 +38,8 @@ enum Call {
     /// Have a part hand its work over and end, for its supervisor to start it again
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml restart sim-3")]
     Restart { part: Address },
+    #[command(flatten)]
+    Cueing(crate::cueing::Call),
     /// Refuse new joins. Those who are inside stay, and can reconnect
     #[command(after_help = "Example:\n  quayside operate --config show/cluster.toml close-doors")]
     CloseDoors,
@@ -102,6 +104,7 @@ impl Options {
         let report = match self.call {
             Call::Drain { part } => operator.drain(part).map(|()| format!("{part} takes no more work.")),
             Call::Restart { part } => operator.restart(part).map(|()| format!("{part} is leaving.")),
+            Call::Cueing(call) => call.make(&operator.api),
             Call::CloseDoors => operator.set_doors(true).map(|()| "The doors are closed.".into()),
             Call::OpenDoors => operator.set_doors(false).map(|()| "The doors are open.".into()),
             Call::Pass => Ok(api_pass(&operator.token)),

@@ -127,7 +127,7 @@ impl Call {
     }
 }
 
-pub fn describe(Record { tick, by, action, player, body, refused }: &Record) -> String {
+pub fn describe(Record { tick, by, action, player, body, refused, .. }: &Record) -> String {
     let outcome = match refused {
         Some(why) => format!(" [refused: {why}]"),
         None if player.is_some() && body.is_none() => " [they had no body in the venue]".into(),

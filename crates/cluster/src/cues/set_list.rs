@@ -51,7 +51,7 @@ pub enum SetCommand {
     Stop,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BadSetList {
     #[error("no set list is running")]
     NoneRuns,

@@ -107,6 +107,12 @@ impl Index {
         self.last = tick;
         news.extend(orders.calls.iter().map(ToString::to_string));
         self.digests.extend(orders.announced.iter().copied());
+        news.extend(
+            orders
+                .cues
+                .iter()
+                .map(|cue| format!("Cue for tick {}: {} {}", cue.says.tick, cue.says.topic, cue.says.data)),
+        );
         orders.schedule.into_iter().for_each(|schedule| self.chronicle.keep_time_by(schedule));
         if let Some(cast) = &orders.cast {
             news.extend(in_force(&self.casts, tick).into_iter().flat_map(|old| board::recastings(old, cast)));

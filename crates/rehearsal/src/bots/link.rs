@@ -56,6 +56,11 @@ impl EmulatedLink {
         self.up.longest() + self.down.longest()
     }
 
+    /// Whether a cue that is sent two seconds ahead can be expected to get through in time.
+    pub fn carries_cues(&self) -> bool {
+        self.down.longest() <= Duration::from_millis(400) && self.down.loss <= 0.1
+    }
+
     pub fn lost(&self) -> u32 {
         self.up.lost.wrapping_add(self.down.lost)
     }

@@ -41,6 +41,15 @@ impl Role {
         Profile::new(crowd.role, &name, "").unwrap_or(Profile { role: crowd.role, ..Profile::default() })
     }
 
+    /// Players of its own crowd, spread evenly over their numbers.
+    pub fn friends(&self, scenario: &Scenario) -> Vec<PlayerId> {
+        let first = 1 + scenario.crowds[..self.crowd].iter().map(|crowd| u64::from(crowd.count)).sum::<u64>();
+        let crowd = &scenario.crowds[self.crowd];
+        let (count, friends) = (u64::from(crowd.count), u64::from(crowd.friends.min(crowd.count - 1)));
+        let friend = |nth| PlayerId(first + (self.player.0 - first + nth * count / (friends + 1)) % count);
+        (1..=friends).map(friend).collect()
+    }
+
     pub fn may_abuse(&self, scenario: &Scenario) -> bool {
         let cues = &scenario.crowds[self.crowd].cues;
         self.cues.iter().any(|&cue| matches!(cues[cue].deed, Deed::Line(Line::Abuse(_))))

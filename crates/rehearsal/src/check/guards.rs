@@ -13,7 +13,7 @@ use super::walk::Walk;
 use super::{Evidence, millis, overlap, share};
 use crate::record::{Band, InputCounts, Outage, SENT_WITHIN, Samples, Second};
 use crate::report::Limit::{AtLeast, AtMost};
-use crate::report::{Guard, Limit, Rollback, Spread, Verdict};
+use crate::report::{Guard, Limit, Rollback, Show, Spread, Verdict};
 
 /// With fewer inputs than this in a band, one refusal would be more than its whole allowance.
 const ENOUGH_INPUTS: u64 = 1000;
@@ -36,6 +36,11 @@ impl Period {
         overlap(&span, &self.measured) && !self.without.cover(&span)
     }
 
+    /// For what is measured over a span and cannot be split, so that a waiver of any part waives it.
+    fn has_all(&self, span: Range<Time>) -> bool {
+        self.measured.start <= span.start && span.end <= self.measured.end && !self.without.touch(&span)
+    }
+
     fn has_moment(&self, at: Time) -> bool {
         self.has(at..Time(at.0 + 1))
     }
@@ -56,6 +61,18 @@ struct Judge {
 /// What the bots measured after warm-up, faults and all.
 pub fn after_warmup(evidence: &Evidence) -> Second {
     Period::new(evidence, Spans::default()).bots
+}
+
+/// Nothing is waived.
+pub fn show(evidence: &Evidence, Walk { programme, calendar, .. }: &Walk) -> Show {
+    let all = Period::new(evidence, Spans::default());
+    Show {
+        performers_shown_share: programme
+            .shown(evidence, calendar, |span| all.has_all(span))
+            .performers_least,
+        cues_missed: programme.cues_missed(evidence, calendar, |_| true),
+        ban_ms: Spread::default(),
+    }
 }
 
 /// Milliseconds from each lost connection to playing again.
@@ -96,6 +113,7 @@ pub fn guards(
     judge.always("traffic to one player in any second, at most", "kbit", AtMost(300.0), most_kbit);
     judge.shown(&walk.sightings.neighbours);
     judge.unmeasured();
+    judge.concert(evidence, walk);
     judge.crowd(walk);
     judge.doors(evidence, troubles);
 
@@ -193,9 +211,30 @@ impl Judge {
 
     /// The venue has neither of these features yet.
     fn unmeasured(&mut self) {
-        self.always("performers and friends shown at 10 Hz", "%", AtLeast(99.0), None);
         self.always("the whole crowd shown", "%", AtLeast(99.0), None);
         self.always("error of the whole crowd, p99", "cm", AtMost(45.0), None);
+    }
+
+    fn concert(&mut self, evidence: &Evidence, walk: &Walk) {
+        let Walk { programme, calendar, .. } = walk;
+        let shown = |period: &Period| programme.shown(evidence, calendar, |span| period.has_all(span));
+        self.provisional("performers and friends shown at 10 Hz", "%", AtLeast(99.0), |it| {
+            percent(shown(it).times)
+        });
+        self.provisional("players who saw a performer, in the worst second", "%", AtLeast(99.0), |it| {
+            shown(it).performers_least.map(|share| 100.0 * share)
+        });
+        // A partner sends cues too, so losing one gate waives no more of them than of final state.
+        self.about(Subject::FinalState, "cues missed, over all players", "", AtMost(0.0), |it| {
+            programme.cues_missed(evidence, calendar, |span| !it.without.touch(&span)).map(|it| it as f64)
+        });
+        let wrong = programme.cues_wrong(evidence, walk.last_tick());
+        self.always(
+            "cues told twice, or not as the log has them",
+            "",
+            AtMost(0.0),
+            wrong.map(|it| it as f64),
+        );
     }
 
     fn doors(&mut self, evidence: &Evidence, troubles: &Troubles) {

@@ -17,6 +17,7 @@ mod overload;
 mod ownership;
 mod players;
 mod rollback;
+mod show;
 mod summary;
 #[cfg(test)]
 mod tests;

@@ -62,7 +62,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         exercised: exercised::exercised(evidence, &walk, &troubles),
         guards,
         whole_crowd: None,
-        show: None,
+        show: guards::show(evidence, &walk),
         guards_judged_s,
         reasons: Vec::new(),
         notes: notes(evidence, &walk),

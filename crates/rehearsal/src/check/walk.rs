@@ -15,6 +15,7 @@ use super::contacts::Contacts;
 use super::inputs::InputAudit;
 use super::islands::IslandWatch;
 use super::ownership::{Berth, Ownership};
+use super::show::Programme;
 use super::views::{Sightings, ViewAudit};
 use crate::replay::{self, Options, Outcome, ReplayError, Step};
 
@@ -57,6 +58,7 @@ pub struct Walk<'a> {
     pub intents: IntentWatch,
     pub contacts: Contacts,
     pub sightings: Sightings,
+    pub programme: Programme,
 }
 
 /// What has to be followed in step with the replay, because the frames are made from it.
@@ -70,6 +72,7 @@ struct Framer {
 pub fn walk(evidence: &Evidence) -> Walk<'_> {
     let (mut inputs, mut islands) = (InputAudit::new(&evidence.record), IslandWatch::new(evidence));
     let (mut contacts, mut sightings) = (Contacts::default(), Sightings::default());
+    let mut programme = Programme::default();
     let mut intents = IntentWatch::new(evidence);
     let (views, measured) = (ViewAudit::new(&evidence.record), evidence.after_warmup());
     let look = |frame: &Frame| (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame));
@@ -79,6 +82,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         let stepper = scope.spawn(move || Framer::run(evidence, &sender));
         let batches = std::iter::repeat_with(|| Vec::from_iter(frames.iter().take(BATCH)));
         for batch in batches.take_while(|batch| !batch.is_empty()) {
+            batch.iter().for_each(|frame| programme.follow(&frame.entry.orders));
             rayon::scope(|tasks| {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
@@ -95,7 +99,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         // Nothing was archived. That fails the run, and the gates' word will do for showing how.
         calendar.schedules = evidence.record.schedules.iter().map(|&it| (it.tick, it)).collect();
     }
-    Walk { replay, digests, calendar, ownership, inputs, islands, intents, contacts, sightings }
+    Walk { replay, digests, calendar, ownership, inputs, islands, intents, contacts, sightings, programme }
 }
 
 impl Framer {

@@ -15,6 +15,7 @@ mod file;
 mod inputs;
 mod samples;
 mod second;
+mod show;
 mod summary;
 mod views;
 
@@ -33,6 +34,7 @@ pub use file::RecordError;
 pub use inputs::{Band, InputCounts, SentInput, Tally};
 pub use samples::{Sampler, Samples};
 pub use second::{Second, Stamps};
+pub use show::{Audience, Listener, Seen, ShowRecord};
 pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, Outcome, ViewMark};
 
@@ -81,6 +83,7 @@ pub struct Record {
     pub strangers_stride: u32,
     pub exact: Vec<Exact>,
     pub glimpses: Vec<Glimpse>,
+    pub show: ShowRecord,
     /// Indexed by whole seconds since `start`. It runs past the script's end, while answers are awaited.
     pub seconds: Vec<Second>,
     /// The seconds in which a waiver may begin or end, and the same figures for each tenth of them, by tenths since
@@ -188,6 +191,7 @@ impl Record {
         self.final_views.extend(other.final_views);
         self.exact.extend(other.exact);
         self.glimpses.extend(other.glimpses);
+        self.show.join(other.show);
         other.seconds.iter().enumerate().for_each(|(index, second)| self.second_mut(index).join(second));
         other.tenths.iter().for_each(|(&tenth, figures)| self.tenths.entry(tenth).or_default().join(figures));
         self.breaches.join(other.breaches);

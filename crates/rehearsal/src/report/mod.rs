@@ -53,9 +53,9 @@ pub struct Report {
     pub guards: Vec<Guard>,
     /// The seconds after warm-up in which no guard was waived.
     pub guards_judged_s: f64,
-    /// Always null: the venue sends no far bodies yet, and has no performers, cues or bans.
+    /// Always null: the venue sends no far bodies yet.
     pub whole_crowd: Option<()>,
-    pub show: Option<()>,
+    pub show: Show,
 
     /// Why the verdict is not "pass".
     pub reasons: Vec<String>,
@@ -80,6 +80,16 @@ pub enum Verdict {
     Pass,
     Fail,
     Void,
+}
+
+/// Faults and all.
+#[derive(Clone, Debug, Serialize)]
+pub struct Show {
+    /// The share of players who were sent a performer, for the performer and the second in which it was least.
+    pub performers_shown_share: Option<f64>,
+    /// Over all players and cues.
+    pub cues_missed: Option<u64>,
+    pub ban_ms: Spread,
 }
 
 #[derive(Clone, Debug, Serialize)]

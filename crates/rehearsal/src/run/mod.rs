@@ -1,5 +1,6 @@
 //! Playing a scenario against a cluster of real processes on this computer, and keeping the record.
 
+mod calls;
 mod clearing;
 mod meter;
 mod show;

@@ -4,13 +4,17 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use quayside_cluster::Address;
+use quayside_cluster::address::DirectorId;
 use quayside_cluster::finality::CHECKPOINT_EVERY;
+use quayside_server::api::ApiClient;
 use quayside_server::archive::History;
 use quayside_server::launcher::Interrupt;
 use quayside_server::recorder::wall_time;
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
+use super::calls::Caller;
 use super::meter::{Meter, Reading};
 use super::{Onlooker, Stage, Troupe};
 use crate::faults::Saboteur;
@@ -77,6 +81,11 @@ impl<'a> Show<'a> {
         self.manifest.start = start;
         let (mut saboteur, mut meter) = (Saboteur::new(self.scenario, start), Meter::default());
         let (mut round, mut measure) = (Time::default(), start);
+        // Of several machines, one plays the operator.
+        let makes_calls =
+            !self.scenario.calls.is_empty() && self.stage.ours.contains(&Address::Director(DirectorId(0)));
+        let api = makes_calls.then(|| ApiClient::as_operator(&self.stage.launcher.config)).transpose()?;
+        let mut caller = api.map(|api| Caller::new(self.scenario, api, start));
         loop {
             let now = wall_time();
             if now >= measure {
@@ -86,11 +95,13 @@ impl<'a> Show<'a> {
                 round = now + ROUND;
                 saboteur.reap(&mut self.stage)?;
                 self.tell(now, &mut saboteur)?;
+                caller.iter().flat_map(Caller::take_news).for_each(|news| self.onlooker.news(news));
                 if self.is_over(now, &mut troupe) {
                     break;
                 }
             }
-            let next = saboteur.tend(&mut self.stage)?;
+            let next_call = caller.as_mut().map_or(Time::NEVER, |caller| caller.tend(now));
+            let next = saboteur.tend(&mut self.stage)?.min(next_call);
             self.rest(next.min(round).min(measure).since(wall_time()))?;
         }
         drop(troupe);

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use quayside_wire::MAX_FRIENDS;
 use quayside_world::{Bounds, PlayerRole, TICKS_PER_SECOND, Venue};
 
 use super::Cue;
@@ -25,6 +26,8 @@ pub struct Crowd {
     pub inputs_per_s: f64,
     /// The k-th busiest player sends in proportion to k to the power of minus this.
     pub input_skew: f64,
+    /// How many others of this crowd each player follows.
+    pub friends: u32,
     pub link: Link,
     /// Each player's clock is off by up to this much, either way, after it has synchronised.
     pub clock_error: Duration,
@@ -57,6 +60,7 @@ impl Crowd {
             "retry_s",
             "inputs_per_s",
             "input_skew",
+            "friends",
             "link",
             "clock_error_ms",
             "cues",
@@ -73,6 +77,7 @@ impl Crowd {
             retry: table.read("retry_s", Field::seconds)?,
             inputs_per_s: table.read("inputs_per_s", rate)?.unwrap_or(10.0),
             input_skew: table.read("input_skew", |skew| skew.number(0.0..=20.0))?.unwrap_or(0.0),
+            friends: table.read("friends", |friends| friends.whole(0..=MAX_FRIENDS as u32))?.unwrap_or(0),
             link: table.read("link", Link::read)?.unwrap_or(Link::PERFECT),
             clock_error: table.read("clock_error_ms", Field::millis)?.unwrap_or_default(),
             cues: table.each("cues", |cue| Cue::read(cue, venue, spawn))?,

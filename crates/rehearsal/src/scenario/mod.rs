@@ -1,6 +1,7 @@
 //! A scenario file: who comes to the show, what they do, over what connections, and what breaks.
 //! `docs/scenarios.md` describes the format. All times count from the start of the script.
 
+mod call;
 mod crowd;
 mod cue;
 mod fault;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use quayside_world::Venue;
 
+pub use call::{Call, Request};
 pub use crowd::{Crowd, Link, MAX_INPUTS_PER_S};
 pub use cue::{Abuse, Action, Cue, Deed, Line, Movement, Way};
 pub use fault::{Fault, Harm, Pick, Target};
@@ -33,6 +35,7 @@ pub struct Scenario {
     pub capacity: Option<u32>,
     pub venue: Venue,
     pub crowds: Vec<Crowd>,
+    pub calls: Vec<Call>,
     pub faults: Vec<Fault>,
 }
 
@@ -56,6 +59,7 @@ impl Scenario {
             "capacity",
             "venue",
             "crowd",
+            "call",
             "fault",
         ])?;
 
@@ -70,6 +74,7 @@ impl Scenario {
             overloads: top.read("overloads", Field::flag)?.unwrap_or(false),
             capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
             crowds: top.each("crowd", |crowd| Crowd::read(crowd, &venue, duration))?,
+            calls: top.each("call", |call| Call::read(call, duration))?,
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,
             venue,
         })

@@ -190,6 +190,71 @@ paths:
               properties:
                 keys: { type: array, minItems: 1, maxItems: 2, items: { type: string, description: An Ed25519 public key as PEM } }
       responses: *acted
+  /cues:
+    get:
+      tags: [stewards]
+      operationId: listCues
+      summary: The cues that hold or are still to come, and how far the set list has got
+      responses:
+        "200":
+          description: As of the last sealed tick, which began about a tenth of a second ago
+          content: { application/json: { schema: { $ref: "#/components/schemas/Programme" } } }
+        default: { $ref: "#/components/responses/Refusal" }
+    post:
+      tags: [operator]
+      operationId: giveCue
+      summary: Send every player a small message for a given tick. See docs/cues.md
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [topic]
+              additionalProperties: false
+              properties:
+                topic: { type: string, description: 1 to 24 bytes }
+                data: { description: "A string is sent as it is, and anything else as JSON. At most 400 bytes" }
+                tick: { type: [integer, "null"], description: "From a second to an hour ahead. Without it, in two seconds" }
+                for_s: { type: [number, "null"], minimum: 0, description: "How long it holds. Without it, until the next on its topic" }
+      responses: *acted
+  /set-list:
+    parameters: [$ref: "#/components/parameters/Key"]
+    put:
+      tags: [operator]
+      operationId: runSetList
+      summary: Run a set list from its first item, in place of any that runs. Like the calls below, it takes effect in two seconds
+      requestBody:
+        required: true
+        content: { application/toml: { schema: { type: string, description: A set list's file } } }
+      responses: *acted
+    delete:
+      tags: [operator]
+      operationId: stopSetList
+      summary: End the set list, and its cues that hold
+      responses: *acted
+  /set-list/pause:
+    parameters: [$ref: "#/components/parameters/Key"]
+    post:
+      tags: [operator]
+      operationId: pauseSetList
+      summary: Halt the set list, and end its cues that hold
+      responses: *acted
+  /set-list/resume:
+    parameters: [$ref: "#/components/parameters/Key"]
+    post:
+      tags: [operator]
+      operationId: resumeSetList
+      summary: Go on from where it was paused, and give those cues again
+      responses: *acted
+  /set-list/skip:
+    parameters: [$ref: "#/components/parameters/Key"]
+    post:
+      tags: [operator]
+      operationId: skipSetList
+      summary: Go to the start of the next item
+      responses: *acted
   /notes:
     parameters: [$ref: "#/components/parameters/Key"]
     post:
@@ -242,6 +307,33 @@ components:
         body: { type: integer }
         name: { type: string, description: "From the ticket, or empty. It is not markup" }
         since: { type: integer, description: The tick in which the body joined }
+    Programme:
+      type: object
+      required: [tick, cues, set_list]
+      properties:
+        tick: { type: integer }
+        cues:
+          type: array
+          items:
+            type: object
+            required: [number, tick, ends, topic, data, performer]
+            properties:
+              number: { type: integer }
+              tick: { type: integer }
+              ends: { type: integer, description: "The tick in which it runs out, or the next on its topic starts" }
+              topic: { type: string }
+              data: { type: string }
+              performer: { type: [integer, "null"], description: The body of the performer who gave it }
+        set_list:
+          type: [object, "null"]
+          required: [items, item, position_s, paused]
+          properties:
+            items:
+              type: array
+              items: { type: object, required: [title, length_s], properties: { title: { type: string }, length_s: { type: number } } }
+            item: { type: integer, description: Counted from 0 }
+            position_s: { type: number, description: Below 0 while that item is still to start }
+            paused: { type: boolean }
     Record:
       type: object
       required: [tick, by, action, player, body, refused]
@@ -251,4 +343,9 @@ components:
         action: { type: string, description: In words }
         player: { type: [string, "null"] }
         body: { type: [integer, "null"], description: "The player's, if they had one" }
+        cue:
+          type: [object, "null"]
+          description: The cue that it gave
+          required: [number, tick]
+          properties: { number: { type: integer }, tick: { type: integer } }
         refused: { type: [string, "null"], description: Why it changed nothing }

@@ -3,6 +3,7 @@
 use quayside_cluster::calls::{self, CallError, CallRecord, Found};
 use serde::{Deserialize, Serialize};
 
+use super::cues::Programme;
 use crate::http::Reply;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,7 +27,14 @@ pub struct Record {
     pub action: String,
     pub player: Option<String>,
     pub body: Option<u32>,
+    pub cue: Option<GivenCue>,
     pub refused: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GivenCue {
+    pub number: u64,
+    pub tick: u64,
 }
 
 impl From<&CallRecord> for Record {
@@ -37,6 +45,7 @@ impl From<&CallRecord> for Record {
             action: call.action.to_string(),
             player: call.action.player().map(|player| player.0.to_string()),
             body: call.body.map(|body| body.0),
+            cue: call.cue.map(|(number, tick)| GivenCue { number: number.0, tick: tick.0 }),
             refused: call.refused.map(|error| error.to_string()),
         }
     }
@@ -54,6 +63,7 @@ pub(super) fn write(reply: calls::Reply) -> Reply {
         calls::Reply::Me(name) => Reply::json(&Me { operator: name == calls::OPERATOR, name }),
         calls::Reply::Players(found) => Reply::json(&Vec::from_iter(found.into_iter().map(player))),
         calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(Record::from))),
+        calls::Reply::Cues(tick, sheet) => Reply::json(&Programme::of(tick, &sheet)),
         calls::Reply::Stewards(names) => Reply::json(&names),
     }
 }

@@ -3,11 +3,13 @@
 use std::fmt::Display;
 
 use quayside_cluster::calls::{self, Action, Query, Search, TokenHash};
+use quayside_cluster::cues::SetCommand;
 use quayside_wire::{Area, PlayerId, TicketKey};
 use quayside_world::{BodyId, Bounds, Venue};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::cues::{NewCue, read_set_list};
 use crate::http::{Reply, Request};
 
 #[derive(Deserialize)]
@@ -74,6 +76,7 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         ("GET", ["bans"]) => {
             return ask(Query::Bans { from: player(&request.parameter("from").unwrap_or("0".into()))? });
         }
+        ("GET", ["cues"]) => return ask(Query::Cues),
         ("GET", ["calls"]) => return ask(Query::Calls),
         ("GET", ["stewards"]) => return ask(Query::Stewards),
 
@@ -98,6 +101,14 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
             let keys = json::<Keys>(request)?.keys.into_iter().map(|pem| TicketKey::from_pem(&pem));
             Action::TicketKeys(keys.collect::<Result<_, _>>().map_err(bad)?)
         }
+        ("POST", ["cues"]) => Action::Cue(json::<NewCue>(request)?.draft().map_err(bad)?),
+        ("PUT", ["set-list"]) => Action::Set(SetCommand::Run(
+            read_set_list(&String::from_utf8_lossy(&request.body)).map_err(bad)?.into(),
+        )),
+        ("POST", ["set-list", "pause"]) => Action::Set(SetCommand::Pause),
+        ("POST", ["set-list", "resume"]) => Action::Set(SetCommand::Resume),
+        ("POST", ["set-list", "skip"]) => Action::Set(SetCommand::Skip),
+        ("DELETE", ["set-list"]) => Action::Set(SetCommand::Stop),
         ("POST", ["notes"]) => Action::Note(json::<Note>(request)?.text),
         _ => return Err(Reply::text(404, "there is no such call; see /api/v1/openapi.yaml")),
     };

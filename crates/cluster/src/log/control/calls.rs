@@ -41,17 +41,18 @@ impl State {
             by: self.staff.name_of(call.caller).expect("strangers have had their reply").into(),
             action: action.abridged(),
             body: action.player().and_then(|player| self.staying_body_of(player)),
+            cue: None,
             refused: None,
         };
         record.refused = match call.caller == Caller::Operator || action.is_open_to_stewards() {
-            true => self.act(action, &record).err(),
+            true => self.act(action, &mut record).err(),
             false => Some(CallError::NotAllowed),
         };
         self.agenda.calls.push(record.clone());
         self.staff.record(record);
     }
 
-    fn act(&mut self, action: &Action, record: &CallRecord) -> Result<(), CallError> {
+    fn act(&mut self, action: &Action, record: &mut CallRecord) -> Result<(), CallError> {
         match *action {
             Action::Remove { player, .. } => {
                 record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Removed));
@@ -86,6 +87,11 @@ impl State {
                     self.revise(|notice| notice.venue = venue.clone().into());
                 }
             }
+            Action::Cue(ref draft) => {
+                let number = self.cues.give(self.sealed, None, draft)?;
+                record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
+            }
+            Action::Set(ref command) => self.cues.command(self.sealed, command)?,
             Action::Note(_) => {}
         }
         Ok(())
@@ -109,6 +115,7 @@ impl State {
                 self.bans.banned.range(from..).take(MOST_CALLS).map(|(_, it)| it.clone()).collect(),
             ),
             Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
+            Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
             Query::Stewards => Reply::Stewards(self.staff.stewards.keys().cloned().collect()),
         }
     }

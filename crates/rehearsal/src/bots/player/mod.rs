@@ -11,7 +11,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use quayside_client::Session;
 use quayside_wire::{Area, SessionId, Ticket, Time};
-use quayside_world::TICKS_PER_SECOND;
+use quayside_world::{PlayerRole, TICKS_PER_SECOND};
 
 use super::link::EmulatedLink;
 use super::mind::Mind;
@@ -19,7 +19,7 @@ use super::role::Role;
 use super::switchboard::{Hookup, Switchboard};
 use super::troupe::Backstage;
 use super::warm::{warm, warm_after, warm_line};
-use super::watch::{Watch, Witness};
+use super::watch::{Attention, Watch, Witness};
 use super::wheel::Slot;
 use crate::record::{Exact, mix};
 pub use acting::sampling;
@@ -66,6 +66,8 @@ pub struct Player {
     /// What a stall is holding back.
     held: Option<Box<Slot<Due>>>,
     witness: Option<Witness>,
+    /// Unless the scenario has no performers, friends or calls.
+    attention: Option<Box<Attention>>,
     attendance: Attendance,
     /// It has numbered inputs behind its session's back, and has to go on so while it has this body.
     writes_own_inputs: bool,
@@ -86,6 +88,12 @@ impl Player {
         let id = SessionId(mix(role.seed ^ performance.start.0));
         let mut session = Session::new(&performance.issuer.issue(&ticket), id);
         session.set_clock_error(role.clock_error_micros);
+        let friends = role.friends(&performance.scenario);
+        if !friends.is_empty() {
+            session.follow(&friends);
+        }
+        let has_band = performance.scenario.crowds.iter().any(|crowd| crowd.role == PlayerRole::Performer);
+        let looks = has_band || !friends.is_empty();
         let first_moment = performance.start + role.phase;
         Player {
             index,
@@ -106,6 +114,8 @@ impl Player {
             old_call: None,
             held: None,
             witness: None,
+            attention: (looks || !performance.scenario.calls.is_empty())
+                .then(|| Attention::new(looks).into()),
             attendance: Attendance::new(performance, role),
             writes_own_inputs: false,
             question: None,
@@ -148,6 +158,8 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) -> io::Result<()> {
+        let attends = self.attention.is_some() && self.is_attending();
+        self.attention.iter_mut().for_each(|attention| attention.tick(now, attends, &mut backstage.watch));
         if self.attendance.has_vanished {
             return Ok(());
         }
@@ -168,6 +180,12 @@ impl Player {
         }
         self.transmit(now, backstage);
         Ok(())
+    }
+
+    /// Whether it is owed the performers and the cues.
+    fn is_attending(&self) -> bool {
+        let is_in = self.session.body().is_some() && !self.attendance.has_vanished;
+        is_in && self.is_owed_ticks() && self.link.carries_cues()
     }
 
     /// Its moment in the script's `tick`th tick.
@@ -218,6 +236,7 @@ impl Player {
     }
 
     pub fn bow_out(mut self, now: Time, watch: &mut Watch) {
+        self.attention.iter_mut().for_each(|attention| attention.close(now, watch));
         self.abandon_join(now, watch);
         self.close_life(now, false, watch);
     }

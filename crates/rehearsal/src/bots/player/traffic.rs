@@ -105,6 +105,7 @@ impl Player {
             if let Some(frame) = Down::frame(envelope) {
                 write_empty_copy(frame, hookup.seat, &mut backstage.packet);
                 self.note_frame(now, hookup, &backstage.watch);
+                self.attention.iter_mut().for_each(|attention| attention.frame(frame));
                 if let Some(witness) = &mut self.witness {
                     witness.frame(now, hookup.gate, frame, known_from, &mut backstage.watch);
                 }
@@ -172,17 +173,19 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) {
-        if is_on(self.standby, hookup) {
-            return self.session.receive_from_standby(uptime(now), packet, |_| {}).expect("it could be read");
-        } else if !is_on(self.call, hookup) && !is_on(self.old_call, hookup) {
-            return;
-        }
         let mut news = Vec::new();
         let tell = |event| match event {
             Event::Frame(_) | Event::Answered { .. } => {}
             event => news.push(event),
         };
-        self.session.receive(uptime(arrived), packet, tell).expect("only what could be read was passed on");
+        let read = match () {
+            () if is_on(self.standby, hookup) => self.session.receive_from_standby(uptime(now), packet, tell),
+            () if is_on(self.call, hookup) || is_on(self.old_call, hookup) => {
+                self.session.receive(uptime(arrived), packet, tell)
+            }
+            () => return,
+        };
+        read.expect("only what could be read was passed on");
         for event in news {
             match event {
                 Event::Exact { tick, body, finding } => {
@@ -190,6 +193,14 @@ impl Player {
                     if self.question.as_ref().is_some_and(|it| (it.tick, it.body) == (tick, body)) {
                         self.close_question(Some(finding), &backstage.watch);
                     }
+                }
+                Event::Cue(cue) => {
+                    self.attention.iter_mut().for_each(|it| it.hear(arrived, &cue, &mut backstage.watch))
+                }
+                Event::Following(friends) => {
+                    self.attention
+                        .iter_mut()
+                        .for_each(|it| it.follow(now, friends.iter().filter_map(|friend| friend.1)));
                 }
                 event => self.on_news(now, event, board, backstage),
             }

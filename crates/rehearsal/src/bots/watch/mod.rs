@@ -4,6 +4,7 @@
 //! A process has one [`Scribe`], each thread a [`Watch`] that reports to it once a second, and each body
 //! a [`Witness`].
 
+mod attention;
 mod finals;
 mod ledger;
 mod marks;
@@ -22,7 +23,10 @@ use quayside_wire::{Pong, Schedule, Terms, Time};
 use quayside_world::Tick;
 use roaring::RoaringBitmap;
 
-use crate::record::{Band, BreachKind, Delivery, InputCounts, Record, Sampler, Second, SentInput, Tally};
+use crate::record::{
+    Band, BreachKind, Delivery, InputCounts, Record, Sampler, Second, SentInput, ShowRecord, Tally,
+};
+pub use attention::Attention;
 use finals::{Finals, OpenTicks};
 pub use ledger::Lead;
 pub use witness::Witness;
@@ -73,6 +77,7 @@ pub struct Watch {
     accepted: BTreeMap<Tick, Tally>,
     deliveries: BTreeMap<Tick, Delivery>,
     inputs: Vec<SentInput>,
+    show: ShowRecord,
 }
 
 impl Watch {
@@ -95,6 +100,7 @@ impl Watch {
             accepted: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             inputs: Vec::new(),
+            show: ShowRecord::default(),
         }
     }
 
@@ -198,6 +204,7 @@ impl Watch {
             record.deliveries.entry(tick).or_default().join(delivery);
         }
         record.inputs.append(&mut self.inputs);
+        record.show.join(std::mem::take(&mut self.show));
     }
 }
 

@@ -1,0 +1,121 @@
+//! A band, its cues and its audience.
+
+use std::path::Path;
+use std::process::Output;
+
+use quayside_client::{Client, Error, Update};
+use quayside_server::gate;
+use quayside_server::launcher::Signal;
+use quayside_wire::{Cue, CueDraft, CueRefusal, PlayerId, View};
+use quayside_world::{BodyId, PlayerRole};
+
+use crate::up::Up;
+use crate::{PATIENCE, quayside, take_turn};
+
+const SET_LIST: &str = r#"
+item = [
+  { title = "One", length_s = 600, cues = [{ topic = "song", data = { bpm = 128 } }] },
+  { title = "Two", length_s = 600, cues = [{ topic = "song", data = "two" }] },
+]"#;
+
+fn run(up: &Up, command: &str, rest: &str) -> Output {
+    quayside(
+        up.config.path.parent().unwrap(),
+        &format!("{command} --config {} {rest}", up.config.path.display()),
+    )
+}
+
+fn said(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+async fn join(up: &Up, ticket: &str) -> (Client, BodyId) {
+    let (ticket, trust) = (said(run(up, "ticket", ticket)), gate::trust(&up.config).unwrap());
+    let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
+    let mut client = loop {
+        match Client::join(&gates, &trust, ticket.trim()).await {
+            // A busy computer may shut the doors for a while.
+            Err(Error::TurnedAway { retry_after, .. }) => tokio::time::sleep(retry_after).await,
+            joined => break joined.unwrap(),
+        }
+    };
+    let body =
+        next(&mut client, |it| if let Update::Connected { body, .. } = it { Some(body) } else { None }).await;
+    (client, body)
+}
+
+async fn next<T>(client: &mut Client, wanted: impl Fn(Update) -> Option<T>) -> T {
+    loop {
+        if let Some(found) = wanted(client.next().await.unwrap()) {
+            return found;
+        }
+    }
+}
+
+async fn next_cue(client: &mut Client) -> Cue {
+    next(client, |it| if let Update::Cue(cue) = it { Some(cue) } else { None }).await
+}
+
+async fn view_of(client: &mut Client, body: BodyId) -> View {
+    let find = |views: Vec<View>| views.into_iter().find(|view| view.body == body);
+    next(client, |it| if let Update::Scene { views, .. } = it { find(views) } else { None }).await
+}
+
+fn with_up<T>(folder: &Path, story: impl AsyncFnOnce(&Up) -> T) -> T {
+    let up = Up::start(folder, 2);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let outcome = runtime.block_on(async { tokio::time::timeout(PATIENCE, story(&up)).await }).unwrap();
+    up.stop(Signal::INT);
+    outcome
+}
+
+#[test]
+fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let (song, singer) = with_up(folder.path(), async |up| {
+        let (band, singer) = join(up, "--player 1 --role performer --name Nina --look hat --zone pit").await;
+        let (mut fan, body) = join(up, "--player 2 --zone plaza").await;
+        let [x, y, _] = view_of(&mut fan, body).await.metres();
+        let (mut friend, friends_body) = join(up, "--player 3 --zone plaza --beside 2").await;
+        let [near_x, near_y, _] = view_of(&mut friend, friends_body).await.metres();
+        assert!((x - near_x).hypot(y - near_y) < 3.0, "{x}, {y} and {near_x}, {near_y}");
+        friend.follow(&[PlayerId(2), PlayerId(99)]).unwrap();
+        let following =
+            next(&mut friend, |it| if let Update::Following(all) = it { Some(all) } else { None }).await;
+        assert_eq!(following, [(PlayerId(2), Some(body)), (PlayerId(99), None)]);
+
+        let jump = CueDraft { topic: "jump".into(), ..CueDraft::default() };
+        assert_eq!(fan.cue(jump.clone()).await, Err(CueRefusal::NotAllowed.into()));
+        for (command, rest, why) in [
+            ("operate", format!("cue song {}", "x".repeat(401)), "at most 400"),
+            ("operate", "cue song --tick 1".into(), "a second before"),
+            ("operate", "set-list skip".into(), "no set list"),
+            ("ticket", format!("--name {}", "x".repeat(49)), "48 bytes"),
+        ] {
+            let output = run(up, command, &rest);
+            assert!(
+                !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(why),
+                "{output:?}"
+            );
+        }
+        let number = band.cue(jump).await.unwrap();
+        let first = next_cue(&mut fan).await;
+        assert_eq!((number.0, first.number, first.by), (1, number, Some(singer)));
+
+        std::fs::write(up.config.path.with_file_name("set.toml"), SET_LIST).unwrap();
+        assert!(said(run(up, "operate", "set-list run set.toml")).contains("item 1 of 2"));
+        (next_cue(&mut fan).await, singer)
+    });
+    assert_eq!(&*song.says.data, r#"{"bpm":128}"#);
+
+    with_up(folder.path(), async |up| {
+        let (mut latecomer, _) = join(up, "--player 4").await;
+        while next_cue(&mut latecomer).await != song {}
+        let who = latecomer.who(singer).await.unwrap().unwrap().profile;
+        assert_eq!((who.role, &*who.name, &*who.look), (PlayerRole::Performer, "Nina", "hat"));
+        said(run(up, "operate", "set-list skip"));
+        assert_eq!(&*next_cue(&mut latecomer).await.says.data, "");
+        assert_eq!(&*next_cue(&mut latecomer).await.says.data, "two");
+    });
+}

@@ -1,0 +1,78 @@
+//! What players saw of the performers and their friends, and which cues they got.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use quayside_wire::{Cue, Time};
+use quayside_world::BodyId;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShowRecord {
+    /// By the venue's seconds, each of which is 30 ticks.
+    pub seconds: BTreeMap<u64, Audience>,
+    pub listeners: Vec<Listener>,
+    /// Every different cue that any player was told.
+    pub cues: Vec<Cue>,
+}
+
+/// Of the honest players who were in, and had a line, for all of one second.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Audience {
+    pub players: u64,
+    pub performers: BTreeMap<BodyId, Seen>,
+    /// Over all players' friends who had bodies: how many there were, and how they were seen.
+    pub friendships: u64,
+    pub friends: Seen,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    /// By how many players.
+    pub by: u64,
+    /// In how many ticks, counting at most [`Seen::OWED`] for each of them.
+    pub times: u64,
+}
+
+/// One player's cues, as their client told them: after the link had delayed or lost its share.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Listener {
+    /// When they were in, honest, and on a line that the promises reckon with.
+    pub attended: Vec<Range<Time>>,
+    /// By number: those that came before their tick had started, and the rest.
+    pub in_time: RoaringTreemap,
+    pub late: RoaringTreemap,
+    pub repeats: u64,
+}
+
+impl Seen {
+    pub const OWED: u64 = 10;
+
+    pub fn add(&mut self, other: Seen) {
+        *self = Seen { by: self.by + other.by, times: self.times + other.times };
+    }
+}
+
+impl ShowRecord {
+    pub fn note_cue(&mut self, cue: &Cue) {
+        if !self.cues.iter().rev().any(|known| known == cue) {
+            self.cues.push(cue.clone());
+        }
+    }
+
+    pub fn join(&mut self, other: ShowRecord) {
+        for (second, theirs) in other.seconds {
+            let ours = self.seconds.entry(second).or_default();
+            (ours.players, ours.friendships) =
+                (ours.players + theirs.players, ours.friendships + theirs.friendships);
+            ours.friends.add(theirs.friends);
+            theirs
+                .performers
+                .into_iter()
+                .for_each(|(body, seen)| ours.performers.entry(body).or_default().add(seen));
+        }
+        self.listeners.extend(other.listeners);
+        other.cues.iter().for_each(|cue| self.note_cue(cue));
+    }
+}

@@ -1,0 +1,165 @@
+//! Cues and set lists, as operators write and read them. `docs/cues.md` describes the set list's file.
+
+use quayside_cluster::cues::{CueSheet, Item, ItemCue, SetList, SetStatus};
+use quayside_wire::CueDraft;
+use quayside_world::{TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// The body of `POST /cues`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewCue {
+    pub topic: String,
+    #[serde(default)]
+    pub data: Value,
+    /// Without it, two seconds from now.
+    pub tick: Option<u64>,
+    /// Without it, it holds until the next on its topic.
+    pub for_s: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SetListFile {
+    item: Vec<ItemTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ItemTable {
+    title: String,
+    length_s: f64,
+    #[serde(default)]
+    cues: Vec<CueTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CueTable {
+    #[serde(default)]
+    at_s: f64,
+    for_s: Option<f64>,
+    topic: String,
+    #[serde(default)]
+    data: Value,
+}
+
+impl NewCue {
+    pub fn draft(self) -> Result<CueDraft, String> {
+        let (tick, lasts) = (Tick(self.tick.unwrap_or(0)), self.for_s.map_or(Ok(u32::MAX), ticks)?);
+        Ok(CueDraft { tick, lasts, elapsed: 0, topic: self.topic.into(), data: text(self.data).into() })
+    }
+}
+
+pub fn read_set_list(toml: &str) -> Result<SetList, String> {
+    let cue = |CueTable { at_s, for_s, topic, data }| {
+        let (at, lasts) = (ticks(at_s)?, for_s.map_or(Ok(u32::MAX), ticks)?);
+        Ok(ItemCue { at, lasts, topic: topic.into(), data: text(data).into() })
+    };
+    let item = |ItemTable { title, length_s, cues }| {
+        let mut cues = cues.into_iter().map(cue).collect::<Result<Vec<_>, String>>()?;
+        cues.sort_by_key(|cue| cue.at);
+        Ok(Item { title: title.into(), ticks: ticks(length_s)?, cues })
+    };
+    let file: SetListFile = toml::from_str(toml).map_err(|error| error.to_string())?;
+    Ok(SetList { items: file.item.into_iter().map(item).collect::<Result<_, String>>()? })
+}
+
+fn ticks(seconds: f64) -> Result<u32, String> {
+    let ticks = (seconds * TICKS_PER_SECOND as f64).round() as u32;
+    (seconds >= 0.0)
+        .then_some(ticks)
+        .ok_or_else(|| format!("a time must be 0 seconds or more, not {seconds}"))
+}
+
+fn seconds(ticks: u64) -> f64 {
+    ticks as f64 / TICKS_PER_SECOND as f64
+}
+
+/// Text is sent as it is, and anything else as JSON.
+fn text(data: Value) -> String {
+    match data {
+        Value::Null => String::new(),
+        Value::String(text) => text,
+        other => other.to_string(),
+    }
+}
+
+/// The answer to `GET /cues`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Programme {
+    pub tick: u64,
+    /// Those that hold or are still to come.
+    pub cues: Vec<OpenCue>,
+    pub set_list: Option<SetProgress>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OpenCue {
+    pub number: u64,
+    pub tick: u64,
+    pub ends: u64,
+    pub topic: String,
+    pub data: String,
+    pub performer: Option<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetProgress {
+    pub items: Vec<SetItem>,
+    /// From 0.
+    pub item: usize,
+    /// Below 0 while the item is still to start.
+    pub position_s: f64,
+    pub paused: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetItem {
+    pub title: String,
+    pub length_s: f64,
+}
+
+impl Programme {
+    pub(super) fn of(tick: Tick, sheet: &CueSheet) -> Programme {
+        let open = sheet.posted().iter().filter(|posted| posted.ends > tick).map(|posted| OpenCue {
+            number: posted.cue.number.0,
+            tick: posted.cue.says.tick.0,
+            ends: posted.ends.0,
+            topic: posted.cue.says.topic.to_string(),
+            data: posted.cue.says.data.to_string(),
+            performer: posted.cue.by.map(|body| body.0),
+        });
+        let progress = |set: &SetStatus| SetProgress {
+            items: set
+                .items
+                .iter()
+                .map(|(title, ticks)| SetItem {
+                    title: title.to_string(),
+                    length_s: seconds((*ticks).into()),
+                })
+                .collect(),
+            item: set.item,
+            position_s: seconds(set.position.into())
+                + if set.paused { 0.0 } else { seconds(tick.0) - seconds(set.tick.0) },
+            paused: set.paused,
+        };
+        Programme { tick: tick.0, cues: open.collect(), set_list: sheet.set.as_ref().map(progress) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_set_list_in_the_documents_is_sound_and_a_misspelt_key_is_named() {
+        let example = include_str!("../../../../docs/cues.md").split("```toml").nth(1).unwrap();
+        let example = example.split("```").next().unwrap();
+        let list = read_set_list(example).unwrap();
+        assert_eq!((list.check(), list.items[0].ticks), (Ok(()), 5400));
+        assert!(serde_json::from_str::<Value>(&list.items[0].cues[0].data).unwrap()["bpm"] == 128);
+        assert!(read_set_list(&example.replace("at_s", "at")).unwrap_err().contains("unknown field `at`"));
+    }
+}

@@ -22,6 +22,9 @@ use crate::{Ending, Event};
 const LINGER: Duration = Duration::from_secs(1);
 /// On a path that is simply too narrow every acknowledgement is late, and nothing arrives in a bunch.
 const HOLD_UPS_APART: Duration = Duration::from_secs(1);
+/// However full the window is, one packet leaves this often: under 50 kbit/s. A player whose line has a long
+/// queue would otherwise hear nothing for most of each round trip, and leave a sound gate.
+const TRICKLE_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Connection {
     pub handle: ConnectionHandle,
@@ -36,6 +39,8 @@ pub struct Connection {
     pub listed: bool,
     /// Whether the path had no room for all that it last had to send.
     pub was_jammed: bool,
+    /// Since when quinn has held the same packet's worth.
+    stuck_since: Option<Instant>,
     quic: quinn_proto::Connection,
     keys: KeySpots,
     gauges: Arc<Gauges>,
@@ -75,6 +80,7 @@ impl Connection {
             mute: false,
             listed: false,
             was_jammed: false,
+            stuck_since: None,
             all_room: quic.datagrams().send_buffer_space(),
             keys,
             gauges: window::gauges(&quic),
@@ -201,7 +207,11 @@ impl Connection {
         {
             self.hand_over(datagram);
         }
+        if self.stuck_since.take_if(|since| now >= *since + TRICKLE_EVERY).is_some() {
+            self.gauges.lets_one_through.store(true, Ordering::Relaxed);
+        }
         let transmit = self.quic.poll_transmit(now, 1, buffer);
+        self.stuck_since = (self.queued_bytes() > 0).then(|| self.stuck_since.unwrap_or(now));
         self.keys.update();
         while transmit.is_none() && self.backlog_bytes > self.allowance.backlog() {
             self.pop_backlog();

@@ -2,19 +2,21 @@
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
-use super::tuning::{MAX_ACK_DELAY_MS, PACKET_BYTES};
+use super::tuning::{HOLD_ACKS, MAX_ACK_DELAY_MS, PACKET_BYTES};
 
 /// What a connection and its congestion window tell each other. quinn gives no other way to it.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Gauges {
     /// For how many players the window is.
     pub players: AtomicU32,
+    /// The next packet may leave though the window is full.
+    pub lets_one_through: AtomicBool,
     /// The longest that a packet took to be acknowledged, beyond the empty path's round trip, since this was last read.
     most_delay_ms: AtomicU32,
 }
@@ -39,7 +41,7 @@ pub fn gauges(connection: &Connection) -> Arc<Gauges> {
 /// A queue does: once the round trip grows past the slack, the window is full and frames are skipped.
 ///
 /// A path that has grown longer fills it too, as does a queue that somebody else has built. To tell those from a
-/// queue of our own, a full window is drained to half for a moment. Only our own queue then halves the round trip.
+/// queue of our own, a full window is halved for a moment. Only our own queue then halves the round trip.
 #[derive(Clone, Debug)]
 pub struct FreshWindow {
     gauges: Arc<Gauges>,
@@ -65,9 +67,11 @@ enum Probe {
     Draining {
         full: Duration,
     },
+    /// It stays `halved` while more packets could share an acknowledgement with the probe, and so delay it.
     Sent {
         full: Duration,
         at: Instant,
+        halved: bool,
     },
 }
 
@@ -84,11 +88,16 @@ impl FreshWindow {
     const LEAST_GROWTH: Duration = Duration::from_millis(50);
     /// After a probe has found the queue to be our own.
     const PROBE_REST: Duration = Duration::from_secs(3);
+
+    fn whole(&self) -> u64 {
+        let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
+        u64::from(self.gauges.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms
+    }
 }
 
 impl Default for FreshWindow {
     fn default() -> FreshWindow {
-        let gauges = Arc::new(Gauges { players: AtomicU32::new(1), most_delay_ms: AtomicU32::new(0) });
+        let gauges = Arc::new(Gauges { players: AtomicU32::new(1), ..Gauges::default() });
         FreshWindow {
             gauges,
             least_round_trip: Self::ASSUMED_ROUND_TRIP,
@@ -107,8 +116,16 @@ impl ControllerFactory for FreshWindow {
 impl Controller for FreshWindow {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet: u64) {
         // A bare acknowledgement leaves however full the window is.
-        if let (Probe::Draining { full }, true) = (self.probe, bytes > Self::LONGEST_BARE_ACK) {
-            self.probe = Probe::Sent { full, at: now };
+        if bytes <= Self::LONGEST_BARE_ACK {
+            return;
+        }
+        if self.gauges.lets_one_through.load(Ordering::Relaxed) {
+            self.gauges.lets_one_through.store(false, Ordering::Relaxed);
+        } else if let Probe::Draining { full } = self.probe {
+            self.probe = Probe::Sent { full, at: now, halved: true };
+        }
+        if let Probe::Sent { at, halved, .. } = &mut self.probe {
+            *halved &= now < *at + HOLD_ACKS;
         }
     }
 
@@ -127,12 +144,12 @@ impl Controller for FreshWindow {
         let allowed = round_trip.min(Self::LONGEST_ROUND_TRIP);
         match self.probe {
             Probe::Resting { until } => {
-                let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.window();
+                let was_full = in_flight + bytes + u64::from(PACKET_BYTES) >= self.whole();
                 if was_full && allowed > self.least_round_trip + Self::LEAST_GROWTH && Some(now) > until {
                     self.probe = Probe::Draining { full: round_trip };
                 }
             }
-            Probe::Sent { full, at } if now >= at + round_trip => {
+            Probe::Sent { full, at, .. } if now >= at + round_trip => {
                 let is_the_path = round_trip > full * 3 / 4;
                 if is_the_path {
                     self.least_round_trip = allowed;
@@ -151,10 +168,11 @@ impl Controller for FreshWindow {
     fn on_mtu_update(&mut self, _mtu: u16) {}
 
     fn window(&self) -> u64 {
-        let in_flight_ms = (self.least_round_trip + Self::SLACK).as_millis() as u64;
-        let whole =
-            u64::from(self.gauges.players.load(Ordering::Relaxed)) * Self::PLAYER_BYTES_PER_MS * in_flight_ms;
-        if matches!(self.probe, Probe::Draining { .. }) { whole / 2 } else { whole }
+        if self.gauges.lets_one_through.load(Ordering::Relaxed) {
+            return u32::MAX.into();
+        }
+        let is_halved = matches!(self.probe, Probe::Draining { .. } | Probe::Sent { halved: true, .. });
+        self.whole() >> u32::from(is_halved)
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

@@ -73,6 +73,12 @@ fn nor_does_one_that_dies_stalls_for_good_is_slow_or_is_cut_off_either_way() {
 }
 
 #[test]
+fn nor_one_that_is_started_again_at_once_and_has_forgotten_its_players() {
+    let shows = shows(10, |seed| steady(seed, vec![strike(seed, Harm::Kill, 1, 5000, 20 + 40 * seed)]));
+    assert_final_state_was_on_time("restart", &shows);
+}
+
+#[test]
 fn a_gate_is_drained_without_a_lost_tick_or_input() {
     let shows = shows(10, |seed| steady(seed, vec![strike(seed, Harm::Drain, 1, 5000, 4000)]));
     assert_final_state_was_on_time("drain", &shows);

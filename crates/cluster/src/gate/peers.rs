@@ -41,6 +41,8 @@ const LOST_AFTER: Duration = Duration::from_millis(1_200);
 const MOST_TICKS_BEHIND: u64 = 36;
 /// Players take a while to leave a partner, which meanwhile must not take silence for a stall.
 const PARTING: Duration = Duration::from_secs(10);
+/// A gate that has started again knows nothing of its former players. They are covered for this long, by when they have moved.
+const ORPHANS_MOVE_WITHIN: Duration = Duration::from_secs(2);
 /// As many as a frontend can still send.
 const RECENT_TICKS: usize = 12;
 
@@ -85,6 +87,8 @@ struct Peer {
     fit_until: Time,
     we_cover: Option<RangeInclusive<Tick>>,
     covering_until: Time,
+    /// Until then, what it has heard and sent since it started again does not count.
+    has_orphans_until: Time,
 }
 
 /// How the gate itself is doing.
@@ -100,6 +104,7 @@ pub struct Own<'a> {
 pub struct Peers {
     peers: BTreeMap<GateId, Peer>,
     regulars: Vec<GateId>,
+    first_heard: Option<Tick>,
     /// The latest final ticks, and when we heard of each.
     recent: VecDeque<(Tick, Time)>,
     /// What the last heartbeats said had been heard and sent, and when they left.
@@ -111,14 +116,21 @@ pub struct Peers {
 impl Peers {
     pub fn hear_final(&mut self, now: Time, tick: Tick) {
         if tick > self.heard() {
+            self.first_heard.get_or_insert(tick);
             self.recent.drain(..self.recent.len().saturating_sub(RECENT_TICKS - 1));
             self.recent.push_back((tick, now));
         }
     }
 
-    pub fn hear_heartbeat(&mut self, now: Time, from: GateId, heartbeat: GateHeartbeat) {
+    pub fn hear_heartbeat(&mut self, now: Time, from: GateId, mut heartbeat: GateHeartbeat) {
         let is_in_touch = heartbeat.heard + MOST_TICKS_BEHIND >= self.heard();
         let peer = self.peers.entry(from).or_default();
+        if peer.last.first_heard.is_some_and(|first| heartbeat.first_heard != Some(first)) {
+            peer.has_orphans_until = now + ORPHANS_MOVE_WITHIN;
+        }
+        if now < peer.has_orphans_until {
+            (heartbeat.heard, heartbeat.sent) = (peer.last.heard, peer.last.sent);
+        }
         let is_overtaken = (heartbeat.heard, heartbeat.sent) < (peer.last.heard, peer.last.sent);
         if is_overtaken && peer.heard.is_some_and(|heard| now < heard + QUIET_FOR) {
             return;
@@ -163,7 +175,9 @@ impl Peers {
         if stepped_in || (heard, own.sent) != (told_heard, told_sent) || now >= told_at + HEARTBEAT_EVERY {
             self.told = (heard, own.sent, now);
             for (&gate, peer) in &self.peers {
-                peer.heartbeat(now, heard, own).into_iter().for_each(|it| out.send(Address::Gate(gate), it));
+                peer.heartbeat(now, (self.first_heard, heard), own)
+                    .into_iter()
+                    .for_each(|it| out.send(Address::Gate(gate), it));
             }
         }
         let states =
@@ -212,10 +226,16 @@ impl Peer {
         next
     }
 
-    fn heartbeat(&self, now: Time, heard: Tick, own: Own) -> Option<GateHeartbeat> {
+    fn heartbeat(
+        &self,
+        now: Time,
+        (first_heard, heard): (Option<Tick>, Tick),
+        own: Own,
+    ) -> Option<GateHeartbeat> {
         let is_heard = self.heard.is_some_and(|heard| now < heard + LOST_AFTER);
         let wants_reply = now < self.wanted_until + PARTING;
         (wants_reply || self.last.wants_reply).then(|| GateHeartbeat {
+            first_heard,
             heard,
             sent: own.sent,
             covered: self.we_cover.clone(),

@@ -50,7 +50,9 @@ pub enum Movers {
 /// A gate to its partners, whenever it hears of a final tick or has sent one. Its absence is what makes them step in.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GateHeartbeat {
-    /// The last tick that the sender has heard to be final.
+    /// The first tick that the sender has heard to be final since it started, which tells its lives apart.
+    pub first_heard: Option<Tick>,
+    /// The last one.
     pub heard: Tick,
     /// Its players have been sent every final tick up to this one.
     pub sent: Tick,

@@ -38,6 +38,13 @@ pub enum Update {
     Drain,
 }
 
+impl Update {
+    /// The others can wait for a frontend's next look.
+    pub fn starts_a_round(&self) -> bool {
+        matches!(self, Update::Snapshot(Snapshot::Provisional(_)))
+    }
+}
+
 /// How a frontend is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -103,7 +110,7 @@ impl Backend {
     }
 
     /// Takes what the `nth` frontend has `said`.
-    pub fn hear_frontend(&mut self, nth: usize, status: Status, said: &mut Out, out: &mut Out) {
+    pub fn hear_frontend(&mut self, now: Time, nth: usize, status: Status, said: &mut Out, out: &mut Out) {
         let was_overloaded = self.is_overloaded();
         self.frontends[nth] = status;
         if self.is_overloaded() != was_overloaded {
@@ -112,7 +119,7 @@ impl Backend {
         let schedule = self.control.notice().map(|notice| notice.schedule);
         for (to, message) in said.messages.drain(..) {
             match (message, schedule) {
-                (Message::Submit(submit), Some(schedule)) => self.batcher.add(to, submit, schedule),
+                (Message::Submit(submit), Some(schedule)) => self.batcher.add(now, to, submit, schedule),
                 (other, _) => out.send(to, other),
             }
         }

@@ -10,9 +10,11 @@ use super::Out;
 use crate::Address;
 use crate::message::{Submit, Submitted};
 
-/// A batch waits this long after the last one.
-const BATCH_EVERY: Duration = Duration::from_millis(5);
-/// But nothing waits from this long before its window closes.
+/// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.
+const GATHER_FOR: Duration = Duration::from_micros(700);
+/// A batch also waits until this long after the last one.
+const BATCH_EVERY: Duration = Duration::from_millis(4);
+/// But not for that, once a window closes within this long.
 const LAST_CALL: Duration = Duration::from_millis(3);
 /// Well within what a gate may send in one message.
 const MOST_INPUTS: usize = 16_384;
@@ -24,20 +26,31 @@ pub struct Batcher(BTreeMap<Address, Batch>);
 struct Batch {
     inputs: Vec<Submitted>,
     due: Time,
+    /// When the first of them can have been joined by the other frontends'.
+    gathered: Time,
+}
+
+impl Batch {
+    fn leaves(&self) -> Time {
+        if self.inputs.is_empty() { Time::NEVER } else { self.due.max(self.gathered) }
+    }
 }
 
 impl Batcher {
-    pub fn add(&mut self, to: Address, submit: Submit, schedule: Schedule) {
+    pub fn add(&mut self, now: Time, to: Address, submit: Submit, schedule: Schedule) {
         let batch = self.0.entry(to).or_default();
         let in_time = submit.inputs.iter().filter(|submitted| submitted.objection.is_none());
         if let Some(soonest) = in_time.map(|submitted| submitted.tick).min() {
             batch.due = batch.due.min(schedule.window_closes(soonest) - LAST_CALL);
         }
+        if batch.inputs.is_empty() {
+            batch.gathered = now + GATHER_FOR;
+        }
         batch.inputs.extend(submit.inputs);
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {
-        for (&to, batch) in self.0.iter_mut().filter(|(_, it)| !it.inputs.is_empty() && now >= it.due) {
+        for (&to, batch) in self.0.iter_mut().filter(|(_, it)| now >= it.leaves()) {
             batch
                 .inputs
                 .chunks(MOST_INPUTS)
@@ -48,7 +61,6 @@ impl Batcher {
     }
 
     pub fn next_wake(&self) -> Time {
-        let waiting = self.0.values().filter(|batch| !batch.inputs.is_empty());
-        waiting.map(|batch| batch.due).min().unwrap_or(Time::NEVER)
+        self.0.values().map(Batch::leaves).min().unwrap_or(Time::NEVER)
     }
 }

@@ -63,7 +63,7 @@ impl Part for Gate {
         self.update_frontends(now);
         for (nth, frontend) in self.frontends.iter_mut().enumerate() {
             frontend.wake(now, &mut self.said);
-            self.backend.hear_frontend(nth, frontend.status(), &mut self.said, out);
+            self.backend.hear_frontend(now, nth, frontend.status(), &mut self.said, out);
         }
         self.backend.wake(now, out);
         self.update_frontends(now);

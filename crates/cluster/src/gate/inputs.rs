@@ -14,9 +14,9 @@ use crate::message::Submitted;
 
 /// A packet costs far more than its bytes, so an answer waits for the player's next frame if that is due
 /// within this long of the input's arrival. The guard is 50 ms.
-const ANSWER_WITHIN: Duration = Duration::from_millis(35);
+const ANSWER_WITHIN: Duration = Duration::from_millis(37);
 /// On a shared connection the packet's cost is shared too, and there is less to gain by waiting.
-const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(25);
+const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(27);
 /// Those that no frame will take in time go together, on this beat, as each write to a connection costs.
 const SHARED_BEAT_MICROS: u64 = 8_000;
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
@@ -60,7 +60,7 @@ impl Frontend {
                 let absent = (tick < player.answers.since).then_some(Refusal::Absent);
                 let objection = objection().or(absent);
                 let submitted = Submitted { tick, input: Input { body, number, intent }, epoch, objection };
-                relay.submit(now, posted.terms.schedule.window_closes(tick), submitted);
+                relay.submit(arrived, posted.terms.schedule.window_closes(tick), submitted);
             }
         }
         let owed_by = player.owed_by;

@@ -66,6 +66,8 @@ use crate::{Address, Event, Layout, Message, Outbox};
 
 pub type Out = Outbox<Infallible>;
 
+/// Six times in a tick.
+const LOOK_EVERY: Duration = Duration::from_micros(5_556);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const ROLL_EVERY_SWEEPS: u64 = 3;
 
@@ -322,6 +324,18 @@ impl Frontend {
         self.directory.wake(now, self.layout, out);
         self.cues.wake(self.layout, out);
         self.wake_queries(now, &notice.cast, out);
+    }
+
+    /// When a busy thread, which last looked for packets at `last`, should look again. All of a gate's threads look
+    /// together, so that their inputs make one batch, and they look just as each tick's window closes.
+    pub fn next_look(&self, last: Time) -> Time {
+        let Some(Posted { terms: Terms { schedule, .. }, .. }) = self.posted else {
+            return last + LOOK_EVERY;
+        };
+        let next_tick = schedule.start_of(schedule.tick_at(last).next());
+        let looks_between = next_tick.since(last).as_micros().saturating_sub(1) / LOOK_EVERY.as_micros();
+        let look = next_tick - LOOK_EVERY * looks_between as u32;
+        look.min(self.next_answer_due()).min(self.egress.next_wake(schedule))
     }
 
     pub fn next_wake(&self) -> Time {

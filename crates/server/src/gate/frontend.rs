@@ -54,6 +54,9 @@ impl FrontendThread {
     pub fn update(&self, updates: &[Update]) -> anyhow::Result<()> {
         let sent = updates.iter().try_for_each(|update| self.updates.send(update.clone()).ok());
         sent.context("a thread that served players has ended")?;
+        if updates.iter().any(Update::starts_a_round) {
+            self.thread.thread().unpark();
+        }
         Ok(self.waker.wake()?)
     }
 
@@ -79,23 +82,24 @@ impl Server {
     fn run(&mut self, updates: &Receiver<Update>) -> io::Result<()> {
         let (mut pacer, mut inbox, mut said) = (Pacer::new(), Inbox::default(), Out::default());
         loop {
-            let (began, now) = (Instant::now(), self.now());
+            let began = self.now();
             loop {
                 match updates.try_recv() {
-                    Ok(update) => self.frontend.hear(now, update),
+                    Ok(update) => self.frontend.hear(began, update),
                     Err(TryRecvError::Empty) => break,
                     Err(TryRecvError::Disconnected) => return Ok(()),
                 }
             }
-            let packets = inbox.hear(now, &self.shared, &mut self.hub, &mut self.frontend);
+            let packets = inbox.hear(began, &self.shared, &mut self.hub, &mut self.frontend);
             pacer.count(packets).into_iter().for_each(|percent| self.frontend.note_busy(percent));
             let now = self.now();
             self.frontend.wake(now, &mut said);
             // The log first: a tick's seal will not wait for these inputs, and a frame can.
             self.report(&mut said)?;
             self.tell_players();
-            let until_due = self.frontend.next_wake().since(self.now());
-            pacer.rest(&mut self.hub, began, until_due)?;
+            let now = self.now();
+            let (due, look) = (self.frontend.next_wake(), self.frontend.next_look(began));
+            pacer.rest(&mut self.hub, due.since(now), look.since(now))?;
         }
     }
 

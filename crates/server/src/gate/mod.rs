@@ -44,7 +44,7 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
         shared.follow(&shell);
         let now = shell.now();
         for Report { nth, status, mut said } in reports.try_iter() {
-            backend.hear_frontend(nth, status, &mut said, &mut out);
+            backend.hear_frontend(now, nth, status, &mut said, &mut out);
         }
         shell.arrivals().for_each(|(from, message)| backend.handle(now, from, message, &mut out));
         if shell.is_draining() {

@@ -1,15 +1,13 @@
 //! How a frontend's thread rests between its turns, and how much of the time it gets no rest.
 
-use std::io;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use quayside_transport::Hub;
 
-/// Waking costs more than a packet does. So a quiet thread is woken by each, and a busy one looks this often
-/// and takes them by the dozen.
-const LOOK_EVERY: Duration = Duration::from_millis(2);
 const MEASURE_FOR: Duration = Duration::from_millis(200);
-/// Packets in that time: four for each look.
+/// Packets in that time. Waking costs several times what a packet does, as it finds the caches cold. So a quiet
+/// thread is woken by each packet, and a busy one takes them by the dozen.
 const BUSY_ABOVE: u32 = 400;
 
 pub struct Pacer {
@@ -25,12 +23,12 @@ impl Pacer {
         Pacer { polls: false, since: Instant::now(), packets: 0, rested: Duration::ZERO }
     }
 
-    /// After a turn that `began` then. There is work to do in `at_most`.
-    pub fn rest(&mut self, hub: &mut Hub, began: Instant, at_most: Duration) -> io::Result<()> {
+    /// There is work to do in `at_most`, and a busy thread should look again in `next_look`. Unparking ends its rest.
+    pub fn rest(&mut self, hub: &mut Hub, at_most: Duration, next_look: Duration) -> io::Result<()> {
         let (from, mut span) = (Instant::now(), at_most.min(hub.patience()));
         if self.polls && !span.is_zero() {
-            span = LOOK_EVERY.saturating_sub(from - began);
-            std::thread::sleep(span);
+            span = next_look;
+            thread::park_timeout(span);
         }
         hub.wait(if self.polls { Duration::ZERO } else { span })?;
         // The hub sleeps in whole milliseconds.

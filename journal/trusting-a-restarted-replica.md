@@ -54,6 +54,7 @@ Those bounds were drawn round faults that we knew. These were not:
 | Three, any one restart amid an election or a hand-over | safe in all 588,476 | 5 s |
 | The same, with any two restarts | safe in all 27,149,725 | 165 s |
 | The same, with one restart and any one late message | safe in all 26,400,965 | 186 s |
+| Three, any one restart amid two elections, with one entry | safe in all 2,706,658 | 20 s |
 | Five, a wiped voter | safe in all 2,905,056 | 44 s |
 | Five, two rewinds while a follower counts | safe in all 913,009 | 21 s |
 | Three and five, six restarts, five terms, six late messages | safe in 20 million random steps each | 270 s |

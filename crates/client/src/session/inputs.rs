@@ -20,6 +20,9 @@ const SLOTH: Duration = Duration::from_millis(3);
 const COPY_AHEAD: Duration = Duration::from_millis(20);
 /// It rides in one more of the partner's packets, in case the first is lost.
 const MOST_COPIES: u8 = 2;
+/// For this long after an overdue answer, that packet is sent even if no other input needs one: the line loses packets or
+/// the gate stalls, and a far player learns of a stall too late to act on it.
+const WARY_FOR: Duration = Duration::from_secs(10);
 /// An answer that takes this much longer than the round trip has probably been lost, or its input has.
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
@@ -77,6 +80,9 @@ pub struct Inputs {
     last_chance: Duration,
     /// When that repeat is to leave, once they have been sent.
     repeat_at: Duration,
+    /// When the partner is to be sent the latest copies again.
+    copy_again_at: Duration,
+    wary_until: Duration,
     /// How long an answer may take before it is overdue.
     patience: Duration,
     due: Duration,
@@ -95,6 +101,8 @@ impl Inputs {
             unanswered: VecDeque::new(),
             last_chance: NEVER,
             repeat_at: NEVER,
+            copy_again_at: NEVER,
+            wary_until: Duration::ZERO,
             patience: NEVER,
             due: NEVER,
         }
@@ -188,6 +196,9 @@ impl Inputs {
         answer: Answer,
     ) -> Option<(Stamped, Duration)> {
         let (input, acted) = self.cross_off(number)?;
+        if now >= acted.saturating_add(self.patience) {
+            self.wary_until = now + WARY_FOR;
+        }
         self.holding.on_reply(now, &self.last);
         self.holding.on_answer(&input, answer);
         Some((input, acted))
@@ -262,7 +273,8 @@ impl Inputs {
     /// answered before then, but at once while any answer is overdue.
     pub fn copies_due(&self) -> Duration {
         let Some(first) = self.unanswered.iter().rev().take_while(|it| it.copies == 0).last() else {
-            return NEVER;
+            let has_one_copy = self.unanswered.back().is_some_and(|it| it.copies < MOST_COPIES);
+            return if has_one_copy { self.copy_again_at } else { NEVER };
         };
         first.last_chance.saturating_sub(COPY_AHEAD).min(self.overdue())
     }
@@ -271,6 +283,7 @@ impl Inputs {
         if now < self.copies_due() {
             return;
         }
+        self.copy_again_at = if now < self.wary_until { now + REPEAT_GAP } else { NEVER };
         let mut copies = Vec::new();
         for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < MOST_COPIES) {
             it.copies += 1;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::{
     Answer, Close, Cue, CueVerdict, Down, Finding, Frame, Malformed, Person, PlayerId, Reason, Refusal,
-    Section, Stamped, Terms, Turnaway, Welcome, envelopes,
+    Section, Stamped, Terms, Tier, Turnaway, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Tick, Venue};
 
@@ -158,13 +158,19 @@ impl Session {
         if self.inputs.is_none() {
             return;
         }
+        let first = match frame.sections().next() {
+            Some(Section::Scene(scene)) => Some((scene.tick, scene.tier)),
+            _ => None,
+        };
         if !matches!(self.line, Line::Greeting { .. }) {
-            self.watch.on_frame(now, self.unanswered() == 0);
+            let provisional =
+                first.filter(|(_, tier)| matches!(tier, Tier::Own { .. })).map(|(tick, _)| tick);
+            self.watch.on_frame(now, provisional, self.unanswered() == 0);
         }
         if self.clock.heeds_frames()
-            && let (Some(schedule), Some(Section::Scene(scene))) = (self.schedule(), frame.sections().next())
+            && let (Some(schedule), Some((tick, _))) = (self.schedule(), first)
         {
-            self.clock.on_frame(now, schedule.start_of(scene.tick));
+            self.clock.on_frame(now, schedule.start_of(tick));
         }
         tell(Event::Frame(frame));
     }

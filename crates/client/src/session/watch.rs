@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quayside_world::Tick;
+
 /// Eighteen frames. Much less, and a hiccup of the cluster would send the whole house to other gates.
 const SILENT: Patience = Patience::millis(300, 600);
 /// Beyond the round trip. It outlasts an election in the log, which no other gate would cure.
@@ -56,6 +58,8 @@ pub struct Watch {
     /// When it was last heard, if at all. Once playing, only frames and answers count: a gate that is cut
     /// off from the cluster still returns pings.
     heard: Option<Duration>,
+    /// The provisional tick of the last frame to arrive.
+    shown: Tick,
 }
 
 impl Watch {
@@ -84,10 +88,14 @@ impl Watch {
 
     /// Being turned away is an answer too.
     pub fn on_answer(&mut self, now: Duration) {
-        *self = Watch { answered: now, heard: Some(now), ..Watch::default() };
+        *self = Watch { answered: now, heard: Some(now), shown: self.shown, ..Watch::default() };
     }
 
-    pub fn on_frame(&mut self, now: Duration, all_answered: bool) {
+    /// A frame that others have overtaken is no sign of life: its gate may have died since.
+    pub fn on_frame(&mut self, now: Duration, provisional: Option<Tick>, all_answered: bool) {
+        if provisional.is_some_and(|tick| tick < std::mem::replace(&mut self.shown, tick)) {
+            return;
+        }
         self.heard = Some(now);
         if all_answered {
             self.tried = 0;
@@ -117,5 +125,23 @@ impl Watch {
     fn after(&self, from: Duration, patience: Patience) -> Deadlines {
         let stretch = 1 << self.tried.saturating_sub(2).min(MOST_DOUBLINGS);
         Deadlines { doubt: from + patience.doubt * stretch, give_up: from + patience.give_up * stretch }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_that_has_been_overtaken_does_not_put_off_the_change_of_gate() {
+        let (mut watch, ms) = (Watch::default(), Duration::from_millis);
+        let mut give_up_after = |at_ms, tick| {
+            watch.on_frame(ms(at_ms), Some(Tick(tick)), true);
+            watch.in_play(ms(100), None).give_up
+        };
+        assert_eq!(give_up_after(1000, 300), ms(1600));
+        assert_eq!(give_up_after(1500, 280), ms(1600));
+        // The schedule may have restarted at an earlier tick.
+        assert_eq!(give_up_after(1533, 281), ms(2133));
     }
 }

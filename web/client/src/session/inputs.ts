@@ -14,6 +14,8 @@ const SLOTH = 3 * MS;
 const COPY_AHEAD = 20 * MS;
 /** It rides in one more of the partner's packets, in case the first is lost. */
 const MOST_COPIES = 2;
+/** For this long after an overdue answer, the second copy is sent even if no other input needs a packet. */
+const WARY_FOR = 10_000 * MS;
 const MOST_COPIED = 32;
 /** An answer that takes this much longer than the round trip has probably been lost, or its input has. */
 const OVERDUE_AFTER = 60 * MS;
@@ -53,6 +55,9 @@ export class Inputs {
   #lastChance = NEVER;
   /** When that repeat is to leave, once they have been sent. */
   #repeatAt = NEVER;
+  /** When the partner is to be sent the latest copies again. */
+  #copyAgainAt = NEVER;
+  #waryUntil = 0;
   /** How long an answer may take before it is overdue. */
   #patience = NEVER;
   #due = NEVER;
@@ -91,7 +96,8 @@ export class Inputs {
    */
   get copiesDue(): number {
     const first = this.#latest((it) => it.copies === 0)[0];
-    return first ? Math.min(first.lastChance - COPY_AHEAD, this.#overdue) : NEVER;
+    if (first) return Math.min(first.lastChance - COPY_AHEAD, this.#overdue);
+    return this.#latest((it) => it.copies < MOST_COPIES).length > 0 ? this.#copyAgainAt : NEVER;
   }
 
   get #overdue(): number {
@@ -143,6 +149,7 @@ export class Inputs {
     // The repeat that was waiting for this answer now waits for the next.
     if (at === 0 && this.#unanswered.at(-1)?.again)
       this.#due = Math.max(this.#due, Math.min(this.#overdue, this.#repeatAt));
+    if (now >= acted + this.#patience) this.#waryUntil = now + WARY_FOR;
     this.#holding.onReply(now, this.#last);
     this.#holding.onAnswer(input, answer);
     return acted;
@@ -185,6 +192,7 @@ export class Inputs {
 
   takeCopies(now: number): Up[] {
     if (now < this.copiesDue) return [];
+    this.#copyAgainAt = now < this.#waryUntil ? now + REPEAT_GAP : NEVER;
     const copied = this.#latest((it) => it.copies < MOST_COPIES);
     copied.forEach((it) => (it.copies += 1));
     // Beyond that only its answer is at stake, and the player's own gate is asked for that.

@@ -368,7 +368,8 @@ export class Session {
 
   #onFrame(now: number, sections: Section[]): Event[] {
     const [first] = sections;
-    if (this.#line.is !== "greeting") this.#watch.onFrame(now, this.#isAnswered);
+    const provisional = first?.section === "Own" ? first.tick : undefined;
+    if (this.#line.is !== "greeting") this.#watch.onFrame(now, provisional, this.#isAnswered);
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
     return [{ kind: "frame", sections }];
   }

@@ -29,9 +29,12 @@ export class Watch {
   #welcomed = 0;
   /** In play only frames and answers count: a gate that is cut off from the cluster still returns pings. */
   heard: number | undefined;
+  /** The provisional tick of the last frame to arrive. */
+  #shown = 0;
 
   onNewGate(wordDue: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
+    this.#shown = 0;
   }
 
   /** However long the handshake took, nothing could be said before it was over. */
@@ -53,7 +56,11 @@ export class Watch {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [0, now, 0, now];
   }
 
-  onFrame(now: number, allAnswered: boolean): void {
+  /** A frame that others have overtaken is no sign of life: its gate may have died since. */
+  onFrame(now: number, provisional: number | undefined, allAnswered: boolean): void {
+    const before = this.#shown;
+    this.#shown = provisional ?? before;
+    if (this.#shown < before) return;
     this.heard = now;
     if (allAnswered) this.#tried = 0;
   }

@@ -38,6 +38,30 @@ test("a ticket from the example login service lets its holder in, where it says"
   await client.leave();
 });
 
+test("a performer's cue reaches a fan, who can look them up and follow them, but give none", async () => {
+  const key = readFileSync(join(demo.folder, "keys/tickets.key"), "utf8");
+  const ticket = issueTicket(key, 8n, "west", { role: "performer", name: "Zoë <b>", look: "hat" });
+  const [singer, fan] = [
+    await Client.join({ ...(await demo.admit(0)), ticket }),
+    await Client.join(await demo.admit(9)),
+  ];
+  const heard = fan.next("cue", ({ cue }) => cue.topic === "solo");
+  await expect(fan.cue({ topic: "solo" })).rejects.toThrow("Only a performer");
+  await expect(singer.cue({ topic: "solo", data: "é".repeat(201) })).rejects.toThrow("at most 400");
+  const number = await singer.cue({ topic: "solo", data: "é".repeat(200) });
+  expect((await heard).cue).toMatchObject({ number, by: singer.body, data: "é".repeat(200) });
+
+  expect(await fan.who(singer.body!)).toEqual({
+    player: 8n,
+    role: "performer",
+    name: "Zoë <b>",
+    look: "hat",
+  });
+  fan.follow([8]);
+  expect((await fan.next("following")).friends).toEqual([{ player: 8n, body: singer.body }]);
+  await Promise.all([singer.leave(), fan.leave()]);
+});
+
 test("a forged ticket is refused with a sentence that says what to do", async () => {
   const [admission, other] = [await demo.admit(3), await demo.admit(4)];
   const ticket = admission.ticket.replace(/[^.]+$/, other.ticket.split(".")[2]!);

@@ -163,6 +163,39 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
   expect(run("operate", ...config, "bans")).toContain("Nobody");
 });
 
+test("the console runs, pauses and skips a set list, and a player is told each step", async () => {
+  const client = await Client.join(await demo.admit(77));
+  onTestFinished(() => client.close());
+  const page = await open(`${demo.url}/console/#${token}`);
+  const item = (title: string) =>
+    `[[item]]\ntitle = "${title}"\nlength_s = 600\ncues = [{ topic = "encore", data = "${title}" }]\n`;
+  const encore = async (step: Promise<unknown>, isIt: (data: string) => boolean) => {
+    const [{ cue }] = await Promise.all([
+      client.next("cue", ({ cue }) => cue.topic === "encore" && isIt(cue.data)),
+      step,
+    ]);
+    return cue;
+  };
+  const file = {
+    name: "set.toml",
+    mimeType: "text/plain",
+    buffer: Buffer.from(item("<i>One</i>") + item("Two")),
+  };
+  await page.getByText("you are the operator").waitFor();
+
+  const first = await encore(page.setInputFiles("#set-file", file), (it) => it === "<i>One</i>");
+  await eventually(() => page.innerText("#set-items [aria-current]")).toContain("<i>One</i>");
+  const paused = await encore(press(page, "Pause"), (it) => it === "");
+  const resumed = await encore(press(page, "Resume"), (it) => it !== "");
+  expect([
+    resumed.elapsed,
+    client.holding("encore", paused.tick),
+    client.holding("encore", resumed.tick),
+  ]).toEqual([paused.tick - first.tick, undefined, resumed]);
+  await encore(press(page, "Skip"), (it) => it === "Two");
+  await eventually(() => page.innerText("#set-words")).toBe("2 of 2");
+});
+
 test("the crowd carries on when an owner is killed, and when one is drained", async () => {
   const page = await open(`${demo.url}/console/#${token}`);
   for (const [deed, health] of [

@@ -5,9 +5,10 @@ import { sign } from "node:crypto";
  * @param {string} key The Ed25519 private key, as PEM.
  * @param {bigint} player The same number leads back to the same body.
  * @param {string} area A zone's name.
+ * @param {{ role?: string, name?: string, look?: string, beside?: string }} who
  */
-export function issueTicket(key, player, area) {
-  const claims = { sub: String(player), exp: Math.floor(Date.now() / 1000) + 3600, area };
+export function issueTicket(key, player, area, who = {}) {
+  const claims = { sub: String(player), exp: Math.floor(Date.now() / 1000) + 3600, area, ...who };
   const parts = [{ alg: "EdDSA", typ: "JWT" }, claims].map((part) => Buffer.from(JSON.stringify(part)));
   const signed = parts.map((part) => part.toString("base64url")).join(".");
   return `${signed}.${sign(null, Buffer.from(signed), key).toString("base64url")}`;

@@ -1,13 +1,15 @@
 import { type Admission, Renewal } from "./admission.js";
-import { QuaysideError, type Setback } from "./errors.js";
+import { CueRefused, QuaysideError, type Setback } from "./errors.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
+import { Programme, UNTIL_REPLACED } from "./programme.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
 import { type Role, Switchboard } from "./switchboard.js";
 import { Malformed } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
+import type { Cue, CueDraft, Person } from "./wire/show.js";
 import { startOf, tickAt } from "./wire/time.js";
 import { encode, type Input, type Up } from "./wire/up.js";
 
@@ -16,6 +18,9 @@ const PUMP_EVERY_MS = 10;
 const PLATFORM = { handshakeTrips: 2, pumpEvery: PUMP_EVERY_MS * MS };
 /** After so long with no turn the program has stood still, and is given as long again to read what has waited. */
 const PAUSED_AFTER_MS = 100;
+
+/** A client that meets more than so many people forgets those it met first. */
+const MOST_PEOPLE = 20_000;
 
 export interface Options {
   /**
@@ -44,6 +49,8 @@ export class Client {
   readonly #session = new Session("", crypto.getRandomValues(new BigUint64Array(1))[0]!, PLATFORM);
   readonly #renew: Options["renew"];
   readonly #renewal = new Renewal();
+  readonly #programme = new Programme();
+  readonly #people = new Map<number, Promise<Person | undefined>>();
   readonly #subscribers = new Set<(update: Update) => void>();
   readonly #waiters = new Set<{ needsBody: boolean; fail(error: QuaysideError): void }>();
   readonly #timer = setInterval(() => this.#turn(), PUMP_EVERY_MS);
@@ -116,7 +123,10 @@ export class Client {
     return new Promise<UpdateOf<Kind>>((resolve, reject) => {
       if (this.#closedBy) throw new QuaysideError(this.#closedBy);
       const forget = () => (unsubscribe(), this.#waiters.delete(waiter));
-      const waiter = { needsBody: kind === "answer", fail: (error: Error) => (forget(), reject(error)) };
+      const waiter = {
+        needsBody: kind === "answer" || kind === "cueJudged",
+        fail: (error: Error) => (forget(), reject(error)),
+      };
       const unsubscribe = this.subscribe((update) => {
         const found = update as UpdateOf<Kind>;
         if (update.kind === kind && matches(found)) (forget(), resolve(found));
@@ -142,6 +152,49 @@ export class Client {
   exact(tick: number, body: number): Promise<Finding> {
     this.#session.questions.askExact(tick, body);
     return this.next("exact", (it) => it.tick === tick && it.body === body);
+  }
+
+  /** The cue on a topic that holds in a tick from now on, if any does. */
+  holding(topic: string, tick = this.tick() ?? 0): Cue | undefined {
+    return this.#programme.holding(topic, tick);
+  }
+
+  /**
+   * Gives a cue, as a performer: by default for two seconds from now, until the next on its topic. Resolves to its
+   * number once it is in the log, or rejects with a {@link CueRefused}.
+   */
+  async cue(draft: Partial<CueDraft> & { topic: string }): Promise<number> {
+    const key = this.#session.giveCue(micros(), {
+      tick: 0,
+      lasts: UNTIL_REPLACED,
+      elapsed: 0,
+      data: "",
+      ...draft,
+      ...(draft.tick && { tick: Math.ceil(draft.tick) }),
+    });
+    if (typeof key === "string") throw new CueRefused(key);
+    const { number, refusal } = await this.next("cueJudged", (it) => it.key === key);
+    if (refusal) throw new CueRefused(refusal);
+    return number;
+  }
+
+  /** Whose a body is, unless it has left. About 40 are looked up in a second, and the answers are kept. */
+  who(body: number): Promise<Person | undefined> {
+    const known = this.#people.get(body);
+    if (known) return known;
+    if (!this.#session.who.ask(body))
+      return Promise.reject(new RangeError("256 look-ups are open. Wait for some."));
+    const person = this.next("person", (it) => it.body === body).then(
+      (it) => (it.person || this.#people.delete(body), it.person),
+    );
+    this.#people.set(body, person);
+    if (this.#people.size > MOST_PEOPLE) this.#people.delete(this.#people.keys().next().value!);
+    return person;
+  }
+
+  /** Has these players shown ten times a second wherever they are, in place of any before. `following` tells their bodies. */
+  follow(players: (bigint | number | string)[]): void {
+    if (!this.#session.who.follow(players.map(BigInt))) throw new RangeError("Follow at most eight friends.");
   }
 
   /** Waits for every answer, takes the body out of the venue, and closes. */
@@ -209,6 +262,7 @@ export class Client {
       const { gate, transport } = this.#board.calls.present!;
       return this.#publish({ ...event, kind: "connected", gate, transport: transport! });
     }
+    if (event.kind === "cue") this.#programme.add(event.cue, this.tick() ?? 0);
     const isRefused = event.kind === "ended" && event.reason === "BadTicket";
     if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
       return this.#stepOut(Infinity);

@@ -1,3 +1,4 @@
+import type { CueRefusal } from "./wire/show.js";
 import type { Reason, Turnaway } from "./wire/down.js";
 
 /** `Gone` is for a client that was closed, or whose body is no longer in the venue. */
@@ -34,6 +35,26 @@ export class QuaysideError extends Error {
 
   constructor(reason: Setback) {
     super(ADVICE[reason]);
+    this.reason = reason;
+  }
+}
+
+const CUE_ADVICE: Record<CueRefusal, string> = {
+  NotAllowed: "Only a performer who is in the venue may give a cue.",
+  WrongSize: "A cue's topic is 1 to 24 bytes, and its data at most 400.",
+  TooLate: "A cue must be given at least a second before its tick, so that it reaches everyone.",
+  TooEarly: "A cue may be given at most an hour before its tick.",
+  TooOften: "The performers have given too many cues in the last few seconds.",
+  Full: "Too many cues hold or are still to come. End some, or give them the same topic.",
+};
+
+/** The cue has changed nothing, and never will. */
+export class CueRefused extends Error {
+  override name = "CueRefused";
+  readonly reason: CueRefusal;
+
+  constructor(reason: CueRefusal) {
+    super(CUE_ADVICE[reason]);
     this.reason = reason;
   }
 }

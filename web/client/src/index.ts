@@ -1,13 +1,15 @@
 export type { Admission } from "./admission.js";
 export { Client, type Options, type Update, type UpdateOf } from "./client.js";
-export { ADVICE, QuaysideError, type Setback } from "./errors.js";
+export { ADVICE, CueRefused, QuaysideError, type Setback } from "./errors.js";
 export { dial } from "./line/dial.js";
 export type { Dial, Line, Listener, Route, Transport } from "./line/line.js";
 export { type Build, buildOf } from "./wire/build.js";
+export { UNTIL_REPLACED } from "./programme.js";
 export { Malformed } from "./wire/bytes.js";
 export { type Answer, decode, type Down, type Finding, type Reason, type Turnaway } from "./wire/down.js";
 export type { Cell, Grid, Scene, Section } from "./wire/frame.js";
 export { type Intent, intentOf, type Stance, type Wish, wishOf } from "./wire/intent.js";
+export type { Cue, CueDraft, CueRefusal, Friend, Person } from "./wire/show.js";
 export { INPUT_WINDOW_MS, TICKS_PER_SECOND } from "./wire/time.js";
 export { encode, type Input, type Up } from "./wire/up.js";
 export type { Rect, Venue } from "./wire/venue.js";

@@ -17,6 +17,7 @@ const stamp = (input?: Input) => (input ? `${input.number} ${input.tick}` : "");
 function name(event: Event): string {
   if (event.kind === "seated") return event.resumed ? "resumed" : "joined";
   if (event.kind === "answer") return `answer:${event.number}:${event.answer === "Accepted"}`;
+  if (event.kind === "cue") return `cue:${event.cue.number}`;
   return event.kind === "ended" ? `ended:${event.reason}` : event.kind;
 }
 
@@ -28,6 +29,12 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
     }
     case "actAgain":
       return stamp(session.actAgain(now));
+    case "giveCue":
+      return `${session.giveCue(now, { tick: 0, lasts: 0, elapsed: 0, topic: "song", data: "x".repeat(Number(role)) })}`;
+    case "askWho":
+      return void session.who.ask(Number(role));
+    case "follow":
+      return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => BigInt(nth)));
     case "errand":
       return session.errand(now)?.replace(/^./, (it) => it.toUpperCase());
     case "transmit": {

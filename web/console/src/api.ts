@@ -63,16 +63,16 @@ export async function ask<T>(path: string): Promise<T> {
   return (await request(`v1/${path}`)).json();
 }
 
-export const act = (method: string, path: string, body: object, done: string) =>
+export const act = (method: string, path: string, body: object | string, done: string) =>
   send(method, `v1/${path}`, body, done);
 
 export const call = (what: Call, done: string) => send("POST", "console/call", what, done);
 
 /** Tells the person how it went, and says whether it went well. */
-async function send(method: string, path: string, body: object, done: string): Promise<boolean> {
+async function send(method: string, path: string, body: object | string, done: string): Promise<boolean> {
   try {
     toast("Asking the cluster…");
-    await request(path, { method, body: JSON.stringify(body) });
+    await request(path, { method, body: typeof body === "string" ? body : JSON.stringify(body) });
     toast(done);
     return true;
   } catch (error) {

@@ -3,6 +3,7 @@ import { type Board, TICKS_PER_SECOND } from "./board";
 import { write } from "./dom";
 import { Playhead } from "./playhead";
 import { pronounce, Screen } from "./screen";
+import { SetList } from "./set-list";
 
 const BOARD_EVERY_MS = 1000;
 /** As often as lots are surveyed. */
@@ -28,6 +29,11 @@ async function introduce() {
 function followLive(screen: Screen) {
   void repeat(STAFF_EVERY_MS, async () => {
     await Promise.allSettled([introduce(), screen.map.players.showLists()]);
+  });
+  const setList = new SetList();
+  void repeat(BOARD_EVERY_MS, async () => {
+    // While the log is away, the board says so.
+    if (!document.body.hasAttribute("data-steward")) await setList.refresh().catch(() => {});
   });
   void repeat(BOARD_EVERY_MS, async () => screen.showBoard(await fetchBoard()));
   void repeat(CROWD_EVERY_MS, async () => {

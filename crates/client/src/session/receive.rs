@@ -145,9 +145,7 @@ impl Session {
                 tell(Event::Move { address });
             }
             Down::Cue(message) if self.inputs.is_some() => self.cues.hear(now, message, tell),
-            Down::Who(message) => {
-                self.who.iter_mut().zip([message]).for_each(|(who, it)| who.hear(now, it, tell))
-            }
+            Down::Who(message) => self.who.get_or_insert_default().hear(now, message, tell),
             Down::Close(close) => self.on_close(now, close, tell),
             // A reply to something that is over.
             _ => {}

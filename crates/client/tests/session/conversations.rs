@@ -2,13 +2,15 @@
 //! TypeScript session the same things at the same times, and it must say the same, to the byte and the microsecond.
 
 use quayside_client::Session;
-use quayside_wire::{Reason, Schedule};
-use quayside_world::{Intent, Stance, Tick};
+use quayside_wire::{Cue, CueDown, CueNumber, Down, PlayerId, Reason, Schedule, Seat, WhoDown};
+use quayside_world::{BodyId, Intent, Stance, Tick};
 
 use super::stage::{Ailment, Link, Stage, ms};
 use super::usual;
 
 const CONVERSATIONS: u64 = 60;
+/// So many more have cues and questions about who is who.
+const CONCERTS: u64 = 10;
 const TROUBLES: usize = 12;
 
 fn trouble(stage: &mut Stage, dice: &mut fastrand::Rng) {
@@ -49,13 +51,49 @@ fn trouble(stage: &mut Stage, dice: &mut fastrand::Rng) {
     }
 }
 
+/// The gate's side is random, since it is the two sessions that must agree.
+fn concert(stage: &mut Stage, keys: &mut Vec<u64>, dice: &mut fastrand::Rng) {
+    let (now, session) = (stage.now, &mut stage.session);
+    let message = match dice.u32(..8) {
+        0 => return keys.extend(session.give_cue(now, dice.usize(..420))),
+        1 => return (0..dice.u32(..20)).for_each(|_| session.ask_who(now, dice.u32(..30))),
+        2 => return session.follow(now, dice.u64(..3)),
+        3 if !keys.is_empty() => {
+            Down::Cue(CueDown::Verdict { key: keys.remove(0), verdict: Ok(CueNumber(1)) })
+        }
+        4 => Down::Who(WhoDown::People((0..8).map(|_| (BodyId(dice.u32(..30)), None)).collect())),
+        5 => Down::Who(WhoDown::Following(
+            (0..dice.u64(..3)).map(|it| (PlayerId(it), dice.bool().then_some(BodyId(5)))).collect(),
+        )),
+        _ => {
+            let through = now.as_secs() + dice.u64(..3);
+            let after = dice.u64(..=through);
+            let cue = |number| Cue { number: CueNumber(number), by: None, says: Default::default() };
+            let cues = (after + 1..=through).take(3).map(cue).collect();
+            Down::Cue(CueDown::Cues { after: CueNumber(after), through: CueNumber(through), cues })
+        }
+    };
+    let mut packet = Vec::new();
+    message.encode(Seat(0), &mut packet);
+    session.receive_on(
+        now,
+        usize::from(matches!(message, Down::Cue(CueDown::Cues { .. })) && dice.bool()),
+        &packet,
+    );
+}
+
 fn converse(seed: u64) -> String {
     let mut dice = fastrand::Rng::with_seed(seed);
     let loss = [0.0, 0.005, 0.1][dice.usize(..3)];
     let mut stage = Stage::arriving(seed, Link { loss, ..usual(dice.u64(15..320)) });
     stage.session.record = Some(format!("session {seed}\n"));
     (stage.handshake, stage.names_partners) = (dice.u32(1..=3), !seed.is_multiple_of(4));
+    let mut keys = Vec::new();
     for _ in 0..TROUBLES {
+        for _ in (0..8).filter(|_| seed >= CONVERSATIONS) {
+            concert(&mut stage, &mut keys, &mut dice);
+            stage.play(ms(dice.u64(..200)), 10);
+        }
         let stance = [Stance::Walk, Stance::Walk, Stance::Press][dice.usize(..3)];
         stage.intent = Intent::new(stance, dice.u8(..), dice.u8(..2) * 100).and_emote(dice.u8(..2));
         stage.act();
@@ -68,10 +106,13 @@ fn converse(seed: u64) -> String {
 
 #[test]
 fn are_recorded_for_the_typescript_session() {
-    let record = String::from_iter((0..CONVERSATIONS).map(converse));
+    let record = String::from_iter((0..CONVERSATIONS + CONCERTS).map(converse));
     let errands = ["Dial\n", "DialStandby", "DropStandby", "Switch", "Move"];
     for word in errands.into_iter().chain(["resumed", "left", "ended:Replaced", "ended:BadTicket", "false"]) {
         assert!(record.contains(word), "no conversation has {word}");
     }
+    assert!(
+        ["cue:", "cueJudged", "person", "following", "WrongSize"].iter().all(|word| record.contains(word))
+    );
     std::fs::write(concat!(env!("CARGO_TARGET_TMPDIR"), "/conversations.txt"), record).unwrap();
 }

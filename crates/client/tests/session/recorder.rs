@@ -5,8 +5,8 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use quayside_client::{Acted, CannotAct, Errand, Event, Session};
-use quayside_wire::{Answer, Seat};
-use quayside_world::Intent;
+use quayside_wire::{Answer, CueDraft, PlayerId, Seat};
+use quayside_world::{BodyId, Intent};
 
 /// The present connection, the standby and the old one, as the record names them.
 const ROLES: [&str; 3] = ["present", "standby", "old"];
@@ -41,6 +41,25 @@ impl Recorder {
             self.note(now, format_args!("actAgain =>{}", stamp(acted)));
         }
         acted
+    }
+
+    pub fn give_cue(&mut self, now: Duration, bytes: usize) -> Option<u64> {
+        let draft = CueDraft { topic: "song".into(), data: "x".repeat(bytes).into(), ..CueDraft::default() };
+        let given = self.session.give_cue(now, draft);
+        let said = given.map_or_else(|refusal| format!("{refusal:?}"), |key| key.to_string());
+        self.note(now, format_args!("giveCue {bytes} => {said}"));
+        given.ok()
+    }
+
+    pub fn ask_who(&mut self, now: Duration, body: u32) {
+        self.session.ask_who(BodyId(body));
+        self.note(now, format_args!("askWho {body} =>"));
+    }
+
+    /// Players 0, 1 and so on.
+    pub fn follow(&mut self, now: Duration, count: u64) {
+        self.session.follow(&Vec::from_iter((0..count).map(PlayerId)));
+        self.note(now, format_args!("follow {count} =>"));
     }
 
     pub fn errand(&mut self, now: Duration) -> Option<Errand> {
@@ -99,6 +118,10 @@ fn name(event: &Event) -> String {
         Event::Left(_) => " left".into(),
         Event::TurnedAway { .. } => " turnedAway".into(),
         Event::Ended { reason, .. } => format!(" ended:{reason:?}"),
+        Event::Cue(cue) => format!(" cue:{}", cue.number.0),
+        Event::CueJudged { verdict: Some(_), .. } => " cueJudged".into(),
+        Event::Person { .. } => " person".into(),
+        Event::Following(_) => " following".into(),
         _ => String::new(),
     }
 }

@@ -2,15 +2,18 @@ import type { Answer, Down, Finding, Reason, Turnaway } from "../wire/down.js";
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
 import { startOf, type Terms, TICKS_PER_SECOND } from "../wire/time.js";
-import { type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
+import type { CueDraft, CueRefusal } from "../wire/show.js";
+import { encode, type Input, type Purpose, type Up, VERSION } from "../wire/up.js";
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
+import { type CueEvent, Cues } from "./cues.js";
 import { dueErrand, type Errand, errands, type Line, type Standing } from "./errands.js";
 import { Inputs } from "./inputs.js";
 import { Questions } from "./questions.js";
 import { ASK_AGAIN_AFTER, Standby } from "./standby.js";
 import { divide, MS, NEVER, type Platform } from "./units.js";
 import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
+import { Who, type WhoEvent } from "./who.js";
 
 /** As soon as there is a connection, which is no promise of any time. */
 const AT_ONCE = 0;
@@ -26,6 +29,8 @@ const HELLO_EVERY = HURRIED_PING_EVERY;
 const KEEPALIVE_AFTER = 500 * MS;
 /** How long a session that the venue has ended goes on asking for its answers. */
 const SETTLE_WITHIN = 10_000 * MS;
+/** A packet that is no fuller than this has room for a cue, and for questions about who is who. */
+const ROOM_FOR_THE_SHOW = 350;
 const ASSUMED_ROUND_TRIP = 600 * MS;
 /** After any other ending the session stands, and joining again resumes it. */
 const END_A_SESSION: Reason[] = ["Replaced", "ShownOut", "Removed", "Banned"];
@@ -39,6 +44,8 @@ export type Event =
   | { kind: "frame"; sections: Section[] }
   | ({ kind: "exact"; tick: number; body: number } & Finding)
   | { kind: "venue"; venue: Venue }
+  | CueEvent
+  | WhoEvent
   | { kind: "move"; address: string }
   | { kind: "left" }
   /** For a reason that another gate would share. If it was replaced or shown out, this follows its answers. */
@@ -59,6 +66,8 @@ export class Session {
   terms: Terms | undefined;
   readonly questions = new Questions();
   readonly standby = new Standby();
+  readonly who = new Who();
+  readonly #cues = new Cues();
   readonly #watch = new Watch();
   readonly #clock = new Clock();
   #wish: Wish = { to: "play" };
@@ -125,6 +134,11 @@ export class Session {
   actAgain(now: number): Input | undefined {
     const intent = this.isSeated ? this.#inputs!.unheld(now) : undefined;
     return intent && this.act(now, intent);
+  }
+
+  /** Gives a cue, as a performer. Returns the key of the `cueJudged` that will follow. */
+  giveCue(now: number, draft: CueDraft): number | CueRefusal {
+    return this.#inputs ? this.#cues.give(now + this.path!.offset, draft) : "NotAllowed";
   }
 
   /** The next errand that is due, which the session takes to be done. */
@@ -208,6 +222,7 @@ export class Session {
   /** Takes one packet from the present gate, or the old one. */
   receive(now: number, messages: Down[]): Event[] {
     const [events, wish] = [messages.flatMap((it) => this.#hear(now, it)), this.#wish];
+    events.push(...this.who.expire(now));
     const isSettled = wish.to === "settle" && (this.#isAnswered || now >= wish.until);
     return isSettled ? [...events, ...this.#goOut(wish.ended)] : events;
   }
@@ -222,6 +237,7 @@ export class Session {
         this.standby.onFrame(now);
         return [{ kind: "frame", sections: message.sections }];
       }
+      if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
       if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
       const news = message.answers.filter((it) => inputs.answer(now, it) !== undefined);
       return news.map((it) => ({ kind: "answer", ...it }));
@@ -256,7 +272,7 @@ export class Session {
       return Math.min(this.#pingDue, line.helloDue, line.takesInputs ? inputs : NEVER);
     if (line.is !== "seated") return NEVER;
     const others = [this.#keepaliveDue, this.questions.due, this.#leaveDue, this.#reportDue];
-    return Math.min(this.#pingDue, inputs, ...others);
+    return Math.min(this.#pingDue, inputs, this.#cues.due, this.who.due, ...others);
   }
 
   get #nextToOldGate(): number {
@@ -294,7 +310,11 @@ export class Session {
   #play(now: number): Up[] {
     const [inputs, { roundTrip }] = [this.#inputs!, this];
     const messages = inputs.take(now, roundTrip, this.standby.takesCopies);
-    messages.push(...this.questions.takeDue(now, now + roundTrip + ASK_AGAIN_AFTER));
+    const againAt = now + roundTrip + ASK_AGAIN_AFTER;
+    messages.push(...this.questions.takeDue(now, againAt));
+    // If inputs have filled the packet, these are still due, and make another.
+    if (Math.min(this.#cues.due, this.who.due) < NEVER && encode(messages).length < ROOM_FOR_THE_SHOW)
+      messages.push(...this.#cues.takeDue(now), ...this.who.takeDue(now, againAt));
     if (this.#wish.to === "leave" && this.#leaveDue <= now) {
       [this.#wish.due, inputs.givenUp] = [now + ASK_AGAIN_AFTER, true];
       messages.push({ kind: "Leave", body: inputs.body });
@@ -355,11 +375,13 @@ export class Session {
         this.#askedToMove = now;
         this.standby.askAtOnce(now);
         return [{ kind: "move", address: message.address }];
-      case "Ready":
       case "Cues":
       case "CueVerdict":
+        return this.#inputs ? this.#cues.hear(now, message) : [];
       case "People":
       case "Following":
+        return this.who.hear(now, message);
+      case "Ready":
         return [];
       case "Close":
         return isOurs || message.attempt === 0 ? this.#onClose(now, isOurs, message) : [];
@@ -400,6 +422,8 @@ export class Session {
     if (welcome) this.standby.onWelcome(now, this.#clock.quickestRoundTrip);
     if (!welcome || !this.path) return [];
     const resumed = welcome.body === this.body;
+    this.who.onNewGate();
+    if (!resumed) this.#cues.abandon();
     if (!resumed) this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
     this.#takeSeat(now);
     this.#seeLeaveThrough(now);
@@ -433,8 +457,10 @@ export class Session {
 
   #goOut(event: Event): Event[] {
     [this.#wish, this.#oldSeat] = [{ to: "stayOut" }, undefined];
-    if (event.kind !== "ended" || END_A_SESSION.includes(event.reason))
+    if (event.kind !== "ended" || END_A_SESSION.includes(event.reason)) {
       [this.id, this.#inputs] = [BigInt.asUintN(64, this.id + 1n), undefined];
+      this.#cues.abandon();
+    }
     if (this.#line.is !== "none") this.#line = { is: "unused" };
     return [event];
   }

@@ -1,0 +1,68 @@
+import type { Cue, CueDown, CueDraft, CueRefusal } from "../wire/show.js";
+import { fitsACue } from "../wire/show.js";
+import type { Up } from "../wire/up.js";
+import { MS, NEVER } from "./units.js";
+
+/** The reply to cues waits this long to share a packet. A gate repeats them after 200 ms. */
+const REPLY_WITHIN = 40 * MS;
+/** A gate tells the verdict only when it is asked, so a performer does not wait a round trip to ask again. */
+const GIVE_AGAIN_AFTER = 150 * MS;
+/** Cues are given one at a time, so that they reach the log in order. */
+const MOST_UNJUDGED = 16;
+
+export type CueEvent =
+  /** Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold. */
+  { kind: "cue"; cue: Cue } | { kind: "cueJudged"; key: number; number: number; refusal?: CueRefusal };
+
+/** Takes each cue once, and gives a performer's own. */
+export class Cues {
+  /** The player has had all that matter, up to this one. */
+  #heard = 0;
+  #replyDue = NEVER;
+  #unjudged: (CueDraft & { key: number })[] = [];
+  #lastKey = 0;
+  #giveDue = 0;
+
+  get due(): number {
+    return Math.min(this.#replyDue, this.#unjudged.length > 0 ? this.#giveDue : NEVER);
+  }
+
+  /** Returns the cue's key. Keys are taken from the venue's clock, so they also rise from one session to the next. */
+  give(venueTime: number, draft: CueDraft): number | CueRefusal {
+    if (!fitsACue(draft)) return "WrongSize";
+    if (this.#unjudged.length === MOST_UNJUDGED) return "TooOften";
+    this.#lastKey = Math.max(Math.floor(venueTime), this.#lastKey + 1);
+    this.#unjudged.push({ ...draft, key: this.#lastKey });
+    return this.#lastKey;
+  }
+
+  hear(now: number, message: CueDown): CueEvent[] {
+    if (message.kind === "CueVerdict") {
+      if (this.#unjudged[0]?.key !== message.key) return [];
+      this.#unjudged.shift();
+      this.#giveDue = now;
+      return [{ ...message, kind: "cueJudged" }];
+    }
+    const heard = this.#heard;
+    this.#replyDue = Math.min(this.#replyDue, now + REPLY_WITHIN);
+    if (message.after > heard) return [];
+    this.#heard = Math.max(heard, message.through);
+    return message.cues.filter((cue) => cue.number > heard).map((cue) => ({ kind: "cue", cue }));
+  }
+
+  /** The body has gone, and its verdicts with it. */
+  abandon(): void {
+    this.#unjudged = [];
+  }
+
+  takeDue(now: number): Up[] {
+    const messages: Up[] = this.#replyDue < NEVER ? [{ kind: "CuesHeard", through: this.#heard }] : [];
+    this.#replyDue = NEVER;
+    const [own] = this.#unjudged;
+    if (own && this.#giveDue <= now) {
+      this.#giveDue = now + GIVE_AGAIN_AFTER;
+      messages.push({ ...own, kind: "GiveCue" });
+    }
+    return messages;
+  }
+}

@@ -83,6 +83,7 @@ pub enum Action {
     Doors {
         closed: bool,
     },
+    /// Without its terrain, which stays.
     Venue(Venue),
     /// From now on tickets must be signed with one of these.
     TicketKeys(Vec<TicketKey>),

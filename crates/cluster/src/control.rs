@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use quayside_wire::{Cue, PlayerId, Profile, Schedule, TicketKey};
-use quayside_world::{Body, BodyId, Bounds, Digest, Headcount, Place, PlayerRole, Roster, Tick, Venue};
+use quayside_world::{
+    Body, BodyId, Bounds, Digest, Headcount, Place, PlayerRole, Roster, Terrain, Tick, Venue,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
@@ -46,7 +48,8 @@ pub struct Orders {
     pub rosters: Vec<Roster>,
     /// If it changes: who owns each lot, from this tick on.
     pub cast: Option<Cast>,
-    /// If it changes, as it does in tick 1: the venue of this tick's joins and of every later move.
+    /// If it changes, as it does in tick 1: the venue of this tick's joins and of every later move. Only a
+    /// generation's first orders have its terrain.
     pub venue: Option<Venue>,
     /// If it starts or restarts with this tick.
     pub schedule: Option<Schedule>,
@@ -79,13 +82,15 @@ impl Orders {
 pub struct Join {
     pub body: BodyId,
     pub place: Place,
+    /// Of the floor there.
+    pub elevation: i32,
     pub lot: LotId,
     pub role: PlayerRole,
 }
 
 impl Join {
     pub fn newcomer(&self) -> Body {
-        Body::arrive(self.body, self.place).in_role(self.role)
+        Body::arrive(self.body, self.place).at_elevation(self.elevation).in_role(self.role)
     }
 }
 
@@ -182,6 +187,13 @@ pub struct Admission {
     pub sanctions: u64,
     /// Unless there are none, these take the place of the cluster's `tickets.pub`.
     pub ticket_keys: Vec<TicketKey>,
+}
+
+impl Notice {
+    /// The same, with both of its venues on this terrain. It is sent on a bare one.
+    pub fn on(&self, terrain: &Terrain) -> Notice {
+        Notice { venue: self.venue.on(terrain).into(), kept: self.kept.on(terrain).into(), ..self.clone() }
+    }
 }
 
 /// A change for the control group to record. Each can safely be proposed twice.

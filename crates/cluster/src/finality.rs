@@ -1,6 +1,6 @@
 //! What is said about a tick once it has been stepped.
 
-use quayside_world::{Body, BodyId, Bounds, Digest, MAX_MOVE, Roster, StateSum, Tick, Venue};
+use quayside_world::{Body, BodyId, Bounds, Digest, MAX_MOVE, Roster, StateSum, Terrain, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{LotId, Orders};
@@ -55,6 +55,11 @@ impl Checkpoint {
     pub fn opening(venue: Venue) -> Checkpoint {
         let charts = vec![Chart::default(); HORIZON as usize + 1];
         Checkpoint { tick: Tick::OPENING, digest: Digest::default(), venue, lots: Vec::new(), charts }
+    }
+
+    /// The same, with its venue on this terrain. It is sent and logged on a bare one, as that happens every second.
+    pub fn on(&self, terrain: &Terrain) -> Checkpoint {
+        Checkpoint { venue: self.venue.on(terrain), ..self.clone() }
     }
 }
 

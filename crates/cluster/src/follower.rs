@@ -103,8 +103,12 @@ impl Follower {
     pub fn hear(&mut self, bulletin: Bulletin) {
         let before = self.pull();
         self.leader = bulletin.leader.unwrap_or(self.leader);
-        if let Some(notice) = bulletin.notice.filter(|notice| notice.version > self.version()) {
-            self.notice = Some(notice);
+        // The answer to a pull that this part made before it was restarted may have no terrain.
+        if let Some(notice) = bulletin.notice.filter(|notice| notice.version > self.version())
+            && let Some(terrain) =
+                self.notice.as_ref().map(|known| known.venue.terrain.clone()).or(bulletin.terrain)
+        {
+            self.notice = Some(notice.on(&terrain).into());
         }
         if let Some(cues) = bulletin.cues.filter(|cues| before.cues.is_some_and(|has| cues.version > has)) {
             self.cues = Some(cues);

@@ -24,6 +24,7 @@ mod targets;
 mod ticket;
 mod up;
 mod upgrade;
+mod venue;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -55,6 +56,7 @@ enum Command {
     Replay(replay::Options),
     Restore(restore::Options),
     Upgrade(upgrade::Options),
+    Venue(venue::Options),
     Claim(claim::Options),
     Status(status::Options),
     Targets(targets::Options),
@@ -81,6 +83,7 @@ fn main() -> ExitCode {
         Command::Replay(options) => options.run(),
         Command::Restore(options) => options.run(),
         Command::Upgrade(options) => options.run(),
+        Command::Venue(options) => options.run(),
         Command::Claim(options) => options.run(),
         Command::Status(options) => options.run(),
         Command::Targets(options) => options.run(),

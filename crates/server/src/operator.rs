@@ -19,7 +19,6 @@ use serde_json::json;
 
 use crate::api::ApiClient;
 use crate::api::replies::Record;
-use crate::config::venue_to_toml;
 use crate::monitor::access::viewer_token;
 use crate::monitor::{Diary, Monitors, Refused, Status};
 use crate::{Config, Misuse, keys};
@@ -103,9 +102,11 @@ impl Operator {
     /// Returns once the log holds it.
     pub fn rebuild(&self, change: &Rebuild) -> anyhow::Result<()> {
         let venue = change.applied_to(&self.notice()?.venue).map_err(Misuse)?;
-        self.api.call::<Record>("PUT", "venue", &venue_to_toml(&venue))?;
+        self.api.call::<Record>("PUT", "venue", &venue.to_toml())?;
         // The next change starts from a director's notice.
-        settle("the log has the change, but no director has heard", || Ok(*self.notice()?.venue == venue))
+        settle("the log has the change, but no director has heard", || {
+            Ok(self.notice()?.venue.without_terrain() == venue)
+        })
     }
 
     /// The part hands its work over, and then idles. If it ended, whatever supervises it would start it again,
@@ -188,6 +189,6 @@ impl Rebuild {
             Rebuild::Move { block, rect } => venue.blocks[known(*block)?].rect = old.rect(rect)?,
             Rebuild::Remove { block } => _ = venue.blocks.remove(known(*block)?),
         }
-        Venue::from_toml("", &venue_to_toml(&venue)).map_err(|error| error.problem)
+        Venue::from_toml("", &venue.to_toml()).map_err(|error| error.problem)
     }
 }

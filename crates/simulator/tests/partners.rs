@@ -99,8 +99,7 @@ fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
     let shows = shows(3, |seed| {
         let (hears, is_heard) = cases[seed as usize];
         let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
-        let venue =
-            Venue { size: Place::from_metres(20.0, 10.0), zones: Default::default(), blocks: Vec::new() };
+        let venue = Venue::hall(Place::from_metres(20.0, 10.0), Vec::new());
         let sizing = Sizing { usual_lot: 200 };
         Script { players: 260, gates: 3, venue, sizing, length: ms(8000), ..steady(seed, faults) }
     });

@@ -36,6 +36,6 @@ pub use ticket::{
 };
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Stamped, Up};
-pub use venue::{VENUE_PART_BYTES, describe_venue, read_venue, venue_tag};
+pub use venue::{VENUE_PART_BYTES, describe_venue, describes_terrain, read_venue, venue_tag};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, View};
 pub use who::{FOLLOWED_EVERY, MAX_FRIENDS, MAX_LOOKUPS, MAX_PERFORMERS, Person, WhoDown, WhoUp};

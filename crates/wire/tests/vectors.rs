@@ -6,7 +6,7 @@ mod examples;
 use quayside_wire::{
     Answer, Down, Finding, Malformed, Section, Terms, Tier, Up, View, describe_venue, envelopes, venue_tag,
 };
-use quayside_world::{Body, Bounds, Venue};
+use quayside_world::{Body, Bounds, Footing, Place, Slab, Terrain, Venue};
 use serde_json::{Value, json};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/protocol-vectors.json");
@@ -25,7 +25,7 @@ fn the_published_vectors_are_what_the_codec_does() {
         "up": each(examples::up()),
         "down": each(examples::down()),
         "malformed": each(examples::malformed()),
-        "venue": venue(&Venue::plaza()),
+        "venue": venue(&plaza_with_a_ramp()),
     });
     for (list, malformed) in [("up", false), ("down", false), ("malformed", true)] {
         assert!(
@@ -209,13 +209,29 @@ fn terms(Terms { version, schedule, venue }: Terms) -> Value {
 
 fn venue(venue: &Venue) -> Value {
     let rect = |rect: Bounds| json!([rect.min.x, rect.min.y, rect.max.x, rect.max.y]);
+    let corners = |corners: &[Place]| corners.iter().map(|it| json!([it.x, it.y])).collect::<Value>();
     let description = describe_venue(venue);
     assert_eq!(quayside_wire::read_venue(&description).as_ref(), Ok(venue));
     json!({
         "hex": hex(&description), "tag": venue_tag(&description), "size": [venue.size.x, venue.size.y],
         "blocks": venue.blocks.iter().map(|it| json!({ "rect": rect(it.rect), "height": it.height })).collect::<Value>(),
-        "zones": venue.zones.iter().map(|(name, &it)| json!({ "name": name, "rect": rect(it) })).collect::<Value>(),
+        "zones": venue.zones.iter().map(|(name, it)| json!({
+            "name": name, "rect": rect(it.rect), "admits": it.admits, "calm": it.calm, "outline": corners(&it.outline),
+        })).collect::<Value>(),
+        "slabs": venue.terrain.slabs().iter().map(|it| json!({
+            "footing": format!("{:?}", it.footing).to_lowercase(), "height": it.height, "slope": it.slope,
+            "corners": corners(&it.corners),
+        })).collect::<Value>(),
     })
+}
+
+fn plaza_with_a_ramp() -> Venue {
+    let corners = [(10.0, 80.0), (30.5, 82.25), (12.0, 90.0)].map(|(x, y)| Place::from_metres(x, y)).to_vec();
+    let ramp =
+        Slab { corners: corners.clone(), height: 3 << 16, slope: [-4096, 8192], footing: Footing::Perch };
+    let mut venue = Venue::plaza().on(&Terrain::new(&[ramp], 0xc0ff_ee00).unwrap());
+    venue.zones.entry("plaza".into()).and_modify(|zone| (zone.calm, zone.outline) = (true, corners));
+    venue
 }
 
 /// Many JSON readers cannot hold 64 bits in a number.

@@ -13,7 +13,7 @@ pub struct Events<'a> {
     pub leaves: &'a [BodyId],
     /// Bodies that a steward moves, each as if it joined where it is to go.
     pub relocations: &'a [Body],
-    /// If it changes: the venue of every later move.
+    /// If it changes: the venue of every later move. The terrain stays, whatever this has.
     pub venue: Option<&'a Venue>,
     /// Sorted.
     pub inputs: &'a [Input],
@@ -139,7 +139,8 @@ impl Moved<'_> {
         }
         relocate_all(&mut world.bodies, events.relocations.iter().copied());
         if let Some(venue) = events.venue {
-            (world.venue, world.ground) = (venue.clone(), world.ground.rebuilt(venue, &mut world.bodies));
+            world.ground = world.ground.rebuilt(venue, &mut world.bodies);
+            world.venue = venue.on(&world.venue.terrain);
         }
         act_all(&mut world.bodies, events.inputs);
         world.tick = world.tick.next();

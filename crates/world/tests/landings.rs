@@ -22,8 +22,7 @@ struct Show {
 impl Show {
     fn new(side: f64, walls: &[[f64; 4]]) -> Show {
         let blocks = walls.iter().map(|&rect| Block { rect: Bounds::from_metres(rect), height: units(2.0) });
-        let venue =
-            Venue { size: Place::from_metres(side, side), blocks: blocks.collect(), ..Venue::plaza() };
+        let venue = Venue::hall(Place::from_metres(side, side), blocks.collect());
         Show {
             scene: Scene::new(venue.clone(), 1),
             venue: venue.into(),
@@ -48,7 +47,7 @@ impl Show {
             }
             self.landings.begin(tick, &self.venue);
             for _ in 0..(count - self.landed.len()).min(512) {
-                if let Landing::At(place) = self.landings.land(&lattice, &mut self.cursor) {
+                if let Landing::At(place, _) = self.landings.land(&lattice, &mut self.cursor) {
                     scene.join(place, Role::default());
                     self.landed.push(place);
                 }

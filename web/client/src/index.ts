@@ -1,6 +1,7 @@
 export type { Admission } from "./admission.js";
 export { Client, type Options, type Update, type UpdateOf } from "./client.js";
 export { ADVICE, CueRefused, QuaysideError, type Setback } from "./errors.js";
+export { Ground, STEP } from "./ground.js";
 export { dial } from "./line/dial.js";
 export type { Dial, Line, Listener, Route, Transport } from "./line/line.js";
 export { type Build, buildOf } from "./wire/build.js";
@@ -12,5 +13,6 @@ export { type Intent, intentOf, type Stance, type Wish, wishOf } from "./wire/in
 export type { Cue, CueDraft, CueRefusal, Friend, Person } from "./wire/show.js";
 export { INPUT_WINDOW_MS, TICKS_PER_SECOND } from "./wire/time.js";
 export { encode, type Input, type Up } from "./wire/up.js";
-export type { Rect, Venue } from "./wire/venue.js";
+export type { Point, Slab, Terrain } from "./wire/terrain.js";
+export type { Rect, Venue, Zone } from "./wire/venue.js";
 export { type Figure, figureOf, type State, UNITS_PER_METRE, type View, viewOf } from "./wire/view.js";

@@ -8,8 +8,8 @@ export const ADMISSION: Admission = { ticket: "t", gates: ["a:1", "b:1"] };
 export const AHEAD_MS = 5_000_000;
 export const [CLOSE, BAD_TICKET, REPLACED, DISPLACED] = [128, 3, 5, 10];
 const BODY = unsigned(4, 7);
-/** No size, no blocks and no zones. */
-const VENUE = new Uint8Array(16);
+/** No size, no blocks, no zones, and a terrain of two bytes that has no slabs. */
+const VENUE = new Uint8Array(26).with(4, 2);
 const TAG = unsigned(4, venueTag(VENUE));
 const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...TAG];
 

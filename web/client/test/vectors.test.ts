@@ -46,8 +46,9 @@ test("reads the venue", () => {
   const inUnits = JSON.stringify(readVenue(description), (_, it) =>
     typeof it === "number" ? it * 65_536 : it,
   );
-  const { size, blocks, zones, tag } = vectors.venue;
-  expect(JSON.parse(inUnits)).toEqual({ size, blocks, zones });
+  const { size, blocks, zones, slabs, tag } = vectors.venue;
+  const terrain = { tag: expect.any(Number), scenery: "c0ffee00.glb", slabs };
+  expect(JSON.parse(inUnits)).toEqual({ size, blocks, zones, terrain });
   expect(venueTag(description)).toBe(tag);
 });
 

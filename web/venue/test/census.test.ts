@@ -3,7 +3,12 @@ import { Census } from "../src/play/census.js";
 
 /** Three cells in a row, of which a block covers half of the first. */
 function extras(...counts: number[]) {
-  const census = new Census({ size: [24, 8], blocks: [{ rect: [0, 0, 4, 8], height: 2 }], zones: [] });
+  const census = new Census({
+    size: [24, 8],
+    blocks: [{ rect: [0, 0, 4, 8], height: 2 }],
+    zones: [],
+    terrain: { tag: 0, scenery: undefined, slabs: [] },
+  });
   const cells = counts.map((bodies) => ({ bodies, east: 0, north: 0 }));
   census.learn({ cellMetres: 8, columns: 3, rows: 1, first: 0, cells });
   return [...census.extras()];

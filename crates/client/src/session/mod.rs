@@ -11,6 +11,7 @@ mod partner;
 mod questions;
 mod receive;
 mod standby;
+mod venue;
 mod watch;
 mod who;
 

@@ -2,22 +2,22 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Finding, Seat, Up, VenuePart, read_venue, venue_tag};
+use quayside_wire::{Finding, Seat, Up, VenuePart};
 use quayside_world::{BodyId, Tick, Venue};
 
 use super::NEVER;
+use super::venue::VenueFetch;
 
 /// As many as fit a packet that is full of inputs.
 const MOST_EXACT: usize = 4;
 /// A gate that is cut off, or whose nodes are being replaced, cannot find out. These outlast either.
 const MOST_TRIES: u8 = 4;
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
-const MOST_VENUE_BYTES: u32 = 16 << 20;
 
 #[derive(Debug, Default)]
 pub struct Questions {
     exact: Vec<Query>,
-    venue: Option<Box<Fetch>>,
+    venue: Option<Box<VenueFetch>>,
 }
 
 #[derive(Debug)]
@@ -25,13 +25,6 @@ struct Query {
     about: (Tick, BodyId),
     due: Duration,
     tries: u8,
-}
-
-#[derive(Debug, Default)]
-struct Fetch {
-    tag: u32,
-    description: Vec<u8>,
-    due: Duration,
 }
 
 impl Questions {
@@ -59,34 +52,17 @@ impl Questions {
 
     /// The terms have changed, and name this venue.
     pub fn on_venue_tag(&mut self, tag: u32) {
-        if let Some(fetch) = self.venue.as_deref_mut().filter(|fetch| fetch.tag != tag) {
-            *fetch = Fetch { tag, ..Fetch::default() };
-        }
+        self.venue.iter_mut().for_each(|fetch| fetch.on_tag(tag));
     }
 
     /// Gives the venue, once all of it has come.
     pub fn on_venue_part(&mut self, part: VenuePart<'_>) -> Option<Venue> {
-        let fetch = self.venue.as_deref_mut().filter(|fetch| fetch.due != NEVER)?;
-        if part.tag != fetch.tag {
-            *fetch = Fetch { tag: part.tag, ..Fetch::default() };
-        }
-        if part.offset as usize != fetch.description.len() || part.total > MOST_VENUE_BYTES {
-            return None;
-        }
-        fetch.description.extend_from_slice(part.bytes);
-        fetch.due = Duration::ZERO;
-        if fetch.description.len() < part.total as usize {
-            return None;
-        }
-        let description = std::mem::take(&mut fetch.description);
-        let venue = read_venue(&description).ok().filter(|_| venue_tag(&description) == fetch.tag)?;
-        fetch.due = NEVER;
-        Some(venue)
+        self.venue.as_mut()?.on_part(part)
     }
 
     pub fn due(&self) -> Duration {
         let exact = self.exact.iter().map(|query| query.due);
-        exact.chain(self.venue.as_ref().map(|fetch| fetch.due)).min().unwrap_or(NEVER)
+        exact.chain(self.venue.as_ref().map(|fetch| fetch.due())).min().unwrap_or(NEVER)
     }
 
     pub fn write(&mut self, now: Duration, again_at: Duration, seat: Seat, out: &mut Vec<u8>) {
@@ -94,9 +70,8 @@ impl Questions {
             Up::AskExact { tick: *tick, body: *body }.encode(seat, out);
             *due = again_at;
         }
-        if let Some(fetch) = self.venue.as_deref_mut().filter(|fetch| fetch.due <= now) {
-            Up::AskVenue { offset: fetch.description.len() as u32 }.encode(seat, out);
-            fetch.due = again_at;
+        for offset in self.venue.iter_mut().flat_map(|fetch| fetch.ask(now, again_at)) {
+            Up::AskVenue { offset }.encode(seat, out);
         }
     }
 }

@@ -165,7 +165,11 @@ impl Part for Archive {
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
         match message {
             Message::Deposit(deposit) => self.vault.deposit(deposit),
-            Message::Keep(keep) => self.vault.keep(now, from, keep.checkpoint, out),
+            Message::Keep(keep) => {
+                if let Some(notice) = self.follower.notice() {
+                    self.vault.keep(now, from, keep.checkpoint.on(&notice.venue.terrain).into(), out);
+                }
+            }
             Message::Withdraw(withdraw) => self.vault.withdraw(from, withdraw, out),
             Message::Inputs(inputs) => self.historian.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),

@@ -202,6 +202,7 @@ impl Rig {
                 let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
                 let orders = ticks.map(|tick| Arc::new(Orders { tick, ..Orders::default() })).collect();
                 Bulletin {
+                    terrain: Some(Default::default()),
                     version: self.notice.version,
                     cues: None,
                     notice: Some(self.notice.clone().into()),

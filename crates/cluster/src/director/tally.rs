@@ -93,7 +93,7 @@ impl Tally {
         self.charts.pop_front();
         self.charts.push_back(chart.clone());
         if let Some(venue) = &orders.venue {
-            self.venue = venue.clone();
+            self.venue = venue.on(&self.venue.terrain);
         }
         let checkpoint = tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| Checkpoint {
             tick,

@@ -202,6 +202,8 @@ pub struct Bulletin {
     pub notice: Option<Arc<Notice>>,
     /// Likewise.
     pub cues: Option<Arc<CueSheet>>,
+    /// What the notice leaves out, for an asker that has had no notice yet.
+    pub terrain: Option<quayside_world::Terrain>,
     /// Of consecutive ticks, starting at `from`. There may be more to come. None if `from` is no longer kept.
     pub orders: Vec<Arc<Orders>>,
     /// The last tick that this replica knows to be sealed, and who it believes leads.

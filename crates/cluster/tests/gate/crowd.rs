@@ -24,7 +24,7 @@ impl Crowd {
         }
         random.shuffle(&mut places);
         let size = Bounds::around(places.iter().copied()).unwrap().grown(units(2.0)).max;
-        let venue = Venue { size, zones: Default::default(), blocks: Vec::new() };
+        let venue = Venue::hall(size, Vec::new());
         Crowd { venue, homes: (first_id..).map(BodyId).zip(places).collect(), performers: 0 }
     }
 

@@ -259,7 +259,13 @@ impl Rig {
                 let notice = Some(Arc::new(self.notice.clone()));
                 self.tell(
                     to,
-                    Bulletin { version: self.notice.version, notice, ..Bulletin::default() }.into(),
+                    Bulletin {
+                        version: self.notice.version,
+                        notice,
+                        terrain: Some(Default::default()),
+                        ..Bulletin::default()
+                    }
+                    .into(),
                 );
             }
             (Address::Log(_, replica), Message::Submit(_) | Message::Usher(_)) if replica != self.leader => {

@@ -52,8 +52,7 @@ impl Show {
 type Casting = fn(usize, Place, u64) -> Role;
 
 pub fn all() -> Vec<Show> {
-    let pier =
-        Venue { size: Place::from_metres(2000.0, 12.0), zones: Default::default(), blocks: Vec::new() };
+    let pier = Venue::hall(Place::from_metres(2000.0, 12.0), Vec::new());
     let show = |name, nodes, crowds: &[(usize, [f64; 4], Casting)]| {
         let crowds = crowds.iter().map(|&(count, spawn, role)| Crowd { count, spawn, role }).collect();
         Show { name, nodes, venue: Venue::plaza(), crowds }

@@ -69,7 +69,7 @@ impl FloorPlan {
         let corners = |Bounds { min, max }| [min.x, min.y, max.x, max.y].map(metres);
         FloorPlan {
             size: [venue.size.x, venue.size.y].map(metres),
-            zones: venue.zones.iter().map(|(name, &zone)| (name.clone(), corners(zone))).collect(),
+            zones: venue.zones.iter().map(|(name, zone)| (name.clone(), corners(zone.rect))).collect(),
             blocks: venue.blocks.iter().map(|block| corners(block.rect)).collect(),
         }
     }

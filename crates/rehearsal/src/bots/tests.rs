@@ -145,7 +145,7 @@ fn a_walker_gets_there_and_stops_and_then_wanders_off() {
     assert!(point(body.place()).distance(Vec2::new(110.0, 40.0)) < 0.5 && velocity(&body).length() < 0.05);
 
     stage.run_to(200.0);
-    assert!(stage.scenario.venue.zones["plaza"].contains(stage.world.bodies()[0].place()));
+    assert!(stage.scenario.venue.zones["plaza"].rect.contains(stage.world.bodies()[0].place()));
 }
 
 #[test]

@@ -126,7 +126,11 @@ impl Framer {
                 .iter()
                 .map(|body| self.ownership.berth(body.id).unwrap_or_default())
                 .collect(),
-            venue: entry.orders.venue.as_ref().map_or_else(|| self.state.venue.clone(), ground),
+            venue: if entry.orders.venue.is_some() {
+                ground(world.venue())
+            } else {
+                self.state.venue.clone()
+            },
         });
         let before = std::mem::replace(&mut self.state, after.clone());
         Frame { entry, starts: self.calendar.start_of(world.tick()), before, after, touches }

@@ -77,7 +77,7 @@ impl Plan {
         fs::create_dir_all(&folder.0)?;
         config.save()?;
         keys::make_missing(&config)?;
-        fs::write(folder.scenario_file(), fs::read(script)?)?;
+        fs::write(folder.scenario_file(), Scenario::standalone(script)?)?;
         fs::write(folder.0.join(FILE), toml::to_string(&self)?)?;
         Ok(config)
     }

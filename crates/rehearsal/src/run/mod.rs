@@ -8,7 +8,6 @@ mod stage;
 mod troupe;
 mod watch;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -50,7 +49,7 @@ impl Rehearsal {
     /// Leaves everything that the check needs in the folder, and no process behind. `source` is the
     /// scenario's file.
     pub fn play(&self, source: &Path, onlooker: &mut dyn Onlooker) -> anyhow::Result<Manifest> {
-        let script = fs::read(source)?;
+        let script = Scenario::standalone(source)?.into_bytes();
         let _lock = self.folder.home().occupy()?;
         let config = self.prepare(&script)?;
         let parts = config.parts.keys().copied().collect();

@@ -46,7 +46,18 @@ impl Scenario {
         Scenario::parse(path, &text)
     }
 
-    /// `file` is only for error messages, and for the name if the text gives none.
+    /// The text of a scenario that can be kept in another folder: with any venue that it names written into it.
+    pub fn standalone(path: &Path) -> anyhow::Result<String> {
+        let text = std::fs::read_to_string(path)?;
+        let mut top: toml::Table = text.parse()?;
+        if top.get("venue").is_none_or(|venue| venue.get("file").is_none()) {
+            return Ok(text);
+        }
+        top.insert("venue".into(), toml::Value::try_from(Scenario::parse(path, &text)?.venue.as_written())?);
+        Ok(top.to_string())
+    }
+
+    /// `file` is for error messages, for finding a venue's file, and for the name if the text gives none.
     pub fn parse(file: &Path, text: &str) -> Result<Scenario> {
         let source = Source::parse(file, text)?;
         let top = source.top();

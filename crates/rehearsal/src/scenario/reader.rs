@@ -203,6 +203,16 @@ impl<'a> Field<'a> {
 
     pub fn venue(self) -> Result<Venue> {
         let Source { file, text, .. } = self.source;
+        if let Some(named) = self.table()?.get("file") {
+            if let Some(other) = self.table()?.fields().find(|field| field.key != "file") {
+                return Err(other.must_be("left out, as `file` takes its place"));
+            }
+            let path = file.with_file_name("").join(named.text()?);
+            let unreadable =
+                |why| named.must_be(format!("a venue that can be read ({}: {why})", path.display()));
+            let text = std::fs::read_to_string(&path).map_err(unreadable)?;
+            return Venue::from_toml(&path.to_string_lossy(), &text).map_err(ScenarioError::Venue);
+        }
         VenueSpec::deserialize(ValueDeserializer::from(self.value.clone()))
             .map_err(|error| Flaw {
                 span: error.span().unwrap_or(self.value.span()),
@@ -224,7 +234,7 @@ impl<'a> Field<'a> {
     /// A zone's name, or a rectangle.
     pub fn area(self, venue: &Venue) -> Result<Bounds> {
         if let Some(name) = self.value.get_ref().as_str() {
-            return venue.zones.get(name).copied().ok_or_else(|| {
+            return venue.zones.get(name).map(|zone| zone.rect).ok_or_else(|| {
                 let zones: Vec<_> = venue.zones.keys().map(String::as_str).collect();
                 self.must_be(format!("a rectangle or one of the venue's zones ({})", zones.join(", ")))
             });

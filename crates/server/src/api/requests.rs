@@ -94,9 +94,14 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         }
         ("DELETE", ["stewards", name]) => Action::Dismiss { name: (*name).into() },
         ("PUT", ["doors"]) => Action::Doors { closed: json::<Doors>(request)?.closed },
-        ("PUT", ["venue"]) => Action::Venue(
-            Venue::from_toml("the venue", &String::from_utf8_lossy(&request.body)).map_err(bad)?,
-        ),
+        ("PUT", ["venue"]) => {
+            let venue =
+                Venue::from_toml("the venue", &String::from_utf8_lossy(&request.body)).map_err(bad)?;
+            if venue != venue.without_terrain() {
+                return Err(Reply::text(400, "the terrain stays as it is during a show; leave out [baked]"));
+            }
+            Action::Venue(venue)
+        }
         ("PUT", ["ticket-keys"]) => {
             let keys = json::<Keys>(request)?.keys.into_iter().map(|pem| TicketKey::from_pem(&pem));
             Action::TicketKeys(keys.collect::<Result<_, _>>().map_err(bad)?)

@@ -14,7 +14,6 @@ use quayside_world::Venue;
 use serde::{Deserialize, Serialize};
 
 pub use self::plan::{Ports, Size};
-pub use self::venue::venue_to_toml;
 use crate::archive::StorePlace;
 use crate::{Misuse, misuse};
 

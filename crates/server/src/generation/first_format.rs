@@ -11,7 +11,9 @@ use quayside_cluster::control::{Handoff, Join, LotId, Orders};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::log::Remains;
 use quayside_wire::PlayerId;
-use quayside_world::{Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue};
+use quayside_world::{
+    Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue, Zone,
+};
 
 use super::stopped::{Log, inputs};
 use crate::archive::stored::{compress, decompress, encode};
@@ -295,6 +297,7 @@ fn convert(old: &frozen::Orders) -> Orders {
     let join = |&(body, at, lot)| Join {
         body: BodyId(body),
         place: place(at),
+        elevation: 0,
         lot: LotId(lot),
         role: Default::default(),
     };
@@ -310,11 +313,9 @@ fn convert(old: &frozen::Orders) -> Orders {
 
 fn venue((size, zones, blocks): &frozen::Venue) -> Venue {
     let bounds = |(min, max)| Bounds { min: place(min), max: place(max) };
-    Venue {
-        size: place(*size),
-        zones: zones.iter().map(|(name, &rect)| (name.clone(), bounds(rect))).collect(),
-        blocks: blocks.iter().map(|&(rect, height)| Block { rect: bounds(rect), height }).collect(),
-    }
+    let zones = zones.iter().map(|(name, &rect)| (name.clone(), Zone::open(bounds(rect)))).collect();
+    let blocks = blocks.iter().map(|&(rect, height)| Block { rect: bounds(rect), height }).collect();
+    Venue { zones, ..Venue::hall(place(*size), blocks) }.with_stage_kept()
 }
 
 fn place((x, y): frozen::Place) -> Place {

@@ -187,7 +187,12 @@ mod tests {
             closed: false,
             admission: Default::default(),
         };
-        Bulletin { version, notice: Some(notice.into()), ..Bulletin::default() }
+        Bulletin {
+            version,
+            notice: Some(notice.into()),
+            terrain: Some(Default::default()),
+            ..Bulletin::default()
+        }
     }
 
     #[test]

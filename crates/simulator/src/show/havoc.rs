@@ -201,7 +201,7 @@ impl Show {
 
     /// It comes down wherever it is put, on whoever stands there.
     fn move_barrier(&mut self) {
-        let mut venue = self.script.venue.clone();
+        let mut venue = self.script.venue.without_terrain();
         let Bounds { min, max } = venue.blocks[0].rect;
         let x = self.dice.random_range(0..venue.size.x - (max.x - min.x));
         venue.blocks[0].rect = Bounds { min: Place { x, ..min }, max: Place { x: x + max.x - min.x, ..max } };

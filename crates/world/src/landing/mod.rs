@@ -8,7 +8,7 @@ mod overflow;
 
 use std::sync::Arc;
 
-use crate::{Bounds, Ground, Lattice, Place, Tick, Venue};
+use crate::{Bounds, Ground, Lattice, Place, PlayerRole, Tick, Venue};
 pub use headcount::Headcount;
 use headcount::{Cell, Occupancy};
 use overflow::Overflow;
@@ -24,10 +24,11 @@ const MOST_OVERFLOWS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
-    At(Place),
+    /// With the height of the floor there.
+    At(Place, i32),
     /// There is none within walking, or none has been found yet. Ask again in a later tick.
     NoRoom,
-    /// The area is all blocks.
+    /// The area has no ground for that role.
     NoGround,
 }
 
@@ -36,10 +37,10 @@ pub struct Landings {
     tick: Tick,
     occupancy: Occupancy,
     venue: Option<Arc<Venue>>,
-    /// Of that venue, once an area has been full.
-    ground: Option<Ground>,
+    /// Of that venue.
+    ground: Option<Arc<Ground>>,
     /// The most recently used is last.
-    overflows: Vec<(Bounds, Overflow)>,
+    overflows: Vec<((Bounds, PlayerRole), Overflow)>,
     tiles_left: usize,
 }
 
@@ -48,9 +49,13 @@ impl Landings {
     pub fn begin(&mut self, tick: Tick, venue: &Arc<Venue>) {
         (self.tick, self.tiles_left) = (tick, TILES_A_TICK);
         if !self.venue.as_ref().is_some_and(|known| Arc::ptr_eq(known, venue)) {
-            (self.venue, self.ground) = (Some(venue.clone()), None);
+            (self.venue, self.ground) = (Some(venue.clone()), Some(Ground::new(venue).into()));
             self.overflows.clear();
         }
+    }
+
+    pub fn lattice(&self, area: Bounds, role: PlayerRole) -> Lattice {
+        Lattice::on(self.ground.clone().expect("a tick has begun"), area, role)
     }
 
     /// From now on goes by this headcount and the landings since, unless it has a later one.
@@ -63,12 +68,12 @@ impl Landings {
     /// A place on the lattice if its area has room, and else the nearest free ground that one could walk to.
     /// `cursor` is as for [`Lattice::deal`].
     pub fn land(&mut self, lattice: &Lattice, cursor: &mut u64) -> Landing {
-        let overflows = self.overflows.iter().any(|(area, it)| *area == lattice.area() && it.is_in_use());
+        let overflows = self.overflows.iter().any(|(area, it)| *area == key(lattice) && it.is_in_use());
         let mut landing = if overflows { Landing::NoRoom } else { self.inside(lattice, cursor) };
         if landing == Landing::NoRoom {
-            landing = self.outside(lattice).map_or(Landing::NoRoom, Landing::At);
+            landing = self.outside(lattice).map_or(Landing::NoRoom, |(place, z)| Landing::At(place, z));
         }
-        if let Landing::At(place) = landing {
+        if let Landing::At(place, _) = landing {
             self.occupancy.add(self.tick, place);
         }
         landing
@@ -79,23 +84,25 @@ impl Landings {
             let Some(place) = lattice.deal(cursor) else { return Landing::NoGround };
             let (cell, present) = (Cell::of(place), self.occupancy.count(Cell::of(place)));
             if present == 0 || f64::from(present) < FULL * lattice.ground_in(cell.bounds()) {
-                return Landing::At(place);
+                return Landing::At(place, lattice.elevation(place).expect("it was dealt"));
             }
         }
         Landing::NoRoom
     }
 
-    fn outside(&mut self, lattice: &Lattice) -> Option<Place> {
-        let venue = self.venue.as_ref().expect("a tick has begun");
-        let ground = self.ground.get_or_insert_with(|| Ground::new(venue));
-        match self.overflows.iter().rposition(|(area, _)| *area == lattice.area()) {
+    fn outside(&mut self, lattice: &Lattice) -> Option<(Place, i32)> {
+        match self.overflows.iter().rposition(|(area, _)| *area == key(lattice)) {
             Some(at) => self.overflows[at..].rotate_left(1),
             None => {
                 self.overflows.drain(..self.overflows.len().saturating_sub(MOST_OVERFLOWS - 1));
-                self.overflows.push((lattice.area(), Overflow::default()));
+                self.overflows.push((key(lattice), Overflow::default()));
             }
         }
         let (_, overflow) = self.overflows.last_mut()?;
-        overflow.next_free(lattice, ground, &self.occupancy, &mut self.tiles_left)
+        overflow.next_free(lattice, &self.occupancy, &mut self.tiles_left)
     }
+}
+
+fn key(lattice: &Lattice) -> (Bounds, PlayerRole) {
+    (lattice.area(), lattice.ground().1)
 }

@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Cell, Occupancy};
-use crate::{Ground, Lattice, Place};
+use crate::{Lattice, Place};
 
 const TILE_SHIFT: u32 = 15;
 /// The search starts from no more of an area's places than this. They are spread evenly.
@@ -24,6 +24,7 @@ type Tile = (i32, i32);
 #[derive(Debug)]
 struct Spot {
     place: Place,
+    z: i32,
     /// How many nearer spots are in its cell. It is free if no more bodies than that are, so a cell takes as many
     /// as can be walked to in it, and a cupboard is not taken for a room.
     rank: u32,
@@ -59,19 +60,18 @@ impl Overflow {
     pub fn next_free(
         &mut self,
         lattice: &Lattice,
-        ground: &Ground,
         occupancy: &Occupancy,
         tiles_left: &mut usize,
-    ) -> Option<Place> {
+    ) -> Option<(Place, i32)> {
         self.in_use = true;
         loop {
             while let Some(spot) = self.spots.get(self.next) {
                 self.next += 1;
                 if occupancy.count(Cell::of(spot.place)) <= spot.rank {
-                    return Some(spot.place);
+                    return Some((spot.place, spot.z));
                 }
             }
-            if *tiles_left == 0 || !(self.seed(lattice) || self.spread(ground)) {
+            if *tiles_left == 0 || !(self.seed(lattice) || self.spread(lattice)) {
                 return None;
             }
             *tiles_left -= 1;
@@ -86,25 +86,25 @@ impl Overflow {
         self.seeds.0 += 1;
         if let Some(place) = lattice.deal(&mut self.seeds.1).filter(|&place| self.reached.insert(tile(place)))
         {
-            self.frontier.push(Reverse((0, place, 0)));
+            self.frontier.push(Reverse((0, place, lattice.elevation(place).expect("it was dealt"))));
         }
         true
     }
 
     /// Goes on from the nearest tile of the frontier, and says whether there was one.
-    fn spread(&mut self, ground: &Ground) -> bool {
+    fn spread(&mut self, lattice: &Lattice) -> bool {
+        let (ground, role) = lattice.ground();
         let Some(Reverse((distance, place, z))) = self.frontier.pop() else { return false };
-        // Newcomers arrive on the floor. Steps are only walked over.
-        if z == 0 {
+        if let Some((z, _)) = ground.landing(place, role) {
             let nearer = self.spots_in.entry(Cell::of(place)).or_default();
-            self.spots.push(Spot { place, rank: *nearer });
+            self.spots.push(Spot { place, z, rank: *nearer });
             *nearer += 1;
         }
         let (column, row) = tile(place);
         for (east, north, length) in STEPS {
             let next = (column + east, row + north);
             if !self.reached.contains(&next) {
-                let (there, z) = ground.stroll((place, z), middle(next));
+                let (there, z) = ground.stroll((place, z), middle(next), role);
                 if tile(there) == next {
                     self.reached.insert(next);
                     self.frontier.push(Reverse((distance + length, there, z)));

@@ -8,7 +8,7 @@ use crate::{Block, Body, Bounds, Place, Stance, Tick, Venue, metres, units};
 fn venue(width: f64, depth: f64, blocks: impl IntoIterator<Item = ([f64; 4], f64)>) -> Venue {
     let block = |(rect, height)| Block { rect: Bounds::from_metres(rect), height: units(height) };
     let blocks = blocks.into_iter().map(block).collect();
-    Venue { size: Place::from_metres(width, depth), zones: Default::default(), blocks }
+    Venue::hall(Place::from_metres(width, depth), blocks)
 }
 
 /// `count` bodies at 5.6 a square metre in a square pit, and the middle of the stage's edge, which is at y = 10.

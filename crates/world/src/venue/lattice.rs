@@ -1,8 +1,10 @@
 //! Where joiners land while their area has room. Places drawn at random jam at about half of a full pit, so an
 //! area has a fixed lattice, dealt out in a fixed order.
 
+use std::sync::Arc;
+
 use crate::body::MAX_RADIUS;
-use crate::{Axis, Bounds, Place, Venue, metres};
+use crate::{Axis, Bounds, Footing, Ground, Place, PlayerRole, Venue, metres};
 
 /// What an empty area takes before anyone lands on anyone else.
 pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
@@ -10,6 +12,8 @@ pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
 const ROW_PITCH_M: f64 = 0.393;
 /// An area counts as solid if this many evenly spread places in a row are.
 const MOST_TRIES: u32 = 1 << 14;
+/// So many evenly spread places tell what share of a rectangle is ground.
+const SAMPLES: u64 = 32;
 
 /// The places of one area. It is cheap to make and holds no state: the caller keeps a cursor for the area.
 #[derive(Clone, Debug)]
@@ -19,24 +23,33 @@ pub struct Lattice {
     room: Bounds,
     columns: u32,
     rows: u32,
-    /// Where a centre may not be.
-    solids: Vec<Bounds>,
+    ground: Arc<Ground>,
+    role: PlayerRole,
+    /// Whether joiners land on the tops of blocks and on other perches.
+    on_perches: bool,
 }
 
 impl Lattice {
-    /// Any rectangle will do. What lies outside the venue is cut off, or else moved to the nearest wall.
+    /// For fans.
     pub fn new(venue: &Venue, area: Bounds) -> Lattice {
-        let area = clamped(area.union(Bounds::at(area.max)).union(Bounds::at(area.min)), venue.bounds());
+        Lattice::on(Ground::new(venue).into(), area, PlayerRole::Fan)
+    }
+
+    /// Any rectangle will do. What lies outside the venue is cut off, or else moved to the nearest wall.
+    ///
+    /// Nobody lands on a tower in the middle of a pit. But an area that is mostly the top of something means that top.
+    pub fn on(ground: Arc<Ground>, area: Bounds, role: PlayerRole) -> Lattice {
+        let area = clamped(area.union(Bounds::at(area.max)).union(Bounds::at(area.min)), ground.bounds());
         let [width, depth] = [Axis::X, Axis::Y].map(|axis| metres(area.extent(axis) as i32));
         let rows = (depth / ROW_PITCH_M).round().max(1.0);
         let columns = (JOINS_PER_SQUARE_METRE * width * depth / rows).ceil().max(1.0);
-        let room = clamped(inset(area), inset(venue.bounds()));
-        let solids = venue.blocks.iter().map(|block| block.rect.grown(MAX_RADIUS - 1));
-        let solids = solids.filter(|solid| solid.meets(room)).collect();
-        Lattice { area, room, columns: columns as u32, rows: rows as u32, solids }
+        let room = clamped(inset(area), inset(ground.bounds()));
+        let is_perch = |&place: &Place| matches!(ground.landing(place, role), Some((_, Footing::Perch)));
+        let on_perches = samples(room).filter(is_perch).count() as u64 > SAMPLES * 3 / 4;
+        Lattice { area, room, columns: columns as u32, rows: rows as u32, ground, role, on_perches }
     }
 
-    /// The next place, or none if the area is all blocks. Start `cursor` at 0.
+    /// The next place, or none if the area has no ground. Start `cursor` at 0.
     ///
     /// However few have been dealt, they are spread evenly. Once all have been, the lattice is dealt again
     /// a little to one side, and the solver eases the newcomers in.
@@ -48,7 +61,7 @@ impl Lattice {
         })
     }
 
-    /// Every place in turn, without end unless the area is all blocks.
+    /// Every place in turn, without end unless the area has no ground.
     pub fn places(&self) -> impl Iterator<Item = Place> {
         let mut cursor = 0;
         std::iter::from_fn(move || self.deal(&mut cursor))
@@ -59,18 +72,31 @@ impl Lattice {
         self.area
     }
 
-    /// How many places there are in one lap, counting those that are in blocks.
+    /// The height at which a joiner stands at a place, if one may land there.
+    pub fn elevation(&self, place: Place) -> Option<i32> {
+        let (z, footing) = self.ground.landing(place, self.role)?;
+        self.takes(footing).then_some(z)
+    }
+
+    fn takes(&self, footing: Footing) -> bool {
+        footing == Footing::Floor || footing == Footing::Perch && self.on_perches
+    }
+
+    pub(crate) fn ground(&self) -> (&Ground, PlayerRole) {
+        (&self.ground, self.role)
+    }
+
+    /// How many places there are in one lap, counting those that have no ground.
     pub(crate) fn lap(&self) -> u64 {
         u64::from(self.columns) * u64::from(self.rows)
     }
 
-    /// Square metres of `rect` that are in the area and in no block. Too few where blocks overlap.
+    /// Square metres of `rect` that are in the area and can be stood on, roughly.
     pub(crate) fn ground_in(&self, rect: Bounds) -> f64 {
-        let size =
-            |rect: Bounds| [Axis::X, Axis::Y].map(|axis| metres(rect.extent(axis) as i32)).iter().product();
+        let size = |rect: Bounds| metres(rect.extent(Axis::X) as i32) * metres(rect.extent(Axis::Y) as i32);
         let Some(part) = rect.overlap(self.area) else { return 0.0 };
-        let blocks = self.solids.iter().filter_map(|solid| solid.grown(1 - MAX_RADIUS).overlap(part));
-        blocks.fold(size(part), |ground: f64, block| ground - size(block))
+        let is_ground = |&place: &Place| self.takes(self.ground.underfoot(place, self.role).1);
+        size(part) * samples(part).filter(is_ground).count() as f64 / SAMPLES as f64
     }
 
     /// The lattice is padded to powers of two, so that Sobol's sequence visits each place once in a lap.
@@ -87,7 +113,7 @@ impl Lattice {
             self.along(Axis::X, column * 256 + row % 2 * 128 + east, u64::from(self.columns) * 256 - 128)?;
         let y = self.along(Axis::Y, row * 256 + north, (u64::from(self.rows) * 256 - 256).max(256))?;
         let place = Place { x, y };
-        (!self.solids.iter().any(|solid| solid.contains(place))).then_some(place)
+        self.elevation(place).map(|_| place)
     }
 
     /// The point `share / whole` of the way across the room. None if that is past the far side.
@@ -106,6 +132,14 @@ fn sobol(n: u64) -> [u64; 2] {
         direction ^= direction >> 1;
     }
     [n.reverse_bits(), v]
+}
+
+fn samples(rect: Bounds) -> impl Iterator<Item = Place> {
+    let along = move |axis, share: u64| {
+        let share = (share >> 32) + (1 << 31) / SAMPLES;
+        rect.min.along(axis) + ((u64::from(rect.extent(axis)) * share) >> 32) as i32
+    };
+    (0..SAMPLES).map(sobol).map(move |[u, v]| Place { x: along(Axis::X, u), y: along(Axis::Y, v) })
 }
 
 /// Less a body's radius all round, but never less than its middle.

@@ -2,6 +2,9 @@
 
 mod lattice;
 mod spec;
+mod terrain;
+mod write;
+mod zone;
 
 use std::collections::BTreeMap;
 
@@ -9,21 +12,33 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, Place, units};
 pub use lattice::{JOINS_PER_SQUARE_METRE, Lattice};
-pub use spec::{FileError, Flaw, VenueSpec};
+pub use spec::{FileError, Flaw, VenueFile, VenueSpec};
+pub use terrain::{BadTerrain, Footing, Slab, Terrain, fnv1a};
+pub use zone::Zone;
+
+/// Places are 32-bit, which runs out at 32,768 m.
+pub const LONGEST_SIDE_M: f64 = 30_000.0;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Venue {
     /// The north-east corner. The south-west one is the origin, and all four sides are walled.
     pub size: Place,
-    pub zones: BTreeMap<String, Bounds>,
+    pub zones: BTreeMap<String, Zone>,
     pub blocks: Vec<Block>,
+    /// Like the size, it stays as it is for as long as a cluster runs. So a change to the venue leaves it out.
+    pub terrain: Terrain,
 }
 
-/// Something solid that stands on the floor: the stage, a barrier, a tower.
+/// Something solid that rises from a height of 0: the stage, a barrier, a tower.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     pub rect: Bounds,
     pub height: i32,
+}
+
+impl Block {
+    const PLAZA_STAGE: Block =
+        Block { rect: Bounds::from_metres([70.0, 0.0, 130.0, 10.0]), height: units(2.0) };
 }
 
 impl Venue {
@@ -35,16 +50,49 @@ impl Venue {
             ("west", [0.0, 10.0, 65.0, 75.0]),
             ("east", [135.0, 10.0, 200.0, 75.0]),
         ];
-        let stage = Block { rect: Bounds::from_metres([70.0, 0.0, 130.0, 10.0]), height: units(2.0) };
-        Venue {
-            size: Place::from_metres(200.0, 160.0),
-            zones: zones.map(|(name, rect)| (name.to_owned(), Bounds::from_metres(rect))).into(),
-            blocks: vec![stage],
+        let zones = zones.map(|(name, rect)| (name.to_owned(), Zone::open(Bounds::from_metres(rect)))).into();
+        Venue { zones, ..Venue::hall(Place::from_metres(200.0, 160.0), vec![Block::PLAZA_STAGE]) }
+            .with_stage_kept()
+    }
+
+    /// Four walls, a bare floor and these blocks.
+    pub fn hall(size: Place, blocks: Vec<Block>) -> Venue {
+        Venue { size, zones: BTreeMap::new(), blocks, terrain: Terrain::default() }
+    }
+
+    /// A venue that has the Plaza's stage, and no zone called "stage", gets one that admits only performers.
+    pub fn with_stage_kept(mut self) -> Venue {
+        if self.blocks.contains(&Block::PLAZA_STAGE) {
+            self.zones.entry("stage".to_owned()).or_insert(Zone::stage(Block::PLAZA_STAGE.rect));
         }
+        self
+    }
+
+    /// As it is sent to those who have its terrain already.
+    pub fn without_terrain(&self) -> Venue {
+        self.on(&Terrain::default())
+    }
+
+    /// The same zones and blocks on this terrain.
+    pub fn on(&self, terrain: &Terrain) -> Venue {
+        Venue { terrain: terrain.clone(), ..self.clone() }
     }
 
     /// All that is inside the walls.
     pub fn bounds(&self) -> Bounds {
         Bounds { min: Place::default(), max: self.size }
     }
+}
+
+/// Whether these are the corners of a convex polygon, anticlockwise, with no three in a row.
+fn is_convex(corners: &[Place]) -> bool {
+    let turns_left = |a: Place, b: Place, c: Place| {
+        let along = |from: i32, to: i32| i128::from(to) - i128::from(from);
+        along(a.x, b.x) * along(a.y, c.y) > along(a.y, b.y) * along(a.x, c.x)
+    };
+    let at = |nth: usize| corners[nth % corners.len()];
+    // A star turns left at every corner too, but does not fan out from its first.
+    corners.len() >= 3
+        && (0..corners.len()).all(|nth| turns_left(at(nth), at(nth + 1), at(nth + 2)))
+        && corners[1..].windows(2).all(|pair| turns_left(corners[0], pair[0], pair[1]))
 }

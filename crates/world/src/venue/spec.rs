@@ -1,17 +1,17 @@
 //! A venue as an operator writes it: TOML, in metres.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-use crate::{Block, Bounds, Place, Venue, metres, units};
+use super::LONGEST_SIDE_M;
+use crate::{Block, Bounds, Place, PlayerRole, Terrain, Venue, Zone, fnv1a, metres, units};
 
-/// Places are 32-bit, which runs out at 32,768 m.
-const LONGEST_SIDE_M: f64 = 30_000.0;
 const SHORTEST_SIDE_M: f64 = 1.0;
 const THINNEST_BLOCK_M: f64 = 0.1;
 const TALLEST_BLOCK_M: f64 = 1_000.0;
@@ -26,8 +26,37 @@ const ROUNDING_M: f64 = 2e-5;
 #[serde(deny_unknown_fields)]
 pub struct VenueSpec {
     size: Option<Numbers>,
-    zones: Option<BTreeMap<String, Numbers>>,
+    /// Each a rectangle or a [`ZoneSpec`].
+    zones: Option<BTreeMap<String, Spanned<toml::Value>>>,
     blocks: Option<Vec<BlockSpec>>,
+    baked: Option<BakedSpec>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a rectangle, or a table of rect, admits, calm and outline")]
+struct ZoneSpec {
+    rect: Vec<f64>,
+    #[serde(default)]
+    outline: Vec<[f64; 2]>,
+    admits: Option<BTreeSet<PlayerRole>>,
+    #[serde(default)]
+    calm: bool,
+}
+
+/// What `quayside venue import` writes, in base 64.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BakedSpec {
+    terrain: Spanned<String>,
+    scenery: Option<Spanned<String>>,
+}
+
+/// All that a venue file holds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct VenueFile {
+    pub venue: Venue,
+    /// The binary glTF that shows it. The cluster knows only its hash.
+    pub scenery: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -100,22 +129,70 @@ fn path_to(value: &DeValue, span: &Range<usize>) -> Option<String> {
 impl VenueSpec {
     pub fn venue(&self) -> Result<Venue, Flaw> {
         let mut venue = Venue::plaza();
+        venue.zones.remove("stage");
         if let Some(size) = &self.size {
             let size = read_size(size)?;
             if size != venue.size {
                 venue.blocks.clear();
             }
             venue.size = size;
-            venue.zones.retain(|_, zone| zone.max.x <= size.x && zone.max.y <= size.y);
+            venue.zones.retain(|_, zone| zone.rect.max.x <= size.x && zone.rect.max.y <= size.y);
         }
         if let Some(zones) = &self.zones {
-            let read = |(name, rect): (&String, _)| Ok((name.clone(), venue.read_rect(rect)?));
+            let read = |(name, zone): (&String, &Spanned<_>)| {
+                Ok((name.clone(), read_zone(zone.get_ref(), &venue).map_err(|why| Flaw::of(zone, why))?))
+            };
             venue.zones = zones.iter().map(read).collect::<Result<_, Flaw>>()?;
         }
         if let Some(blocks) = &self.blocks {
             venue.blocks = blocks.iter().map(|block| block.read(&venue)).collect::<Result<_, _>>()?;
         }
-        Ok(venue)
+        if let Some(BakedSpec { terrain, .. }) = &self.baked {
+            let read = Terrain::from_bytes(decode(terrain)?);
+            venue.terrain = read.map_err(|why| Flaw::of(terrain, format!("{why}; import it again")))?;
+        }
+        Ok(venue.with_stage_kept())
+    }
+
+    fn file(&self) -> Result<VenueFile, Flaw> {
+        let venue = self.venue()?;
+        let read = |text| match decode(text)? {
+            scenery if venue.terrain.scenery() == Some(fnv1a(&scenery)) => Ok(scenery),
+            _ => Err(Flaw::of(text, "is not what the terrain was made from; import it again")),
+        };
+        let scenery = self.baked.as_ref().and_then(|baked| baked.scenery.as_ref()).map(read).transpose()?;
+        Ok(VenueFile { venue, scenery })
+    }
+}
+
+impl VenueFile {
+    /// `file` is its name, for errors.
+    pub fn from_toml(file: &str, text: &str) -> Result<VenueFile, FileError> {
+        Flaw::parse(text).and_then(|spec: VenueSpec| spec.file()).map_err(|flaw| flaw.in_file(file, text))
+    }
+}
+
+fn decode(text: &Spanned<String>) -> Result<Vec<u8>, Flaw> {
+    BASE64_STANDARD.decode(text.get_ref()).map_err(|_| Flaw::of(text, "is damaged; import it again"))
+}
+
+fn read_zone(written: &toml::Value, venue: &Venue) -> Result<Zone, String> {
+    let why = |error: toml::de::Error| error.message().to_owned();
+    if written.is_array() {
+        return venue.rect(&written.clone().try_into::<Vec<f64>>().map_err(why)?).map(Zone::open);
+    }
+    let ZoneSpec { rect, outline, admits, calm } = written.clone().try_into().map_err(why)?;
+    let zone = Zone {
+        rect: venue.rect(&rect)?,
+        outline: outline.into_iter().map(|[x, y]| Place::from_metres(x, y)).collect(),
+        admits: admits.unwrap_or(PlayerRole::ALL.into()),
+        calm,
+    };
+    match zone.has_sound_outline() {
+        true => Ok(zone),
+        false => {
+            Err("an outline is a convex polygon inside `rect`, with its corners anticlockwise".to_owned())
+        }
     }
 }
 
@@ -145,7 +222,7 @@ impl BlockSpec {
 impl Venue {
     /// Reads a venue file. `file` is its name, for errors.
     pub fn from_toml(file: &str, text: &str) -> Result<Venue, FileError> {
-        Flaw::parse(text).and_then(|spec: VenueSpec| spec.venue()).map_err(|flaw| flaw.in_file(file, text))
+        VenueFile::from_toml(file, text).map(|file| file.venue)
     }
 
     /// Whether a venue file could have described it. One that comes any other way must be asked.
@@ -165,7 +242,7 @@ impl Venue {
         };
         fits(self.size.x)
             && fits(self.size.y)
-            && self.zones.values().all(|&zone| is_inside(zone))
+            && self.zones.values().all(|zone| is_inside(zone.rect) && zone.has_sound_outline())
             && self.blocks.iter().all(is_sound)
     }
 
@@ -187,7 +264,7 @@ impl Venue {
 
     /// The zone of this name. If there is none, what to change.
     pub fn zone(&self, name: &str) -> Result<Bounds, String> {
-        self.zones.get(name).copied().ok_or_else(|| {
+        self.zones.get(name).map(|zone| zone.rect).ok_or_else(|| {
             format!("the venue has no zone {name:?}; its zones are {:?}", Vec::from_iter(self.zones.keys()))
         })
     }

@@ -46,7 +46,7 @@ fn pressed() -> Scene {
 
 fn hall(size: Point, walls: &[[f64; 4]]) -> Scene {
     let blocks = walls.iter().map(|&rect| Block { rect: Bounds::from_metres(rect), height: units(2.0) });
-    Scene::new(Venue { size: place(size), blocks: blocks.collect(), ..Venue::plaza() }, seed())
+    Scene::new(Venue::hall(place(size), blocks.collect()), seed())
 }
 
 #[track_caller]

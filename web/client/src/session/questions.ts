@@ -1,7 +1,8 @@
 import type { VenuePart } from "../wire/down.js";
 import type { Up } from "../wire/up.js";
-import { readVenue, type Venue, venueTag } from "../wire/venue.js";
-import { MS, NEVER } from "./units.js";
+import type { Venue } from "../wire/venue.js";
+import { MS } from "./units.js";
+import { VenueFetch } from "./venue.js";
 
 /** A gate answers five questions about exact state a second. */
 const EXACT_EVERY = 200 * MS;
@@ -10,16 +11,14 @@ const EXACT_EVERY = 200 * MS;
 export class Questions {
   #exact: { tick: number; body: number; due: number }[] = [];
   #exactDue = 0;
-  /** The description that is being fetched, if one is. */
-  #draft: { bytes: number[]; due: number } | undefined;
-  #tag: number | undefined;
+  readonly #venue = new VenueFetch();
 
   /** Whether to fetch the venue's description, now and whenever it changes. */
   followsVenue = false;
 
   get due(): number {
     const exact = Math.max(this.#exactDue, Math.min(...this.#exact.map((it) => it.due)));
-    return Math.min(exact, this.#draft?.due ?? NEVER);
+    return Math.min(exact, this.#venue.due);
   }
 
   askExact(tick: number, body: number): void {
@@ -34,17 +33,11 @@ export class Questions {
   }
 
   onVenueTag(tag: number): void {
-    if (this.followsVenue && tag !== this.#tag) [this.#tag, this.#draft] = [tag, { bytes: [], due: 0 }];
+    if (this.followsVenue) this.#venue.onTag(tag);
   }
 
   onVenuePart(part: VenuePart): Venue | undefined {
-    if (part.tag !== this.#tag || part.offset !== this.#draft?.bytes.length) return;
-    const bytes = [...this.#draft.bytes, ...part.bytes];
-    this.#draft = { bytes: bytes.length < part.total ? bytes : [], due: 0 };
-    const description = Uint8Array.from(bytes);
-    if (bytes.length < part.total || venueTag(description) !== part.tag) return;
-    this.#draft = undefined;
-    return readVenue(description);
+    return this.#venue.onPart(part);
   }
 
   takeDue(now: number, againAt: number): Up[] {
@@ -54,10 +47,7 @@ export class Questions {
       [exact.due, this.#exactDue] = [againAt, now + EXACT_EVERY];
       messages.push({ kind: "AskExact", tick: exact.tick, body: exact.body });
     }
-    if (this.#draft && this.#draft.due <= now) {
-      this.#draft.due = againAt;
-      messages.push({ kind: "AskVenue", offset: this.#draft.bytes.length });
-    }
+    for (const offset of this.#venue.ask(now, againAt)) messages.push({ kind: "AskVenue", offset });
     return messages;
   }
 }

@@ -1,7 +1,7 @@
 //! What operators' and stewards' calls do to the control group's state, and how they are answered.
 
 use quayside_wire::PlayerId;
-use quayside_world::{BodyId, Lattice};
+use quayside_world::{BodyId, Ground, Lattice};
 
 use super::door::bounds;
 use super::state::{Departure, State};
@@ -67,8 +67,12 @@ impl State {
             Action::Move { ref to, .. } => {
                 let (body, venue) = (record.body.ok_or(CallError::NotInside)?, &self.open_notice().venue);
                 // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
-                let place =
-                    bounds(to, venue).and_then(|area| Lattice::new(venue, area).deal(&mut body.0.into()));
+                let lattice = bounds(to, venue)
+                    .map(|area| Lattice::on(Ground::new(venue).into(), area, self.role_of(body)));
+                let place = lattice.and_then(|lattice| {
+                    let place = lattice.deal(&mut body.0.into())?;
+                    Some((place, lattice.elevation(place)?))
+                });
                 self.agenda.relocations.insert(body, place.ok_or(CallError::NoGround)?);
             }
             Action::TicketKeys(ref keys) => {
@@ -80,11 +84,12 @@ impl State {
             }
             Action::Doors { closed } => self.revise(|notice| notice.closed = closed),
             Action::Venue(ref venue) => {
-                if venue.size != self.open_notice().venue.size || !venue.is_valid() {
+                let old = self.open_notice().venue.without_terrain();
+                if (venue.size, &venue.terrain) != (old.size, &old.terrain) || !venue.is_valid() {
                     return Err(CallError::BadVenue);
-                } else if *venue != *self.open_notice().venue {
+                } else if *venue != old {
                     self.agenda.rebuilt = true;
-                    self.revise(|notice| notice.venue = venue.clone().into());
+                    self.revise(|notice| notice.venue = venue.on(&notice.venue.terrain).into());
                 }
             }
             Action::Cue(ref draft) => {

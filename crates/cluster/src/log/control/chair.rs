@@ -82,7 +82,7 @@ impl Chair {
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
             relocations: relocations(state),
             cast: agenda.recast.then(|| notice.cast.clone()),
-            venue: agenda.rebuilt.then(|| (*notice.venue).clone()),
+            venue: agenda.rebuilt.then(|| notice.venue.without_terrain()),
             cues: state.cues.unrecorded().to_vec(),
             announced: agenda.announced.clone(),
             calls: agenda.calls.clone(),
@@ -110,9 +110,9 @@ fn handoffs(state: &State, gone: &[BodyId]) -> Vec<Handoff> {
 
 fn relocations(state: &State) -> Vec<Join> {
     let staying = state.agenda.relocations.iter().filter(|(body, _)| !state.leaving.contains(body));
-    let arrival = |(&body, &place)| {
+    let arrival = |(&body, &(place, elevation))| {
         let lot = state.agenda.takers.get(&body).copied().unwrap_or(state.members[&body].lot);
-        Join { body, place, lot, role: state.profiles.get(&body).map(|it| it.role).unwrap_or_default() }
+        Join { body, place, elevation, lot, role: state.role_of(body) }
     };
     staying.map(arrival).collect()
 }

@@ -196,7 +196,7 @@ impl Door {
             true
         });
         minutes.cursors =
-            dealer.areas.into_iter().filter_map(|(area, dealt)| Some((area, dealt?.1))).collect();
+            dealer.areas.into_iter().filter_map(|((area, _), dealt)| Some((area, dealt?.1))).collect();
     }
 
     /// `state` has applied the entry that was on its way.
@@ -284,9 +284,9 @@ struct Dealer<'a> {
     state: &'a State,
     landings: &'a mut Landings,
     /// Each with its cursor, or none if it has turned out to have no ground.
-    areas: FxHashMap<Bounds, Option<(Lattice, u64)>>,
+    areas: FxHashMap<(Bounds, PlayerRole), Option<(Lattice, u64)>>,
     /// Those that have turned out to have no room in this tick.
-    full: FxHashSet<Bounds>,
+    full: FxHashSet<(Bounds, PlayerRole)>,
 }
 
 impl<'a> Dealer<'a> {
@@ -322,18 +322,20 @@ impl<'a> Dealer<'a> {
     fn deal(&mut self, area: &Area, body: BodyId, role: PlayerRole) -> Result<Option<Join>, Turnaway> {
         let venue = &self.state.open_notice().venue;
         let area = bounds(area, venue).ok_or(Turnaway::NoSuchArea)?;
-        if self.full.contains(&area) {
+        if self.full.contains(&(area, role)) {
             return Ok(None);
         }
         let dealt = self
             .areas
-            .entry(area)
-            .or_insert_with(|| Some((Lattice::new(venue, area), self.state.cursor(area))));
+            .entry((area, role))
+            .or_insert_with(|| Some((self.landings.lattice(area, role), self.state.cursor(area))));
         let (lattice, cursor) = dealt.as_mut().ok_or(Turnaway::NoSuchArea)?;
         match self.landings.land(lattice, cursor) {
-            Landing::At(place) => Ok(Some(Join { body, place, lot: self.state.landing(place), role })),
+            Landing::At(place, elevation) => {
+                Ok(Some(Join { body, place, elevation, lot: self.state.landing(place), role }))
+            }
             Landing::NoRoom => {
-                self.full.insert(area);
+                self.full.insert((area, role));
                 Ok(None)
             }
             Landing::NoGround => {
@@ -347,7 +349,7 @@ impl<'a> Dealer<'a> {
 pub fn bounds(area: &Area, venue: &Venue) -> Option<Bounds> {
     match area {
         Area::Anywhere => Some(venue.bounds()),
-        Area::Zone(name) => venue.zones.get(name).copied(),
+        Area::Zone(name) => venue.zones.get(name).map(|zone| zone.rect),
         Area::Rect(rect) => Some(*rect).filter(|rect| rect.meets(venue.bounds())),
     }
 }

@@ -80,7 +80,7 @@ pub struct Agenda {
     pub rebuilt: bool,
     pub announced: Vec<(Tick, Digest)>,
     pub calls: Vec<CallRecord>,
-    pub relocations: BTreeMap<BodyId, Place>,
+    pub relocations: BTreeMap<BodyId, (Place, i32)>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -298,7 +298,7 @@ impl State {
                     recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
                 self.agenda.announced.extend(unrecorded);
                 self.agenda.announced.sort_unstable_by_key(|&(tick, _)| tick);
-                self.revise(|notice| notice.kept = checkpoint.clone());
+                self.revise(|notice| notice.kept = checkpoint.on(&notice.venue.terrain).into());
             }
             Proposal::Archived(tick, link) => self.revise(|it| (it.archived, it.link) = (*tick, *link)),
             Proposal::Cue(cue) => {

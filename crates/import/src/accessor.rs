@@ -1,0 +1,86 @@
+//! Reads the numbers of a glTF accessor, of any type, and trusts no offset or count.
+
+use gltf::json::Index;
+use gltf::json::accessor::{Accessor, ComponentType};
+use gltf::json::buffer::View;
+use gltf::json::validation::Checked;
+
+use crate::file::File;
+
+/// An accessor with no buffer may claim any count.
+const MOST_ITEMS: u64 = 1 << 26;
+
+/// Items of `N` numbers each.
+pub fn read<const N: usize>(file: &File, index: usize) -> Result<Vec<[f64; N]>, String> {
+    let accessor: &Accessor =
+        file.root.accessors.get(index).ok_or("it names an accessor that is not there")?;
+    let (Checked::Valid(kind), Checked::Valid(shape)) = (accessor.component_type, accessor.type_) else {
+        return Err(format!("accessor {index} is of an unknown type"));
+    };
+    if shape.multiplicity() != N || accessor.count.0 > MOST_ITEMS {
+        return Err(format!("accessor {index} is of the wrong type, or too long"));
+    }
+    let (kind, count, offset) = (kind.0, accessor.count.0, accessor.byte_offset.unwrap_or_default().0);
+    let mut items = match accessor.buffer_view {
+        Some(view) => run(file, view, offset, count, kind)?,
+        None => vec![[0.0; N]; count as usize],
+    };
+    if let Some(gltf::json::accessor::sparse::Sparse { count, indices, values, .. }) = &accessor.sparse {
+        let Checked::Valid(index_kind) = indices.component_type else {
+            return Err(format!("accessor {index} has sparse indices of an unknown type"));
+        };
+        let places = run(file, indices.buffer_view, indices.byte_offset.0, count.0, index_kind.0)?;
+        let values = run(file, values.buffer_view, values.byte_offset.0, count.0, kind)?;
+        for ([place], value) in places.into_iter().zip(values) {
+            *items.get_mut(place as usize).ok_or("a sparse index is out of range")? = value;
+        }
+    }
+    let full = match kind {
+        ComponentType::I8 => i8::MAX.into(),
+        ComponentType::U8 => u8::MAX.into(),
+        ComponentType::I16 => i16::MAX.into(),
+        ComponentType::U16 => u16::MAX.into(),
+        ComponentType::U32 | ComponentType::F32 => return Ok(items),
+    };
+    if accessor.normalized {
+        items
+            .as_flattened_mut()
+            .iter_mut()
+            .for_each(|number| *number = f64::max(*number / f64::max(full, 1.0), -1.0));
+    }
+    Ok(items)
+}
+
+fn run<const N: usize>(
+    file: &File,
+    index: Index<View>,
+    offset: u64,
+    count: u64,
+    kind: ComponentType,
+) -> Result<Vec<[f64; N]>, String> {
+    let view = file.root.buffer_views.get(index.value()).ok_or("it names a buffer view that is not there")?;
+    let buffer =
+        file.buffers.get(view.buffer.value()).ok_or("it names a buffer that is not there")?.as_ref()?;
+    let stride = view.byte_stride.map_or(0, |stride| stride.0).max(N * kind.size());
+    let items = || {
+        let bytes = buffer.get(view.byte_offset.unwrap_or_default().0 as usize..)?;
+        let bytes = bytes.get(..view.byte_length.0 as usize)?.get(offset as usize..)?;
+        let item = |nth: u64| {
+            let bytes = bytes.get((nth as usize).checked_mul(stride)?..)?.get(..N * kind.size())?;
+            Some(std::array::from_fn(|part| number(&bytes[part * kind.size()..], kind)))
+        };
+        (0..count).map(item).collect::<Option<_>>()
+    };
+    items().ok_or_else(|| format!("its data runs past the end of buffer view {index}"))
+}
+
+fn number(bytes: &[u8], kind: ComponentType) -> f64 {
+    match kind {
+        ComponentType::I8 => (bytes[0] as i8).into(),
+        ComponentType::U8 => bytes[0].into(),
+        ComponentType::I16 => i16::from_le_bytes([bytes[0], bytes[1]]).into(),
+        ComponentType::U16 => u16::from_le_bytes([bytes[0], bytes[1]]).into(),
+        ComponentType::U32 => u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]).into(),
+        ComponentType::F32 => f32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]).into(),
+    }
+}

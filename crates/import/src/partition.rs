@@ -1,0 +1,135 @@
+//! Cuts the ground plan into convex cells, each with the same surfaces in the same order over all of it.
+//!
+//! It is a binary space partition along the scene's own edges. A grid of samples would turn a slanting wall into a
+//! saw, on which a crowd snags.
+
+use std::ops::Range;
+
+use parry3d_f64::math::Vector2;
+
+use crate::geometry::{EPSILON, Line, Polygon, Segment};
+use crate::soup::{Soup, Surface};
+
+/// What a body needs above its floor, in metres. Doors are 2 m high.
+pub const HEADROOM: f64 = 1.9;
+/// A cell that is this small each way is not cut again, whatever detail it has.
+const FINEST: f64 = 0.03;
+/// A cell with more creases than this is simply halved, which keeps the tree shallow and each cut short.
+const MOST_TO_WEIGH: usize = 48;
+
+pub struct Cell {
+    pub outline: Polygon,
+    pub middle: Vector2,
+    /// Over its middle, from the lowest.
+    pub surfaces: Vec<Surface>,
+}
+
+/// A cut, with the cells behind it and those in front.
+pub struct Cut {
+    pub line: Line,
+    pub sides: [Range<usize>; 2],
+}
+
+/// Where two cells meet.
+#[derive(Clone, Copy)]
+pub struct Border {
+    pub cells: [usize; 2],
+    pub segment: Segment,
+    /// From the first cell into the second.
+    pub across: Vector2,
+}
+
+#[derive(Default)]
+pub struct Partition {
+    pub cells: Vec<Cell>,
+    /// Each after all that were made within it.
+    pub cuts: Vec<Cut>,
+}
+
+impl Partition {
+    pub fn new(soup: &Soup, size: Vector2) -> Partition {
+        let mut partition = Partition::default();
+        partition.divide(soup, Polygon::rectangle(Vector2::ZERO, size), soup.creases());
+        partition
+    }
+
+    pub fn borders(&self) -> Vec<Border> {
+        self.cuts.iter().flat_map(|cut| cut.borders(|cell| Some(&self.cells[cell].outline))).collect()
+    }
+
+    fn divide(&mut self, soup: &Soup, outline: Polygon, mut creases: Vec<Segment>) {
+        let (least, most) = outline.extent();
+        let is_large = (most - least).max_element() > FINEST;
+        let cut = |line: Line| Some((line, outline.split(line).filter(|_| is_large)?));
+        let halves = if creases.len() > MOST_TO_WEIGH {
+            cut(halving(least, most, &creases))
+        } else {
+            creases.retain(|crease| cut(crease.line()).is_some());
+            best_line(&creases).and_then(cut)
+        };
+        let middle = outline.middle();
+        let surfaces = if halves.is_none() { soup.surfaces(middle) } else { Vec::new() };
+        let Some((line, halves)) = halves.or_else(|| crossings(&surfaces, middle).find_map(cut)) else {
+            return self.cells.push(Cell { outline, middle, surfaces });
+        };
+        let parts = Vec::from_iter(creases.into_iter().map(|crease| crease.split(line)));
+        let mut side = 0;
+        let sides = halves.map(|half| {
+            let (first, within) = (self.cells.len(), parts.iter().filter_map(|parts| parts[side]));
+            self.divide(soup, half, within.filter(|crease| crease.length() > EPSILON).collect());
+            side += 1;
+            first..self.cells.len()
+        });
+        self.cuts.push(Cut { line, sides });
+    }
+}
+
+impl Cut {
+    /// Where the cells of its two sides meet, by whatever outlines they have now.
+    pub fn borders<'a>(&self, outline: impl Fn(usize) -> Option<&'a Polygon>) -> Vec<Border> {
+        let [behind, ahead] = self.sides.clone().map(|cells| {
+            let mut touching =
+                Vec::from_iter(cells.filter_map(|it| Some((outline(it)?.stretch_on(self.line)?, it))));
+            touching.sort_by(|a, b| a.0.0.total_cmp(&b.0.0));
+            touching
+        });
+        let (mut borders, mut a, mut b) = (Vec::new(), 0, 0);
+        while let (Some(&(one, first)), Some(&(other, second))) = (behind.get(a), ahead.get(b)) {
+            let (from, to) = (one.0.max(other.0), one.1.min(other.1));
+            if to - from > EPSILON {
+                let segment = Segment(self.line.at(from), self.line.at(to));
+                borders.push(Border { cells: [first, second], segment, across: self.line.normal });
+            }
+            *(if one.1 < other.1 { &mut a } else { &mut b }) += 1;
+        }
+        borders
+    }
+}
+
+/// Across the longer side, near its middle, and through the end of a crease if one is near, to leave no sliver.
+fn halving(least: Vector2, most: Vector2, creases: &[Segment]) -> Line {
+    let (size, middle) = (most - least, least.midpoint(most));
+    let normal = if size.x > size.y { Vector2::X } else { Vector2::Y };
+    let off = |at: &Vector2| (*at - middle).dot(normal).abs();
+    let nearest = creases.iter().map(|crease| crease.0).min_by(|a, b| off(a).total_cmp(&off(b)));
+    Line { point: nearest.filter(|at| off(at) < size.max_element() / 4.0).unwrap_or(middle), normal }
+}
+
+/// That of the crease which cuts the fewest others, and of those the longest.
+fn best_line(creases: &[Segment]) -> Option<Line> {
+    let cost = |crease: &Segment| {
+        let line = crease.line();
+        let cuts = creases.iter().filter(|other| line.side(other.0) * line.side(other.1) < 0.0).count();
+        (cuts, (1e3 / crease.length()) as u64)
+    };
+    creases.iter().min_by_key(|crease| cost(crease)).map(|crease| crease.line())
+}
+
+/// Where one surface passes through another, and where it comes to leave room to stand under it.
+fn crossings(surfaces: &[Surface], near: Vector2) -> impl Iterator<Item = Line> {
+    let floors = surfaces.iter().filter(|floor| floor.is_gentle());
+    let pairs = floors.flat_map(|floor| surfaces.iter().map(move |other| (floor, other)));
+    pairs
+        .flat_map(move |(floor, other)| [0.0, HEADROOM].map(|by| other.plane.above(floor.plane, by, near)))
+        .flatten()
+}

@@ -1,0 +1,140 @@
+//! Sets of ledges that can be reached from each other.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use parry3d_f64::math::Vector2;
+
+use super::Site;
+use crate::partition::HEADROOM;
+
+/// From so many of a sealed region's largest cells we look around, to tell a room from the inside of a solid.
+const LOOKOUTS: usize = 5;
+
+#[derive(Clone, Copy)]
+pub struct Region {
+    pub area: f64,
+    /// The length of its edge.
+    pub edge: f64,
+    pub lowest: f64,
+    pub highest: f64,
+}
+
+/// Indexed by ledge.
+pub struct Regions {
+    sets: Sets,
+    /// By name.
+    regions: Vec<Region>,
+}
+
+/// Union-find. Each set is named after one of its members.
+pub struct Sets(Vec<usize>);
+
+impl Sets {
+    pub fn of(count: usize, pairs: impl Iterator<Item = [usize; 2]>) -> Sets {
+        let mut parents = Vec::from_iter(0..count);
+        for pair in pairs {
+            let [a, b] = pair.map(|mut member| {
+                while parents[member] != member {
+                    parents[member] = parents[parents[member]];
+                    member = parents[member];
+                }
+                member
+            });
+            parents[a.max(b)] = a.min(b);
+        }
+        (0..count).for_each(|member| parents[member] = parents[parents[member]]);
+        Sets(parents)
+    }
+
+    pub fn name(&self, member: usize) -> usize {
+        self.0[member]
+    }
+}
+
+impl Regions {
+    /// Of the ledges that count.
+    pub fn of(site: &Site, counts: impl Fn(usize) -> bool) -> Regions {
+        let (ledges, mut joins) = (&site.ledges, Vec::new());
+        for stretch in &site.stretches {
+            let [ours, theirs] =
+                stretch.border.cells.map(|cell| ledges.of(cell).filter(|&ledge| counts(ledge)));
+            let pairs = ours.flat_map(|one| theirs.clone().map(move |other| [one, other]));
+            let joined = pairs.filter(|pair| stretch.joins(pair.map(|ledge| &ledges[ledge])));
+            joins.extend(joined.map(|pair| (pair, stretch.border.segment.length())));
+        }
+        let sets = Sets::of(ledges.len(), joins.iter().map(|&(pair, _)| pair));
+        let empty = Region { area: 0.0, edge: 0.0, lowest: f64::MAX, highest: f64::MIN };
+        let mut regions = vec![empty; ledges.len()];
+        for ledge in 0..ledges.len() {
+            let (region, outline) =
+                (&mut regions[sets.name(ledge)], &site.partition.cells[ledges[ledge].cell].outline);
+            region.area += outline.area();
+            region.edge += outline.perimeter();
+            for height in outline.0.iter().map(|&corner| ledges[ledge].plane.at(corner)) {
+                (region.lowest, region.highest) = (region.lowest.min(height), region.highest.max(height));
+            }
+        }
+        joins.into_iter().for_each(|([ledge, _], length)| regions[sets.name(ledge)].edge -= 2.0 * length);
+        Regions { sets, regions }
+    }
+
+    /// The same for all the ledges of a region.
+    pub fn name(&self, ledge: usize) -> usize {
+        self.sets.name(ledge)
+    }
+
+    /// By name: whether a region is out of doors or in a room, and not inside a solid, as a floor is where it runs
+    /// on under a stage.
+    pub fn open_air(&self, site: &Site) -> Vec<bool> {
+        let mut members = BTreeMap::<usize, Vec<usize>>::new();
+        (0..site.ledges.len()).for_each(|ledge| members.entry(self.name(ledge)).or_default().push(ledge));
+        let area = |ledge: &usize| site.partition.cells[site.ledges[*ledge].cell].outline.area();
+        let lowest =
+            Vec::from_iter((0..site.partition.cells.len()).filter_map(|cell| site.ledges.of(cell).next()));
+        let bottom = lowest.iter().map(|&it| site.ledges[it].height).fold(f64::MAX, f64::min);
+        // Not the eaves, nor the tops of walls.
+        let all_ground: f64 =
+            lowest.iter().filter(|&&it| self[it].lowest < bottom + HEADROOM).map(area).sum();
+        let mut is_open = vec![false; site.ledges.len()];
+        for (name, mut ledges) in members {
+            let in_air =
+                ledges.iter().filter(|&&it| site.ledges[it].winding.is_none_or(|winding| winding == 0));
+            is_open[name] = in_air.map(area).sum::<f64>() > 0.05 * self.regions[name].area || {
+                ledges.sort_by(|a, b| area(b).total_cmp(&area(a)));
+                ledges.truncate(LOOKOUTS);
+                is_room(site, &ledges, self.regions[name].area / all_ground)
+            };
+        }
+        is_open
+    }
+}
+
+/// For a region whose ceiling is a single skin. It is the inside of a solid if its walls face the same way as that
+/// skin, all out or (in a mesh that is inside out) all in, unless it is nearly all the ground that there is.
+fn is_room(site: &Site, lookouts: &[usize], share_of_ground: f64) -> bool {
+    let largest = &site.ledges[lookouts[0]];
+    let winding = largest.winding.unwrap_or(0);
+    let mut solid_votes = 0;
+    for ledge in lookouts.iter().map(|&ledge| &site.ledges[ledge]) {
+        let eye = site.partition.cells[ledge.cell].middle.extend(ledge.height + 1.0);
+        for toward in
+            (0..8).map(|nth| Vector2::from_angle(0.3 + f64::from(nth) * std::f64::consts::FRAC_PI_4))
+        {
+            let faces_out = site
+                .soup
+                .look(eye, toward, f64::MAX, winding > 0)
+                .map(|hit| hit.normal.truncate().dot(toward) > 0.0);
+            solid_votes += if faces_out == Some(winding > 0) { 1 } else { -1 };
+        }
+    }
+    solid_votes < 0 || largest.faces_up && share_of_ground > if winding > 0 { 0.9 } else { 0.5 }
+}
+
+impl Index<usize> for Regions {
+    type Output = Region;
+
+    fn index(&self, ledge: usize) -> &Region {
+        &self.regions[self.name(ledge)]
+    }
+}

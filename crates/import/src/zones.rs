@@ -1,0 +1,77 @@
+//! Zones, from the nodes that are named for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parry3d_f64::glamx::DMat4;
+use parry3d_f64::math::Vector2;
+use quayside_world::{Bounds, PlayerRole, Zone};
+use serde_json::Value;
+
+use crate::geometry::{Polygon, grid_hull};
+use crate::problems::Problems;
+use crate::scene::square_of;
+
+pub struct ZoneNode {
+    name: String,
+    /// What editors call custom properties.
+    extras: Value,
+    /// Of its mesh, and of those under it.
+    pub points: Vec<Vector2>,
+    /// In their place, if it has none.
+    square: Vec<Vector2>,
+}
+
+impl ZoneNode {
+    pub fn new(name: &str, extras: Value, pose: DMat4) -> ZoneNode {
+        ZoneNode { name: name.to_owned(), extras, points: Vec::new(), square: square_of(pose) }
+    }
+
+    pub fn shift(&mut self, by: Vector2) {
+        self.points.iter_mut().chain(&mut self.square).for_each(|point| *point += by);
+    }
+
+    fn zone(&self, outline: &Polygon, venue: Bounds) -> Result<Zone, String> {
+        let mut outline = grid_hull(&outline.within(venue).0);
+        let rect = Bounds::around(outline.iter().copied()).ok_or("it has no area inside the venue")?;
+        let admits = match &self.extras["admits"] {
+            Value::Null if self.name == "stage" => Zone::stage(rect).admits,
+            Value::Null => Zone::open(rect).admits,
+            Value::String(names) => roles(names.split(',').map(str::trim).filter(|name| !name.is_empty()))?,
+            Value::Array(names) => roles(names.iter().map(|name| name.as_str().unwrap_or_default()))?,
+            _ => return Err("`admits` is a list of roles".into()),
+        };
+        let calm = match &self.extras["calm"] {
+            Value::Null => false,
+            Value::Bool(calm) => *calm,
+            Value::Number(number) => number.as_f64() != Some(0.0),
+            _ => return Err("`calm` is true or false".into()),
+        };
+        let is_corner = |at: &quayside_world::Place| {
+            [rect.min.x, rect.max.x].contains(&at.x) && [rect.min.y, rect.max.y].contains(&at.y)
+        };
+        if outline.len() == 4 && outline.iter().all(is_corner) {
+            outline.clear();
+        }
+        Ok(Zone { rect, outline, admits, calm })
+    }
+}
+
+fn roles<'a>(names: impl Iterator<Item = &'a str>) -> Result<BTreeSet<PlayerRole>, String> {
+    names.map(|name| name.parse().map_err(|why| format!("`admits` has {name:?}, and {why}"))).collect()
+}
+
+pub fn place(nodes: &[ZoneNode], venue: Bounds, problems: &mut Problems) -> BTreeMap<String, Zone> {
+    let mut zones = BTreeMap::new();
+    for node in nodes {
+        let points = if node.points.is_empty() { &node.square } else { &node.points };
+        let made = match node.zone(&Polygon::hull(points.clone()), venue) {
+            Ok(_) if zones.contains_key(&node.name) => Err("another has the same name".to_owned()),
+            made => made,
+        };
+        match made {
+            Ok(zone) => _ = zones.insert(node.name.clone(), zone),
+            Err(why) => problems.add(points[0], format!("the zone {:?} is left out: {why}", node.name)),
+        }
+    }
+    zones
+}

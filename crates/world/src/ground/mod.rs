@@ -1,0 +1,211 @@
+//! The floors, the walls and the zones, as a body meets them.
+//!
+//! They are hard: a move that would end inside one is turned aside, or not made. As a body moves less
+//! than its own radius at a time, no force can carry it through a wall, however thin.
+
+mod slabs;
+mod solid;
+mod walk;
+
+use crate::body::{FURTHEST, MAX_RADIUS};
+use crate::strips::{Strips, in_both};
+use crate::{Body, Bounds, Footing, Place, PlayerRole, Terrain, Venue, Zone, units};
+pub(crate) use slabs::SlabIndex;
+use solid::{Intrusion, Solid};
+
+/// A body steps up onto anything this low, and down from it without leaving the ground.
+pub const STEP: i32 = units(0.28);
+/// A body stands on what is under its centre, but no more than this below anything that it overlaps. So on stairs
+/// it is never two risers below what it touches, however short the treads, and it falls off no edge until it is clear.
+const HANG: i32 = units(0.08);
+/// A solid is found from every place from which a body might reach it within a tick.
+const MARGIN: i32 = units(1.0);
+
+/// A venue's solids, indexed for stepping.
+#[derive(Clone, Debug)]
+pub struct Ground {
+    size: Place,
+    terrain: Terrain,
+    /// The blocks, and the zones that are closed to some. They can change in any tick, so their index is one that is
+    /// quick to build.
+    movables: Vec<Solid>,
+    columns: Strips,
+    rows: Strips,
+    calm: Vec<Solid>,
+}
+
+/// What walls see of a body: a disc, and all that is above it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Disc {
+    pub centre: Place,
+    pub z: i32,
+    pub radius: i32,
+    /// As in a [`Body`].
+    pub barred: u8,
+    pub role: PlayerRole,
+}
+
+impl Disc {
+    fn of(body: &Body) -> Disc {
+        Disc {
+            centre: body.place(),
+            z: body.z,
+            radius: body.radius(),
+            barred: body.barred,
+            role: body.role(),
+        }
+    }
+
+    fn broadest(centre: Place, z: i32, role: PlayerRole) -> Disc {
+        Disc { centre, z, radius: MAX_RADIUS, barred: 0, role }
+    }
+
+    fn moved(self, [x, y]: [i32; 2]) -> Disc {
+        Disc {
+            centre: Place { x: self.centre.x.saturating_add(x), y: self.centre.y.saturating_add(y) },
+            ..self
+        }
+    }
+}
+
+impl Ground {
+    pub fn new(venue: &Venue) -> Ground {
+        Ground::on(&venue.terrain, venue)
+    }
+
+    /// The ground of a venue that takes this one's place, on the same terrain. Each of `bodies` that a block is built
+    /// on notes which ways out would cross a wall of the old venue, as the new block may have swallowed that wall.
+    pub fn rebuilt<'a>(&self, venue: &Venue, bodies: impl IntoIterator<Item = &'a mut Body>) -> Ground {
+        let ground = Ground::on(&self.terrain, venue);
+        bodies.into_iter().for_each(|body| body.barred |= ground.exits_barred_by(self, Disc::of(body)));
+        ground
+    }
+
+    fn on(terrain: &Terrain, venue: &Venue) -> Ground {
+        let size = Place { x: venue.size.x.clamp(0, FURTHEST), y: venue.size.y.clamp(0, FURTHEST) };
+        let zones =
+            |wanted: fn(&Zone) -> bool| venue.zones.values().filter(move |it| wanted(it)).map(Solid::zone);
+        let closed = zones(|zone| zone.admits.len() < PlayerRole::ALL.len());
+        let movables = Vec::from_iter(venue.blocks.iter().map(Solid::block).chain(closed));
+        let near = || movables.iter().map(|solid| solid.bounds.grown(MARGIN));
+        terrain.index();
+        Ground {
+            size,
+            terrain: terrain.clone(),
+            columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
+            rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
+            movables,
+            calm: zones(|zone| zone.calm).collect(),
+        }
+    }
+
+    pub fn bounds(&self) -> Bounds {
+        Bounds { min: Place::default(), max: self.size }
+    }
+
+    /// The height at which one stands at a place, if one of this role can.
+    pub fn floor_at(&self, place: Place, role: PlayerRole) -> Option<i32> {
+        let (height, footing) = self.underfoot(place, role);
+        (footing != Footing::Wall && self.bounds().contains(place)).then_some(height)
+    }
+
+    /// Where the feet of a joiner would be, and on what, if there is room for the broadest body.
+    pub fn landing(&self, place: Place, role: PlayerRole) -> Option<(i32, Footing)> {
+        let (z, footing) = self.underfoot(place, role);
+        let disc = Disc::broadest(place, z, role);
+        let has_room = footing != Footing::Wall && self.walls(disc).all(|wall| wall.depth <= walk::SLOP);
+        has_room.then(|| (self.floor(Disc { radius: 0, ..disc }), footing))
+    }
+
+    #[inline(always)]
+    pub fn is_calm(&self, place: Place) -> bool {
+        self.calm.iter().any(|zone| zone.contains(place))
+    }
+
+    /// How far a body is inside a wall, a block, the floor or a zone that is closed to it, in units.
+    pub fn depth_in_solid(&self, body: &Body) -> i32 {
+        let disc = Disc::of(body);
+        let depth = |it: Intrusion| it.depth.min(held_at(it, disc.radius).saturating_sub(disc.z));
+        let in_walls = self.outer_walls(disc).map(|wall| wall.depth);
+        self.touched(disc).map(depth).chain(in_walls).fold(disc.z.saturating_neg().max(0), i32::max)
+    }
+
+    /// Whether a body's centre went into or through a solid between two ticks.
+    pub fn crossed(&self, before: &Body, after: &Body) -> bool {
+        let (from, to, role) = (before.place(), after.place(), before.role());
+        let reach = before.z.max(after.z).saturating_add(STEP);
+        let crosses = |it: &Solid| {
+            !it.admits(role)
+                && it.top(from).min(it.top(to)) > reach
+                && !it.contains(from)
+                && it.meets(from, to)
+        };
+        (self.bounds().contains(from) && !self.bounds().contains(to))
+            || match Bounds::at(from).grown(MARGIN / 2).contains(to) {
+                true => self.near(from, role).any(crosses),
+                false => self.movables.iter().chain(self.terrain.index().all()).any(crosses),
+            }
+    }
+
+    /// The height of the floor, if within `reach` of a place it is level, and there is nothing else.
+    #[inline(always)]
+    pub(crate) fn level_around(&self, place: Place, reach: i32, role: PlayerRole) -> Option<i32> {
+        let (min, max) = (
+            place.x.min(place.y),
+            place.x.saturating_sub(self.size.x).max(place.y.saturating_sub(self.size.y)),
+        );
+        let (mut level, mut others) = (0, 0);
+        self.near(place, role).filter(|solid| solid.surrounds(place, -reach)).for_each(|solid| {
+            let is_the_floor =
+                solid.is_level() && solid.footing != Footing::Wall && solid.surrounds(place, reach);
+            let highest = if is_the_floor { &mut level } else { &mut others };
+            *highest = solid.highest.max(*highest);
+        });
+        (min > reach && max < -reach && others <= level).then_some(level)
+    }
+
+    /// The highest thing at a place.
+    pub(crate) fn underfoot(&self, place: Place, role: PlayerRole) -> (i32, Footing) {
+        let radius = Body::MIN_RADIUS;
+        let top = |solid: &Solid| {
+            Some((solid.intrusion(place, radius).filter(|it| it.is_underfoot(radius))?.top, solid.footing))
+        };
+        self.near(place, role).filter_map(top).max_by_key(|&(top, _)| top).unwrap_or((0, Footing::Floor))
+    }
+
+    /// The height at which a disc is held up. A newcomer's counts as small but not as a point, which could slip
+    /// between two slabs.
+    fn floor(&self, disc: Disc) -> i32 {
+        let radius = disc.radius.max(Body::MIN_RADIUS);
+        let below = self.touched(Disc { radius, ..disc }).filter(|it| !it.bars(disc.z));
+        below.fold(0, |floor, it| floor.max(held_at(it, radius)))
+    }
+
+    /// What the disc is in that is too high to step onto.
+    fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
+        let high =
+            self.near(disc.centre, disc.role).filter(move |it| it.highest > disc.z.saturating_add(STEP));
+        high.filter_map(move |it| it.intrusion(disc.centre, disc.radius)).filter(move |it| it.bars(disc.z))
+    }
+
+    fn touched(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
+        self.near(disc.centre, disc.role).filter_map(move |solid| solid.intrusion(disc.centre, disc.radius))
+    }
+
+    fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {
+        Intrusion::exits(disc.centre, disc.radius, Bounds { min: self.size, max: Place::default() })
+    }
+
+    /// All within [`MARGIN`] that are solid to this role, and some others, always in the same order.
+    #[inline(always)]
+    fn near(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = &Solid> {
+        let movables =
+            in_both(self.columns.at(place.x), self.rows.at(place.y)).map(|nth| &self.movables[nth]);
+        movables.filter(move |solid| !solid.admits(role)).chain(self.terrain.index().near(place))
+    }
+}
+
+/// The lowest that a disc's feet may be because of one thing that it overlaps.
+fn held_at(intrusion: Intrusion, radius: i32) -> i32 {
+    intrusion.top.saturating_sub(if intrusion.is_underfoot(radius) { 0 } else { HANG })
+}

@@ -1,0 +1,73 @@
+//! Finds the slabs near a place. It is a list for each square of a grid: slow to build and quick to ask, which suits
+//! a terrain that never changes.
+
+use super::MARGIN;
+use super::solid::Solid;
+use crate::{Bounds, Place, Slab};
+
+/// Squares are a metre wide, or as much wider as leaves no more than this.
+const MOST_SQUARES: usize = 1 << 17;
+const METRE_SHIFT: u32 = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct SlabIndex {
+    solids: Vec<Solid>,
+    /// A square is 2 to this power units wide.
+    shift: u32,
+    columns: usize,
+    /// Where each square's list starts in `listed`, and where the last ends.
+    starts: Vec<u32>,
+    listed: Vec<u32>,
+}
+
+impl SlabIndex {
+    pub fn new(slabs: &[Slab]) -> SlabIndex {
+        let solids = Vec::from_iter(slabs.iter().map(Solid::slab));
+        let Some(all) = solids.iter().map(|solid| solid.bounds.grown(MARGIN)).reduce(Bounds::union) else {
+            return SlabIndex::default();
+        };
+        let shape = |shift: u32| [all.max.x, all.max.y].map(|most| (most >> shift) as usize + 1);
+        let fits = |&shift: &u32| shape(shift).iter().product::<usize>() <= MOST_SQUARES;
+        let shift = (METRE_SHIFT..31).find(fits).expect("four squares span all");
+        let ([columns, rows], half) = (shape(shift), 1 << (shift - 1));
+        let mut lists = vec![Vec::new(); columns * rows];
+        for (nth, solid) in solids.iter().enumerate() {
+            let Bounds { min, max } = solid.bounds.grown(MARGIN);
+            let squares = |from: i32, to: i32| from.max(0) >> shift..=to >> shift;
+            for (column, row) in
+                squares(min.y, max.y).flat_map(|row| squares(min.x, max.x).map(move |it| (it, row)))
+            {
+                let middle = Place { x: (column << shift) + half, y: (row << shift) + half };
+                // A square's corners are less than one and a half halves from its middle.
+                if solid.surrounds(middle, -(MARGIN + half + half / 2)) {
+                    lists[row as usize * columns + column as usize].push(nth as u32);
+                }
+            }
+        }
+        let ends =
+            lists.iter().scan(0, |end, list| Some(*end + list.len() as u32).inspect(|&next| *end = next));
+        SlabIndex {
+            starts: [0].into_iter().chain(ends).collect(),
+            listed: lists.concat(),
+            solids,
+            shift,
+            columns,
+        }
+    }
+
+    /// All within [`MARGIN`] of a place, and some others, in the terrain's order.
+    #[inline]
+    pub(super) fn near(&self, place: Place) -> impl Iterator<Item = &Solid> + Clone {
+        let [column, row] = [place.x, place.y].map(|at| (at.max(0) >> self.shift) as usize);
+        let square = (column < self.columns).then(|| row * self.columns + column);
+        let list = match square.and_then(|square| self.starts.get(square..square + 2)) {
+            Some(&[start, end]) => &self.listed[start as usize..end as usize],
+            _ => &[],
+        };
+        list.iter().map(|&nth| &self.solids[nth as usize])
+    }
+
+    pub(super) fn all(&self) -> &[Solid] {
+        &self.solids
+    }
+}

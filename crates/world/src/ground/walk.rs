@@ -1,0 +1,162 @@
+//! A move among walls.
+
+use super::solid::{Intrusion, Solid};
+use super::{Disc, Ground, MARGIN, STEP};
+use crate::{Bounds, Place, PlayerRole, units};
+
+/// How far rounding may leave a body inside a wall.
+pub(super) const SLOP: i32 = units(0.001);
+/// How far in each move a body is eased out of a solid that was built on it.
+const EASE: i32 = units(0.025);
+/// How many times a move is turned aside before it is given up.
+const SLIDES: usize = 4;
+
+/// The outcome of a move among walls.
+pub(crate) struct Walk {
+    pub step: [i32; 2],
+    /// The part of the step that the body goes on with.
+    pub kept: [i32; 2],
+    pub floor: i32,
+    /// Whether it started inside a solid.
+    pub buried: bool,
+}
+
+/// A straight way out of the solids that a body is in.
+struct Exit {
+    /// In [`Disc::barred`].
+    bit: u8,
+    out: [i32; 2],
+    length: i32,
+    /// The far side of the body, once it is out.
+    end: Place,
+}
+
+impl Ground {
+    /// Moves a body by `wanted`, sliding along whatever is within `clearance` of its centre, and by no
+    /// more than `most` on either axis. One that starts inside a solid is eased out.
+    pub(crate) fn walk(&self, body: Disc, clearance: i32, wanted: [i32; 2], most: i32) -> Walk {
+        let disc = Disc { radius: clearance, ..body };
+        if self.depth(disc) > SLOP {
+            return self.dig_out(body, disc, wanted, most);
+        }
+        let step = self.slide(disc, wanted, 0, most).unwrap_or([0, 0]);
+        Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: false }
+    }
+
+    /// Where the broadest body ends up, and how high, if it walks straight toward a place less than 0.75 m
+    /// away on either axis, sliding along whatever it meets and dropping off any edge.
+    pub fn stroll(&self, (from, z): (Place, i32), to: Place, role: PlayerRole) -> (Place, i32) {
+        const STRIDE: i32 = units(0.1);
+        if let Some(level) = self.level_around(from, MARGIN, role) {
+            return (to, level);
+        }
+        let mut body = Disc::broadest(from, z, role);
+        for _ in 0..12 {
+            let left = [to.x - body.centre.x, to.y - body.centre.y];
+            let walk = self.walk(body, body.radius, left.map(|left| left.clamp(-STRIDE, STRIDE)), STRIDE);
+            if walk.step == [0, 0] {
+                break;
+            }
+            body = Disc { z: walk.floor, ..body.moved(walk.step) };
+        }
+        (body.centre, body.z)
+    }
+
+    /// The bits of the ways out of this ground's solids that would cross a wall of an `earlier` one.
+    pub(super) fn exits_barred_by(&self, earlier: &Ground, disc: Disc) -> u8 {
+        let exits = self.exits(disc).into_iter().flatten();
+        exits.filter(|exit| !earlier.is_clear(disc, exit.end)).fold(0, |bits, exit| bits | exit.bit)
+    }
+
+    /// Out by a side, or if there is no room at any, by the top. Neither gives it any speed.
+    fn dig_out(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
+        let step = if self.around(disc).next().is_some() {
+            self.side_exit(disc).map(|out| out.map(|share| share * EASE))
+        } else {
+            let step = self.slide(disc, wanted, (self.depth(disc) - EASE).max(0), most);
+            step.filter(|&step| self.is_clear(disc, disc.moved(step).centre))
+        };
+        // A zone has no top. Whoever it was closed on, with no straight way out, has to walk out.
+        let mut roles =
+            PlayerRole::ALL.into_iter().filter(|_| step.is_none() && self.around(disc).next().is_some());
+        if let Some(role) = roles.find(|&role| self.around(Disc { role, ..disc }).next().is_none()) {
+            return self.walk(Disc { role, ..body }, disc.radius, wanted, most);
+        }
+        let step = step.unwrap_or([0, 0]);
+        let wedged = step == [0, 0] && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
+        let floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
+        Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor, buried: true }
+    }
+
+    /// For a disc whose centre is inside solids: the direction of the shortest straight way out of them all that
+    /// leads through no other wall, and ends where there is room to stand.
+    fn side_exit(&self, disc: Disc) -> Option<[i32; 2]> {
+        let mut exits = self.exits(disc)?;
+        exits.sort_by_key(|exit| exit.length);
+        let is_open = |exit: &Exit| {
+            self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && self.is_clear(disc, exit.end)
+        };
+        exits.into_iter().find(is_open).map(|exit| exit.out)
+    }
+
+    /// None unless the disc's centre is inside a solid.
+    fn exits(&self, disc: Disc) -> Option<[Exit; 4]> {
+        let around = self.around(disc).map(|solid| solid.bounds).reduce(Bounds::union)?;
+        let faces = Intrusion::exits(disc.centre, disc.radius, around);
+        Some(std::array::from_fn(|side| {
+            let (out, length) = (faces[side].out.map(|share| share as i32), faces[side].depth);
+            let end = disc.moved(out.map(|share| share * length.saturating_add(disc.radius))).centre;
+            Exit { bit: 1 << side, out, length, end }
+        }))
+    }
+
+    /// Whether the way from a disc's centre to `to`, which is short or along an axis, meets no wall but those that
+    /// the centre is in.
+    fn is_clear(&self, disc: Disc, to: Place) -> bool {
+        let path = Bounds::at(disc.centre).union(Bounds::at(to));
+        let length = path.extent(path.longer_axis());
+        let along = (0..=length.saturating_add(MARGIN as u32)).step_by(2 * MARGIN as usize).map(|by| Place {
+            x: path.min.x.saturating_add_unsigned(by).min(path.max.x),
+            y: path.min.y.saturating_add_unsigned(by).min(path.max.y),
+        });
+        let is_high =
+            |solid: &Solid, at: Place| solid.top(at).min(solid.highest) > disc.z.saturating_add(STEP);
+        let mut walls = along.flat_map(|at| self.near(at, disc.role).filter(move |solid| is_high(solid, at)));
+        walls.all(|wall| !wall.meets(disc.centre, to) || wall.contains(disc.centre))
+    }
+
+    /// The move nearest to `step` that ends no more than `allowed` inside any wall, if one is found.
+    fn slide(&self, disc: Disc, mut step: [i32; 2], allowed: i32, most: i32) -> Option<[i32; 2]> {
+        for _ in 0..SLIDES {
+            let Some(wall) = self.deepest(disc.moved(step)).filter(|wall| wall.depth - allowed > SLOP / 8)
+            else {
+                return Some(step);
+            };
+            let out = wall.out.map(|share| (share * (wall.depth - allowed) as f32) as i32);
+            step = [0, 1].map(|axis| step[axis].saturating_add(out[axis]).clamp(-most, most));
+        }
+        (self.depth(disc.moved(step)) - allowed <= SLOP).then_some(step)
+    }
+
+    /// The solids that a disc's centre is in, and too deep to step out of.
+    fn around(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
+        let over = self.near(disc.centre, disc.role).filter(move |solid| solid.contains(disc.centre));
+        over.filter(move |solid| solid.top(disc.centre) > disc.z.saturating_add(STEP))
+    }
+
+    fn depth(&self, disc: Disc) -> i32 {
+        self.deepest(disc).map_or(0, |wall| wall.depth)
+    }
+
+    fn deepest(&self, disc: Disc) -> Option<Intrusion> {
+        let mut deepest: Option<Intrusion> = None;
+        let mut note = |wall: Intrusion| {
+            if wall.depth > deepest.map_or(0, |deepest| deepest.depth) {
+                deepest = Some(wall);
+            }
+        };
+        self.walls(disc).for_each(&mut note);
+        self.outer_walls(disc).into_iter().for_each(note);
+        deepest
+    }
+}

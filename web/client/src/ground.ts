@@ -1,0 +1,114 @@
+import type { Point, Slab } from "./wire/terrain.js";
+import type { Rect, Venue, Zone } from "./wire/venue.js";
+
+/** A body steps up onto anything this low, in metres. */
+export const STEP = 0.28;
+const SQUARE = 2;
+/** Further than any body's radius. */
+const MARGIN = 0.3;
+const SEAM = 0.002;
+
+type Solid = Slab & { admits?: Zone["admits"] };
+type Role = Zone["admits"][number];
+
+/** A venue's floors and walls, for drawing and predicting. It is near to the world's own, not the same to the bit. */
+export class Ground {
+  readonly #size: Venue["size"];
+  readonly #side: number;
+  readonly #squares = new Map<number, Solid[]>();
+
+  constructor({ size, blocks, zones, terrain }: Venue) {
+    [this.#size, this.#side] = [size, Math.max(SQUARE, Math.sqrt(size[0] * size[1]) / 256)];
+    const level = { slope: [0, 0] as Point, height: 0 };
+    terrain.slabs.forEach((slab) => this.#add(slab));
+    blocks.forEach(({ rect, height }) =>
+      this.#add({ ...level, footing: "perch", height, corners: cornersOf(rect) }),
+    );
+    for (const { rect, outline, admits } of zones.filter((zone) => zone.admits.length < 3)) {
+      this.#add({ ...level, footing: "wall", corners: outline.length ? outline : cornersOf(rect), admits });
+    }
+  }
+
+  /** The height at which one stands at a place, if anyone can. With a role, if someone of that role can. */
+  floorAt(x: number, y: number, role?: Role): number | undefined {
+    if (x < 0 || y < 0 || x > this.#size[0] || y > this.#size[1]) return;
+    let floor = 0;
+    for (const solid of this.#near(x, y, role)) {
+      if (nearest(solid, x, y).distance <= SEAM) floor = Math.max(floor, top(solid, x, y));
+    }
+    return floor < Infinity ? floor : undefined;
+  }
+
+  /** Where a disc gets to, and the floor there, if it goes straight toward a place and slides along what it meets. */
+  walk(from: { x: number; y: number; z: number }, to: Point, radius: number, role: Role = "fan") {
+    let { x, y } = from;
+    let floor = this.floorAt(x, y) ?? from.z;
+    const strides = Math.min(100, Math.ceil(Math.hypot(to[0] - x, to[1] - y) / (radius / 2)));
+    const stride = [(to[0] - x) / strides, (to[1] - y) / strides] as const;
+    for (let nth = 0; nth < strides; nth++) {
+      [x, y] = [x + stride[0], y + stride[1]];
+      for (const solid of this.#near(x, y, role)) {
+        const { distance, out } = nearest(solid, x, y);
+        const isWall =
+          top(solid, x - out[0] * distance, y - out[1] * distance) > Math.max(floor, from.z) + STEP;
+        if (distance > 0 && distance < radius && isWall) {
+          [x, y] = [x + out[0] * (radius - distance), y + out[1] * (radius - distance)];
+        }
+      }
+      x = Math.min(this.#size[0] - radius, Math.max(radius, x));
+      y = Math.min(this.#size[1] - radius, Math.max(radius, y));
+      floor = this.floorAt(x, y) ?? floor;
+    }
+    return { x, y, floor };
+  }
+
+  #add(solid: Solid): void {
+    const span = (axis: 0 | 1) => {
+      const along = solid.corners.map((corner) => corner[axis]);
+      return [Math.min(...along) - MARGIN, Math.max(...along) + MARGIN].map((at) =>
+        Math.floor(at / this.#side),
+      );
+    };
+    const [[west, east], [south, north]] = [span(0), span(1)] as [Point, Point];
+    for (let row = south; row <= north; row++) {
+      for (let column = west; column <= east; column++) {
+        const key = row * 65_536 + column;
+        this.#squares.get(key)?.push(solid) ?? this.#squares.set(key, [solid]);
+      }
+    }
+  }
+
+  #near(x: number, y: number, role?: Role): Solid[] {
+    const solids = this.#squares.get(Math.floor(y / this.#side) * 65_536 + Math.floor(x / this.#side)) ?? [];
+    return solids.filter(({ admits }) => !admits || (role && !admits.includes(role)));
+  }
+}
+
+function cornersOf([x0, y0, x1, y1]: Rect): Point[] {
+  return [
+    [x0, y0],
+    [x1, y0],
+    [x1, y1],
+    [x0, y1],
+  ];
+}
+
+function top({ footing, height, slope, corners }: Slab, x: number, y: number): number {
+  const [fromX, fromY] = corners[0]!;
+  return footing === "wall" ? Infinity : height + slope[0] * (x - fromX) + slope[1] * (y - fromY);
+}
+
+/** How far a place is from a slab, which is 0 inside it, and the direction away. */
+function nearest({ corners }: Slab, x: number, y: number): { distance: number; out: Point } {
+  let [distance, out]: [number, Point] = [Infinity, [0, 0]];
+  corners.forEach(([fromX, fromY], nth) => {
+    const [toX, toY] = corners[(nth + 1) % corners.length]!;
+    const [alongX, alongY, awayX, awayY] = [toX - fromX, toY - fromY, x - fromX, y - fromY];
+    if (awayX * alongY - awayY * alongX <= 0) return;
+    const share = Math.min(1, Math.max(0, (awayX * alongX + awayY * alongY) / (alongX ** 2 + alongY ** 2)));
+    const [offX, offY] = [awayX - share * alongX, awayY - share * alongY];
+    const length = Math.hypot(offX, offY);
+    if (length > 0 && length < distance) [distance, out] = [length, [offX / length, offY / length]];
+  });
+  return { distance: distance < Infinity ? distance : 0, out };
+}

@@ -67,11 +67,16 @@ pub trait Disk {
 
     /// Consecutive entries starting at `from`, until they exceed `bytes`. None if `from` is not held.
     fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>>;
+
+    /// Whether only a reserve is left: enough for elections, and for the writes that cut the log.
+    fn is_nearly_full(&self) -> bool;
 }
 
 #[derive(Debug)]
 pub enum Job {
     Write(Write),
+    /// Tell whether the disk is still nearly full.
+    Measure,
     /// Entries for a follower that is far behind.
     Fetch {
         from: u64,
@@ -94,7 +99,12 @@ pub enum Recall {
 
 #[derive(Debug)]
 pub enum Done {
-    Written,
+    Written {
+        is_nearly_full: bool,
+    },
+    Measured {
+        is_nearly_full: bool,
+    },
     /// The disk is full or failing. The write is given back, to be tried again.
     NotWritten(Write),
     Fetched(Vec<Entry>),
@@ -106,9 +116,10 @@ impl<D: Disk> Worker<Replica> for D {
     fn work(&mut self, job: Job) -> Done {
         match job {
             Job::Write(write) => match self.write(&write) {
-                Ok(()) => Done::Written,
+                Ok(()) => Done::Written { is_nearly_full: self.is_nearly_full() },
                 Err(_) => Done::NotWritten(write),
             },
+            Job::Measure => Done::Measured { is_nearly_full: self.is_nearly_full() },
             Job::Fetch { from } => Done::Fetched(self.read(from, READ_BYTES).unwrap_or_default()),
             Job::Recall { asker, from, to, what } => {
                 let entries = entries(self, from).map_while(Result::ok).take_while(|entry| entry.index <= to);

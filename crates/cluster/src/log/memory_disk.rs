@@ -14,6 +14,8 @@ use super::{Disk, Entry, Shelf, Write};
 pub struct MemoryDisk {
     /// While this is set every write fails.
     pub full: bool,
+    /// It takes no more entries than this, and is nearly full with nine tenths of them.
+    pub most_entries: Option<usize>,
     shelf: Shelf,
     entries: VecDeque<Entry>,
 }
@@ -53,12 +55,16 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn is_nearly_full(&self) -> bool {
+        self.most_entries.is_some_and(|most| self.entries.len() >= most - most / 10)
+    }
+
     fn shelf(&mut self) -> io::Result<Shelf> {
         Ok(self.shelf.clone())
     }
 
     fn write(&mut self, write: &Write) -> io::Result<()> {
-        if self.full {
+        if self.full || self.most_entries.is_some_and(|most| self.entries.len() >= most) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if write.clear {

@@ -178,18 +178,22 @@ impl Part for Replica {
     }
 
     fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
-        let refuses = matches!(done, Done::NotWritten(_));
-        if (refuses || matches!(done, Done::Written)) && refuses != self.log.disk_refuses() {
-            out.note(Event::DiskRefuses(refuses));
-        }
+        let refused = self.log.disk_refuses();
         match done {
-            Done::Written => self.log.written(now, out),
+            Done::Written { is_nearly_full } => {
+                self.log.space.note(now, is_nearly_full);
+                self.log.written(now, out);
+            }
+            Done::Measured { is_nearly_full } => self.log.space.note(now, is_nearly_full),
             Done::NotWritten(write) => self.log.not_written(now, write),
             Done::Fetched(entries) => self.log.fetched(entries),
             Done::Recalled(answer) => {
                 self.log.recalled();
                 out.messages.extend(answer);
             }
+        }
+        if self.log.disk_refuses() != refused {
+            out.note(Event::DiskRefuses(!refused));
         }
     }
 

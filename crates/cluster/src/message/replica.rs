@@ -84,6 +84,8 @@ pub struct Fitness {
     pub may_seal: Tick,
     /// It lately led, and did not hear gates or directors that a follower did.
     pub missed_callers: bool,
+    /// Its disk has only a reserve left.
+    pub is_nearly_full: bool,
 }
 
 /// A part of the sender's log: its base, or else the entries that follow `previous`.

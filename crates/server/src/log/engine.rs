@@ -9,6 +9,7 @@ use std::{fs, io};
 use quayside_cluster::log::{Base, Disk, Entry, Shelf, Write};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
+use rustix::fs::{StatVfs, fstatvfs};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,6 +24,8 @@ const PLEDGE: &[u8] = b"pledge";
 /// Space is freed by the file. To begin a file takes several syncs, and a group's replicas write the same
 /// bytes. So each start draws a size of its own, or all their disks would be held up at the same entry.
 const FILE_BYTES: Range<u64> = 14 << 20..16 << 20;
+/// Or an eighth of a small disk. The engine takes space 2 MB at a time, and other parts may share the disk.
+const RESERVE_BYTES: u64 = 64 << 20;
 const ENTRIES_IN_A_READ: u64 = 512;
 
 struct Entries;
@@ -44,7 +47,7 @@ pub struct EngineDisk {
     /// It has been read through once, and found sound.
     in_service: bool,
     set_aside: bool,
-    _lock: fs::File,
+    lock: fs::File,
 }
 
 impl EngineDisk {
@@ -84,7 +87,7 @@ impl EngineDisk {
             failing: false,
             in_service: false,
             set_aside: false,
-            _lock: lock,
+            lock,
         };
         disk.vet_first_entry()?;
         disk.note_files();
@@ -172,6 +175,11 @@ impl EngineDisk {
 }
 
 impl Disk for EngineDisk {
+    fn is_nearly_full(&self) -> bool {
+        let reserve = |disk: &StatVfs| RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 8);
+        fstatvfs(&self.lock).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < reserve(&disk))
+    }
+
     fn shelf(&mut self) -> io::Result<Shelf> {
         Ok(Shelf {
             base: self.get(BASE)?,

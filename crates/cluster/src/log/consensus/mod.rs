@@ -3,6 +3,7 @@
 
 mod leadership;
 pub(super) mod safety;
+mod space;
 
 use std::time::Duration;
 
@@ -13,9 +14,10 @@ use super::{Base, Entry, Job, Settings, Write};
 use crate::address::{Group, ReplicaId};
 use crate::message::{AskOpened, Caucus, NotLeader, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Event, Layout, Outbox};
-use leadership::{BEAT, Callers, Election, HoldOff, LagMeter, RoundTrips, Tenure};
+use leadership::{BEAT, Callers, Election, HoldOff, LagMeter, QUORUM_PATIENCE, RoundTrips, Tenure};
 pub use safety::Store;
 use safety::{Member, Phase, Role, RollCall, roll_call};
+use space::Space;
 
 /// With a megabyte to a fetch, a follower catches up at about 100 MB a second, and leaves its leader
 /// time for the show.
@@ -43,6 +45,7 @@ pub struct Consensus {
     round_trips: RoundTrips,
     hold_off: HoldOff,
     callers: Callers,
+    pub space: Space,
     /// `Time::NEVER` while a fetch is out.
     next_fetch: Time,
     recalling: bool,
@@ -67,6 +70,7 @@ impl Consensus {
             round_trips: RoundTrips::new(layout.replicas),
             hold_off: HoldOff::default(),
             callers: Callers::default(),
+            space: Space::default(),
             next_fetch: Time::default(),
             recalling: false,
             is_behind_the_world: false,
@@ -101,6 +105,22 @@ impl Consensus {
 
     pub fn may_propose(&self) -> bool {
         self.raft.may_propose() && !self.is_behind_the_world
+    }
+
+    /// For a leader: whether a commit would need a disk that is nearly full.
+    pub fn lacks_space(&self, now: Time) -> bool {
+        let is_short = |other: &ReplicaId| {
+            self.election.peers[other.index()].fitness.is_some_and(|it| it.is_nearly_full)
+        };
+        let is_any_short = self.space.is_nearly_full() || self.raft.others().any(|other| is_short(&other));
+        let able = self
+            .raft
+            .others()
+            .filter(|other| !is_short(other) && self.has_followed(now, *other, QUORUM_PATIENCE));
+        let has_room = usize::from(!self.space.is_nearly_full());
+        is_any_short
+            && self.term_led().is_some()
+            && 2 * (able.count() + has_room) <= self.layout.replicas.into()
     }
 
     /// Whether this replica is in office, and lacks ticks that other parts have acted on. Either it has just been
@@ -147,9 +167,9 @@ impl Consensus {
         self.send_outgoing(now, out);
     }
 
-    /// The last write that ended was refused.
+    /// The last write that ended was refused, or one soon will be.
     pub fn disk_refuses(&self) -> bool {
-        self.raft.is_disk_failing()
+        self.raft.is_disk_failing() || self.space.is_nearly_full()
     }
 
     pub fn not_written(&mut self, now: Time, write: Write) {
@@ -186,6 +206,7 @@ impl Consensus {
             self.raft.ask_for_state(has_beaten);
         }
         if has_beaten {
+            self.space.wake(now, out);
             self.complain(now, out);
         }
     }

@@ -172,3 +172,46 @@ fn a_wiped_replica_is_refilled_from_a_full_disk_whose_log_has_been_cut() {
     rig.run_until_more_are_accepted();
     rig.assert_all_ends_well();
 }
+
+#[test]
+fn a_log_that_fills_its_disks_while_the_store_is_away_goes_on_by_itself_once_that_is_back() {
+    for restarts in [false, true] {
+        let mut rig = Rig::small(1).with_players(2);
+        let replicas: Vec<_> = rig.layout.replicas_of(SHARD).collect();
+        (rig.witness.archiving, rig.witness.chatter) = (false, 0.02);
+        replicas.iter().for_each(|&replica| rig.node(replica).disk.most_entries = Some(5000));
+        rig.run_for(seconds(170));
+        let seals = rig.seals.len();
+        replicas.iter().filter(|_| restarts).for_each(|&replica| rig.kill(replica));
+        replicas.iter().for_each(|&replica| rig.start(replica));
+        rig.run_for(seconds(5));
+        assert_eq!(rig.seals.len(), seals, "it never stopped");
+
+        rig.witness.archiving = true;
+        rig.run_for(seconds(5));
+        rig.assert_all_ends_well();
+    }
+}
+
+#[test]
+fn one_disk_that_is_nearly_full_stops_nobody_and_two_only_until_space_is_freed() {
+    let (mut rig, [leader, second, _]) = show();
+    let fill = |rig: &mut Rig, replica| {
+        let disk = &mut rig.node(replica).disk;
+        let entries = disk.entries().len();
+        disk.most_entries = Some(entries * 21 / 20);
+    };
+    rig.run_for(seconds(10));
+    fill(&mut rig, leader);
+    let since = rig.now;
+    rig.run_for(ms(300));
+    assert!(rig.worst_seal(since) < ms(400) && rig.node(leader).disk.is_nearly_full());
+
+    fill(&mut rig, second);
+    rig.run_for(ms(200));
+    let accepted = rig.accepted();
+    rig.run_for(seconds(1));
+    assert_eq!(rig.accepted(), accepted);
+    rig.node(second).disk.most_entries = None;
+    rig.run_until_more_are_accepted();
+}

@@ -83,6 +83,7 @@ impl Consensus {
             lag: self.offered_lag(now),
             may_seal: self.election.may_seal,
             missed_callers: self.callers.is_doubted(now),
+            is_nearly_full: self.space.is_nearly_full(),
         };
         PeerMessage::Status(ReplicaStatus { testimony: self.raft.testimony(), fitness })
     }

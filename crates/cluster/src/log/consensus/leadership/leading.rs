@@ -45,7 +45,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
+    pub(crate) fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
         now.since(self.election.peers[other.index()].followed) < within
     }
 

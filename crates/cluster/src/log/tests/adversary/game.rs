@@ -273,10 +273,10 @@ impl Game {
         }
         node.backups.push(node.disk.clone());
         match Worker::<Replica>::work(&mut node.disk, job) {
-            Done::Written => node.log.written(node.now, out),
+            Done::Written { .. } => node.log.written(node.now, out),
             Done::NotWritten(write) => node.log.not_written(node.now, write),
             Done::Fetched(entries) => node.log.fetched(entries),
-            Done::Recalled(_) => unreachable!("nobody pulls"),
+            Done::Recalled(_) | Done::Measured { .. } => unreachable!("nobody pulls"),
         }
     }
 

@@ -62,5 +62,5 @@ The audit's `fullThenRestart` now passes on tmpfs, and on ext4 with the whole co
 
 - A rehearsal's `full` gives ENOSPC from our file layer and not from the kernel, as mounting needs root. It strikes at once, while a real disk first lets the engine
   use up the 2 MB that it has reserved: in that ext4 run, 4 to 5 minutes of a control group's entries.
-- Cutting the log is itself a write. If the log alone has filled a disk, someone must add space. A file of ballast would spare them that.
+- Cutting the log is itself a write. If the log alone has filled a disk, someone must add space. A file of ballast would spare them that. ([Since mended](an-attack-on-our-own-mending.md#a-log-that-fills-its-own-disk), in another way.)
 - A disk that fails every sync, or a sector that can never be read, ends the process at each start.

@@ -243,7 +243,7 @@ fn upgrade_refuses_a_group_whose_folders_are_all_older_than_the_rest() {
 }
 
 #[test]
-fn a_trial_upgrade_of_a_world_of_0b08bf4_leaves_a_store_outside_its_folder_alone() {
+fn upgrade_writes_to_a_store_outside_its_folder_only_if_it_is_no_trial_and_the_store_is_there() {
     let top = tempfile::tempdir().unwrap();
     let (folder, store, file) = (top.path(), top.path().join("store"), top.path().join("show/cluster.toml"));
     unpack_old_world(folder);
@@ -252,6 +252,12 @@ fn a_trial_upgrade_of_a_world_of_0b08bf4_leaves_a_store_outside_its_folder_alone
     let before = contents(&store);
     assert_eq!(quayside(folder, "upgrade --data show").status.code(), Some(2));
     assert!(contents(&store) == before);
+
+    fs::rename(&store, folder.join("unmounted")).unwrap();
+    fs::create_dir(&store).unwrap();
+    assert_eq!(quayside(folder, "upgrade --data show --take-over").status.code(), Some(2));
+    assert!(contents(&store).is_empty());
+    fs::rename(folder.join("unmounted"), &store).unwrap();
     succeed(folder, "upgrade --data show --take-over");
     assert!(contents(&store) != before);
 }

@@ -60,8 +60,8 @@ impl Stopped {
         Ok(Stopped { parts, layout, lineage: Some(lineage) })
     }
 
-    /// With the segments that the store lacks. Logs are opened in `scratch`, as opening one may mend it.
-    pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>)> {
+    /// With the segments that the store lacks, and the last tick that it had been given. Logs are opened in `scratch`, as opening one may mend it.
+    pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>, Tick)> {
         let (mut remains, mut old) = (Remains::default(), first_format::Tail::default());
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
             let log = self.longest_log(group, scratch)?;
@@ -118,7 +118,11 @@ impl Stopped {
                 last.since(from)
             ),
         };
-        Ok((Ending { replayer, residents: remains.residents, header, link, horizon: last, account }, files))
+        Ok((
+            Ending { replayer, residents: remains.residents, header, link, horizon: last, account },
+            files,
+            remains.archived.0,
+        ))
     }
 
     fn header(&self, store: &History, stored: Tick, rules: u32) -> anyhow::Result<Header> {

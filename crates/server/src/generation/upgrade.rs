@@ -16,7 +16,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::Generation;
 use super::stopped::Stopped;
-use crate::archive::{History, Outbox, Sharing, StorePlace};
+use crate::archive::{History, Kind, Outbox, Sharing, StorePlace, StoredFile};
 use crate::config::Post;
 use crate::files::Files;
 use crate::launcher::Home;
@@ -97,10 +97,11 @@ impl Upgrade<'_> {
         let mut config = Config { path: new.config(), ..config.clone() };
         let (place, scratch) = (StorePlace::of(&config)?, new.0.join("scratch"));
         let store = History::create(&place)?;
-        if Sharing::of(&config, &place) == Sharing::Shared {
+        let is_shared = Sharing::of(&config, &place) == Sharing::Shared;
+        if is_shared {
             self.check_claim(&store, stopped.lineage, old, &config)?;
         }
-        let (ending, mut files) = stopped.read(&store, &scratch)?;
+        let (ending, mut files, archived) = stopped.read(&store, &scratch)?;
         fs::remove_dir_all(scratch)?;
         let (account, earlier_build) = (ending.account.clone(), ending.header.build.clone());
         let generation = Generation::after(ending, self.build)?;
@@ -111,6 +112,9 @@ impl Upgrade<'_> {
         }
         files.sort_by(|a, b| a.name.cmp(&b.name));
         files.dedup();
+        if is_shared {
+            check_reaches(&store, archived, &files).with_context(|| misuse!("cannot go on in {place}"))?;
+        }
 
         if let Some(shards) = self.shards.filter(|&shards| shards != config.layout.shards) {
             reshard(&mut config, shards)?;
@@ -153,6 +157,19 @@ impl Upgrade<'_> {
         }
         Ok(())
     }
+}
+
+/// The end of the old history is written once. It must not go to a folder that stands in for a lost mount.
+fn check_reaches(store: &History, archived: Tick, on_their_way: &[StoredFile]) -> anyhow::Result<()> {
+    let stored = [store.segments()?, store.ticks(Kind::Opening)?].concat();
+    let excused = store.claim()?.map(|claim| claim.excused_through);
+    let last = stored.iter().map(|&(tick, _)| tick).chain(excused).max().unwrap_or_default();
+    anyhow::ensure!(
+        last >= archived || on_their_way.iter().any(|file| file.name == Kind::Opening.name(archived)),
+        "its history ends at tick {last}, and had reached {archived}. Put it back; if it is gone for good, start the \
+         cluster and run `quayside claim` first"
+    );
+    Ok(())
 }
 
 /// Empties the archives' outboxes into the store, if that is of this kind.

@@ -201,7 +201,8 @@ async fn find(
     if is_own {
         return Ok(history.exists(&Kind::Segment.name(tick)).await?.then_some(Kind::Segment));
     }
-    for kind in [Kind::Segment, Kind::Opening].into_iter().filter(|_| tick > Tick::OPENING) {
+    // A generation may open at the tick that the last, short segment before it is named for.
+    for kind in [Kind::Opening, Kind::Segment].into_iter().filter(|_| tick > Tick::OPENING) {
         let name = kind.name(tick);
         let Some(bytes) = history.get(&name).await? else { continue };
         return match Unpacked::of(&bytes) {

@@ -85,7 +85,7 @@ impl Header {
 }
 
 /// How a generation began. Its bodies are in the checkpoint of the same tick.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Opening {
     pub tick: Tick,
     /// The history before ends with this tick and this file. The ticks in between never happened.

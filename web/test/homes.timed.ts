@@ -99,10 +99,10 @@ test.each(TRANSPORTS)("over %s, a page is soon back after each outage, and walks
     [20_000, 5_000],
   ] as const) {
     await pause(3_000);
-    visitor.line.isDown = true;
-    await pause(outageMs);
-    expect((await stateOf(body))!.intent.pace).toBe(0);
-    visitor.line.isDown = false;
+    await visitor.line.goDown(async () => {
+      await pause(outageMs);
+      expect((await stateOf(body))!.intent.pace).toBe(0);
+    });
     const returned = Date.now();
     const took = (await visitor.hears("connected", returned)).at - returned;
     console.log(`${transport}: back ${took} ms after an outage of ${outageMs} ms`);

@@ -66,6 +66,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
 - [Near and far players](near-and-far-players.md): when a client stamps ahead.
+- [Players at home](players-at-home.md): downloads, outages and firewalls, and two sessions that must say the same.
 
 ## Pages
 

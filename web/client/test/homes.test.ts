@@ -140,7 +140,14 @@ test.each([
   let failed = 0;
   const dial = knockingFirst(
     (route, listener) => (gates.dead.size > 0 ? silent : gates.dial)(route, listener),
-    () => new Promise((resolve) => gates.dead.size === 0 && setTimeout(resolve, 300, true)),
+    // As TCP does, it tries again after a second, and then after twice as long each time.
+    async () => {
+      for (let waitMs = 1_000; gates.dead.size > 0; waitMs *= 2) {
+        if (waitMs > 64_000) return false;
+        await new Promise((resolve) => setTimeout(resolve, waitMs));
+      }
+      return new Promise((resolve) => setTimeout(resolve, 300, true));
+    },
   );
   const client = new Client(ADMISSION, { dial });
   await pass(4_000);
@@ -152,4 +159,22 @@ test.each([
   // Seven would make it wait up to a second.
   expect(failed).toBeLessThanOrEqual(7);
   expect((await back) - returned).toBeLessThan(it.withinMs);
+});
+
+test("a gate whose handshake has failed is dialled again only once it answers a knock, or has a new certificate", async () => {
+  const [handshake, listener] = [
+    vi.fn(() => ({ send() {}, close() {} })),
+    { opened() {}, received() {}, closed() {} },
+  ];
+  let isThere = false;
+  const dial = knockingFirst(handshake, async () => isThere);
+  const counts = [];
+  for (const certificate of ["old", "old", "new", "new"]) {
+    const line = dial({ gate: "a:1", certificates: [certificate], plainWebSocket: false }, listener);
+    isThere = counts.length === 3;
+    await pass(5_000);
+    line.close();
+    counts.push(handshake.mock.calls.length);
+  }
+  expect(counts).toEqual([1, 1, 2, 3]);
 });

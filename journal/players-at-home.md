@@ -51,7 +51,7 @@ Chromium waits 10 ms before a WebTransport handshake, doubled for each that fail
 
 The first version fetched every second and cancelled after three. It came back in 0.3 s, because our relay accepted TCP connections while it was "down". With SYNs really dropped it took **18 s**.
 Chromium keeps a cancelled request's connection attempt and gives it to the next, so all of them waited on one SYN whose retries were by then 32 s apart. Now no knock is cancelled, and they are spread over the
-twelve attempts that a browser makes to one host. OUTAGES
+twelve attempts that a browser makes to one host. After outages of 3, 9, 45 and 20 s in a row, a page was back in 0.4, 0.8, 0.4 and 2.8 s over WebTransport, and in 0.2, 1.0, 0.4 and 0.4 s over a WebSocket.
 
 ## A gate that came back too soon
 
@@ -76,5 +76,3 @@ The TypeScript session had been written after the Rust one, in milliseconds, and
 | Compile the Rust session to WebAssembly | One session, but every page would carry a binary that its authors cannot read or debug, and building it needs another toolchain. |
 | Commit a few recordings | Every change to a frame would rewrite them, and a few short ones reach little. |
 | **Record afresh in each test run, and replay to the byte** | Chosen. TypeScript now counts whole microseconds and rounds as Rust does. |
-
-MUTANTS

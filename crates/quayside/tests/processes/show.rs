@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub struct Show {
     players: Vec<Player>,
     over: Arc<AtomicBool>,
     _folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: crate::Turn,
 }
 
 struct Player {

@@ -5,6 +5,8 @@ use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::num::NonZeroU8;
 use std::ops::Range;
 use std::ops::RangeInclusive;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use quayside_cluster::address::{GateId, MachineId, NodeId};
 use quayside_cluster::{Address, Layout};
@@ -15,6 +17,7 @@ use crate::{Misuse, misuse};
 /// Below those that Linux usually hands to outgoing connections, so that a part's port is still free when it
 /// comes back from a crash.
 const LOCAL_PORTS: Range<u16> = 10_240..32_768;
+const PORTS_IN_A_BLOCK: u16 = 32;
 /// For a machine of four cores, with room to cover for a partner.
 const PLAYERS_PER_GATE: u32 = 1600;
 /// On one computer a gate's thread also pays for its players' side of loopback.
@@ -86,9 +89,8 @@ fn shards_for(players: u32, most: u16) -> u8 {
 
 /// Hands out addresses.
 pub enum Ports {
-    /// Loopback, at ports that are free now. They follow each other from a random `first`: two clusters that are
-    /// planned at once then seldom pick the same.
-    Local { first: u16, taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
+    /// Loopback, at ports that are free now, and if possible in `blocks` that no other cluster will pick from.
+    Local { blocks: BTreeSet<u16>, first: u16, taken: BTreeSet<u16>, ephemeral: Option<RangeInclusive<u16>> },
     /// Each machine's host, and its next port.
     Hosts(Vec<(String, u16)>),
 }
@@ -96,7 +98,8 @@ pub enum Ports {
 impl Ports {
     pub fn local() -> Ports {
         Ports::Local {
-            first: fastrand::u16(LOCAL_PORTS),
+            blocks: BTreeSet::new(),
+            first: fastrand::u16(LOCAL_PORTS) / PORTS_IN_A_BLOCK * PORTS_IN_A_BLOCK,
             taken: BTreeSet::new(),
             ephemeral: ephemeral_ports(),
         }
@@ -109,15 +112,20 @@ impl Ports {
     /// On this computer, `earlier`'s port is given again if it is free.
     fn next(&mut self, machine: MachineId, earlier: Option<&str>) -> Result<String, Misuse> {
         match self {
-            Ports::Local { first, taken, ephemeral } => {
+            Ports::Local { blocks, first, taken, ephemeral } => {
                 let earlier = earlier.and_then(|address| address.rsplit_once(':')?.1.parse().ok());
                 let drawn = (*first..LOCAL_PORTS.end).chain(LOCAL_PORTS.start..*first);
                 // Between now and the part's start, another part's dialling could be given such a port.
                 let safe =
                     drawn.clone().filter(|port| !ephemeral.as_ref().is_some_and(|it| it.contains(port)));
+                let is_ours = |port: &u16| {
+                    let block = port / PORTS_IN_A_BLOCK;
+                    blocks.contains(&block)
+                        || (port.is_multiple_of(PORTS_IN_A_BLOCK) && reserve(block) && blocks.insert(block))
+                };
                 let port = earlier
                     .into_iter()
-                    .chain(safe)
+                    .chain(safe.filter(is_ours))
                     .chain(drawn)
                     .find(|&port| taken.insert(port) && is_free(port));
                 let port = port.ok_or_else(|| misuse!("too few ports are free; ask for fewer nodes"))?;
@@ -131,6 +139,13 @@ impl Ports {
             }
         }
     }
+}
+
+/// Keeps other clusters on this computer from planning with a block until this process ends. A port that is free may
+/// be that of a part which has yet to start, or has been killed.
+fn reserve(block: u16) -> bool {
+    let name = SocketAddr::from_abstract_name(format!("quayside-ports-{block}"));
+    name.and_then(|name| UnixDatagram::bind_addr(&name)).map(std::mem::forget).is_ok()
 }
 
 /// Those that the system gives to outgoing connections, where it says which they are.
@@ -173,6 +188,20 @@ mod tests {
         let mut config = Config::new(folder.join("cluster.toml"), size.layout());
         config.place(size, Ports::local()).unwrap();
         config
+    }
+
+    #[test]
+    fn two_clusters_that_are_planned_before_either_starts_share_no_port() {
+        let plan = || {
+            let mut ports = Ports::Local {
+                blocks: BTreeSet::new(),
+                first: 20_480,
+                taken: BTreeSet::new(),
+                ephemeral: None,
+            };
+            BTreeSet::from_iter((0..50).map(|_| ports.next(MachineId(0), None).unwrap()))
+        };
+        assert!(plan().is_disjoint(&plan()));
     }
 
     #[test]

@@ -242,6 +242,8 @@ impl Rig {
 #[test]
 fn a_checkpoint_is_stored_only_once_every_lot_matches_and_is_synced() {
     let mut rig = Rig::new();
+    // An archive keeps nothing until it has heard the notice, which has the terrain.
+    rig.run(5);
     let wrong = Deposit { tick: Tick(30), lot: LotId(1), bodies: bodies(31, 1) };
     rig.mail.push_back((NODE, 0, wrong.into()));
     rig.offer(0, 30);

@@ -22,7 +22,7 @@ impl Up {
         let home = Home(folder.join("show"));
         let mut command = process::child(Path::new(PROGRAM));
         command.args(["up", "--nodes", &nodes.to_string(), "--data"]).arg(&home.0);
-        let process = Child::spawn(&mut command, &folder.join("up.log")).unwrap();
+        let mut process = Child::spawn(&mut command, &folder.join("up.log")).unwrap();
         let open = || {
             let config = Config::load(&home.config()).ok()?;
             let operator = Operator::new(config.clone()).ok()?;
@@ -30,7 +30,11 @@ impl Up {
             let is_open = config.gates().all(|(gate, _)| tick_of(gate).is_some());
             is_open.then_some(config)
         };
-        wait_until("ticks are final", || open().is_some());
+        wait_until("ticks are final", || {
+            let said = || std::fs::read_to_string(folder.join("up.log")).unwrap_or_default();
+            assert!(process.ended().is_none(), "`up` has ended:\n{}", said());
+            open().is_some()
+        });
         Up { process, config: Config::load(&home.config()).unwrap() }
     }
 

@@ -17,5 +17,10 @@ export default defineConfig(({ mode }) => ({
     rolldownOptions: { input: pages },
   },
   // Tests that start a cluster take turns, so that two cores are enough.
-  test: { fileParallelism: false, include: [`**/*.${mode === "timed" ? "timed" : "test"}.ts`] },
+  // The time limit only ends a test that hangs: vitest's own 5 s is too short for a busy computer.
+  test: {
+    testTimeout: 120_000,
+    fileParallelism: false,
+    include: [`**/*.${mode === "timed" ? "timed" : "test"}.ts`],
+  },
 }));

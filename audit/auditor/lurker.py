@@ -50,8 +50,8 @@ async def as_a_standby(venue, stranger, victim_player, victim):
 
 def frames_for(body, heard):
     scenes = (scene for kind, contents in heard if kind == wire.FRAME for scene in wire.read_frame(contents))
-    own = (scene for scene in scenes if scene.section in (wire.OWN, wire.FINAL) and scene.records)
-    return sum(wire.read_view(scene.records[: scene.width], scene.anchor).body == body for scene in own)
+    own = (scene for scene in scenes if scene.section in (wire.OWN, wire.FINAL) and scene.count)
+    return sum(scene.lead.body == body for scene in own)
 
 
 async def frames_after(caller, body, packet, seconds):

@@ -165,8 +165,7 @@ class Player:
     async def query(self):
         """Asks for what was seen up to three seconds ago, perhaps through another gate or before a crash."""
         scene = self.random.choice(self.sights)
-        at = self.random.randrange(len(scene.records) // scene.width) * scene.width
-        body = wire.read_view(scene.records[at : at + scene.width], scene.anchor).body
+        body = self.random.choice(wire.read_views(scene)).body
         # Round ticks make players ask the same questions, and are those of the archive's checkpoints.
         tick = scene.tick - scene.tick % 30 if self.random.random() < 0.7 else scene.tick
         await self.send(wire.ask_exact(tick, body))
@@ -182,10 +181,10 @@ class Player:
     def hear(self, kind, contents):
         if kind == wire.FRAME:
             for scene in wire.read_frame(contents):
-                if scene.section == wire.FINAL and scene.records:
+                if scene.section == wire.FINAL and scene.count:
                     self.heard, self.served, self.patience = now(), True, PATIENCE
                     self.sights.append(scene)
-                    self.place = scene.anchor
+                    self.place = scene.lead.x, scene.lead.y
         elif kind == wire.ANSWERS:
             body, entries = wire.read_answers(contents)
             self.answered += [n for n, _, _ in entries if body == self.body and self.unanswered.pop(n, None)]

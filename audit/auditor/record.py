@@ -7,24 +7,18 @@ import statistics
 import struct
 from array import array
 from collections import Counter, defaultdict, namedtuple
-from functools import cache
 
 from . import history, wire
 from .crowd import read_tape
 from .wire import SECOND
 
-VIEW = struct.Struct("<IiiBBB")
+VIEW = struct.Struct("<IiiHBB")
 Answer = namedtuple("Answer", "heard gate answer tick")
 # `asked` is when the player first asked that, so the gate answered no sooner.
 Exact = namedtuple("Exact", "asked heard gate tick body finding digest state")
 # `resent` is when it was last sent with other contents.
 Input = namedtuple("Input", "player sent tick intent answers resent")
 Fault = namedtuple("Fault", "do parts struck undone majority_lost")
-
-
-@cache
-def records_of(width, length):
-    return struct.Struct(f"{width}s" * (length // width)).unpack
 
 
 def numbers():
@@ -120,13 +114,12 @@ class TapeReader:
             return
         record.finals[player].extend((time, scene.tick))
         record.digests[scene.tick].add(scene.note)
-        views = records_of(scene.width, len(scene.records))(scene.records)
+        views = wire.read_views(scene)
         # A frame may overtake the first Welcome.
-        own = player not in self.bodies or (views and wire.read_view(views[0], scene.anchor).body in self.bodies[player])
+        own = player not in self.bodies or (views and views[0].body in self.bodies[player])
         if not own or len(set(views)) != len(views):
             record.bad_scenes.append((time, player, scene.tick, "a body twice" if own else "not its own body first"))
-        # A record reads the same from any anchor within 200 m, so a coarse one lets repeats be dropped unread.
-        self.seen[scene.tick, scene.anchor[0] & ~8191, scene.anchor[1] & ~8191].update(views)
+        self.seen[scene.tick].update(VIEW.pack(*view) for view in views)
 
     def read(self, path):
         for time, player, gate, sent, packet in read_tape(path):
@@ -137,9 +130,8 @@ class TapeReader:
                     self.sent(time, player, gate, kind, contents)
                 else:
                     self.heard(time, player, gate, kind, contents)
-        for (tick, *anchor), views in self.seen.items():
-            packed = b"".join(VIEW.pack(*wire.read_view(view, anchor)) for view in views)
-            self.record.views[tick] = self.record.views.get(tick, b"") + packed
+        for tick, views in self.seen.items():
+            self.record.views[tick] = b"".join(views)
         return self.record
 
 

@@ -9,7 +9,7 @@ HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH = range(1,
 CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE, READY = range(128, 140)
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
-OWN, OTHERS, FINAL, GRID = 1, 2, 3, 4
+OWN, OTHERS, FINAL, GRID, FARTHER = range(1, 6)
 FULL, OVERLOADED = 1, 2
 MS, SECOND = 1_000, 1_000_000
 
@@ -17,8 +17,8 @@ INPUT = struct.Struct("<IQ4s")
 Terms = namedtuple("Terms", "version tick starts venue")
 Welcome = namedtuple("Welcome", "attempt player body since last_input terms")
 View = namedtuple("View", "body x y z facing pose")
-# `note` is the last input of an Own section, and the digest of a Final one.
-Scene = namedtuple("Scene", "section note tick width records anchor")
+# `note` is the last input of an Own section, and the digest of a Final one. `base` is the scene that its list is written against.
+Scene = namedtuple("Scene", "section note tick count lead list base")
 State = namedtuple("State", "view intent last_input trail age")
 
 
@@ -122,32 +122,73 @@ def read_answers(contents):
 
 def read_frame(contents):
     """A frame's scenes. The grid is stepped over."""
-    anchor = int.from_bytes(contents[:3], "little"), int.from_bytes(contents[3:6], "little")
-    at, scenes = 6, []
+    at, scenes, tick, lead, base = 0, [], 0, None, None
     while at < len(contents):
-        section = contents[at]
+        section, note = contents[at], None
         if section == GRID:
             at += 10 + 4 * contents[at + 9]
             continue
-        body = at + {OWN: 5, OTHERS: 1, FINAL: 9}[section]
-        note = int.from_bytes(contents[at + 1 : body], "little")
-        tick, width, count = struct.unpack_from("<QBB", contents, body)
-        at = body + 10 + width * count
-        scenes.append(Scene(section, note, tick, width, contents[body + 10 : at], anchor))
+        if section == OWN:
+            note, at = _step(contents, at + 1)
+        elif section == FINAL:
+            note, at = int.from_bytes(contents[at + 1 : at + 9], "little"), at + 9
+        else:
+            at += {OTHERS: 1, FARTHER: 1}[section]
+        later, at = _step(contents, at)
+        tick, count, at = tick + later, contents[at], at + 1
+        has_lead = count > 0 and (section in (OWN, FINAL) or lead is None)
+        if has_lead:
+            numbers = []
+            for old in (lead or (0, 0, 0, 0))[:4]:
+                change, at = _step(contents, at)
+                numbers.append(old + change)
+            lead, at = View(*numbers, contents[at], contents[at + 1]), at + 2
+        length, at = _step(contents, at)
+        scenes.append(Scene(section, note, tick, count, lead if has_lead else None, contents[at : at + length], base))
+        base, at = scenes[-1] if section in (OWN, FINAL) else base, at + length
     if at != len(contents):
         raise ValueError("a section is longer than its frame")
     return scenes
 
 
-def read_view(record, anchor):
-    z, facing, pose, x, y = struct.unpack_from("<BBBHH", record)
-    if len(record) == 13:
-        x, y = x | (record[11] & 63) << 16, y | (record[12] & 63) << 16
-        z |= record[11] >> 6 << 8 | record[12] >> 6 << 10
-    else:
-        x = anchor[0] + (x - anchor[0] + 32768) % 65536 - 32768
-        y = anchor[1] + (y - anchor[1] + 32768) % 65536 - 32768
-    return View(int.from_bytes(record[7:11], "little"), x, y, z, facing, pose)
+def read_views(scene):
+    """Those of an Own or a Final scene."""
+    if not scene.count:
+        return []
+    bits = int.from_bytes(scene.list, "little")
+
+    def take(count):
+        nonlocal bits
+        value, bits = bits & (1 << count) - 1, bits >> count
+        return value
+
+    def deeds(wz):
+        if not take(1):
+            return 0, 0
+        z, airborne = take(wz), take(1)
+        return z, take(8) if take(1) else 2 * airborne
+
+    def signed(value):
+        return value >> 1 ^ -(value & 1)
+
+    views = [scene.lead]
+    if kept := [view for view in (read_views(scene.base)[1:] if scene.base else []) if take(1)]:
+        wx, wy, wz, wf = take(5), take(5), take(4), take(4)
+        for old in kept[: scene.count - 1]:
+            x, y = old.x + signed(take(wx)), old.y + signed(take(wy))
+            facing = (old.facing + signed(take(wf))) % 256 if take(1) else old.facing
+            z, pose = deeds(wz)
+            views.append(View(old.body, x, y, old.z + signed(z), facing, old.pose ^ pose))
+    wx, wy, wz, wf = take(5), take(5), take(4), take(4)
+    ground, k, body = take(take(4)), take(5), take(take(5) + 1)
+    while len(views) < scene.count:
+        x, y, facing = scene.lead.x + signed(take(wx)), scene.lead.y + signed(take(wy)), take(wf)
+        z, pose = deeds(wz)
+        views.append(View(body, x, y, ground + z, facing, pose))
+        while take(1):
+            body += 1 << k
+        body += take(k)
+    return views
 
 
 def read_exact(contents):

@@ -5,8 +5,10 @@
 //! those who run thousands or simulate them, and [`transport`] carries its packets.
 
 mod client;
+mod crowd;
 mod session;
 
 pub use client::{Admission, Client, Error, Update};
+pub use crowd::{CrowdDecoder, Decoded, Figure, WholeCrowd};
 pub use quayside_transport as transport;
-pub use session::{Acted, CannotAct, Errand, Event, Session};
+pub use session::{Acted, CannotAct, CrowdWish, Errand, Event, Session};

@@ -92,7 +92,7 @@ fn in_a_calm_show_no_partner_sends_anything() {
     }
 }
 
-/// With more than 230 others to be shown, a gate uses all of a player's traffic by itself.
+/// So small a crowd cannot fill 300 kbit. But with more than 230 others to be shown, two gates would send 240.
 #[test]
 fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
     let cases = [(false, false), (true, false), (false, true)];
@@ -101,12 +101,21 @@ fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
         let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
         let venue = Venue::hall(Place::from_metres(20.0, 10.0), Vec::new());
         let sizing = Sizing { usual_lot: 200 };
-        Script { players: 260, gates: 3, venue, sizing, length: ms(8000), ..steady(seed, faults) }
+        Script {
+            players: 260,
+            gates: 3,
+            venue,
+            sizing,
+            length: ms(8000),
+            budget_kbit: Some(200),
+            ..steady(seed, faults)
+        }
     });
     assert_final_state_was_on_time("estranged", &shows);
     for show in shows {
         assert!(
-            show.received.doubled > 1000 && show.received.most_bits_in_a_second > 275_000,
+            show.received.doubled > 1000
+                && (183_000..=200_000).contains(&show.received.most_bits_in_a_second),
             "{:?}",
             show.received
         );

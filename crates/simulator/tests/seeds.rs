@@ -28,7 +28,10 @@ fn a_thousand_shows_keep_every_promise() {
         |arose: fn(&Summary) -> bool| shows.iter().filter(|show| arose(show)).count() > shows.len() / 2;
     assert!(most(|show| show.handoffs > 20 && show.most_lots > 1), "the crowds were not cut");
     assert!(most(|show| show.faults > 0 && show.accepted > 500), "the faults did not strike under load");
-    assert!(most(|show| show.final_views > 1000 && show.exact_states > 0 && show.leaves > 0));
+    assert!(most(|show| show.final_views > 1000
+        && show.slices > 100
+        && show.exact_states > 0
+        && show.leaves > 0));
     assert!(most(|show| show.rolled_back > 100), "hardly a late input was looked for in a frame");
     assert!(shows.iter().any(|show| show.schedule_restarts > 0));
     assert!(shows.iter().filter(|show| show.most_dozing > 0).count() > 30, "hardly a spare dozed");

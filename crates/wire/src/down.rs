@@ -5,7 +5,8 @@ use quayside_world::{Body, BodyId, Digest, InputNumber, Tick};
 use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
 use crate::{
-    Answer, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat, Time, Turnaway, WhoDown,
+    Answer, CrowdPacket, CueDown, Envelope, Frame, Malformed, PlayerId, Refusal, Schedule, Seat, Time,
+    Turnaway, WhoDown,
 };
 
 /// The most answers in one message, so that it fits a datagram whatever their numbers and ticks are.
@@ -25,6 +26,7 @@ pub enum Down<'a> {
         retry_ms: u16,
     },
     Frame(Frame<'a>),
+    Crowd(CrowdPacket<'a>),
     /// The leaving is committed.
     Left {
         body: BodyId,
@@ -199,6 +201,7 @@ const VENUE_PART: u8 = 137;
 const MOVE: u8 = 138;
 const READY: u8 = 139;
 const PARTNER: u8 = 140;
+pub(crate) const CROWD: u8 = 141;
 
 impl<'a> Down<'a> {
     /// Appends this message to a packet.
@@ -210,6 +213,7 @@ impl<'a> Down<'a> {
             Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
             Down::Frame(frame) => enclose(FRAME, seat, out, |out| out.extend_from_slice(frame.contents())),
+            Down::Crowd(packet) => enclose(CROWD, seat, out, |out| packet.put(out)),
             Down::Left { body } => enclose(LEFT, seat, out, |out| body.put(out)),
             Down::Exact { tick, body, finding } => enclose(EXACT, seat, out, |out| {
                 tick.put(out);
@@ -270,6 +274,12 @@ impl<'a> Down<'a> {
         (envelope.kind == FRAME).then(|| Frame::read(envelope.contents().rest()).ok())?
     }
 
+    /// Reads a sound `Crowd` message, and no other.
+    #[inline]
+    pub fn crowd(envelope: Envelope<'a>) -> Option<CrowdPacket<'a>> {
+        (envelope.kind == CROWD).then(|| CrowdPacket::read(&mut envelope.contents()).ok())?
+    }
+
     /// `None` is a kind that this version does not know, which a client skips.
     pub fn decode(envelope: Envelope<'a>) -> Result<Option<Down<'a>>, Malformed> {
         let mut from = envelope.contents();
@@ -280,6 +290,7 @@ impl<'a> Down<'a> {
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
             FRAME => Down::Frame(Frame::read(from.rest())?),
+            CROWD => Down::Crowd(CrowdPacket::read(&mut from)?),
             LEFT => Down::Left { body: from.get()? },
             EXACT => Down::Exact { tick: from.get()?, body: from.get()?, finding: from.get()? },
             VENUE_PART => {

@@ -5,6 +5,7 @@
 
 mod answer;
 mod bytes;
+mod crowd;
 mod cue;
 mod down;
 mod frame;
@@ -19,6 +20,10 @@ mod who;
 
 pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
+pub use crowd::{
+    CrowdEncoder, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer, Fragment, Holdings, Level,
+    Member, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES, Slice, Undecodable, Watch,
+};
 pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, MAX_CUE_DATA_BYTES, MAX_TOPIC_BYTES,
 };
@@ -26,7 +31,8 @@ pub use down::{
     Close, Down, Finding, MAX_ANSWERS, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,
 };
 pub use frame::{
-    Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, NEAREST, Scene, Section, Tier,
+    Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, MOST_VIEWS, NEAREST, Scene, Section, Tier,
+    Views,
 };
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};

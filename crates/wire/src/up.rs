@@ -5,7 +5,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
-use crate::{CueUp, Envelope, Malformed, Seat, SessionId, WhoUp};
+use crate::{CueUp, Envelope, Malformed, Seat, SessionId, Watch, WhoUp};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -65,6 +65,8 @@ pub enum Up<'a> {
     },
     Cue(CueUp),
     Who(WhoUp),
+    /// What the player wants to be sent, and what has come. No reply.
+    Watch(Watch),
 }
 
 /// For one partner it only ever goes forward.
@@ -151,6 +153,7 @@ const BYE: u8 = 7;
 const STAND_BY: u8 = 8;
 const HUSH: u8 = 9;
 const PARTNERED: u8 = 10;
+const WATCH: u8 = 11;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -173,6 +176,7 @@ impl<'a> Up<'a> {
             Up::AskVenue { offset } => enclose(ASK_VENUE, seat, out, |out| offset.put(out)),
             Up::Bye { attempt } => enclose(BYE, seat, out, |out| attempt.put(out)),
             Up::StandBy { ticket } => enclose(STAND_BY, seat, out, |out| out.extend(ticket.bytes())),
+            Up::Watch(watch) => enclose(WATCH, seat, out, |out| watch.put(out)),
             Up::Hush { attempt } => enclose(HUSH, seat, out, |out| attempt.put(out)),
             Up::Partnered { serial, state } => enclose(PARTNERED, seat, out, |out| {
                 serial.put(out);
@@ -212,6 +216,7 @@ impl<'a> Up<'a> {
             ASK_VENUE => Up::AskVenue { offset: from.get()? },
             BYE => Up::Bye { attempt: from.get()? },
             STAND_BY => Up::StandBy { ticket: from.text()? },
+            WATCH => Up::Watch(from.get()?),
             HUSH => Up::Hush { attempt: from.get()? },
             PARTNERED => Up::Partnered { serial: from.get()?, state: from.get()? },
             kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),

@@ -1,6 +1,7 @@
 //! Holds the codec to docs/protocol-vectors.json, which clients in other languages are checked against.
 //! After a change to the protocol, `REWRITE_VECTORS=1 cargo test -p quayside-wire` writes it anew.
 
+mod crowd;
 mod examples;
 
 use quayside_wire::{
@@ -26,6 +27,7 @@ fn the_published_vectors_are_what_the_codec_does() {
         "down": each(examples::down()),
         "malformed": each(examples::malformed()),
         "venue": venue(&plaza_with_a_ramp()),
+        "crowd": crowd::vectors(),
     });
     for (list, malformed) in [("up", false), ("down", false), ("malformed", true)] {
         assert!(
@@ -110,6 +112,11 @@ fn up(message: Up) -> Value {
         Up::AskVenue { offset } => json!({ "kind": "AskVenue", "offset": offset }),
         Up::Bye { attempt } => json!({ "kind": "Bye", "attempt": attempt }),
         Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
+        Up::Watch(it) => json!({
+            "kind": "Watch", "attempt": it.attempt, "budget_kbit": it.budget_kbit, "wants_crowd": it.wants_crowd, "camera": it.camera,
+            "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "heard": wide(it.heard) })),
+            "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages })),
+        }),
         Up::Hush { attempt } => json!({ "kind": "Hush", "attempt": attempt }),
         Up::Partnered { serial, state } => {
             json!({ "kind": "Partnered", "serial": serial, "state": format!("{state:?}") })
@@ -146,6 +153,15 @@ fn down(message: Down) -> Value {
         }
         Down::Cue(it) => examples::show::cue_down(it),
         Down::Who(it) => examples::show::who_down(it),
+        Down::Crowd(it) => {
+            let fragments = it.fragments().map(|it| json!({
+                "tick": wide(it.tick.0), "piece": format!("{:?}", it.kind), "offset": it.offset, "is_last": it.is_last, "hex": hex(it.bytes),
+            }));
+            json!({
+                "kind": "Crowd", "attempt": it.attempt, "serial": it.serial, "newest": wide(it.newest.0),
+                "fragments": fragments.collect::<Value>(),
+            })
+        }
         Down::Left { body } => json!({ "kind": "Left", "body": body }),
         Down::Exact { tick, body, finding: Finding::Found(digest, found) } => json!({
             "kind": "Exact", "tick": wide(tick.0), "body": body, "finding": "Found", "digest": wide(digest.0),
@@ -174,6 +190,7 @@ fn section(section: Section) -> Value {
             let mut described = match scene.tier {
                 Tier::Own { last_input } => json!({ "section": "Own", "last_input": last_input }),
                 Tier::Others => json!({ "section": "Others" }),
+                Tier::Farther => json!({ "section": "Farther" }),
                 Tier::Final { digest } => json!({ "section": "Final", "digest": wide(digest.0) }),
             };
             (described["tick"], described["views"]) = (wide(scene.tick.0), scene.views().map(view).collect());

@@ -1,4 +1,5 @@
 import { type Admission, Renewal } from "./admission.js";
+import { crowdDelayMs, WholeCrowd } from "./crowd/whole-crowd.js";
 import { CueRefused, QuaysideError, type Setback } from "./errors.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
@@ -18,6 +19,8 @@ const PUMP_EVERY_MS = 10;
 const PLATFORM = { handshakeTrips: 2, pumpEvery: PUMP_EVERY_MS * MS };
 /** After so long with no turn the program has stood still, and is given as long again to read what has waited. */
 const PAUSED_AFTER_MS = 100;
+/** The whole crowd is played this much faster or slower while its delay changes. */
+const CROWD_SLEW = 0.1;
 
 /** A client that meets more than so many people forgets those it met first. */
 const MOST_PEOPLE = 20_000;
@@ -28,6 +31,10 @@ export interface Options {
    * and while gates cannot be reached. Without it, set {@link Client.admission} in time.
    */
   renew?: () => Promise<Admission>;
+  /** Whether to be sent every body in the venue, for {@link Client.crowd}. It takes all of the budget that is left. */
+  wholeCrowd?: boolean;
+  /** The most to be sent in any second, from 100 to 300. A line that carries less gets less by itself. */
+  budgetKbit?: number;
   /** Makes connections, in place of WebTransport with its fallback. */
   dial?: Dial;
 }
@@ -45,6 +52,9 @@ export type UpdateOf<Kind extends Update["kind"]> = Extract<Update, { kind: Kind
 export class Client {
   /** Shown at every new gate. */
   admission: Admission;
+  /** Everyone, if the options ask for that. Draw it at {@link Client.crowdTick}. */
+  readonly crowd = new WholeCrowd();
+  #crowdDelay: { ms: number; at: number } | undefined;
   readonly #board: Switchboard;
   readonly #session = new Session("", crypto.getRandomValues(new BigUint64Array(1))[0]!, PLATFORM);
   readonly #renew: Options["renew"];
@@ -67,6 +77,8 @@ export class Client {
     [this.admission, this.#renew] = [admission, options.renew];
     const session = this.#session;
     session.questions.followsVenue = true;
+    session.viewing.setWantsCrowd(options.wholeCrowd ?? false);
+    this.setBudget(options.budgetKbit ?? 300);
     this.#board = new Switchboard(options.dial ?? dial, {
       opened: (role) => (role === "standby" ? session.standby.onOpen(micros()) : session.opened(micros())),
       received: (role, packet) => this.#receive(role, packet),
@@ -110,6 +122,30 @@ export class Client {
   timeOf(tick: number): number | undefined {
     const { terms, path } = this.#session;
     return terms && path && (startOf(terms, tick) - path.offset) / MS;
+  }
+
+  /** The tick at which the whole crowd can be drawn: 1.6 to 2.5 s ago. It never jumps when the round trip changes. */
+  crowdTick(now = performance.now()): number | undefined {
+    if (this.roundTripMs === undefined) return;
+    const wanted = crowdDelayMs(this.roundTripMs);
+    const delay = (this.#crowdDelay ??= { ms: wanted, at: now });
+    const most = Math.max(0, now - delay.at) * CROWD_SLEW;
+    delay.ms += Math.max(-most, Math.min(most, wanted - delay.ms));
+    delay.at = now;
+    return this.tick(now - delay.ms);
+  }
+
+  /** Asks to be sent at most this much in any second, from 100 to 300 kbit. */
+  setBudget(kbit: number): void {
+    if (!(kbit >= 100 && kbit <= 300)) throw new RangeError("A budget is from 100 to 300 kbit a second.");
+    this.#session.viewing.setBudget(Math.floor(kbit));
+  }
+
+  /** Has the whole crowd be finest around this place, in metres, and not around the player's body. */
+  setCamera(place?: { x: number; y: number }): void {
+    this.#session.viewing.setCamera(
+      place ? [place.x, place.y].map((it) => Math.round(Math.max(0, it) * 128)) : null,
+    );
   }
 
   /** Returns the way to unsubscribe. */
@@ -255,6 +291,7 @@ export class Client {
 
   #handle(event: Event): void {
     if (this.#closedBy || event.kind === "move") return;
+    if (event.kind === "crowd") this.crowd.add(event.showing);
     if (event.kind === "seated") {
       this.#board.hangUp("old");
       this.#renewal.onSeated();

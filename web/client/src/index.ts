@@ -1,5 +1,7 @@
 export type { Admission } from "./admission.js";
 export { Client, type Options, type Update, type UpdateOf } from "./client.js";
+export type { Showing } from "./crowd/showing.js";
+export { crowdDelayMs, WholeCrowd } from "./crowd/whole-crowd.js";
 export { ADVICE, CueRefused, QuaysideError, type Setback } from "./errors.js";
 export { Ground, STEP } from "./ground.js";
 export { dial } from "./line/dial.js";

@@ -56,7 +56,7 @@ export class Gates {
         2 * this.turnMs + this.downQueueMs,
       );
     const frames = setInterval(() => {
-      reply(134, [0, 0, 0, 0, 0, 0]);
+      reply(134, []);
       if (this.draining.has(gate)) reply(138, []);
     }, 33);
     this.dialled.push(gate);

@@ -1,20 +1,23 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf } from "../src/index.js";
+import { CrowdDecoder } from "../src/crowd/decoder.js";
+import { decodeFine, decodeSlice, type Slice } from "../src/crowd/slice.js";
+import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf, WholeCrowd } from "../src/index.js";
 import { readVenue, venueTag } from "../src/wire/venue.js";
 
 type Vector = { name: string; hex: string; messages: object[] };
 const text = readFileSync(new URL("../../../docs/protocol-vectors.json", import.meta.url), "utf8");
 
 /** The vectors write names with underscores, and numbers of 64 bits as strings. */
-const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; version: number } = JSON.parse(
-  text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
-  (name, value) => {
-    if (["player", "digest", "echo", "session"].includes(name)) return BigInt(value);
-    if (name === "players") return value.map(BigInt);
-    return name !== "hex" && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
-  },
-);
+const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; crowd: any[]; version: number } =
+  JSON.parse(
+    text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
+    (name, value) => {
+      if (["player", "digest", "echo", "session", "heard"].includes(name)) return BigInt(value);
+      if (name === "players") return value.map(BigInt);
+      return !/hex$/i.test(name) && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
+    },
+  );
 
 const bytes = (hex: string) => Uint8Array.from(Buffer.from(hex, "hex"));
 const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
@@ -28,6 +31,9 @@ test.each(vectors.down)("reads $name", (vector) => {
   const read = decode(bytes(vector.hex)).map((message) => ({
     ...message,
     ...("bytes" in message && { hex: hex(message.bytes) }),
+    ...("fragments" in message && {
+      fragments: message.fragments.map((it) => ({ ...it, hex: hex(it.bytes) })),
+    }),
     ...("state" in message && {
       view: viewOf(message.state),
       state: { ...message.state, build: inUnits(buildOf(message.state.id)) },
@@ -62,6 +68,76 @@ test("a packet with any one byte changed or cut off is read or refused, and does
           expect(error).toBeInstanceOf(Malformed);
         }
       }
+    }
+  }
+});
+
+const membersOf = ({ members }: Slice) =>
+  members.map(({ column, row, east, north, eastBefore, northBefore, ...rest }) => ({
+    ...rest,
+    cell: [column, row],
+    moves: [
+      [east, north],
+      [eastBefore, northBefore],
+    ],
+  }));
+
+test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
+  let held: Slice | undefined;
+  for (const { tick, keyHex, deltaHex, fineHex, members, fines } of vectors.crowd) {
+    const slice = decodeSlice(tick, bytes(keyHex)) as Slice;
+    expect(members).toMatchObject(membersOf(slice));
+    if (deltaHex) expect(decodeSlice(tick, bytes(deltaHex), held)).toEqual(slice);
+    const fine = decodeFine(slice, bytes(fineHex))!;
+    expect(
+      [...fine.indices].map((at, nth) => ({ body: slice.members[at]!.body, byte: fine.bytes[nth] })),
+    ).toEqual(fines);
+    held = slice;
+  }
+});
+
+test("a piece of the whole crowd with any bit changed is refused, or means the same", () => {
+  let held: Slice | undefined;
+  const views = ({ members }: Slice) => members.map((it) => [it.body, it.column, it.row, it.height, it.pose]);
+  for (const { tick, keyHex, deltaHex } of vectors.crowd) {
+    const truth = decodeSlice(tick, bytes(keyHex)) as Slice;
+    for (const piece of [keyHex, deltaHex].map(bytes)) {
+      for (let bit = 0; bit < 8 * piece.length; bit++) {
+        const slice = decodeSlice(tick, piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7))), held);
+        if (typeof slice !== "string") expect(views(slice)).toEqual(views(truth));
+      }
+    }
+    held = truth;
+  }
+});
+
+test("draws the whole crowd in its cells, from fragments that come in any order", () => {
+  const [decoder, crowd, shown] = [new CrowdDecoder(), new WholeCrowd(), vectors.crowd.slice(-4)];
+  const fragments = shown.flatMap(({ tick, keyHex, deltaHex, fineHex }, nth) => {
+    const [piece, all] =
+      nth === 0 ? (["Key", bytes(keyHex)] as const) : (["Delta", bytes(deltaHex)] as const);
+    return [
+      { tick, piece, offset: 0, isLast: false, bytes: all.subarray(0, 9) },
+      { tick, piece, offset: 9, isLast: true, bytes: all.subarray(9) },
+      { tick, piece: "Fine" as const, offset: 0, isLast: true, bytes: bytes(fineHex) },
+    ];
+  });
+  const newest = shown.at(-1).tick;
+  for (const fragment of fragments.reverse())
+    decoder.receive({ attempt: 0, serial: 0, newest, fragments: [fragment] }).forEach((it) => crowd.add(it));
+
+  expect(decoder.holdings).toEqual({ newest, ages: [1, 0, 0, 0] });
+  for (const { tick, members, side } of shown) {
+    crowd.draw(tick);
+    expect([crowd.count, crowd.slices, crowd.indexOf(1)]).toEqual([members.length, 1, -1]);
+    for (const { body, corner } of members) {
+      const within = [0, 1].map(
+        (axis) => ((crowd.position[3 * crowd.indexOf(body) + axis]! - corner[axis]) * 128) / side,
+      );
+      expect(
+        within.every((share) => share > 0 && share < 1),
+        `${body}: ${within}`,
+      ).toBe(true);
     }
   }
 });

@@ -12,16 +12,17 @@ mod questions;
 mod receive;
 mod standby;
 mod venue;
+mod viewing;
 mod watch;
 mod who;
 
 use std::time::Duration;
 
 use quayside_wire::{
-    CueDraft, CueRefusal, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Stamped, Terms, Time, Up,
-    VERSION, Welcome,
+    CueDraft, CueRefusal, MAX_DATAGRAM, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Stamped, TICK,
+    Terms, Time, Up, VERSION, View, Welcome,
 };
-use quayside_world::{BodyId, Intent, Tick};
+use quayside_world::{BodyId, Intent, Place, Tick};
 
 use self::clock::Clock;
 use self::cues::Cues;
@@ -32,8 +33,11 @@ pub use self::inputs::{Acted, CannotAct};
 use self::questions::Questions;
 pub use self::receive::Event;
 use self::standby::Standby;
+pub use self::viewing::CrowdWish;
+use self::viewing::Viewing;
 use self::watch::{WORD_WITHIN, Watch};
 use self::who::Who;
+use crate::WholeCrowd;
 
 const NEVER: Duration = Duration::MAX;
 /// As soon as there is a connection, which is no promise of any time.
@@ -87,6 +91,7 @@ pub struct Session {
     cues: Cues,
     /// Once the player has asked.
     who: Option<Box<Who>>,
+    viewing: Viewing,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -145,6 +150,7 @@ impl Session {
             questions: Questions::default(),
             cues: Cues::default(),
             who: None,
+            viewing: Viewing::default(),
         }
     }
 
@@ -238,8 +244,42 @@ impl Session {
         self.who.get_or_insert_default().follow(friends)
     }
 
+    /// Asks to be sent at most this much in any second, from 100 to 300 kbit. The gate also thins what it sends by itself
+    /// if the line carries less, but only for a player who has called this or [`Session::watch_crowd`].
+    pub fn set_budget(&mut self, kbit: u16) {
+        self.viewing.set_budget(kbit);
+    }
+
+    /// Asks for the whole crowd, or no longer does.
+    pub fn watch_crowd(&mut self, wish: CrowdWish) {
+        self.viewing.set_wish(wish);
+    }
+
+    /// Around where the whole crowd is to be finest, if not around the player's body.
+    pub fn set_camera(&mut self, camera: Option<Place>) {
+        self.viewing.set_camera(camera.map(View::steps));
+    }
+
+    /// What has come of [`CrowdWish::Decode`]. Draw it at [`Session::crowd_tick`].
+    pub fn crowd(&self) -> Option<&WholeCrowd> {
+        self.viewing.crowd()
+    }
+
+    /// The tick, with its fraction, at which the whole crowd can be drawn now.
+    pub fn crowd_tick(&self, now: Duration) -> Option<f64> {
+        let (schedule, time) =
+            (self.schedule()?, self.venue_time(now)? - WholeCrowd::delay(self.round_trip()));
+        let tick = schedule.tick_at(time);
+        Some(tick.0 as f64 + time.since(schedule.start_of(tick)).div_duration_f64(TICK))
+    }
+
     pub fn body(&self) -> Option<BodyId> {
         self.inputs.as_ref().map(|inputs| inputs.body)
+    }
+
+    /// Whether the player is in the venue, through this connection or an earlier one.
+    pub fn has_entered(&self) -> bool {
+        self.inputs.is_some()
     }
 
     /// Whether a gate has welcomed the player on the present connection.
@@ -314,6 +354,10 @@ impl Session {
         if self.is_seated() && (has_pinged || self.report_due() == AT_ONCE) {
             self.standby.naming.report(self.standby.has_former_partner(), seat, out);
         }
+        let is_asked = matches!(self.line, Line::Seated) || out.len() > start;
+        if is_asked && out.len() - start + Viewing::MOST_BYTES <= MAX_DATAGRAM {
+            self.viewing.write(now, self.attempt, out.len() > start, seat, out);
+        }
         if out.len() > start {
             self.last_sent = now;
         }
@@ -332,6 +376,7 @@ impl Session {
         (self.ping_due, self.asked_to_move) = (AT_ONCE, None);
         self.watch.on_new_gate(word_due);
         self.standby.on_new_gate();
+        self.viewing.on_new_gate();
     }
 
     fn see_leave_through(&mut self, now: Duration) {
@@ -353,6 +398,7 @@ impl Session {
                 .min(self.questions.due())
                 .min(self.cues.due())
                 .min(self.who.as_ref().map_or(NEVER, |who| who.due()))
+                .min(self.viewing.due())
                 .min(self.leave_due())
                 .min(self.report_due()),
             _ => NEVER,

@@ -146,6 +146,7 @@ impl Session {
             }
             Down::Cue(message) if self.inputs.is_some() => self.cues.hear(now, message, tell),
             Down::Who(message) => self.who.get_or_insert_default().hear(now, message, tell),
+            Down::Crowd(packet) => self.viewing.on_packet(now, self.attempt, packet),
             Down::Close(close) => self.on_close(now, close, tell),
             // A reply to something that is over.
             _ => {}
@@ -222,6 +223,7 @@ impl Session {
         (self.line, self.old_seat) = (Line::Seated, None);
         self.watch.on_welcome(now);
         self.who.iter_mut().for_each(|who| who.on_new_gate());
+        self.viewing.on_welcome();
         if let Some(inputs) = self.inputs.as_mut().filter(|inputs| inputs.body == welcome.body) {
             inputs.resume(now);
             self.see_leave_through(now);

@@ -6,7 +6,7 @@ use quayside_world::{BodyId, PlayerRole};
 use super::allowance::Allowance;
 use super::answers::Answers;
 use super::cues::CueCursor;
-use super::egress::{Friends, Sight, Traffic};
+use super::egress::{Friends, Sight, Traffic, Viewer};
 use super::heard::LastHeard;
 use super::line::{Outgoing, Outlet};
 use super::meters::PlayerMeter;
@@ -45,6 +45,7 @@ pub struct Player {
     pub friends: Friends,
     pub cues: CueCursor,
     pub role: PlayerRole,
+    pub viewer: Option<Box<Viewer>>,
     pub session: SessionKey,
     pub warnings: Allowance<4, 1>,
 }
@@ -83,6 +84,7 @@ impl Player {
             friends: Friends::default(),
             cues: CueCursor::of_mover(admitted.since),
             role: admitted.role,
+            viewer: None,
         }
     }
 

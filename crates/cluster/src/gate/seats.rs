@@ -169,12 +169,19 @@ impl Frontend {
                 self.take_retired_inputs(now, connection, seat, body, inputs);
                 self.repeat_ending(connection, seat);
             }
+            (Ok(Up::Watch(_)), None) => {}
             (Ok(_), None) => self.repeat_ending(connection, seat),
             (Ok(Up::Leave { body }), Some(own)) if body == own => self.leave(own),
             (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(_)) => {
                 if Some(body) != former {
                     self.expel(connection, seat, Reason::Forbidden, "a player may move only their own body");
                 }
+            }
+            (Ok(Up::Watch(watch)), Some(own)) => {
+                self.players
+                    .get(own)
+                    .into_iter()
+                    .for_each(|player| self.egress.hear_watch(player, arrived, watch));
             }
             (Ok(Up::Hush { attempt }), Some(own)) => self.hush(own, attempt),
             (Ok(Up::Partnered { serial, state }), Some(own)) => self.partnered(own, serial, state),

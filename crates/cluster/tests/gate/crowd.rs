@@ -1,14 +1,18 @@
 //! A crowd that moves by a formula, so that the truth about any tick is at hand.
 
+use std::rc::Rc;
+
 use quayside_world::{Body, BodyId, Bounds, Place, PlayerRole, Tick, Venue, units};
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Crowd {
     pub venue: Venue,
     /// By id. Each circles its place at a run or less.
     pub homes: Vec<(BodyId, Place)>,
     /// The first so many.
     pub performers: u32,
+    /// Where they are in each tick, in place of circling.
+    pub motion: Option<Rc<dyn Fn(Tick) -> Vec<Body>>>,
 }
 
 impl Crowd {
@@ -25,10 +29,13 @@ impl Crowd {
         random.shuffle(&mut places);
         let size = Bounds::around(places.iter().copied()).unwrap().grown(units(2.0)).max;
         let venue = Venue::hall(size, Vec::new());
-        Crowd { venue, homes: (first_id..).map(BodyId).zip(places).collect(), performers: 0 }
+        Crowd { venue, homes: (first_id..).map(BodyId).zip(places).collect(), performers: 0, motion: None }
     }
 
     pub fn at(&self, tick: Tick) -> Vec<Body> {
+        if let Some(motion) = &self.motion {
+            return motion(tick);
+        }
         self.homes
             .iter()
             .map(|&(id, home)| Body::arrive(id, circling(id, home, tick)).in_role(self.role_of(id)))

@@ -8,7 +8,7 @@ use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::{
     Cell, Down, FARTHER, Finding, MAX_BATCH, MAX_DATAGRAM, NEAREST, Seat, Section, Tier, Time, Up, View,
-    envelopes,
+    Watch, envelopes,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -63,12 +63,14 @@ fn assert_shown_truly(crowd: Crowd) {
         let mut wanted = BTreeMap::<Tick, BTreeSet<BodyId>>::new();
         for (at, scene) in rig.scenes(player) {
             let truth = ranked(&rig.crowd, scene.tick, player);
-            let distance =
-                |view| truth.iter().find(|(_, true_view)| *true_view == view).expect("a false view").0;
+            let rounded = |view: View| if scene.tier == Tier::Farther { view.coarse() } else { view };
+            let distance = |view| {
+                truth.iter().find(|(_, true_view)| rounded(*true_view) == view).expect("a false view").0
+            };
             let farthest = scene.views().map(distance).max().unwrap();
             let age = at.since(SCHEDULE.start_of(scene.tick));
             assert!(age <= if scene.is_final() { ms(400) } else { ms(60) }, "{age:?}");
-            if scene.tier != Tier::Others {
+            if scene.tier.is_nearest() {
                 let count = truth.len().min(1 + NEAREST);
                 assert_eq!(scene.views().next().unwrap().body.0, player);
                 assert_eq!(scene.views().collect::<BTreeSet<_>>().len(), count);
@@ -253,7 +255,8 @@ fn a_lot_that_falls_behind_is_shown_under_its_own_tick_and_holds_up_nobody() {
     for player in 1..=20 {
         assert_consecutive(&final_ticks(&rig, player), 29);
         for (_, scene) in rig.scenes(player) {
-            let truth: BTreeSet<_> = rig.crowd.at(scene.tick).iter().map(View::of).collect();
+            let rounded = |view: View| if scene.tier == Tier::Farther { view.coarse() } else { view };
+            let truth: BTreeSet<_> = rig.crowd.at(scene.tick).iter().map(View::of).map(rounded).collect();
             assert!(scene.views().all(|view| truth.contains(&view)));
         }
     }
@@ -370,11 +373,20 @@ fn catching_up_after_a_stall_skips_no_final_tick_and_stays_within_the_traffic() 
 /// ended one while their frame began the next got a packet more in each tick than the gate had counted.
 #[test]
 fn nobody_on_a_shared_connection_is_sent_more_for_sitting_where_its_packets_end() {
-    let mut rig = Rig::new(Crowd::scattered(10, 70_000, &[(1500, [2.0, 2.0, 30.0, 20.0])]), 2);
+    let mut rig = Rig::new(Crowd::scattered(10, 70_000, &[(12_000, [2.0, 2.0, 60.0, 40.0])]), 2);
     let players = (0..128).map(|seat| (Seat(seat), 70_000 + u32::from(seat)));
     rig.gate.frontends[0].opened(rig.now, ConnectionId(0), Carrier::Stream);
     players.clone().for_each(|(seat, player)| rig.hello(0, seat, 1, player));
     rig.run(ms(1000));
+    let watch = Watch {
+        attempt: 1,
+        budget_kbit: 300,
+        wants_crowd: true,
+        camera: None,
+        receipt: None,
+        holdings: None,
+    };
+    players.clone().for_each(|(seat, _)| rig.say(0, seat, Up::Watch(watch)));
     rig.packets.clear();
     for number in 1..=300 {
         players.clone().for_each(|(seat, player)| rig.say(0, seat, input(player, number, rig.tick())));
@@ -386,7 +398,7 @@ fn nobody_on_a_shared_connection_is_sent_more_for_sitting_where_its_packets_end(
         let [last, first] = [envelopes(&pair[0].2).last(), envelopes(&pair[1].2).next()];
         let (last, first) = (last.unwrap().unwrap(), first.unwrap().unwrap());
         assert!(
-            last.seat != first.seat || Down::frame(last).is_some(),
+            last.seat != first.seat || Down::frame(last).is_some() || Down::crowd(last).is_some(),
             "answers were parted from their frame"
         );
     }

@@ -1,6 +1,7 @@
 //! What a gate promises its players.
 
 mod abuse;
+mod audience;
 mod crowd;
 mod door;
 mod frames;
@@ -10,6 +11,7 @@ mod overload;
 mod rig;
 mod sessions;
 mod show;
+mod whole_crowd;
 
 use quayside_wire::{Down, Scene, Seat, Time, envelopes};
 

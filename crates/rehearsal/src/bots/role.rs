@@ -8,6 +8,9 @@ use quayside_wire::{MAX_NAME_BYTES, PlayerId, Profile, TICK};
 use crate::record::mix;
 use crate::scenario::{Crowd, Deed, Line, Link, MAX_INPUTS_PER_S, Scenario};
 
+/// So many of each crowd decode the whole crowd. The rest are sent it, and throw it away.
+const DECODERS: u32 = 8;
+
 /// All that the seed decides about one player.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Role {
@@ -23,6 +26,8 @@ pub struct Role {
     pub phase: Duration,
     /// The cues that picked it, in order of time, as indices into its crowd's.
     pub cues: Vec<usize>,
+    /// Whether it decodes the whole crowd.
+    pub decodes: bool,
     /// For what it decides as it plays.
     pub seed: u64,
 }
@@ -56,6 +61,11 @@ impl Role {
     }
 }
 
+/// How many bots decode the whole crowd.
+pub fn decoders(scenario: &Scenario) -> u32 {
+    scenario.crowds.iter().map(|crowd| crowd.count.min(DECODERS)).sum()
+}
+
 /// Players are numbered from 1, crowd after crowd.
 pub fn deal(scenario: &Scenario) -> Vec<Role> {
     let mut roles = Vec::new();
@@ -81,6 +91,7 @@ fn deal_crowd(crowd: &Crowd, index: usize, first_player: u64, seed: u64) -> Vec<
         clock_error_micros: rng.i64(-clock_error..=clock_error),
         phase: TICK.mul_f64(rng.f64()),
         cues: Vec::new(),
+        decodes: u64::from(nth) * u64::from(DECODERS) % u64::from(crowd.count) < DECODERS.into(),
         seed: rng.u64(..),
     };
     let mut roles: Vec<Role> = (0..).zip(rates).map(role).collect();

@@ -10,6 +10,7 @@ use super::finality::Passage;
 use super::views::Neighbours;
 use super::waivers::{Spans, Subject, waived};
 use super::walk::Walk;
+use super::whole_crowd::{self, DrawnFrame};
 use super::{Evidence, millis, overlap, share};
 use crate::record::{Band, InputCounts, Outage, SENT_WITHIN, Samples, Second};
 use crate::report::Limit::{AtLeast, AtMost};
@@ -111,9 +112,12 @@ pub fn guards(
     );
     let most_kbit = evidence.record.total(|_, _| true).kbit.max();
     judge.always("traffic to one player in any second, at most", "kbit", AtMost(300.0), most_kbit);
+    judge.about(Subject::Other, "traffic against a lower budget, at most", "%", AtMost(100.0), |it| {
+        it.bots.budget_percent.max()
+    });
     judge.shown(&walk.sightings.neighbours);
-    judge.unmeasured();
     judge.concert(evidence, walk);
+    judge.whole_crowd(&walk.whole_crowd.frames);
     judge.crowd(walk);
     judge.doors(evidence, troubles);
 
@@ -209,10 +213,37 @@ impl Judge {
         });
     }
 
-    /// The venue has neither of these features yet.
-    fn unmeasured(&mut self) {
-        self.always("the whole crowd shown", "%", AtLeast(99.0), None);
-        self.always("error of the whole crowd, p99", "cm", AtMost(45.0), None);
+    /// The crowd is drawn in the past, so a frame is waived if it is drawn while a waiver holds, or shows a tick of then.
+    fn whole_crowd(&mut self, frames: &[DrawnFrame]) {
+        let of = |period: &Period| {
+            let is_waived = |frame: &DrawnFrame| {
+                frame.times.iter().any(|&at| period.without.cover(&(at..Time(at.0 + 1))))
+            };
+            Vec::from_iter(
+                frames.iter().filter(|frame| period.measured.contains(&frame.times[0]) && !is_waived(frame)),
+            )
+        };
+        self.about(Subject::Other, "the whole crowd shown", "%", AtLeast(99.0), |it| {
+            percent(whole_crowd::shown(of(it).into_iter()))
+        });
+        self.about(Subject::Other, "error of the whole crowd, p99", "cm", AtMost(45.0), |it| {
+            let frames = of(it).into_iter().filter(|frame| !frame.most_are_running);
+            whole_crowd::joined(frames, |frame| &frame.errors_cm).quantile(0.99)
+        });
+        self.about(
+            Subject::Other,
+            "error of the whole crowd in its worst frame, p99",
+            "cm",
+            AtMost(75.0),
+            |it| of(it).iter().filter_map(|frame| frame.errors_cm.quantile(0.99)).reduce(f64::max),
+        );
+        self.about(
+            Subject::Other,
+            "age of the tick at which the whole crowd is drawn, at worst",
+            "ms",
+            AtMost(2500.0),
+            |it| of(it).iter().map(|frame| frame.age_ms).max().map(f64::from),
+        );
     }
 
     fn concert(&mut self, evidence: &Evidence, walk: &Walk) {

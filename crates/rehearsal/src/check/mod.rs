@@ -24,6 +24,7 @@ mod tests;
 mod views;
 mod waivers;
 mod walk;
+mod whole_crowd;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -37,6 +37,8 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let stages_ms = finality::stage_spreads(measured);
     let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
     let (guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
+    let drawn =
+        walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.times[0]));
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
@@ -61,7 +63,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         faults: troubles.faults(&mut violations),
         exercised: exercised::exercised(evidence, &walk, &troubles),
         guards,
-        whole_crowd: None,
+        whole_crowd: super::whole_crowd::figures(drawn),
         show: guards::show(evidence, &walk),
         guards_judged_s,
         reasons: Vec::new(),
@@ -98,6 +100,7 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
         violations.join(walk.inputs.verdict(walk.last_tick()));
     }
     violations.join(walk.sightings.violations.clone());
+    violations.join(walk.whole_crowd.violations.clone());
     violations.join(players::verdict(evidence, troubles));
     violations.join(bodies::verdict(evidence, walk, troubles));
     violations.join(overload::verdict(evidence, walk, troubles));

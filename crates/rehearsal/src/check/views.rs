@@ -89,7 +89,7 @@ impl<'a> ViewAudit<'a> {
 fn neighbours(frame: &Frame, glimpse: &Glimpse, index: usize) -> Option<Neighbours> {
     let by_distance = nearest_first(&frame.after, frame.after.body(glimpse.body)?);
     let (nearest, next) = by_distance.split_at(NEAREST.min(by_distance.len()));
-    let next = if index == glimpse.frames.len() / 2 { next } else { &[] };
+    let next = if glimpse.is_owed_farther && index == glimpse.frames.len() / 2 { next } else { &[] };
     let count = |due: &[BodyId], shown: &dyn Fn(&BodyId) -> bool| {
         [due.iter().filter(|body| shown(body)).count() as u64, due.len() as u64]
     };

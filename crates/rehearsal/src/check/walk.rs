@@ -17,6 +17,7 @@ use super::islands::IslandWatch;
 use super::ownership::{Berth, Ownership};
 use super::show::Programme;
 use super::views::{Sightings, ViewAudit};
+use super::whole_crowd::CrowdAudit;
 use crate::replay::{self, Options, Outcome, ReplayError, Step};
 
 /// Ticks that are looked at side by side. At full house each takes about 4 MB.
@@ -59,6 +60,7 @@ pub struct Walk<'a> {
     pub contacts: Contacts,
     pub sightings: Sightings,
     pub programme: Programme,
+    pub whole_crowd: CrowdAudit<'a>,
 }
 
 /// What has to be followed in step with the replay, because the frames are made from it.
@@ -74,6 +76,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
     let (mut contacts, mut sightings) = (Contacts::default(), Sightings::default());
     let mut programme = Programme::default();
     let mut intents = IntentWatch::new(evidence);
+    let mut whole_crowd = CrowdAudit::new(&evidence.record);
     let (views, measured) = (ViewAudit::new(&evidence.record), evidence.after_warmup());
     let look = |frame: &Frame| (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame));
 
@@ -87,6 +90,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| intents.observe(frame)));
+                tasks.spawn(|_| batch.iter().for_each(|frame| whole_crowd.observe(frame)));
                 for (more_contacts, more_sightings) in batch.par_iter().map(look).collect::<Vec<_>>() {
                     contacts.join(more_contacts);
                     sightings.join(more_sightings);
@@ -99,7 +103,19 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         // Nothing was archived. That fails the run, and the gates' word will do for showing how.
         calendar.schedules = evidence.record.schedules.iter().map(|&it| (it.tick, it)).collect();
     }
-    Walk { replay, digests, calendar, ownership, inputs, islands, intents, contacts, sightings, programme }
+    Walk {
+        replay,
+        digests,
+        calendar,
+        ownership,
+        inputs,
+        islands,
+        intents,
+        contacts,
+        sightings,
+        programme,
+        whole_crowd,
+    }
 }
 
 impl Framer {

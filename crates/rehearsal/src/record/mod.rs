@@ -11,6 +11,7 @@
 
 mod breach;
 mod delivery;
+mod drawings;
 mod file;
 mod inputs;
 mod samples;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use breach::{Breach, BreachKind, Breaches};
 pub use delivery::Delivery;
+pub use drawings::{DecodedSlice, Drawing, DrawnFigure};
 pub use file::RecordError;
 pub use inputs::{Band, InputCounts, SentInput, Tally};
 pub use samples::{Sampler, Samples};
@@ -84,6 +86,7 @@ pub struct Record {
     pub exact: Vec<Exact>,
     pub glimpses: Vec<Glimpse>,
     pub show: ShowRecord,
+    pub drawings: Vec<Drawing>,
     /// Indexed by whole seconds since `start`. It runs past the script's end, while answers are awaited.
     pub seconds: Vec<Second>,
     /// The seconds in which a waiver may begin or end, and the same figures for each tenth of them, by tenths since
@@ -192,6 +195,7 @@ impl Record {
         self.exact.extend(other.exact);
         self.glimpses.extend(other.glimpses);
         self.show.join(other.show);
+        self.drawings.extend(other.drawings);
         other.seconds.iter().enumerate().for_each(|(index, second)| self.second_mut(index).join(second));
         other.tenths.iter().for_each(|(&tenth, figures)| self.tenths.entry(tenth).or_default().join(figures));
         self.breaches.join(other.breaches);

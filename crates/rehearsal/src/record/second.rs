@@ -31,6 +31,8 @@ pub struct Second {
     pub correction_cm: Samples,
     /// The most that one player was sent in any second that ended in about this one, transport overhead included.
     pub kbit: Samples,
+    /// The same as a share of the budget, for players who have asked for less than 300 kbit.
+    pub budget_percent: Samples,
     /// Between two whole coarse grids.
     pub grid_gap_ms: Samples,
     /// Ticks that went by for players who were in and connected, and how many ticks' provisional and final
@@ -86,6 +88,7 @@ impl Second {
         }
         self.correction_cm.join(&other.correction_cm);
         self.kbit.join(&other.kbit);
+        self.budget_percent.join(&other.budget_percent);
         self.grid_gap_ms.join(&other.grid_gap_ms);
         self.player_ticks += other.player_ticks;
         self.own_provisional += other.own_provisional;

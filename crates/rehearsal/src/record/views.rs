@@ -89,6 +89,8 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Glimpse {
     pub body: BodyId,
+    /// A player who has asked for less is owed only their nearest.
+    pub is_owed_farther: bool,
     /// One for each of [`Glimpse::TICKS`] ticks, in order, even if nothing came for it.
     pub frames: Vec<GlimpsedFrame>,
 }

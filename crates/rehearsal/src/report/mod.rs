@@ -53,8 +53,8 @@ pub struct Report {
     pub guards: Vec<Guard>,
     /// The seconds after warm-up in which no guard was waived.
     pub guards_judged_s: f64,
-    /// Always null: the venue sends no far bodies yet.
-    pub whole_crowd: Option<()>,
+    /// Null if no bot was in for long enough to be owed it.
+    pub whole_crowd: Option<WholeCrowd>,
     pub show: Show,
 
     /// Why the verdict is not "pass".
@@ -122,6 +122,20 @@ pub struct Witnesses {
     pub ack_extra_ms: Spread,
     pub provisional_age_ms: Spread,
     pub final_age_ms: Spread,
+}
+
+/// As a sample of bots decoded and drew it after warm-up, against the replay.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct WholeCrowd {
+    /// Of the other bodies, those that are drawn by their own number from state at most 3 s old.
+    pub shown_share: f64,
+    /// Of the newest state that a body is drawn from.
+    pub age_ms: Spread,
+    /// Along the ground, at the tick that is drawn.
+    pub error_cm: Spread,
+    pub moving_error_cm: Spread,
+    pub within_20_m_error_cm: Spread,
+    pub frames: usize,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use quayside_wire::MAX_FRIENDS;
+use quayside_wire::{MAX_FRIENDS, Watch};
 use quayside_world::{Bounds, PlayerRole, TICKS_PER_SECOND, Venue};
 
 use super::Cue;
@@ -29,6 +29,8 @@ pub struct Crowd {
     /// How many others of this crowd each player follows.
     pub friends: u32,
     pub link: Link,
+    /// What its players ask to be sent at most.
+    pub budget_kbit: u16,
     /// Each player's clock is off by up to this much, either way, after it has synchronised.
     pub clock_error: Duration,
     /// In the order of the file, which settles ties in time.
@@ -62,6 +64,7 @@ impl Crowd {
             "input_skew",
             "friends",
             "link",
+            "budget_kbit",
             "clock_error_ms",
             "cues",
         ])?;
@@ -79,6 +82,7 @@ impl Crowd {
             input_skew: table.read("input_skew", |skew| skew.number(0.0..=20.0))?.unwrap_or(0.0),
             friends: table.read("friends", |friends| friends.whole(0..=MAX_FRIENDS as u32))?.unwrap_or(0),
             link: table.read("link", Link::read)?.unwrap_or(Link::PERFECT),
+            budget_kbit: table.read("budget_kbit", budget)?.unwrap_or(*Watch::BUDGETS_KBIT.end()),
             clock_error: table.read("clock_error_ms", Field::millis)?.unwrap_or_default(),
             cues: table.each("cues", |cue| Cue::read(cue, venue, spawn))?,
         })
@@ -90,6 +94,11 @@ const AT_ONCE: RangeInclusive<Duration> = Duration::ZERO..=Duration::ZERO;
 fn joins(field: Field, duration: Duration) -> Result<RangeInclusive<Duration>> {
     let late = || field.must_be("an interval that starts before duration_s");
     Some(field.interval(1.0)?).filter(|joins| *joins.start() < duration).ok_or_else(late)
+}
+
+fn budget(field: Field) -> Result<u16> {
+    let (least, most) = Watch::BUDGETS_KBIT.into_inner();
+    Ok(field.number(least.into()..=most.into())? as u16)
 }
 
 pub(super) fn rate(field: Field) -> Result<f64> {

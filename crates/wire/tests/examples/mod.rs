@@ -3,9 +3,9 @@
 pub mod show;
 
 use quayside_wire::{
-    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Partner, PartnerState, PlayerId, Pong,
-    Purpose, Reason, Record, Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway,
-    TurnedAway, Up, VERSION, VenuePart, View, Welcome, envelopes,
+    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Holdings, Partner, PartnerState, PlayerId,
+    Pong, Purpose, Reason, Receipt, Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway,
+    TurnedAway, Up, VERSION, VenuePart, View, Watch, Welcome,
 };
 use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
 
@@ -34,10 +34,29 @@ pub fn up() -> Examples {
     };
     let (session, ticket) = (SessionId(0x8123_4567_89ab_cdef), "header.claims.signature");
     let hello = |attempt, purpose| Up::Hello { version: VERSION, attempt, session, purpose, ticket };
+    let watch = Watch {
+        attempt: 2,
+        budget_kbit: 150,
+        wants_crowd: false,
+        camera: None,
+        receipt: None,
+        holdings: None,
+    };
     let mut shared = Vec::new();
     Up::Ping { echo: 1 }.encode(Seat(2), &mut shared);
     Up::Leave { body: BODY }.encode(Seat(300), &mut shared);
     vec![
+        one("a budget", Up::Watch(watch)),
+        one(
+            "the whole crowd is wanted, and some has come",
+            Up::Watch(Watch {
+                wants_crowd: true,
+                camera: Some([12_800, 3_000]),
+                receipt: Some(Receipt { serial: 300, waited_ms: 12, heard: !4 }),
+                holdings: Some(Holdings::of(TICK, [TICK - 1, TICK - 35].into_iter())),
+                ..watch
+            }),
+        ),
         one("hello, to join", hello(1, Purpose::Join)),
         one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
         one("hello, to a partner", hello(2, Purpose::Partner { gate: 17 })),
@@ -97,13 +116,19 @@ pub fn down() -> Examples {
             Down::Answers(BODY, answers.map(|(n, answer)| (InputNumber(n), answer)).into()),
         ),
         one("slow down", Down::SlowDown { retry_ms: 100 }),
-        ("a frame", frame(9, [12_800, 3000], &[(7, 12_800, 3000), (300, 12_850, 2990)])),
         (
-            "a frame across a multiple of 512 m",
-            frame(10, [65_540, 131_070], &[(70_000, 65_540, 131_070), (8, 65_500, 131_100)]),
+            "a frame",
+            frame(&[
+                (7, 12_800, 3000),
+                (300, 12_850, 2990),
+                (41, 12_760, 3031),
+                (39_000, 12_811, 2950),
+                (310, 12_700, 3000),
+            ]),
         ),
-        ("a frame with high ids", frame(11, [5, 5], &[(u32::MAX, 5, 5), (1 << 24, 0, 32_000)])),
-        ("a frame with a distant neighbour", frame(13, [5, 5], &[(7, 5, 5), (9, 4_000_000, 70_000)])),
+        ("a frame far from the origin", frame(&[(70_000, 65_540, 131_070), (8, 65_500, 131_100)])),
+        ("a frame with high ids", frame(&[(u32::MAX, 5, 5), (1 << 24, 0, 32_000)])),
+        ("a frame with a distant neighbour", frame(&[(7, 5, 5), (9, 4_000_000, 70_000)])),
         one("left", Down::Left { body: BODY }),
         one("exact state", exact(Finding::Found(DIGEST, bytemuck::pod_read_unaligned(&state())))),
         one("absent", exact(Finding::Absent)),
@@ -118,6 +143,12 @@ pub fn down() -> Examples {
         one(
             "partner",
             Down::Partner(Partner { attempt: 2, serial: 3, gate: 17, address: "gate-18.example.com:4433" }),
+        ),
+        (
+            "the whole crowd",
+            vec![
+                141, 0, 0, 21, 0, 2, 44, 1, 0xd0, 0x8c, 1, 3, 0x90, 1, 2, 0xa0, 7, 8, 0, 0, 0, 3, 0, 1, 2, 3,
+            ],
         ),
         one("ready", Down::Ready),
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
@@ -136,28 +167,36 @@ pub fn malformed() -> Examples {
         ("too long for its kind", vec![135, 0, 0, 5, 0, 7, 0, 0, 0, 0]),
         ("part of an input", vec![3, 0, 0, 5, 0, 7, 0, 0, 0, 1]),
         ("an unknown answer", vec![132, 0, 0, 6, 0, 7, 0, 0, 0, 2, 9]),
-        ("an unknown section", vec![134, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0, 9]),
+        ("an unknown section", vec![134, 0, 0, 1, 0, 9]),
+        ("a scene of 64 views", vec![134, 0, 0, 10, 0, 2, 2, 64, 0, 0, 0, 0, 0, 0, 0]),
+        ("a fragment of an unknown kind", vec![141, 0, 0, 9, 0, 2, 44, 1, 2, 0, 0, 0, 0, 0x60]),
         ("text that is not UTF-8", vec![138, 0, 0, 1, 0, 0xff]),
     ]
 }
 
-fn frame(width: usize, anchor: [u32; 2], bodies: &[(u32, u32, u32)]) -> Vec<u8> {
-    let z = if width == Record::WHOLE { 1711 } else { 11 };
-    let view = |&(id, x, y)| View { body: BodyId(id), x, y, z, facing: 64, pose: 0x52 };
-    let records: Vec<_> = bodies.iter().map(view).map(Record::new).collect();
-    let mut packet = Vec::new();
-    let mut frame = FrameWriter::new(Seat(0), anchor, &mut packet);
-    frame.scene(TICK + 9, Tier::Own { last_input: InputNumber(42) }, width, &records);
-    frame.scene(TICK, Tier::Final { digest: DIGEST }, width, &records);
-    frame.scene(TICK + 9, Tier::Others, width, &records[1..]);
+/// The first body is the player's own. In the final tick the last is not near, and the others stand elsewhere.
+fn frame(bodies: &[(u32, u32, u32)]) -> Vec<u8> {
+    let view = |(nth, &(id, x, y)): (u8, _)| {
+        let (z, pose) = [(11, 0x52), (0, 0), (300, 2), (0, 8)][usize::from(nth % 4)];
+        View { body: BodyId(id), x, y, z, facing: 64 + nth, pose }
+    };
+    let views: Vec<_> = (0..).zip(bodies).map(view).collect();
+    let before = |view: &View| View {
+        x: view.x + view.body.0 % 5,
+        facing: view.facing | 1,
+        pose: view.pose & 2,
+        ..*view
+    };
+    let mut earlier: Vec<_> = views[..views.len() - 1].iter().map(before).collect();
+    earlier.push(View { body: BodyId(4321), ..views[0] });
+    let (mut packet, mut frame) = (Vec::new(), FrameWriter::default());
+    frame.scene(TICK + 9, Tier::Own { last_input: InputNumber(42) }, &views);
+    frame.scene(TICK, Tier::Final { digest: DIGEST }, &earlier);
+    frame.scene(TICK + 8, Tier::Others, &views[1..]);
+    frame.scene(TICK + 9, Tier::Farther, &Vec::from_iter(views[1..].iter().map(|view| view.coarse())));
     let cells = [Cell { bodies: 350, east: -3, north: 20 }, Cell::default()];
     frame.grid(GridShape { cell_metres: 8, columns: 25, rows: 20 }, 33, &cells);
-    drop(frame);
-
-    let Ok(Some(Down::Frame(read))) = Down::decode(envelopes(&packet).next().unwrap().unwrap()) else {
-        panic!()
-    };
-    assert!(read.scenes().next().unwrap().views().eq(bodies.iter().map(view)));
+    frame.finish(Seat(0), &mut packet);
     packet
 }
 

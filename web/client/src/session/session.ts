@@ -1,3 +1,4 @@
+import type { Showing } from "../crowd/showing.js";
 import type { Answer, Down, Finding, Reason, Turnaway } from "../wire/down.js";
 import type { Section } from "../wire/frame.js";
 import type { Intent } from "../wire/intent.js";
@@ -12,6 +13,7 @@ import { Inputs } from "./inputs.js";
 import { Questions } from "./questions.js";
 import { ASK_AGAIN_AFTER, Standby } from "./standby.js";
 import { divide, MS, NEVER, type Platform } from "./units.js";
+import { Viewing } from "./viewing.js";
 import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
 import { Who, type WhoEvent } from "./who.js";
 
@@ -31,6 +33,8 @@ const KEEPALIVE_AFTER = 500 * MS;
 const SETTLE_WITHIN = 10_000 * MS;
 /** A packet that is no fuller than this has room for a cue, and for questions about who is who. */
 const ROOM_FOR_THE_SHOW = 350;
+/** With more than these, a packet may have no room for one. */
+const INPUTS_BESIDE_A_WATCH = 56;
 const ASSUMED_ROUND_TRIP = 600 * MS;
 /** After any other ending the session stands, and joining again resumes it. */
 const END_A_SESSION: Reason[] = ["Replaced", "ShownOut", "Removed", "Banned"];
@@ -42,6 +46,8 @@ export type Event =
   | ({ kind: "answer" } & Answer)
   /** Frames may be lost, doubled and overtaken. Each scene says which tick it shows. */
   | { kind: "frame"; sections: Section[] }
+  /** A thirtieth of the whole crowd, for a `WholeCrowd`. It comes again if it becomes finer. */
+  | { kind: "crowd"; showing: Showing }
   | ({ kind: "exact"; tick: number; body: number } & Finding)
   | { kind: "venue"; venue: Venue }
   | CueEvent
@@ -68,6 +74,7 @@ export class Session {
   readonly standby = new Standby();
   readonly who = new Who();
   readonly #cues = new Cues();
+  readonly viewing = new Viewing();
   readonly #watch = new Watch();
   readonly #clock = new Clock();
   #wish: Wish = { to: "play" };
@@ -196,6 +203,9 @@ export class Session {
     if (ping) messages.push(ping);
     if (this.isSeated && (ping || this.#reportDue === AT_ONCE))
       messages.push(standby.naming.report(standby.hasFormerPartner));
+    const isFull = messages.some((it) => it.kind === "Inputs" && it.inputs.length > INPUTS_BESIDE_A_WATCH);
+    if (!isFull && (this.isSeated || messages.length > 0))
+      messages.push(...this.viewing.take(now, this.#attempt, messages.length > 0));
     if (messages.length > 0) this.#lastSent = now;
     return messages;
   }
@@ -272,7 +282,7 @@ export class Session {
       return Math.min(this.#pingDue, line.helloDue, line.takesInputs ? inputs : NEVER);
     if (line.is !== "seated") return NEVER;
     const others = [this.#keepaliveDue, this.questions.due, this.#leaveDue, this.#reportDue];
-    return Math.min(this.#pingDue, inputs, this.#cues.due, this.who.due, ...others);
+    return Math.min(this.#pingDue, inputs, this.#cues.due, this.who.due, this.viewing.due, ...others);
   }
 
   get #nextToOldGate(): number {
@@ -296,6 +306,7 @@ export class Session {
     [this.#attempt, this.#pingDue, this.#askedToMove] = [this.#attempt + 1, AT_ONCE, undefined];
     this.#watch.onNewGate(wordDue);
     this.standby.onNewGate();
+    this.viewing.onNewGate();
   }
 
   #hello(purpose: Purpose): Up {
@@ -337,6 +348,10 @@ export class Session {
     switch (message.kind) {
       case "Frame":
         return this.#inputs ? this.#onFrame(now, message.sections) : [];
+      case "Crowd":
+        return this.viewing
+          .onPacket(now, this.#attempt, message)
+          .map((showing) => ({ kind: "crowd", showing }));
       case "Answers":
         return message.body === this.body ? message.answers.flatMap((it) => this.#onAnswer(now, it)) : [];
       case "Pong":
@@ -426,6 +441,7 @@ export class Session {
     if (!resumed) this.#cues.abandon();
     if (!resumed) this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
     this.#takeSeat(now);
+    this.viewing.onWelcome();
     this.#seeLeaveThrough(now);
     return [{ kind: "seated", body: welcome.body, resumed }];
   }

@@ -1,4 +1,5 @@
 import { Reader } from "./bytes.js";
+import { type CrowdPacket, readCrowdPacket } from "./crowd.js";
 import { readFrame, type Section } from "./frame.js";
 import { type CueDown, readShow, type WhoDown } from "./show.js";
 import type { Terms } from "./time.js";
@@ -50,6 +51,7 @@ export type Down =
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
   | { kind: "Frame"; sections: Section[] }
+  | ({ kind: "Crowd" } & CrowdPacket)
   | { kind: "Left"; body: number }
   | ({ kind: "Exact"; tick: number; body: number } & Finding)
   | ({ kind: "VenuePart" } & VenuePart)
@@ -111,6 +113,8 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       return { kind: "Move", address: from.text() };
     case 139:
       return { kind: "Ready" };
+    case 141:
+      return { kind: "Crowd", ...readCrowdPacket(from) };
     case 140: {
       const [attempt, serial, gate] = [from.unsigned(4), from.unsigned(4), from.unsigned(2)];
       return { kind: "Partner", attempt, serial, gate, address: from.text() };

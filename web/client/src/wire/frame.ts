@@ -1,4 +1,5 @@
 import { Malformed, type Reader } from "./bytes.js";
+import { PLACE_MASK, readList } from "./list.js";
 import type { View } from "./view.js";
 
 export interface Scene {
@@ -22,54 +23,70 @@ export interface Grid {
   cells: Cell[];
 }
 
-/** `Own` and `Others` are provisional. `Own` and `Final` begin with the player's body. */
+/** All but `Final` are provisional. `Own` and `Final` begin with the player's body. */
 export type Section =
   | ({ section: "Own"; lastInput: number } & Scene)
-  | ({ section: "Others" } & Scene)
+  | ({ section: "Others" | "Farther" } & Scene)
   | ({ section: "Final"; digest: bigint } & Scene)
   | ({ section: "Grid" } & Grid);
 
-interface Anchor {
-  x: number;
-  y: number;
+const MOST_VIEWS = 63;
+const NOBODY: View = { body: 0, x: 0, y: 0, z: 0, facing: 0, pose: 0 };
+
+/** What a scene is written against: the earlier scenes of its frame. */
+interface Context {
+  tick: number;
+  lead?: View;
+  base: View[];
 }
 
 export function readFrame(from: Reader): Section[] {
-  const anchor = { x: from.unsigned(3), y: from.unsigned(3) };
-  return from.untilEnd(() => readSection(from, anchor));
+  const context: Context = { tick: 0, base: [] };
+  return from.untilEnd(() => readSection(from, context));
 }
 
-function readSection(from: Reader, anchor: Anchor): Section {
-  const section = from.oneOf(["Own", "Others", "Final", "Grid"] as const, 1);
+function readSection(from: Reader, context: Context): Section {
+  const section = from.oneOf(["Own", "Others", "Final", "Grid", "Farther"] as const, 1);
   switch (section) {
     case "Own":
-      return { section, lastInput: from.unsigned(4), ...readScene(from, anchor) };
+      return { section, lastInput: stepFrom(0, from), ...readScene(from, section, context) };
     case "Others":
-      return { section, ...readScene(from, anchor) };
+    case "Farther":
+      return { section, ...readScene(from, section, context) };
     case "Final":
-      return { section, digest: from.big(), ...readScene(from, anchor) };
+      return { section, digest: from.big(), ...readScene(from, section, context) };
     case "Grid":
       return { section, ...readGrid(from) };
   }
 }
 
-function readScene(from: Reader, anchor: Anchor): Scene {
-  const [tick, width, count] = [from.unsigned(8), from.unsigned(1), from.unsigned(1)];
-  if (![9, 10, 11, 13].includes(width)) throw new Malformed(`a record cannot be ${width} bytes wide`);
-  return { tick, views: from.times(count, () => readView(from, width, anchor)) };
+function stepFrom(old: number, from: Reader): number {
+  return Number(BigInt.asUintN(32, BigInt(old) + from.step()));
 }
 
-function readView(from: Reader, width: number, anchor: Anchor): View {
-  const [z, facing, pose] = [from.unsigned(1), from.unsigned(1), from.unsigned(1)];
-  const [lowX, lowY] = [from.unsigned(2), from.unsigned(2)];
-  const body = from.unsigned(Math.min(4, width - 7));
-  if (width < 13) {
-    const nearest = (low: number, near: number) => near + (((low - near) << 16) >> 16);
-    return { body, x: nearest(lowX, anchor.x), y: nearest(lowY, anchor.y), z, facing, pose };
-  }
-  const [highX, highY] = [from.unsigned(1), from.unsigned(1)];
-  const [x, y] = [lowX + ((highX & 63) << 16), lowY + ((highY & 63) << 16)];
-  return { body, x, y, z: z + ((highX >> 6) << 8) + ((highY >> 6) << 10), facing, pose };
+function readScene(from: Reader, section: Section["section"], context: Context): Scene {
+  const tick = (context.tick += Number(from.step()));
+  const [count, isNearest] = [from.unsigned(1), section === "Own" || section === "Final"];
+  if (count > MOST_VIEWS) throw new Malformed(`a scene cannot have ${count} views`);
+  const first = count > 0 && (isNearest || !context.lead) ? [readLead(from, context.lead ?? NOBODY)] : [];
+  context.lead = first[0] ?? context.lead;
+  const length = Number(from.step());
+  if (length < 0) throw new Malformed("a list cannot have a negative length");
+  const [lead, base] = [context.lead ?? NOBODY, isNearest ? context.base : []];
+  const rest = readList(from.take(length), count - first.length, lead, base, section === "Farther");
+  if (isNearest) context.base = rest;
+  return { tick, views: [...first, ...rest] };
+}
+
+function readLead(from: Reader, old: View): View {
+  return {
+    body: stepFrom(old.body, from),
+    x: stepFrom(old.x, from) & PLACE_MASK,
+    y: stepFrom(old.y, from) & PLACE_MASK,
+    z: stepFrom(old.z, from) & 0xffff,
+    facing: from.unsigned(1),
+    pose: from.unsigned(1),
+  };
 }
 
 function readGrid(from: Reader): Grid {

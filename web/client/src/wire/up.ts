@@ -1,4 +1,5 @@
 import { unsigned } from "./bytes.js";
+import { type Watch, watchContents } from "./crowd.js";
 import type { Intent } from "./intent.js";
 import { SHOW_KINDS, showContents, type ShowUp } from "./show.js";
 
@@ -28,6 +29,7 @@ export type Up =
   | { kind: "AskVenue"; offset: number }
   | { kind: "Bye" | "Hush"; attempt: number }
   | { kind: "Partnered"; serial: number; state: PartnerState }
+  | ({ kind: "Watch" } & Watch)
   | { kind: "StandBy"; ticket: string };
 
 const KINDS = {
@@ -41,6 +43,7 @@ const KINDS = {
   StandBy: 8,
   Hush: 9,
   Partnered: 10,
+  Watch: 11,
   ...SHOW_KINDS,
 };
 
@@ -75,6 +78,8 @@ function contents(message: Up): number[] {
       return unsigned(4, message.attempt);
     case "Partnered":
       return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
+    case "Watch":
+      return watchContents(message);
     case "StandBy":
       return [...new TextEncoder().encode(message.ticket)];
     default:

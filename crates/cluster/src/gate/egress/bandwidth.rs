@@ -3,12 +3,26 @@
 use std::time::Duration;
 
 use quayside_wire::Time;
+use quayside_world::TICKS_PER_SECOND;
 
-use crate::gate::allowance::Allowance;
 use crate::gate::line::Carrier;
 
-/// 300 kbit, less a little for what the player's standby is told.
-const CEILING: usize = 37_300;
+/// Of any budget, this much is for what the player's standby is told.
+const FOR_THE_STANDBY: usize = 200;
+/// 300 kbit, less that.
+const CEILING: usize = 300_000 / 8 - FOR_THE_STANDBY;
+/// The pace is this share of the ceiling, in thousandths, and may be passed by so many bytes.
+const PACE: usize = 944;
+const BURST: usize = 1_900;
+/// Two gates that both send the nearest need this much. A lower budget yields to that, rather than lose final ticks.
+const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
+/// No line is taken to be thinner than this many bytes a second, which the nearest need.
+const THINNEST: usize = 9_000;
+/// At a pace under this, frames come in every second tick. Packets' headers would leave room for little else.
+const NARROW: usize = 18_000;
+/// What only fills a packet leaves this much for the next frame's nearest and farther. On a narrow line it is for two ticks
+/// of the nearest, the grid, and the answers that cannot wait for them.
+const KEPT_FOR_A_FRAME: [usize; 2] = [650, 1_000];
 /// What a gate that the player is moving from may still send: a long round trip's answers.
 const FROM_THE_OLD_GATE: usize = 1_000;
 /// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
@@ -16,7 +30,7 @@ const KEPT_FREE: u16 = 150;
 /// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
 const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 /// A partner may have sent four ticks before this gate hears that it has stepped in.
-const KEPT_FREE_FOR_A_PARTNER: u16 = 1_800;
+const KEPT_FREE_FOR_A_PARTNER: u16 = 1_300;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -24,7 +38,12 @@ pub const MAY_BUNCH_BY: Duration = Duration::from_micros((SLOTS - 1) * SLOT_MICR
 
 #[derive(Debug)]
 pub struct Traffic {
-    pace: Allowance<35_200, 1_900>,
+    /// In bytes a second, and when all that has been spent will have been paid for at that rate.
+    pace: usize,
+    paid_at: Time,
+    ceiling: usize,
+    /// What has been spent since this was last taken.
+    tally: usize,
     slots: [u16; SLOTS as usize],
     latest_slot: u64,
     /// Of all the slots.
@@ -36,7 +55,10 @@ impl Traffic {
     pub fn new(now: Time, carrier: Carrier) -> Traffic {
         let kept_free = if carrier == Carrier::Stream { KEPT_FREE_ON_A_STREAM } else { KEPT_FREE };
         let mut traffic = Traffic {
-            pace: Allowance::default(),
+            pace: CEILING * PACE / 1_000,
+            paid_at: now,
+            ceiling: CEILING,
+            tally: 0,
             kept_free,
             slots: [0; SLOTS as usize],
             latest_slot: 0,
@@ -48,7 +70,7 @@ impl Traffic {
 
     /// The player comes from another gate, which may just have spent its burst, and may still send a little.
     pub fn take_over(&mut self, now: Time) {
-        self.pace.spend(now, self.pace.left(now));
+        self.charge(now, self.left_of_burst(now));
         self.count(now, FROM_THE_OLD_GATE);
     }
 
@@ -56,24 +78,60 @@ impl Traffic {
         self.kept_free = KEPT_FREE_FOR_A_PARTNER;
     }
 
+    /// In bytes a second. No second passes the player's `budget`. What their `line` carries only sets the pace.
+    pub fn set_limits(&mut self, budget: usize, line: Option<usize>) {
+        self.ceiling = CEILING.min(budget - FOR_THE_STANDBY);
+        self.pace = (self.ceiling * PACE / 1_000).min(line.unwrap_or(usize::MAX).max(THINNEST));
+    }
+
+    pub fn is_narrow(&self) -> bool {
+        self.pace < NARROW
+    }
+
+    /// A partner may be sending this much in each of so many ticks.
+    pub fn spend_for_a_partner(&mut self, now: Time, ticks: usize, bytes: usize) {
+        let under_the_ceiling = self.lent_to_a_partner() / TICKS_PER_SECOND as usize;
+        self.charge(now, ticks * bytes.saturating_sub(under_the_ceiling));
+        self.count(now, ticks * bytes.saturating_sub(under_the_ceiling));
+    }
+
+    pub fn take_tally(&mut self) -> usize {
+        std::mem::take(&mut self.tally)
+    }
+
+    /// How many bytes may go on filling a packet, if the next frame comes so many ticks from now.
+    pub fn left_over(&mut self, now: Time, ticks: usize) -> usize {
+        let headroom = self.headroom(now);
+        // The oldest slots will have gone by then, though the frame may be a little early.
+        let gone = (1..2 * ticks as u64)
+            .map(|nth| usize::from(self.slots[((self.latest_slot + nth) % SLOTS) as usize]));
+        let then = headroom + gone.take(SLOTS as usize).sum::<usize>();
+        self.left_of_burst(now)
+            .min(then)
+            .saturating_sub(KEPT_FOR_A_FRAME[usize::from(self.is_narrow())])
+            .min(headroom)
+    }
+
     /// How many bytes may be spent on what the player can do without.
     pub fn spare(&mut self, now: Time) -> usize {
-        self.pace.left(now).min(self.headroom(now))
+        self.left_of_burst(now).min(self.headroom(now))
     }
 
     /// How many bytes may be spent on what is urgent, whatever the pace.
     pub fn headroom(&mut self, now: Time) -> usize {
-        self.room(now).saturating_sub(self.kept_free.into())
+        let kept_free = usize::from(self.kept_free).saturating_sub(self.lent_to_a_partner());
+        self.room(now).saturating_sub(kept_free.max(KEPT_FREE.into()))
     }
 
     /// How many bytes may be sent at all.
     pub fn room(&mut self, now: Time) -> usize {
         self.slide(now);
-        CEILING.saturating_sub(self.sum)
+        self.ceiling.saturating_sub(self.sum)
     }
 
     pub fn spend(&mut self, now: Time, bytes: usize) {
-        self.pace.spend(now, bytes);
+        self.tally += bytes;
+        self.charge(now, bytes);
         self.count(now, bytes);
     }
 
@@ -93,7 +151,22 @@ impl Traffic {
         let bytes =
             slots.map(|slot| usize::from(std::mem::take(&mut self.slots[(slot % SLOTS) as usize]))).sum();
         self.sum -= bytes;
-        self.spend(now, bytes);
+        self.charge(now, bytes);
+        self.count(now, bytes);
+    }
+
+    fn lent_to_a_partner(&self) -> usize {
+        LEAST_FOR_TWO_GATES.saturating_sub(self.ceiling)
+    }
+
+    fn left_of_burst(&self, now: Time) -> usize {
+        BURST.saturating_sub(
+            (self.paid_at.0.saturating_sub(now.0).saturating_mul(self.pace as u64) / 1_000_000) as usize,
+        )
+    }
+
+    fn charge(&mut self, now: Time, bytes: usize) {
+        self.paid_at = self.paid_at.max(now) + Duration::from_micros((bytes * 1_000_000 / self.pace) as u64);
     }
 
     fn count(&mut self, now: Time, bytes: usize) {

@@ -2,18 +2,22 @@
 //! then stay in the processor's cache. It goes a slice at a time, so that no input waits long.
 //!
 //! `select` chooses whom a player sees, `frame` packs that, `bandwidth` keeps each player under their ceiling, and
-//! `overload` notices when rounds take too long. `cover` is for the players of other gates.
+//! `overload` notices when rounds take too long. `cover` is for the players of other gates. For a `viewer`,
+//! `crowd` fills the rest of each packet with the whole crowd, and `congestion` notices a line that is too thin.
 
 mod bandwidth;
+mod congestion;
 mod cover;
+mod crowd;
 mod followed;
 mod frame;
 mod overload;
 mod select;
+mod viewer;
 
 use std::time::Duration;
 
-use quayside_wire::{Schedule, TICK, Time};
+use quayside_wire::{Schedule, TICK, Time, Watch};
 use quayside_world::Tick;
 
 pub use self::bandwidth::{MAY_BUNCH_BY, Traffic};
@@ -23,6 +27,7 @@ use self::frame::FrameBuilder;
 use self::overload::Strain;
 use self::select::Show;
 pub use self::select::Sight;
+pub use self::viewer::Viewer;
 use super::cues;
 use super::line::Outgoing;
 use super::partnership::{Duty, Matchmaker};
@@ -134,6 +139,10 @@ impl Egress {
         self.snapshots.add(snapshot);
     }
 
+    pub fn hear_watch(&self, player: &mut Player, arrived: Time, watch: Watch) {
+        viewer::hear_watch(player, arrived, watch, &self.snapshots.pieces);
+    }
+
     pub fn note_peers(&mut self, old: &PeerTable, new: &PeerTable) {
         self.cover.note_table(old, new);
     }
@@ -160,7 +169,7 @@ impl Egress {
         }
         let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
         let (snapshots, slice) = (&self.snapshots, self.slice());
-        let show = Show { now, schedule, pace, provisional: snapshots.provisional(self.tick), snapshots };
+        let show = Show { now, schedule, pace, round: self.tick, snapshots };
         let mut sender = Sender { show, frame: &mut self.frame, found: &mut self.found, outgoing };
         self.cover.advance(players.slots(), slice, |slot| {
             let Some(player) = players.at(Slot(slot as u32)) else { return false };
@@ -245,17 +254,25 @@ impl Sender<'_> {
     fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) {
         let Show { now, pace, .. } = self.show;
         self.offer_cues(player);
+        let ticks = pace.period().div_duration_f32(TICK).round() as usize;
         if may_be_covered {
-            let ticks = pace.period().div_duration_f32(TICK).round() as usize;
-            player.traffic.spend(now, ticks * FrameBuilder::cover_bytes(player));
+            player.traffic.spend_for_a_partner(now, ticks, FrameBuilder::cover_bytes(player));
+        }
+        let is_narrow = player.traffic.is_narrow() && !pace.is_thin();
+        if is_narrow && self.show.may_wait(&player.sight) {
+            return;
         }
         let next_final = player.sight.next_final;
         self.frame.begin(now, player, pace);
-        if may_be_covered {
-            self.frame.leave_out_grid();
+        let ticks = if is_narrow {
+            self.show.choose_pair(player, self.frame, self.found)
+        } else {
+            self.show.choose(player, self.frame, self.found);
+            ticks
+        };
+        if let Some(in_packet) = self.finish(player, next_final) {
+            viewer::fill_packet(player, now, ticks, in_packet, &self.show.snapshots.pieces, self.outgoing);
         }
-        self.show.choose(player, self.frame, self.found);
-        self.finish(player, next_final);
     }
 
     /// Sends the final ticks up to `last`, and nothing else. Returns whether there were any.
@@ -280,11 +297,12 @@ impl Sender<'_> {
     }
 
     /// If the frame does not fit the player's traffic, its final ticks, from `next_final` on, wait for the next.
-    fn finish(&mut self, player: &mut Player, next_final: Option<Tick>) {
-        if self.frame.fits(self.show.now, player) {
-            self.frame.send(self.show.now, player, &self.show.snapshots.grid, self.outgoing);
-        } else {
+    /// If it is sent, returns how many bytes its last packet holds.
+    fn finish(&mut self, player: &mut Player, next_final: Option<Tick>) -> Option<usize> {
+        if !self.frame.fits(self.show.now, player) {
             player.sight.next_final = next_final;
+            return None;
         }
+        self.frame.send(self.show.now, player, &self.show.snapshots.grid, self.outgoing)
     }
 }

@@ -63,12 +63,16 @@ pub struct Sight {
     /// The serial of the last provisional view that the player was shown.
     shown: u64,
     pub next_final: Option<Tick>,
+    /// On a narrow line, the round of the last frame.
+    paired_in: Tick,
     /// For how many frames in a row a final tick has been left waiting.
     behind_for: u8,
     /// For how many frames in a row provisional state has been left out to catch up.
     gave_way_for: u8,
     missing: u8,
+    /// Of the coarse grid.
     pub next_cell: u16,
+    pub cells_due: u8,
 }
 
 impl Sight {
@@ -82,22 +86,47 @@ pub struct Show<'a> {
     pub now: Time,
     pub schedule: Schedule,
     pub pace: Pace,
-    pub provisional: &'a ProvisionalView,
+    /// The tick whose frames are being written.
+    pub round: Tick,
     pub snapshots: &'a Snapshots,
 }
 
 impl Show<'_> {
     pub fn choose(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
         let (provisional, most_finals) = self.share_out(&mut player.sight);
-        let near = if provisional { self.choose_near(player, frame, found) } else { None };
-        if near.is_some() {
-            frame.add_followed(self.provisional.tick, player.friends.next_share(self.provisional));
-        }
-        self.choose_finals(player, most_finals, frame, found);
-        if let Some((at, edge)) = near {
-            self.choose_far(&mut player.sight, at, edge, frame, found);
+        let view = self.snapshots.provisional(self.round);
+        let near = if provisional { choose_near(view, player, frame, found) } else { None };
+        self.choose_finals(player, 1 + u32::from(self.pace.is_thin()), most_finals, frame, found);
+        if let Some(near) = near {
+            choose_farther(view, &mut player.sight, near, frame.spare_room(), frame, found);
         }
         player.next_frame = self.now + self.pace.period();
+    }
+
+    /// Whether a player who is sent two ticks in a frame can do without one in this round.
+    pub fn may_wait(&self, sight: &Sight) -> bool {
+        sight.paired_in.next() == self.round && !sight.next_final.is_some_and(|tick| self.is_overdue(tick))
+    }
+
+    /// For a narrow line: this round's tick and the one before. They share a packet, and cost little more than one, as
+    /// each scene is written against the last. Returns how many ticks it is since the player's last frame.
+    pub fn choose_pair(
+        &self,
+        player: &mut Player,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
+    ) -> usize {
+        let ticks = self.round.since(std::mem::replace(&mut player.sight.paired_in, self.round)).clamp(1, 2);
+        let views = [self.round - 1, self.round].map(|round| self.snapshots.provisional(round));
+        let nears = views.map(|view| choose_near(view, player, frame, found));
+        self.choose_finals(player, 2, MOST_FINALS, frame, found);
+        for (nth, (view, near)) in views.into_iter().zip(nears).enumerate() {
+            let most = frame.spare_room() / (views.len() - nth);
+            near.into_iter()
+                .for_each(|near| choose_farther(view, &mut player.sight, near, most, frame, found));
+        }
+        player.next_frame = self.now + 2 * TICK;
+        ticks as usize
     }
 
     /// Whether the frame holds provisional state, and how many final ticks at most.
@@ -130,58 +159,16 @@ impl Show<'_> {
         self.schedule.start_of(tick) + FINAL_SENT_BY < self.now + self.pace.period()
     }
 
-    fn choose_near(
-        &self,
-        player: &mut Player,
-        frame: &mut FrameBuilder,
-        found: &mut Neighbours,
-    ) -> Option<([u32; 2], Edge)> {
-        let (provisional, sight) = (self.provisional, &mut player.sight);
-        if std::mem::replace(&mut sight.shown, provisional.serial) == provisional.serial {
-            return None;
-        }
-        let index = &provisional.everyone.index;
-        let own = provisional.everyone.find(player.body, sight.near.at.take())?;
-        let (own, edge) = sight.near.look(own, index, found);
-        let tier = Tier::Own { last_input: own.last_input(player.answers.last_input()) };
-        frame.add_nearest(provisional.tick, tier, own, sight.near.reach, found, index);
-        Some((own.at(), edge))
-    }
-
-    fn choose_far(
-        &self,
-        sight: &mut Sight,
-        at: [u32; 2],
-        near: Edge,
-        frame: &mut FrameBuilder,
-        found: &mut Neighbours,
-    ) {
-        let ProvisionalView { everyone, in_turn, tick, .. } = self.provisional;
-        let moved = sight.far.at.map_or(0, |[x, y]| x.abs_diff(at[0]).max(y.abs_diff(at[1])));
-        if sight.far_in == 0 || moved as f32 > sight.far.reach * FAR_HOLDS_FOR {
-            everyone.index.measure(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
-            (sight.far.at, sight.far_in) = (Some(at), FAR_EVERY as u8);
-        }
-        sight.far_in -= 1;
-        let beyond = if near.tied { near.square } else { near.square.next_up() };
-        in_turn.ring(at, beyond..=(sight.far.reach * sight.far.reach).next_up(), frame.spare_room(), found);
-        if near.tied {
-            // Whoever is as far as the last of the nearest may or may not be among them.
-            let is_shown = |at| frame.has_provisional(in_turn.records()[at as usize].body());
-            found.retain(|at, square| square > near.square || !is_shown(at));
-        }
-        frame.add_spare(*tick, at, sight.far.reach, found, in_turn);
-    }
-
     fn choose_finals(
         &self,
         player: &mut Player,
+        usual: u32,
         most: usize,
         frame: &mut FrameBuilder,
         found: &mut Neighbours,
     ) {
         let sight = &mut player.sight;
-        let (behind_for, usual) = (std::mem::take(&mut sight.behind_for), 1 + u32::from(self.pace.is_thin()));
+        let behind_for = std::mem::take(&mut sight.behind_for);
         for (nth, drawn) in (0..).zip(self.snapshots.finals_from(sight.next_final).take(most)) {
             let catch_up = self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
             if nth >= usual && !(catch_up && frame.affords_more()) {
@@ -212,6 +199,52 @@ impl Show<'_> {
     }
 }
 
+/// Returns where the player is, and where their nearest end.
+fn choose_near(
+    view: &ProvisionalView,
+    player: &mut Player,
+    frame: &mut FrameBuilder,
+    found: &mut Neighbours,
+) -> Option<([u32; 2], Edge)> {
+    let (sight, index) = (&mut player.sight, &view.everyone.index);
+    if view.serial <= sight.shown {
+        return None;
+    }
+    sight.shown = view.serial;
+    let own = view.everyone.find(player.body, sight.near.at.take())?;
+    let (own, edge) = sight.near.look(own, index, found);
+    let tier = Tier::Own { last_input: own.last_input(player.answers.last_input()) };
+    frame.add_nearest(view.tick, tier, own, found, index);
+    frame.add_followed(view.tick, player.friends.next_share(view));
+    Some((own.at(), edge))
+}
+
+/// The nearest `most` of those who come after the nearest, and whose turn it is.
+fn choose_farther(
+    view: &ProvisionalView,
+    sight: &mut Sight,
+    (at, near): ([u32; 2], Edge),
+    most: usize,
+    frame: &mut FrameBuilder,
+    found: &mut Neighbours,
+) {
+    let ProvisionalView { everyone, in_turn, tick, .. } = view;
+    let moved = sight.far.at.map_or(0, |[x, y]| x.abs_diff(at[0]).max(y.abs_diff(at[1])));
+    if sight.far_in == 0 || moved as f32 > sight.far.reach * FAR_HOLDS_FOR {
+        everyone.index.measure(at, 1 + NEAREST + FARTHER + FAR_SPARE, &mut sight.far.reach, found);
+        (sight.far.at, sight.far_in) = (Some(at), FAR_EVERY as u8);
+    }
+    sight.far_in -= 1;
+    let beyond = if near.tied { near.square } else { near.square.next_up() };
+    in_turn.ring(at, beyond..=(sight.far.reach * sight.far.reach).next_up(), most, found);
+    if near.tied {
+        // Whoever is as far as the last of the nearest may or may not be among them.
+        let is_shown = |at| frame.has_provisional(in_turn.records()[at as usize].body());
+        found.retain(|at, square| square > near.square || !is_shown(at));
+    }
+    frame.add_farther(*tick, found, in_turn);
+}
+
 fn add_final(player: &mut Player, view: &FinalView, frame: &mut FrameBuilder, found: &mut Neighbours) {
     let sight = &mut player.sight;
     sight.next_final = Some(view.tick.next());
@@ -219,14 +252,7 @@ fn add_final(player: &mut Player, view: &FinalView, frame: &mut FrameBuilder, fo
         sight.missing = 0;
         let index = &view.everyone.index;
         let (own, _) = sight.finals.look(own, index, found);
-        frame.add_nearest(
-            view.tick,
-            Tier::Final { digest: view.digest },
-            own,
-            sight.finals.reach,
-            found,
-            index,
-        );
+        frame.add_nearest(view.tick, Tier::Final { digest: view.digest }, own, found, index);
     } else {
         sight.missing =
             sight.missing.saturating_add((view.complete && view.tick >= player.answers.since).into());

@@ -5,9 +5,9 @@ use quayside_world::Place;
 
 use super::finals::FinalView;
 
-/// At this many to a frame, the whole grid takes at most 50 frames of the 60 that it may.
-pub const CELLS_PER_FRAME: usize = 10;
-const MOST_CELLS: usize = 50 * CELLS_PER_FRAME;
+/// At this many to a frame, the whole grid takes at most 48 frames of the 60 that it may.
+pub const CELLS_PER_FRAME: usize = 5;
+const MOST_CELLS: usize = 48 * CELLS_PER_FRAME;
 
 #[derive(Debug, Default)]
 pub struct CoarseGrid {

@@ -7,15 +7,16 @@ mod finals;
 mod index;
 mod merged;
 mod neighbours;
+mod pieces;
 mod pool;
 mod provisional;
 mod snapshots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{NEAREST, STEPS_PER_METRE, Time};
+use quayside_wire::{CrowdEncoder, NEAREST, STEPS_PER_METRE, Time};
 use quayside_world::Tick;
 
 pub use self::announcements::Announcements;
@@ -24,6 +25,7 @@ pub use self::finals::FinalView;
 use self::finals::Finals;
 pub use self::index::{Edge, SpatialIndex};
 pub use self::neighbours::Neighbours;
+pub use self::pieces::PieceRing;
 use self::provisional::{Origin, Provisional};
 pub use self::provisional::{ProvisionalView, SHOWN_BY};
 pub use self::snapshots::{Snapshot, Snapshots};
@@ -39,6 +41,8 @@ const SUBSCRIBE_EVERY: Duration = Duration::from_millis(400);
 /// A scene that stands alone is several times as large as the rest, so one has time to come before the next is asked for.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 const GRID_EVERY_TICKS: u64 = 15;
+/// Final ticks.
+const CODED_WITHIN: u64 = 3;
 /// How many bodies are looked at to learn how dense the crowd is.
 const DENSITY_SAMPLES: usize = 16;
 
@@ -49,6 +53,9 @@ pub struct CrowdView {
     provisional: Provisional,
     finals: Finals,
     last_final: Arc<FinalView>,
+    /// Whole final ticks that frontends have had, and that are still to be coded for the whole crowd.
+    uncoded: VecDeque<Arc<FinalView>>,
+    encoder: CrowdEncoder,
     next_grid: Tick,
     /// How deep the rows of an index are.
     row_steps: u32,
@@ -64,8 +71,19 @@ struct Stream {
 impl Default for CrowdView {
     fn default() -> CrowdView {
         let (codec, streams, provisional, finals, last_final, next_grid, subscribed) = Default::default();
-        let row_steps = STEPS_PER_METRE;
-        CrowdView { codec, streams, provisional, finals, last_final, next_grid, row_steps, subscribed }
+        let (row_steps, (uncoded, encoder)) = (STEPS_PER_METRE, Default::default());
+        CrowdView {
+            codec,
+            streams,
+            provisional,
+            finals,
+            last_final,
+            uncoded,
+            encoder,
+            next_grid,
+            row_steps,
+            subscribed,
+        }
     }
 }
 
@@ -108,8 +126,11 @@ impl CrowdView {
     ) {
         self.subscribe(now, &notice.cast, out);
         self.finals.ask_for_overdue_scenes(now, &notice.cast, out);
+        let mut is_idle = true;
         while let Some(view) = self.finals.index_next(now, self.row_steps) {
             publish(Snapshot::Final(view.clone()));
+            is_idle = false;
+            self.uncoded.extend(view.complete.then(|| view.clone()));
             let before = std::mem::replace(&mut self.last_final, view.clone());
             if view.tick >= self.next_grid && view.complete && before.tick.next() == view.tick {
                 self.next_grid = view.tick + GRID_EVERY_TICKS;
@@ -118,10 +139,21 @@ impl CrowdView {
             }
         }
         let view = self.provisional.index(now, notice.schedule, 1 + u64::from(overloaded), self.row_steps);
-        view.map(Snapshot::Provisional).into_iter().for_each(publish);
+        is_idle &= view.is_none();
+        view.map(Snapshot::Provisional).into_iter().for_each(&mut publish);
+        // What this wake has published is waited for, and is passed on first. A gate that never rests still has to keep up.
+        while let Some(view) = self.uncoded.pop_front_if(|view| {
+            std::mem::take(&mut is_idle) || view.tick + CODED_WITHIN < self.last_final.tick
+        }) {
+            let pieces = self.encoder.encode(view.tick, view.everyone.index.records().iter());
+            pieces.into_iter().for_each(|pieces| publish(Snapshot::Pieces(Arc::new(pieces))));
+        }
     }
 
     pub fn next_wake(&self, notice: &Notice, overloaded: bool) -> Time {
+        if !self.uncoded.is_empty() {
+            return Time::default();
+        }
         let provisional = self.provisional.next_wake(notice.schedule, 1 + u64::from(overloaded));
         provisional.min(self.finals.next_wake()).min(self.subscribed.1 + SUBSCRIBE_EVERY)
     }

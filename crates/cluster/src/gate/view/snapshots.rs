@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use quayside_wire::Pieces;
 use quayside_world::{BodyId, Place, Tick};
 
 use super::coarse::CoarseGrid;
 use super::finals::{FinalView, KEPT_FINALS};
+use super::pieces::PieceRing;
 use super::provisional::ProvisionalView;
 use crate::cues::CueSheet;
 
@@ -16,27 +18,28 @@ pub enum Snapshot {
     Final(Arc<FinalView>),
     Grid(Arc<CoarseGrid>),
     Cues(Arc<CueSheet>),
+    Pieces(Arc<Pieces>),
 }
 
 #[derive(Debug, Default)]
 pub struct Snapshots {
-    provisional: Arc<ProvisionalView>,
-    /// The last one for an earlier round.
-    earlier: Arc<ProvisionalView>,
+    /// The last one for each of the latest rounds, newest first.
+    provisional: [Arc<ProvisionalView>; 3],
     /// By tick.
     finals: VecDeque<Arc<FinalView>>,
     pub grid: Arc<CoarseGrid>,
     pub cues: Arc<CueSheet>,
+    pub pieces: PieceRing,
 }
 
 impl Snapshots {
     pub fn add(&mut self, snapshot: Snapshot) {
         match snapshot {
             Snapshot::Provisional(view) => {
-                let last = std::mem::replace(&mut self.provisional, view);
-                if last.round != self.provisional.round {
-                    self.earlier = last;
+                if view.round != self.round() {
+                    self.provisional.rotate_right(1);
                 }
+                self.provisional[0] = view;
             }
             Snapshot::Final(view) => {
                 while self.finals.pop_front_if(|old| old.tick < view.tick - KEPT_FINALS).is_some() {}
@@ -44,22 +47,23 @@ impl Snapshots {
             }
             Snapshot::Grid(grid) => self.grid = grid,
             Snapshot::Cues(cues) => self.cues = cues,
+            Snapshot::Pieces(pieces) => self.pieces.add(pieces),
         }
     }
 
     /// The last tick whose frames can be written.
     pub fn round(&self) -> Tick {
-        self.provisional.round
+        self.provisional[0].round
     }
 
     /// The next tick's view may come while a round is still under way. Its last players must not skip a tick.
     pub fn provisional(&self, round: Tick) -> &ProvisionalView {
-        if self.provisional.round > round { &self.earlier } else { &self.provisional }
+        self.provisional.iter().find(|view| view.round <= round).unwrap_or(&self.provisional[2])
     }
 
     /// Where a body is, as best known.
     pub fn place_of(&self, body: BodyId) -> Option<Place> {
-        let everyone = &self.provisional.everyone;
+        let everyone = &self.provisional[0].everyone;
         Some(everyone.index.records()[everyone.find(body, None)? as usize].view().place())
     }
 

@@ -23,6 +23,7 @@ const SULK: Duration = Duration::from_secs(1);
 pub struct Attendance {
     pub player: PlayerId,
     retry: Option<Duration>,
+    budget_kbit: u16,
     /// It may turn hostile, and must not then take others' connection down with its own.
     pub sits_alone: bool,
     abuses: Vec<Abuse>,
@@ -59,6 +60,7 @@ impl Attendance {
         Attendance {
             player: role.player,
             retry: performance.scenario.crowds[role.crowd].retry,
+            budget_kbit: performance.scenario.crowds[role.crowd].budget_kbit,
             sits_alone: role.may_abuse(&performance.scenario),
             abuses: Vec::new(),
             first_gate,
@@ -181,7 +183,8 @@ impl Player {
         self.mourn(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
         self.close_life(now, false, watch);
         let Attendance { asked_to_join, abuses, .. } = &self.attendance;
-        self.witness = Some(Witness::new(welcome, *asked_to_join, now, abuses, watch));
+        let witness = self.witness.insert(Witness::new(welcome, *asked_to_join, now, abuses, watch));
+        witness.budget_kbit = self.attendance.budget_kbit;
         (self.attendance.last_frame, self.writes_own_inputs) = (now, false);
         self.mind.enter_new_body();
     }

@@ -3,13 +3,14 @@
 mod acting;
 mod attendance;
 mod dialling;
+mod drawing;
 mod traffic;
 
 use std::io;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_client::Session;
+use quayside_client::{CrowdWish, Session};
 use quayside_wire::{Area, SessionId, Ticket, Time};
 use quayside_world::{PlayerRole, TICKS_PER_SECOND};
 
@@ -25,6 +26,7 @@ use crate::record::{Exact, mix};
 pub use acting::sampling;
 use attendance::Attendance;
 use dialling::Call;
+use drawing::Easel;
 
 const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
 
@@ -72,6 +74,8 @@ pub struct Player {
     /// It has numbered inputs behind its session's back, and has to go on so while it has this body.
     writes_own_inputs: bool,
     question: Option<Box<Exact>>,
+    /// If it decodes the whole crowd.
+    easel: Option<Box<Easel>>,
     rng: Rng,
 }
 
@@ -94,6 +98,8 @@ impl Player {
         }
         let has_band = performance.scenario.crowds.iter().any(|crowd| crowd.role == PlayerRole::Performer);
         let looks = has_band || !friends.is_empty();
+        session.set_budget(performance.scenario.crowds[role.crowd].budget_kbit);
+        session.watch_crowd(if role.decodes { CrowdWish::Decode } else { CrowdWish::Discard });
         let first_moment = performance.start + role.phase;
         Player {
             index,
@@ -119,6 +125,7 @@ impl Player {
             attendance: Attendance::new(performance, role),
             writes_own_inputs: false,
             question: None,
+            easel: role.decodes.then(Box::default),
             rng: Rng::with_seed(mix(!role.seed)),
         }
     }
@@ -166,6 +173,7 @@ impl Player {
         if moment < backstage.end {
             backstage.watch.behind_script(now.since(moment));
             self.follow_script(now, moment, board, backstage);
+            self.draw(now, backstage);
         } else if self.mind.end_script() {
             self.follow_directions(now, board, backstage);
             self.stop_coming_and_going(now);

@@ -3,8 +3,7 @@
 use quayside_client::transport::Transport;
 use quayside_client::{Event, Session};
 use quayside_wire::{
-    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Record, Seat, Section, Tier, Time,
-    Up, envelopes,
+    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Seat, Time, Up, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, StateSum};
 
@@ -26,9 +25,8 @@ fn overhead_bytes(transport: Transport) -> usize {
 }
 
 fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
-    let mut copy = FrameWriter::new(seat, [0, 0], out);
-    if let Some(Section::Scene(scene)) = frame.sections().next() {
-        copy.scene(scene.tick, Tier::Others, Record::NARROW, &[]);
+    if let Some(scene) = frame.scenes().next() {
+        FrameWriter::write_blank(seat, scene.tick, out);
     }
 }
 
@@ -88,7 +86,8 @@ impl Player {
     }
 
     /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
-    /// Of a frame the session needs only that it came and of which tick, so an empty one goes in its place.
+    /// Of a frame the session needs only that it came and of which tick, so an empty one goes in its place. So it does for
+    /// the whole crowd, unless this player decodes that.
     pub fn overhear(
         &mut self,
         (now, arrived): (Time, Time),
@@ -109,6 +108,11 @@ impl Player {
                 if let Some(witness) = &mut self.witness {
                     witness.frame(now, hookup.gate, frame, known_from, &mut backstage.watch);
                 }
+                continue;
+            }
+            if let Some(crowd) = Down::crowd(envelope) {
+                let crowd = if self.easel.is_some() { crowd } else { crowd.emptied() };
+                Down::Crowd(crowd).encode(hookup.seat, &mut backstage.packet);
                 continue;
             }
             let read = match Down::answers(envelope) {

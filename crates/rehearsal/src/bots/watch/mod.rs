@@ -56,6 +56,7 @@ struct Samplers {
     input_missing_ms: Sampler,
     correction_cm: Sampler,
     kbit: Sampler,
+    budget_percent: Sampler,
     grid_gap_ms: Sampler,
     behind_script_ms: Sampler,
 }
@@ -188,6 +189,7 @@ impl Watch {
             input_missing_ms: samplers.input_missing_ms.take(),
             correction_cm: samplers.correction_cm.take(),
             kbit: samplers.kbit.take(),
+            budget_percent: samplers.budget_percent.take(),
             grid_gap_ms: samplers.grid_gap_ms.take(),
             behind_script_ms: samplers.behind_script_ms.take(),
             ..std::mem::take(&mut self.counts)

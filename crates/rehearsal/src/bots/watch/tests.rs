@@ -62,9 +62,9 @@ fn show_from(
     tier: Tier,
     views: &[View],
 ) {
-    let records: Vec<_> = views.iter().copied().map(quayside_wire::Record::new).collect();
-    let mut packet = Vec::new();
-    FrameWriter::new(Seat(0), [0, 0], &mut packet).scene(tick, tier, 13, &records);
+    let (mut packet, mut writer) = (Vec::new(), FrameWriter::default());
+    writer.scene(tick, tier, views);
+    writer.finish(Seat(0), &mut packet);
     let Ok(Some(Down::Frame(frame))) = Down::decode(envelopes(&packet).next().unwrap().unwrap()) else {
         panic!("a frame was written");
     };

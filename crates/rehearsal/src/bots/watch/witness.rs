@@ -16,7 +16,7 @@ use crate::scenario::Abuse;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The guard's. The record has only how much, so the log says who and when.
-const MOST_BYTES_IN_A_SECOND: u32 = 300_000 / 8;
+const WHOLE_BUDGET_KBIT: u16 = 300;
 /// A grid that has not come for this long is counted as a gap without waiting for it.
 const GRID_OVERDUE: Duration = Duration::from_secs(4);
 
@@ -31,6 +31,7 @@ pub struct Witness {
     /// Since the first frame on the present connection.
     reception: Option<Reception>,
     traffic: Traffic,
+    pub budget_kbit: u16,
     /// When the player last put a packet onto the socket, and whether a cue has taken its line since.
     last_spoke: (Time, bool),
     glimpse: Option<Box<Glimpse>>,
@@ -72,6 +73,7 @@ impl Witness {
             counted_from: watch.start_of(welcome.since) + FINAL_WITHIN,
             reception: None,
             traffic: Traffic::default(),
+            budget_kbit: WHOLE_BUDGET_KBIT,
             last_spoke: (now, false),
             glimpse: None,
             life: Box::new(life),
@@ -111,7 +113,10 @@ impl Witness {
     fn note_traffic(&self, by: Time, bytes: u32, watch: &mut Watch) {
         if self.ledger.honest {
             watch.samplers.kbit.record(f64::from(bytes) * 0.008);
-            if bytes > MOST_BYTES_IN_A_SECOND {
+            if self.budget_kbit < WHOLE_BUDGET_KBIT {
+                watch.samplers.budget_percent.record(f64::from(bytes) * 0.8 / f64::from(self.budget_kbit));
+            }
+            if bytes > 125 * u32::from(self.budget_kbit) {
                 let (body, second) = (self.body().0, watch.second_at(by));
                 tracing::warn!(body, second, bytes, "a player was sent too much in a second");
             }
@@ -138,7 +143,7 @@ impl Witness {
     }
 
     fn scene(&mut self, now: Time, gate: u16, scene: Scene, known_from: Time, watch: &mut Watch) {
-        let own = || scene.views().next().filter(|view| view.body == self.body());
+        let own = || scene.own().filter(|view| view.body == self.body());
         match scene.tier {
             Tier::Own { last_input } => {
                 let Some(own) = own() else { return };
@@ -149,7 +154,7 @@ impl Witness {
                 }
             }
             Tier::Final { digest } => self.final_scene((now, gate), scene, digest, own(), watch),
-            Tier::Others => {}
+            Tier::Others | Tier::Farther => {}
         }
         if self.glimpse.is_some() {
             self.add_to_glimpse(scene, watch);
@@ -164,7 +169,7 @@ impl Witness {
         own: Option<View>,
         watch: &mut Watch,
     ) {
-        watch.counts.final_views += scene.views().len() as u64;
+        watch.counts.final_views += scene.count() as u64;
         watch.finals.compare(now, digest, &scene);
         let Some(own) = own.filter(|_| self.receipts.receive(now, scene.tick, gate, watch)) else { return };
         self.last_final = self.last_final.max(scene.tick);
@@ -215,7 +220,8 @@ impl Witness {
         let first = schedule.tick_at(now) + 3;
         let empty = |tick| GlimpsedFrame { tick, provisional: Vec::new(), fin: Vec::new() };
         let frames = first.through(first + (Glimpse::TICKS - 1)).map(empty).collect();
-        let glimpse = Glimpse { body: self.body(), frames };
+        let glimpse =
+            Glimpse { body: self.body(), is_owed_farther: self.budget_kbit == WHOLE_BUDGET_KBIT, frames };
         self.glimpse.get_or_insert(Box::new(glimpse));
     }
 

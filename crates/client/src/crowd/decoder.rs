@@ -1,0 +1,103 @@
+//! Puts pieces together, and decodes those whose base it holds.
+
+use std::collections::BTreeMap;
+
+use quayside_wire::{CrowdPacket, FarView, Fine, Fragment, Holdings, PieceKind, SLICES, Slice, Undecodable};
+use quayside_world::Tick;
+
+/// No gate sends any of a piece that is older.
+const KEPT_TICKS: u64 = 255;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Decoded<'a> {
+    Slice(&'a Slice),
+    /// For members of a slice that was told of before, by their index.
+    Fine(&'a Slice, &'a [(usize, Fine)]),
+}
+
+#[derive(Debug, Default)]
+struct Partial {
+    bytes: Vec<u8>,
+    is_filled: Vec<bool>,
+    has_end: bool,
+}
+
+impl Partial {
+    fn add(&mut self, fragment: Fragment) {
+        let span = usize::from(fragment.offset)..usize::from(fragment.offset) + fragment.bytes.len();
+        // Two gates may have coded a tick differently, and the last word counts.
+        let length = if fragment.is_last { span.end } else { span.end.max(self.bytes.len()) };
+        self.bytes.resize(length, 0);
+        self.is_filled.resize(length, false);
+        self.bytes[span.clone()].copy_from_slice(fragment.bytes);
+        self.is_filled[span].fill(true);
+        self.has_end |= fragment.is_last;
+    }
+
+    fn whole(&self) -> Option<&[u8]> {
+        (self.has_end && !self.is_filled.contains(&false)).then_some(&self.bytes)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct CrowdDecoder {
+    slices: [Option<Slice>; SLICES as usize],
+    /// By slice: a delta from what is held has failed, so it needs a key.
+    is_broken: [bool; SLICES as usize],
+    /// By slice, and then by tick.
+    partials: BTreeMap<(usize, Tick, PieceKind), Partial>,
+    newest: Tick,
+}
+
+impl CrowdDecoder {
+    /// Packets may be lost, doubled, overtaken or damaged. Nothing that is held changes unless its checksum is right.
+    pub fn receive(&mut self, packet: CrowdPacket, mut tell: impl FnMut(Decoded)) {
+        self.newest = packet.newest;
+        for fragment in packet.fragments() {
+            let index = FarView::slice_of_tick(fragment.tick);
+            self.partials.entry((index, fragment.tick, fragment.kind)).or_default().add(fragment);
+            self.advance(index, &mut tell);
+        }
+        self.partials.retain(|&(_, tick, _), _| tick.0.abs_diff(packet.newest.0) <= KEPT_TICKS);
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let sound = self.slices.iter().zip(self.is_broken).filter(|(_, is_broken)| !is_broken);
+        let held = sound.filter_map(|(slice, _)| Some(slice.as_ref()?.tick));
+        Holdings::of(held.clone().fold(self.newest, Tick::max), held)
+    }
+
+    /// Uses all the whole pieces of one slice that it can, oldest first.
+    fn advance(&mut self, index: usize, tell: &mut impl FnMut(Decoded)) {
+        let (held, is_broken) = (&mut self.slices[index], &mut self.is_broken[index]);
+        let is_done = |&(_, tick, kind): &_, partial: &mut Partial| {
+            let last = held.as_ref().map(|held| held.tick);
+            let Some(piece) = partial.whole() else { return Some(tick) <= last };
+            if kind == PieceKind::Fine {
+                held.iter().filter(|held| held.tick == tick).for_each(|held| tell_fine(held, piece, tell));
+                return Some(tick) <= last;
+            }
+            if Some(tick) <= last {
+                return true;
+            }
+            match Slice::decode(tick, piece, held.as_ref()) {
+                Ok(slice) => {
+                    *is_broken = false;
+                    tell(Decoded::Slice(held.insert(slice)));
+                }
+                Err(Undecodable::LacksBase) => return false,
+                Err(Undecodable::Damaged) => *is_broken = true,
+            }
+            true
+        };
+        let all = (index, Tick(0), PieceKind::Key)..(index + 1, Tick(0), PieceKind::Key);
+        self.partials.extract_if(all, is_done).for_each(drop);
+    }
+}
+
+fn tell_fine(slice: &Slice, piece: &[u8], tell: &mut impl FnMut(Decoded)) {
+    let fine = Fragment::read_fine(piece).filter(|&(level, ..)| level == slice.level);
+    if let Some(fines) = fine.and_then(|(_, disc, bytes)| disc.decode(slice, bytes)) {
+        tell(Decoded::Fine(slice, &Vec::from_iter(fines)));
+    }
+}

@@ -1,0 +1,125 @@
+//! One showing of a slice, in metres: where each of its bodies is, and how it came there.
+
+use quayside_wire::{FarView, Fine, Member, SAMPLE_EVERY, SLICES, Slice};
+use quayside_world::{BodyId, Tick};
+
+const AIRBORNE: u8 = 2;
+const JUMP_TICKS: f32 = 13.0;
+const JUMP_METRES: f32 = 0.23;
+/// A body whose next showing is late walks on for this many periods.
+const MOST_GUESSED: f32 = 1.0;
+/// A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the cell's
+/// middle. Otherwise one that sways across an edge would slide a whole cell to and fro.
+const PULL: f32 = 0.5;
+
+/// A far body, ready to be drawn.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Figure {
+    pub body: BodyId,
+    /// East, north and up, in metres. The height of a floor is rounded down to half a metre.
+    pub metres: [f32; 3],
+    /// In 256ths of a turn. Unknown for a far body that has not been seen to walk.
+    pub facing: Option<u8>,
+    /// As a view's.
+    pub pose: u8,
+    /// The newest tick whose state this is drawn from.
+    pub shown: Tick,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Track {
+    at: [f32; 3],
+    /// One period earlier.
+    from: [f32; 3],
+    facing: Option<u8>,
+    earlier_pose: u8,
+    walks: bool,
+}
+
+#[derive(Debug)]
+pub struct Showing {
+    slice: Slice,
+    /// One for each member.
+    tracks: Vec<Track>,
+    fines: Vec<(usize, Fine)>,
+}
+
+impl Showing {
+    pub fn new(slice: Slice, last: Option<&Showing>) -> Showing {
+        let periods = last.map_or(1, |last| slice.tick.since(last.tick()) / SLICES) as f32;
+        let mut earlier =
+            last.into_iter().flat_map(|last| last.slice.members.iter().zip(&last.tracks)).peekable();
+        let side = slice.level.metres();
+        let track = |&Member { view, moves }: &Member| {
+            while earlier.next_if(|(old, _)| old.view.body < view.body).is_some() {}
+            let old = earlier.next_if(|(old, _)| old.view.body == view.body);
+            let way = [0, 1].map(|axis| f32::from(moves[0][axis]) + f32::from(moves[1][axis]));
+            let walks = way[0].abs().max(way[1].abs()) >= 2.0 && moves[0] != [0; 2];
+            let [x, y] = slice.level.corner(view.body, view.cell);
+            let middle =
+                [x + side / 2.0, y + side / 2.0, f32::from(view.height) * FarView::METRES_PER_HEIGHT];
+            let back = [moves[0][0], moves[0][1], 0].map(|cells| f32::from(cells) * side);
+            let mut track = Track {
+                at: middle,
+                from: [0, 1, 2].map(|axis| middle[axis] - back[axis]),
+                facing: walks
+                    .then(|| (way[1].atan2(way[0]) / std::f32::consts::TAU * 256.0).round() as i32 as u8),
+                earlier_pose: view.pose,
+                walks,
+            };
+            // One who has not come on foot is not drawn on the way.
+            let has_walked =
+                |old: &Track| (0..2).all(|axis| (old.at[axis] - track.from[axis]).abs() < 8.0 * periods);
+            if let Some((member, old)) = old.filter(|(_, old)| has_walked(old)) {
+                for axis in (0..2).filter(|_| !walks && moves[0].iter().all(|cells| cells.abs() <= 1)) {
+                    track.at[axis] +=
+                        (old.at[axis] - middle[axis]).clamp(-side / 2.0, side / 2.0) * (1.0 - PULL);
+                }
+                track.from = [0, 1, 2].map(|axis| track.at[axis] + (old.at[axis] - track.at[axis]) / periods);
+                (track.facing, track.earlier_pose) = (track.facing.or(old.facing), member.view.pose);
+            }
+            track
+        };
+        Showing { tracks: slice.members.iter().map(track).collect(), slice, fines: Vec::new() }
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.slice.tick
+    }
+
+    pub fn as_sent(&self) -> (&Slice, &[(usize, Fine)]) {
+        (&self.slice, &self.fines)
+    }
+
+    pub fn refine(&mut self, fines: &[(usize, Fine)]) {
+        let level = self.slice.level;
+        for &(index, fine) in fines {
+            let (view, track) = (self.slice.members[index].view, &mut self.tracks[index]);
+            let corner = level.corner(view.body, view.cell);
+            (0..2).for_each(|axis| track.at[axis] = corner[axis] + fine.within()[axis] * level.metres());
+            track.facing = Some(fine.facing());
+        }
+        self.fines = fines.to_vec();
+    }
+
+    pub fn at(&self, tick: f64) -> impl Iterator<Item = Figure> {
+        let ticks = (tick - self.tick().0 as f64) as f32;
+        let periods = (ticks / SLICES as f32).clamp(-3.0, MOST_GUESSED);
+        self.slice.members.iter().zip(&self.tracks).map(move |(&Member { view, .. }, track)| {
+            let periods = if track.walks { periods } else { periods.clamp(-1.0, 0.0) };
+            let mut metres =
+                [0, 1, 2].map(|axis| track.at[axis] + (track.at[axis] - track.from[axis]) * periods);
+            // Its jump or emote began in the third of the period that its onset names.
+            let since_onset = ticks + SLICES as f32 - f32::from(view.onset) * SAMPLE_EVERY as f32;
+            let mut pose = if since_onset >= 0.0 { view.pose } else { track.earlier_pose } & !AIRBORNE;
+            let jumps_on = view.pose & track.earlier_pose & AIRBORNE != 0;
+            let jump =
+                if jumps_on { (tick % f64::from(JUMP_TICKS + 1.0)) as f32 } else { since_onset } / JUMP_TICKS;
+            if view.pose & AIRBORNE != 0 && (0.0..1.0).contains(&jump) {
+                pose |= AIRBORNE;
+                metres[2] += if pose & 1 == 0 { 4.0 * JUMP_METRES * jump * (1.0 - jump) } else { 0.0 };
+            }
+            Figure { body: view.body, metres, facing: track.facing, pose, shown: self.tick() }
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! What the player wants to be sent, and telling the gate what has come. That rides with other packets where it can.
+
+use std::time::Duration;
+
+use quayside_wire::{CrowdPacket, Receipt, Seat, Up, Watch};
+
+use super::{AT_ONCE, NEVER};
+use crate::crowd::WholeCrowd;
+
+/// A `Watch` takes a ride after the first of these, and goes alone after the second.
+const RIDES_AFTER: Duration = Duration::from_millis(200);
+const GOES_AFTER: Duration = Duration::from_millis(600);
+/// The same while there is news. It is told twice more, as it may be lost.
+const NEWS_RIDES_AFTER: Duration = Duration::from_millis(50);
+const NEWS_GOES_AFTER: Duration = Duration::from_millis(100);
+const TELLINGS: u8 = 3;
+/// A message is taken for lost once one this much later has come.
+const OVERTAKEN_BY: u32 = 2;
+
+/// What a session does about the whole crowd.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CrowdWish {
+    #[default]
+    None,
+    /// It is sent, and thrown away. That is for those who make load.
+    Discard,
+    Decode,
+}
+
+#[derive(Debug)]
+pub struct Viewing {
+    budget_kbit: u16,
+    wish: CrowdWish,
+    camera: Option<[u32; 2]>,
+    crowd: Option<Box<WholeCrowd>>,
+    /// Of the present gate: the highest serial, when it came, and which of those before it have.
+    heard: Option<(u16, Duration, u64)>,
+    told: Duration,
+    /// How many more times news is to be told.
+    tellings: u8,
+    /// A gate that has been told nothing sends all that the ceiling allows, but for the whole crowd.
+    has_asked: bool,
+}
+
+impl Default for Viewing {
+    fn default() -> Viewing {
+        Viewing {
+            budget_kbit: *Watch::BUDGETS_KBIT.end(),
+            wish: CrowdWish::None,
+            camera: None,
+            crowd: None,
+            heard: None,
+            told: Duration::ZERO,
+            tellings: 0,
+            has_asked: false,
+        }
+    }
+}
+
+impl Viewing {
+    /// Of a `Watch`.
+    pub const MOST_BYTES: usize = 56;
+
+    pub fn set_budget(&mut self, kbit: u16) {
+        (self.budget_kbit, self.has_asked, self.tellings) = (kbit, true, TELLINGS);
+    }
+
+    pub fn set_wish(&mut self, wish: CrowdWish) {
+        self.crowd = (wish == CrowdWish::Decode).then(|| self.crowd.take().unwrap_or_default());
+        (self.wish, self.has_asked, self.tellings) = (wish, true, TELLINGS);
+    }
+
+    pub fn set_camera(&mut self, camera: Option<[u32; 2]>) {
+        (self.camera, self.has_asked) = (camera, true);
+    }
+
+    pub fn crowd(&self) -> Option<&WholeCrowd> {
+        self.crowd.as_deref()
+    }
+
+    pub fn on_new_gate(&mut self) {
+        (self.heard, self.tellings) = (None, TELLINGS);
+    }
+
+    /// What the gate was told before this, it had no seat for.
+    pub fn on_welcome(&mut self) {
+        self.tellings = TELLINGS;
+    }
+
+    pub fn on_packet(&mut self, now: Duration, attempt: u32, packet: CrowdPacket) {
+        self.crowd.iter_mut().for_each(|crowd| crowd.receive(packet));
+        if packet.attempt != attempt as u8 {
+            return;
+        }
+        let (serial, came, heard) = self.heard.get_or_insert((u16::MAX, now, u64::MAX));
+        match packet.serial.wrapping_sub(*serial) as i16 {
+            ahead @ 1.. => {
+                (*serial, *came, *heard) = (packet.serial, now, heard.unbounded_shl(ahead as u32) | 1);
+                let newly_overtaken = !u64::MAX.unbounded_shl(ahead as u32) << OVERTAKEN_BY;
+                self.tellings = if !*heard & newly_overtaken != 0 { TELLINGS } else { self.tellings };
+            }
+            behind => *heard |= 1u64.unbounded_shl(behind.unsigned_abs().into()),
+        }
+    }
+
+    /// When it needs a packet of its own.
+    pub fn due(&self) -> Duration {
+        match self.tellings {
+            _ if !self.has_asked => NEVER,
+            TELLINGS => AT_ONCE,
+            0 => self.told + GOES_AFTER,
+            _ => self.told + NEWS_GOES_AFTER,
+        }
+    }
+
+    /// `has_ride` if the packet is going anyway.
+    pub fn write(&mut self, now: Duration, attempt: u32, has_ride: bool, seat: Seat, out: &mut Vec<u8>) {
+        let rides_after =
+            if self.tellings > 0 || self.heard.is_none() { NEWS_RIDES_AFTER } else { RIDES_AFTER };
+        if !(self.due() <= now || (self.has_asked && has_ride && self.told + rides_after <= now)) {
+            return;
+        }
+        (self.told, self.tellings) = (now, self.tellings.saturating_sub(1));
+        let waited_ms = |came| now.saturating_sub(came).as_millis().try_into().unwrap_or(u16::MAX);
+        let watch = Watch {
+            attempt,
+            budget_kbit: self.budget_kbit,
+            wants_crowd: self.wish != CrowdWish::None,
+            camera: self.camera,
+            receipt: self.heard.map(|(serial, came, heard)| Receipt {
+                serial,
+                waited_ms: waited_ms(came),
+                heard,
+            }),
+            holdings: self.crowd.as_ref().map(|crowd| crowd.holdings()),
+        };
+        Up::Watch(watch).encode(seat, out);
+    }
+}

@@ -1,0 +1,132 @@
+//! What the whole crowd takes on a player's line, and how truly it is drawn: `cargo bench --bench whole_crowd [CROWD]`.
+//!
+//! 40,000 bodies are stepped by the real physics. A real gate sends them to real sessions over simulated lines that lose
+//! 2% of packets, in bursts. Time is virtual, so the figures do not depend on the machine.
+
+#[path = "../tests/gate/audience.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
+mod audience;
+#[path = "../tests/gate/crowd.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
+mod crowd;
+#[path = "../tests/gate/rig.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
+mod rig;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use quayside_world::scenes::{Movement, Scene};
+use quayside_world::{Body, Bounds, Place, Tick, Venue};
+
+use crate::audience::{Line, Viewer, quantile, watch};
+use crate::crowd::Crowd;
+use crate::rig::{Rig, SCHEDULE, ms};
+
+const SETTLING_SECONDS: f64 = 20.0;
+const MEASURED_SECONDS: usize = 20;
+const KEPT_TICKS: usize = 150;
+
+fn main() {
+    let only = std::env::args().nth(1).filter(|word| !word.starts_with('-'));
+    for name in ["show", "walking", "running"]
+        .into_iter()
+        .filter(|name| only.as_ref().is_none_or(|only| only == name))
+    {
+        measure(name, full_house(name));
+    }
+}
+
+fn full_house(name: &str) -> Scene {
+    let [pit, plaza, mosh, field] = [
+        [70.0, 10.0, 130.0, 70.0],
+        [1.0, 75.0, 199.0, 159.0],
+        [80.0, 40.0, 96.0, 56.0],
+        [1.0, 11.0, 199.0, 159.0],
+    ]
+    .map(Bounds::from_metres);
+    let mut scene = Scene::new(Venue::plaza(), 1);
+    match name {
+        // The pit presses, jumps and shoves, and has a mosh pit and surfers. All of the plaza walks about.
+        "show" => {
+            let stage = Place::from_metres(100.0, 10.0);
+            scene.fill(pit, 20_000, Movement::Press { to: stage }.into());
+            scene.cue(0.7, 1, |role| role.jumps_a_minute = 128);
+            scene.cue(0.1, 2, |role| role.shoves_a_minute = 30);
+            scene.cue(0.005, 3, |role| role.movement = Movement::Surf { to: stage });
+            let moshers =
+                scene.roles.iter_mut().zip(&scene.bodies).filter(|(_, body)| mosh.contains(body.place()));
+            moshers.for_each(|(role, _)| role.movement = Movement::Mosh { area: mosh });
+            scene.fill(plaza, 20_000, Movement::Wander { area: plaza }.into());
+        }
+        "walking" => scene.fill(field, 40_000, Movement::Wander { area: field }.into()),
+        _ => scene.fill(
+            field,
+            40_000,
+            Movement::Circle { centre: Place::from_metres(100.0, 85.0), radius: 60.0 }.into(),
+        ),
+    }
+    scene.run(SETTLING_SECONDS);
+    scene
+}
+
+fn recorded(scene: Scene) -> Crowd {
+    let (venue, homes) =
+        (scene.venue.clone(), scene.bodies.iter().map(|body| (body.id, body.place())).collect());
+    let playing = RefCell::new((scene, SCHEDULE.tick - 100, VecDeque::<Vec<Body>>::new()));
+    let motion = move |tick: Tick| {
+        let (scene, last, past) = &mut *playing.borrow_mut();
+        while *last < tick {
+            scene.step();
+            *last = last.next();
+            past.push_front(scene.bodies.clone());
+            past.truncate(KEPT_TICKS);
+        }
+        past[last.since(tick) as usize].clone()
+    };
+    Crowd { venue, homes, performers: 0, motion: Some(Rc::new(motion)) }
+}
+
+fn measure(name: &str, scene: Scene) {
+    let mut rig = Rig::new(recorded(scene), 4);
+    rig.run(ms(5000));
+    let line =
+        |delay| Line { delay: ms(delay), jitter: ms(15), loss: 0.02, burstiness: 0.5, ..Line::default() };
+    let seats = [
+        (1, 30, 300),
+        (2, 60, 300),
+        (3, 300, 300),
+        (20_001, 60, 300),
+        (20_002, 300, 300),
+        (4, 60, 200),
+        (5, 60, 100),
+    ];
+    let mut viewers = seats.map(|(player, delay, _)| Viewer::new(&mut rig, player, line(delay)));
+    viewers.iter_mut().zip(seats).for_each(|(viewer, (.., kbit))| viewer.session.set_budget(kbit));
+    watch(&mut rig, &mut viewers, ms(15_000), 15);
+    let joins = viewers
+        .each_mut()
+        .map(|viewer| std::mem::take(&mut viewer.seen).frames.iter().position(|it| it.0 >= 0.99));
+    watch(&mut rig, &mut viewers, ms(1000 * MEASURED_SECONDS as u64), 7);
+
+    println!(
+        "{name}\nbody   ms asked |  most frames  keys deltas  fine packets | whole after  shown  age p50, p99 | cm p50, p99, worst frame, within 20 m"
+    );
+    for ((viewer, (player, delay, kbit)), join) in viewers.iter().zip(seats).zip(joins) {
+        let seen = &viewer.seen;
+        let [frames, keys, deltas, fine] = seen.bytes.map(|bytes| bytes / 125 / MEASURED_SECONDS);
+        let (most, packets) = (seen.most_kbit(), seen.packets.len() / MEASURED_SECONDS);
+        let (join, shown) = (join.map_or(f32::NAN, |frames| (frames + 1) as f32 / 2.0), seen.shown_share());
+        let [ages, errors] =
+            [&seen.ages_ms, &seen.errors_cm].map(|all| [0.5, 0.99].map(|share| quantile(all, share)));
+        let (worst, near) = (
+            seen.frames.iter().map(|it| it.1).fold(0.0, f32::max),
+            quantile(&seen.errors_within_20_m_cm, 0.99),
+        );
+        println!(
+            "{player:5} {delay:3} {kbit:5} | {most:5} {frames:6} {keys:5} {deltas:6} {fine:5} {packets:7} | {join:9.1} s {shown:6.4} {:7} {:5} | {:6.0} {:4.0} {worst:12.0} {near:12.0}",
+            ages[0], ages[1], errors[0], errors[1]
+        );
+    }
+}

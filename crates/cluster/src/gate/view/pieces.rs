@@ -1,0 +1,47 @@
+//! The last few seconds of the whole crowd, as it was coded for all players.
+
+use std::sync::Arc;
+
+use quayside_wire::{Fragment, Pieces, SLICES};
+use quayside_world::Tick;
+
+/// Long enough for a key to reach a player who has little room for it.
+const KEPT_TICKS: u64 = 5 * SLICES;
+
+#[derive(Debug)]
+pub struct PieceRing {
+    ring: Vec<Option<Arc<Pieces>>>,
+    newest: Tick,
+    mean_delta: f32,
+}
+
+impl Default for PieceRing {
+    fn default() -> PieceRing {
+        PieceRing { ring: vec![None; KEPT_TICKS as usize], newest: Tick(0), mean_delta: 0.0 }
+    }
+}
+
+impl PieceRing {
+    pub fn add(&mut self, pieces: Arc<Pieces>) {
+        self.newest = pieces.tick;
+        self.ring[(self.newest.0 % KEPT_TICKS) as usize] = Some(pieces);
+        let deltas = (self.newest - (SLICES - 1)).through(self.newest).filter_map(|tick| self.get(tick));
+        let bytes: usize = deltas.map(|pieces| pieces.delta.len() + 2 * Fragment::HEADER_BYTES).sum();
+        self.mean_delta = bytes as f32 / SLICES as f32;
+    }
+
+    pub fn newest(&self) -> Tick {
+        self.newest
+    }
+
+    #[inline]
+    pub fn get(&self, tick: Tick) -> Option<&Pieces> {
+        let pieces = self.ring[(tick.0 % KEPT_TICKS) as usize].as_deref();
+        pieces.filter(|pieces| pieces.tick == tick && self.newest.since(tick) < KEPT_TICKS)
+    }
+
+    /// What it has lately taken, in bytes a tick, to follow every slice.
+    pub fn mean_delta(&self) -> f32 {
+        self.mean_delta
+    }
+}

@@ -1,0 +1,129 @@
+//! The whole crowd, budgets and thin lines, from the gate to real sessions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_cluster::Message;
+use quayside_cluster::message::Lane;
+use quayside_world::Tick;
+
+use crate::audience::{Line, Seen, Viewer, quantile, watch};
+use crate::crowd::Crowd;
+use crate::frames::assert_consecutive;
+use crate::rig::{Rig, ms};
+
+/// Enough that their keys take seconds.
+fn venue() -> Rig {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(9_000, [2.0, 2.0, 50.0, 40.0])]), 2);
+    rig.run(ms(1000));
+    rig
+}
+
+fn line(delay_ms: u64) -> Line {
+    Line { delay: ms(delay_ms), jitter: ms(15), ..Line::default() }
+}
+
+/// What each viewer sees in the second of two spans.
+fn seen_after<const N: usize>(
+    rig: &mut Rig,
+    viewers: &mut [Viewer; N],
+    first: Duration,
+    second: Duration,
+) -> [Seen; N] {
+    watch(rig, viewers, first, 1_000);
+    viewers.iter_mut().for_each(|viewer| viewer.seen = Seen::default());
+    watch(rig, viewers, second, 10);
+    viewers.each_mut().map(|viewer| std::mem::take(&mut viewer.seen))
+}
+
+fn p99_ms(ages: &BTreeMap<Tick, Duration>) -> f32 {
+    quantile(&Vec::from_iter(ages.values().map(|age| age.as_millis() as f32)), 0.99)
+}
+
+#[test]
+fn everyone_is_drawn_truly_through_loss_from_near_and_far_in_one_packet_a_tick() {
+    let mut rig = venue();
+    let lossy = |delay_ms| Line { loss: 0.02, burstiness: 0.5, ..line(delay_ms) };
+    let mut viewers = [(1, 15), (2, 300)].map(|(player, delay)| Viewer::new(&mut rig, player, lossy(delay)));
+    for seen in seen_after(&mut rig, &mut viewers, ms(7_000), ms(8_000)) {
+        assert!(
+            seen.shown_share() >= 0.99 && seen.frames.iter().all(|&(_, p99)| p99 <= 75.0),
+            "{:?}",
+            seen.frames
+        );
+        assert!(quantile(&seen.errors_cm, 0.99) <= 75.0 && quantile(&seen.errors_cm, 0.5) <= 25.0);
+        assert!((200..=300).contains(&seen.most_kbit()), "{}", seen.most_kbit());
+        assert_eq!(seen.packets.iter().filter(|&&(_, bytes)| bytes > 300).count(), 240);
+        assert_eq!(seen.bytes[1], 0, "what was lost is sent again, and needs no key");
+    }
+    viewers.iter().for_each(|viewer| viewer.assert_holds_the_truth(&rig));
+}
+
+#[test]
+fn damaged_pieces_and_missing_ticks_cost_only_freshness() {
+    let mut rig = venue();
+    rig.lose =
+        Box::new(|_, it| matches!(it, Message::Scene(it) if it.lane == Lane::Final && it.tick.0 % 97 == 0));
+    let mut viewers = [Viewer::new(&mut rig, 1, Line { damage: 0.1, ..line(50) })];
+    for _ in 0..16 {
+        watch(&mut rig, &mut viewers, ms(500), 1_000);
+        viewers[0].assert_holds_the_truth(&rig);
+    }
+    viewers[0].line.damage = 0.0;
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(8_000), ms(1_000));
+    assert!(seen.shown_share() >= 0.99, "{:?}", seen.frames);
+}
+
+#[test]
+fn a_player_who_changes_connection_goes_on_from_what_they_hold() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, line(150))];
+    watch(&mut rig, &mut viewers, ms(7_000), 1_000);
+    viewers[0].dial(&mut rig, 2);
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(4_000));
+    assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
+    assert_eq!(seen.bytes[1], 0, "no key was needed");
+}
+
+#[test]
+fn a_player_who_asks_for_less_keeps_the_nearest_at_every_tick_and_gets_what_else_fits() {
+    let mut rig = venue();
+    let budgets = [100, 140, 160];
+    let mut viewers = [1, 2, 3].map(|player| Viewer::new(&mut rig, player, line(250)));
+    viewers.iter_mut().zip(budgets).for_each(|(viewer, kbit)| viewer.session.set_budget(kbit));
+    let seen = seen_after(&mut rig, &mut viewers, ms(6_000), ms(3_000));
+    for (seen, budget) in seen.iter().zip(budgets.map(usize::from)) {
+        assert!((budget * 85 / 100..=budget).contains(&seen.most_kbit()), "{} of {budget}", seen.most_kbit());
+        assert_consecutive(&Vec::from_iter(seen.finals.keys().copied()), 88);
+        assert_consecutive(&Vec::from_iter(seen.provisional.keys().copied()), 88);
+        assert!(p99_ms(&seen.provisional) <= 265.0 + 100.0 && p99_ms(&seen.finals) <= 265.0 + 450.0);
+    }
+    assert!(seen[1].shown_share() > seen[0].shown_share());
+}
+
+#[test]
+fn a_thin_line_gets_a_thinner_stream_and_not_a_later_one() {
+    let mut rig = venue();
+    let rates = [110, 180, 260];
+    let mut viewers = [0, 1, 2]
+        .map(|nth| Viewer::new(&mut rig, nth + 1, Line { kbit: Some(rates[nth as usize]), ..line(40) }));
+    for (seen, kbit) in seen_after(&mut rig, &mut viewers, ms(10_000), ms(10_000)).iter().zip(rates) {
+        assert_consecutive(&Vec::from_iter(seen.finals.keys().copied()), 295);
+        let sent_kbit = seen.packets.iter().map(|&(_, bytes)| bytes).sum::<usize>() / 1250;
+        assert!(sent_kbit >= kbit * 7 / 10, "{sent_kbit} of {kbit}");
+        // A packet takes 55 ms to cross the thinnest, and a full queue would add 400.
+        assert!(p99_ms(&seen.provisional) <= 250.0, "{} ms at {kbit}", p99_ms(&seen.provisional));
+    }
+}
+
+#[test]
+fn neither_loss_nor_a_longer_path_is_taken_for_a_thin_line() {
+    let mut rig = venue();
+    let mut viewers = [1, 2].map(|player| Viewer::new(&mut rig, player, line(40)));
+    let kbit = |seen: &Seen| seen.packets.iter().map(|&(_, bytes)| bytes).sum::<usize>() / 125;
+    let before = seen_after(&mut rig, &mut viewers, ms(4_000), ms(1_000));
+    (viewers[0].line.loss, viewers[1].line.delay) = (0.1, ms(250));
+    for (after, before) in seen_after(&mut rig, &mut viewers, ms(0), ms(8_000)).iter().zip(&before) {
+        assert!(kbit(after) / 8 >= kbit(before) * 98 / 100, "{} for {}", kbit(after) / 8, kbit(before));
+    }
+}

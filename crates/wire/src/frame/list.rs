@@ -1,0 +1,253 @@
+//! The views of a scene, packed in bits. This is paid for per player and tick, so it has no entropy coder: a list
+//! chooses the widths of its fields, and writes everyone at those.
+//!
+//! Bodies that are in the *base*, an earlier list of the same frame, come first, as changes. The rest are *strangers*.
+
+use arrayvec::ArrayVec;
+use quayside_world::BodyId;
+
+use super::bits::{BitReader, BitWriter, Buffer, unzigzag, width, zigzag};
+use crate::View;
+
+/// In one scene.
+pub const MOST_VIEWS: usize = 63;
+pub type Views = ArrayVec<View, MOST_VIEWS>;
+
+const AIRBORNE: u8 = 2;
+const PLACE_MASK: u32 = 0xff_ffff;
+const GUESSES: usize = 4096;
+
+/// What a list is written against.
+#[derive(Clone, Copy)]
+pub struct Reference<'a> {
+    pub lead: [u32; 2],
+    pub base: &'a [View],
+    /// Its views are [`View::coarse`].
+    pub is_coarse: bool,
+}
+
+impl Reference<'_> {
+    /// How many low bits of a stranger's place, and of its facing, are left off.
+    fn shifts(self) -> (u32, u32) {
+        if self.is_coarse { (View::COARSE_PLACE_BITS, View::COARSE_FACING_BITS) } else { (0, 0) }
+    }
+}
+
+/// One view, less what it is written against. The pose is the bits that differ.
+#[derive(Clone, Copy, Default)]
+struct Change {
+    x: u32,
+    y: u32,
+    z: u32,
+    facing: u32,
+    pose: u8,
+}
+
+impl Change {
+    #[inline(always)]
+    fn between(old: &View, new: &View) -> Change {
+        let change = |old: u32, new: u32| zigzag(new.wrapping_sub(old) as i32);
+        Change {
+            x: change(old.x, new.x),
+            y: change(old.y, new.y),
+            z: change(old.z.into(), new.z.into()),
+            facing: zigzag((new.facing.wrapping_sub(old.facing) as i8).into()),
+            pose: old.pose ^ new.pose,
+        }
+    }
+
+    #[inline(always)]
+    fn apply(self, old: &View) -> View {
+        View {
+            body: old.body,
+            x: old.x.wrapping_add_signed(unzigzag(self.x)) & PLACE_MASK,
+            y: old.y.wrapping_add_signed(unzigzag(self.y)) & PLACE_MASK,
+            z: old.z.wrapping_add(unzigzag(self.z) as _),
+            facing: old.facing.wrapping_add(unzigzag(self.facing) as u8),
+            pose: old.pose ^ self.pose,
+        }
+    }
+
+    #[inline(always)]
+    fn or(self, other: Change) -> Change {
+        let (x, y, z) = (self.x | other.x, self.y | other.y, self.z | other.z);
+        Change { x, y, z, facing: self.facing | other.facing, pose: 0 }
+    }
+}
+
+/// In bits. Few bodies turn between two ticks, so `turn_flag` is 1 among changes; a stranger's facing always follows.
+#[derive(Clone, Copy)]
+struct Widths {
+    x: u32,
+    y: u32,
+    z: u32,
+    facing: u32,
+    turn_flag: u32,
+}
+
+impl Widths {
+    fn write_for(all: Change, turn_flag: u32, out: &mut BitWriter) -> Widths {
+        let [x, y, z, facing] = [all.x, all.y, all.z, all.facing].map(width);
+        out.put((x | y << 5 | z << 10 | facing << 14).into(), 18);
+        Widths { x, y, z, facing, turn_flag }
+    }
+
+    fn read(turn_flag: u32, from: &mut BitReader) -> Widths {
+        Widths { x: from.take(5), y: from.take(5), z: from.take(4), facing: from.take(4), turn_flag }
+    }
+
+    /// Without branches: who has jumped or turned cannot be foreseen.
+    #[inline(always)]
+    fn put(self, change: Change, out: &mut BitWriter) {
+        out.put(u64::from(change.x) | u64::from(change.y) << self.x, self.x + self.y);
+        let turns = u32::from(change.facing != 0) | (1 - self.turn_flag);
+        let (turn, turn_bits) =
+            (turns & self.turn_flag | change.facing << self.turn_flag, self.turn_flag + turns * self.facing);
+        let (acts, poses) =
+            (u32::from(change.z | u32::from(change.pose) != 0), u32::from(change.pose & !AIRBORNE != 0));
+        let pose =
+            u32::from(change.pose & AIRBORNE != 0) | poses << 1 | (u32::from(change.pose) * poses) << 2;
+        let rest = acts | (change.z | pose << self.z) << 1;
+        out.put(
+            u64::from(turn) | u64::from(rest) << turn_bits,
+            turn_bits + 1 + acts * (self.z + 2 + 8 * poses),
+        );
+    }
+
+    #[inline(always)]
+    fn take(self, from: &mut BitReader) -> Change {
+        let (x, y) = (from.take(self.x), from.take(self.y));
+        let turns = from.take(self.turn_flag) | (1 - self.turn_flag);
+        let mut change = Change { x, y, facing: from.take(turns * self.facing), ..Change::default() };
+        if from.take(1) == 1 {
+            change.z = from.take(self.z);
+            let flags = from.take(2);
+            change.pose = if flags > 1 { from.take(8) as u8 } else { flags as u8 * AIRBORNE };
+        }
+        change
+    }
+}
+
+/// Room to work in.
+#[derive(Debug)]
+pub struct Packer {
+    buffer: Box<Buffer>,
+    /// For the low bits of a body's number, where in the base it may be. A clash only makes someone a stranger.
+    guesses: Box<[u8; GUESSES]>,
+}
+
+impl Default for Packer {
+    fn default() -> Packer {
+        Packer { buffer: Box::new([0; _]), guesses: Box::new([0; _]) }
+    }
+}
+
+impl Packer {
+    /// `written` gets the views in the order in which a reader will.
+    pub fn pack(&mut self, views: &[View], reference: Reference, written: &mut Views) -> &[u8] {
+        let (base, mut out) = (reference.base, BitWriter::new(&mut self.buffer));
+        let guess = |view: &View| view.body.0 as usize % GUESSES;
+        (0..).zip(base).for_each(|(at, old)| self.guesses[guess(old)] = at);
+        let (mut known, mut kept) = ([0u8; MOST_VIEWS + 1], 0u64);
+        // Each is a body's number and then its index, so that they sort as plain words.
+        let mut strangers = ArrayVec::<u64, MOST_VIEWS>::new();
+        for (index, view) in (0u8..).zip(views) {
+            let at = usize::from(self.guesses[guess(view)]) % known.len();
+            if base.get(at).is_some_and(|old| old.body == view.body) && kept >> at & 1 == 0 {
+                (known[at], kept) = (index, kept | 1 << at);
+            } else {
+                strangers.push(u64::from(view.body.0) << 8 | u64::from(index));
+            }
+        }
+
+        let (mut changes, mut all) = (ArrayVec::<Change, MOST_VIEWS>::new(), Change::default());
+        out.put(kept & 0xffff_ffff, base.len().min(32) as u32);
+        out.put(kept >> 32, base.len().saturating_sub(32) as u32);
+        written.clear();
+        while kept != 0 {
+            let at = kept.trailing_zeros() as usize;
+            let view = views[usize::from(known[at])];
+            let change = Change::between(&base[at], &view);
+            (kept, all) = (kept & (kept - 1), all.or(change));
+            changes.push(change);
+            written.push(view);
+        }
+        if !changes.is_empty() {
+            let widths = Widths::write_for(all, 1, &mut out);
+            changes.iter().for_each(|&change| widths.put(change, &mut out));
+        }
+
+        strangers.sort_unstable();
+        written.extend(strangers.iter().map(|&stranger| views[usize::from(stranger as u8)]));
+        put_strangers(&written[changes.len()..], reference, &mut out);
+        out.finish()
+    }
+}
+
+/// They are in the order of their numbers.
+fn put_strangers(views: &[View], reference: Reference, out: &mut BitWriter) {
+    let (Some(first), Some(last)) = (views.first(), views.last()) else { return };
+    let (place_shift, facing_shift) = reference.shifts();
+    let ground = views.iter().map(|view| u32::from(view.z)).min().unwrap_or(0);
+    let change = |view: &View| {
+        let offset =
+            |at: u32, lead: u32| zigzag((at >> place_shift).wrapping_sub(lead >> place_shift) as i32);
+        Change {
+            x: offset(view.x, reference.lead[0]),
+            y: offset(view.y, reference.lead[1]),
+            z: u32::from(view.z) - ground,
+            facing: u32::from(view.facing) >> facing_shift,
+            pose: view.pose,
+        }
+    };
+    let widths = Widths::write_for(views.iter().map(change).fold(Change::default(), Change::or), 0, out);
+    out.put((width(ground) | ground << 4).into(), 4 + width(ground));
+    let (first_bits, gap_bits) =
+        (width(first.body.0 | 1), ((last.body.0 - first.body.0) / views.len() as u32).max(1).ilog2());
+    out.put(u64::from(gap_bits | (first_bits - 1) << 5) | u64::from(first.body.0) << 10, 10 + first_bits);
+    widths.put(change(first), out);
+    for pair in views.windows(2) {
+        out.put_rice(pair[1].body.0 - pair[0].body.0, gap_bits);
+        widths.put(change(&pair[1]), out);
+    }
+}
+
+/// Any bytes give `count` views, of which there may be [`MOST_VIEWS`].
+pub fn unpack(bytes: &[u8], count: usize, reference: Reference, views: &mut Views) {
+    let (base, mut from) = (reference.base, BitReader::new(bytes));
+    let mut kept = u64::from(from.take(base.len().min(32) as u32));
+    kept |= u64::from(from.take(base.len().saturating_sub(32) as u32)) << 32;
+    let end = views.len() + count;
+    if kept != 0 {
+        let widths = Widths::read(1, &mut from);
+        while kept != 0 && views.len() < end {
+            views.push(widths.take(&mut from).apply(&base[kept.trailing_zeros() as usize]));
+            kept &= kept - 1;
+        }
+    }
+    if views.len() == end {
+        return;
+    }
+    let ((place_shift, facing_shift), widths) = (reference.shifts(), Widths::read(0, &mut from));
+    let ground_bits = from.take(4);
+    let (ground, gap_bits, first_bits) = (from.take(ground_bits), from.take(5), from.take(5) + 1);
+    let mut body = from.take(first_bits);
+    let place =
+        |lead: u32, offset| (lead >> place_shift).wrapping_add_signed(unzigzag(offset)) << place_shift;
+    loop {
+        let Change { x, y, z, facing, pose } = widths.take(&mut from);
+        let [x, y] = [place(reference.lead[0], x), place(reference.lead[1], y)].map(|at| at & PLACE_MASK);
+        views.push(View {
+            body: BodyId(body),
+            x,
+            y,
+            z: (ground + z) as _,
+            facing: (facing << facing_shift) as u8,
+            pose,
+        });
+        if views.len() == end {
+            return;
+        }
+        body = body.wrapping_add(from.take_rice(gap_bits));
+    }
+}

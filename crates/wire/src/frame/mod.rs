@@ -1,0 +1,225 @@
+//! What a player sees nearby. A frame stands alone: it needs no other message to be read.
+
+mod bits;
+mod list;
+mod writer;
+
+use quayside_world::{BodyId, Digest, InputNumber, Tick};
+
+pub(crate) use self::bits::{unzigzag, zigzag};
+pub use self::list::{MOST_VIEWS, Views};
+use self::list::{Reference, unpack};
+pub use self::writer::FrameWriter;
+use crate::bytes::{Reader, Step, fields};
+use crate::{Malformed, View};
+
+/// How many of a player's nearest neighbours are shown in every tick, provisional and final.
+pub const NEAREST: usize = 30;
+/// How many more are shown at least once in every [`FAR_EVERY`] provisional ticks.
+pub const FARTHER: usize = 200;
+pub const FAR_EVERY: usize = 6;
+
+const OWN: u8 = 1;
+const OTHERS: u8 = 2;
+const FINAL: u8 = 3;
+const GRID: u8 = 4;
+const FARTHER_TAG: u8 = 5;
+
+/// A frame whose bytes have been checked. Its views are decoded only when they are asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Frame<'a>(&'a [u8]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section<'a> {
+    Scene(Scene<'a>),
+    Grid(Grid<'a>),
+}
+
+/// Some bodies as they are in one tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scene<'a> {
+    pub tick: Tick,
+    pub tier: Tier,
+    count: u8,
+    /// Its own first view if `has_lead`, and otherwise an earlier scene's.
+    lead: View,
+    has_lead: bool,
+    list: &'a [u8],
+    /// The sections before it.
+    earlier: Frame<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// Provisional. The player's own body comes first, and has had its inputs up to `last_input`. The rest
+    /// are its nearest.
+    Own { last_input: InputNumber },
+    /// Provisional: bodies that the player follows, or near ones whose latest tick is not the player's own.
+    Others,
+    /// Provisional, and [`View::coarse`]: some of those who come after the nearest.
+    Farther,
+    /// The player's own body, first, and its nearest, in a tick that has been announced.
+    Final { digest: Digest },
+}
+
+/// A run of the cells of the coarse grid, which count east and then north from the venue's origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Grid<'a> {
+    pub shape: GridShape,
+    pub first: u16,
+    cells: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GridShape {
+    pub cell_metres: u16,
+    pub columns: u16,
+    pub rows: u16,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cell {
+    /// Saturates.
+    pub bodies: u16,
+    /// Their mean velocity, in 16ths of a metre a second.
+    pub east: i8,
+    pub north: i8,
+}
+
+fields! {
+    GridShape { cell_metres, columns, rows }
+    Cell { bodies, east, north }
+}
+
+impl Cell {
+    pub const FLOW_PER_METRE_A_SECOND: f32 = 16.0;
+    const BYTES: usize = 4;
+}
+
+impl GridShape {
+    pub fn cells(self) -> usize {
+        usize::from(self.columns) * usize::from(self.rows)
+    }
+}
+
+impl Tier {
+    /// Whether it is of the player's own body and its nearest.
+    pub fn is_nearest(self) -> bool {
+        matches!(self, Tier::Own { .. } | Tier::Final { .. })
+    }
+}
+
+impl<'a> Frame<'a> {
+    #[inline]
+    pub(crate) fn read(contents: &'a [u8]) -> Result<Frame<'a>, Malformed> {
+        let mut cursor = Cursor::new(contents);
+        while !cursor.from.0.is_empty() {
+            cursor.section()?;
+        }
+        Ok(Frame(contents))
+    }
+
+    pub(crate) fn contents(self) -> &'a [u8] {
+        self.0
+    }
+
+    pub fn sections(self) -> impl Iterator<Item = Section<'a>> {
+        let mut cursor = Cursor::new(self.0);
+        std::iter::from_fn(move || cursor.section().ok())
+    }
+
+    pub fn scenes(self) -> impl Iterator<Item = Scene<'a>> {
+        self.sections().filter_map(|section| match section {
+            Section::Scene(scene) => Some(scene),
+            Section::Grid(_) => None,
+        })
+    }
+}
+
+/// Reads sections. A scene's tick and lead are steps from the ones before.
+struct Cursor<'a> {
+    contents: &'a [u8],
+    from: Reader<'a>,
+    tick: Tick,
+    lead: Option<View>,
+}
+
+impl<'a> Cursor<'a> {
+    fn new(contents: &'a [u8]) -> Cursor<'a> {
+        Cursor { contents, from: Reader(contents), tick: Tick(0), lead: None }
+    }
+
+    #[inline]
+    fn section(&mut self) -> Result<Section<'a>, Malformed> {
+        let (earlier, from) =
+            (Frame(&self.contents[..self.contents.len() - self.from.0.len()]), &mut self.from);
+        let tier = match from.get()? {
+            OWN => Tier::Own { last_input: InputNumber(from.get::<Step>()?.0 as u32) },
+            OTHERS => Tier::Others,
+            FARTHER_TAG => Tier::Farther,
+            FINAL => Tier::Final { digest: from.get()? },
+            GRID => {
+                let (shape, first, count) = (from.get()?, from.get()?, from.get::<u8>()?);
+                let cells = from.bytes(usize::from(count) * Cell::BYTES)?;
+                return Ok(Section::Grid(Grid { shape, first, cells }));
+            }
+            _ => return Err(Malformed("a frame has an unknown section")),
+        };
+        self.tick = Tick(self.tick.0.wrapping_add_signed(from.get::<Step>()?.0));
+        let count: u8 = from.get()?;
+        if usize::from(count) > MOST_VIEWS {
+            return Err(Malformed("a scene has more than 63 views"));
+        }
+        let has_lead = count > 0 && (tier.is_nearest() || self.lead.is_none());
+        if has_lead {
+            self.lead = Some(next_lead(self.lead.unwrap_or_default(), from)?);
+        }
+        let length = usize::try_from(from.get::<Step>()?.0).unwrap_or(usize::MAX);
+        let (tick, lead, list) = (self.tick, self.lead.unwrap_or_default(), from.bytes(length)?);
+        Ok(Section::Scene(Scene { tick, tier, count, lead, has_lead, list, earlier }))
+    }
+}
+
+#[inline]
+fn next_lead(old: View, from: &mut Reader) -> Result<View, Malformed> {
+    let mut next = |old: u32| Ok(old.wrapping_add(from.get::<Step>()?.0 as u32));
+    let (body, x, y, z) = (BodyId(next(old.body.0)?), next(old.x)?, next(old.y)?, next(old.z.into())?);
+    Ok(View { body, x: x & 0xff_ffff, y: y & 0xff_ffff, z: z as _, facing: from.get()?, pose: from.get()? })
+}
+
+impl Scene<'_> {
+    pub fn is_final(&self) -> bool {
+        matches!(self.tier, Tier::Final { .. })
+    }
+
+    pub fn count(&self) -> usize {
+        self.count.into()
+    }
+
+    /// The player's own body, if the scene is of the nearest. Nothing has to be unpacked for this.
+    pub fn own(&self) -> Option<View> {
+        (self.has_lead && self.tier.is_nearest()).then_some(self.lead)
+    }
+
+    pub fn views(&self) -> <Views as IntoIterator>::IntoIter {
+        let mut base = Views::new();
+        for earlier in self.earlier.scenes().filter(|it| self.tier.is_nearest() && it.tier.is_nearest()) {
+            base = earlier.unpack(Views::new(), &base);
+        }
+        self.unpack(self.has_lead.then_some(self.lead).into_iter().collect(), &base).into_iter()
+    }
+
+    /// Adds all but the lead to `views`.
+    fn unpack(&self, mut views: Views, base: &[View]) -> Views {
+        let reference =
+            Reference { lead: [self.lead.x, self.lead.y], base, is_coarse: self.tier == Tier::Farther };
+        unpack(self.list, self.count() - usize::from(self.has_lead), reference, &mut views);
+        views
+    }
+}
+
+impl<'a> Grid<'a> {
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = Cell> + use<'a> {
+        self.cells.chunks_exact(Cell::BYTES).map(|cell| Reader(cell).get().expect("a whole cell"))
+    }
+}

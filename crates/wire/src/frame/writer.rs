@@ -1,0 +1,119 @@
+//! Writes a frame.
+
+use quayside_world::Tick;
+
+use super::list::{MOST_VIEWS, Packer, Reference, Views};
+use super::{Cell, FARTHER_TAG, FINAL, GRID, GridShape, OTHERS, OWN, Tier};
+use crate::bytes::{Field, Step};
+use crate::down::FRAME;
+use crate::{HEADER_BYTES, Seat, View, packet};
+
+/// One frame, until it is appended to a packet. It can be used again and again.
+#[derive(Debug, Default)]
+pub struct FrameWriter {
+    contents: Vec<u8>,
+    /// What the next scene is written against.
+    tick: Tick,
+    lead: Option<View>,
+    base: Views,
+    written: Views,
+    packer: Packer,
+}
+
+impl FrameWriter {
+    /// The size of the message so far.
+    pub fn bytes(&self) -> usize {
+        HEADER_BYTES + self.contents.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.contents.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.contents.clear();
+        self.base.clear();
+        (self.tick, self.lead) = (Tick(0), None);
+    }
+
+    /// There may be [`MOST_VIEWS`]. Those of [`Tier::Farther`] must be [`View::coarse`]. Only the first view of a scene
+    /// of the nearest keeps its place in the order.
+    pub fn scene(&mut self, tick: Tick, tier: Tier, views: &[View]) {
+        self.scene_within(usize::MAX, tick, tier, views);
+    }
+
+    /// The same, unless the message would then be over `most_bytes`. Returns whether the scene was written.
+    pub fn scene_within(&mut self, most_bytes: usize, tick: Tick, tier: Tier, views: &[View]) -> bool {
+        assert!(views.len() <= MOST_VIEWS);
+        let (start, out) = (self.contents.len(), &mut self.contents);
+        match tier {
+            Tier::Own { last_input } => {
+                OWN.put(out);
+                Step(last_input.0.into()).put(out);
+            }
+            Tier::Others => OTHERS.put(out),
+            Tier::Farther => FARTHER_TAG.put(out),
+            Tier::Final { digest } => {
+                FINAL.put(out);
+                digest.put(out);
+            }
+        }
+        Step(tick.0.wrapping_sub(self.tick.0) as i64).put(out);
+        out.push(views.len() as u8);
+        let (mut lead, mut rest) = (self.lead, views);
+        if let Some(&first) = rest.first().filter(|_| tier.is_nearest() || lead.is_none()) {
+            put_lead(lead.unwrap_or_default(), first, out);
+            (lead, rest) = (Some(first), &views[1..]);
+        }
+        let base = if tier.is_nearest() { &self.base[..] } else { &[] };
+        let place = lead.map_or([0; 2], |lead| [lead.x, lead.y]);
+        let reference = Reference { lead: place, base, is_coarse: tier == Tier::Farther };
+        let list = self.packer.pack(rest, reference, &mut self.written);
+        Step(list.len() as i64).put(out);
+        out.extend_from_slice(list);
+        if self.bytes() > most_bytes {
+            self.contents.truncate(start);
+            return false;
+        }
+        (self.tick, self.lead) = (tick, lead);
+        if tier.is_nearest() {
+            self.base.clone_from(&self.written);
+        }
+        true
+    }
+
+    pub const fn grid_bytes(count: usize) -> usize {
+        10 + Cell::BYTES * count
+    }
+
+    /// There may be 255 cells at most.
+    pub fn grid(&mut self, shape: GridShape, first: u16, cells: &[Cell]) {
+        let out = &mut self.contents;
+        GRID.put(out);
+        shape.put(out);
+        first.put(out);
+        u8::try_from(cells.len()).expect("255 cells at most").put(out);
+        cells.iter().for_each(|cell| cell.put(out));
+    }
+
+    /// Appends the frame to a packet, and is then empty.
+    pub fn finish(&mut self, seat: Seat, out: &mut Vec<u8>) {
+        packet::enclose(FRAME, seat, out, |out| out.extend_from_slice(&self.contents));
+        self.clear();
+    }
+
+    /// Appends a frame that names a tick and shows nobody, for those who need only to know that a frame has come.
+    pub fn write_blank(seat: Seat, tick: Tick, out: &mut Vec<u8>) {
+        packet::enclose(FRAME, seat, out, |out| {
+            OTHERS.put(out);
+            Step(tick.0 as i64).put(out);
+            out.extend([0, 0]);
+        });
+    }
+}
+
+fn put_lead(old: View, new: View, out: &mut Vec<u8>) {
+    let numbers = |view: View| [view.body.0, view.x, view.y, view.z.into()].map(i64::from);
+    numbers(new).into_iter().zip(numbers(old)).for_each(|(new, old)| Step(new - old).put(out));
+    out.extend([new.facing, new.pose]);
+}

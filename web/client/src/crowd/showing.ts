@@ -1,0 +1,104 @@
+import { gridOffset, type Slice, SLICES } from "./slice.js";
+
+/** A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the middle. */
+const PULL = 0.5;
+/** One who is this many metres a period from where their moves lead back to has not come on foot. */
+const TELEPORTED = 8;
+
+/**
+ * One showing of a thirtieth of the crowd, by number, in metres and radians. It is plain data, so a worker can post it
+ * to a {@link WholeCrowd} on another thread.
+ */
+export interface Showing {
+  tick: number;
+  body: Uint32Array;
+  /** East, north and up for each body, and how far it has come in the last second. */
+  at: Float32Array;
+  way: Float32Array;
+  /** NaN for one who has been neither near nor seen to walk. Then how far it has turned. */
+  facing: Float32Array;
+  turn: Float32Array;
+  pose: Uint8Array;
+  earlierPose: Uint8Array;
+  onset: Uint8Array;
+  walks: Uint8Array;
+}
+
+const cornerOf = (body: number, cell: number, side: number, axis: number) =>
+  (cell * side - gridOffset(body, side, axis) - 0.5) / 128;
+
+/** The shorter way round, or 0 if either is unknown. */
+function between(from: number, to: number): number {
+  return to - from - 2 * Math.PI * Math.round((to - from) / (2 * Math.PI)) || 0;
+}
+
+export function showingOf({ tick, side, members }: Slice, last?: Showing): Showing {
+  const [floats, bytes] = [
+    (each: number) => new Float32Array(each * members.length),
+    () => new Uint8Array(members.length),
+  ];
+  const [at, way, facing, turn] = [floats(3), floats(3), floats(1), floats(1)];
+  const [body, pose, earlierPose, onset, walks] = [
+    new Uint32Array(members.length),
+    bytes(),
+    bytes(),
+    bytes(),
+    bytes(),
+  ];
+  const [metres, periods] = [side / 128, last ? (tick - last.tick) / SLICES : 1];
+  let old = 0;
+  members.forEach((member, nth) => {
+    const { east, north } = member;
+    const eastward = east + member.eastBefore;
+    const northward = north + member.northBefore;
+    body[nth] = member.body;
+    pose[nth] = earlierPose[nth] = member.pose;
+    onset[nth] = member.onset;
+    walks[nth] = Math.max(Math.abs(eastward), Math.abs(northward)) >= 2 && (east || north) ? 1 : 0;
+    facing[nth] = walks[nth] ? Math.atan2(northward, eastward) : NaN;
+    at[3 * nth] = cornerOf(member.body, member.column, side, 0) + metres / 2;
+    at[3 * nth + 1] = cornerOf(member.body, member.row, side, 1) + metres / 2;
+    at[3 * nth + 2] = member.height / 2;
+    way[3 * nth] = east * metres;
+    way[3 * nth + 1] = north * metres;
+
+    while (last && last.body[old]! < member.body) old++;
+    if (last?.body[old] !== member.body) return;
+    const astray = (axis: number) =>
+      Math.abs(at[3 * nth + axis]! - way[3 * nth + axis]! - last.at[3 * old + axis]!);
+    if (Math.max(astray(0), astray(1)) >= TELEPORTED * periods) return;
+    const sways = !walks[nth] && Math.abs(east) <= 1 && Math.abs(north) <= 1;
+    for (let axis = 0; axis < 3; axis++) {
+      const was = last.at[3 * old + axis]!;
+      if (sways && axis < 2)
+        at[3 * nth + axis]! +=
+          Math.max(-metres / 2, Math.min(metres / 2, was - at[3 * nth + axis]!)) * (1 - PULL);
+      way[3 * nth + axis] = (at[3 * nth + axis]! - was) / periods;
+    }
+    if (!walks[nth]) facing[nth] = last.facing[old]!;
+    turn[nth] = between(last.facing[old]!, facing[nth]!);
+    earlierPose[nth] = last.pose[old]!;
+  });
+  return { tick, body, at, way, facing, turn, pose, earlierPose, onset, walks };
+}
+
+/** Puts in what the fine layer says of some of its bodies: the quarter of their cell, and their facing. */
+export function refine(
+  showing: Showing,
+  { side, members }: Slice,
+  indices: Uint32Array,
+  bytes: Uint8Array,
+): void {
+  indices.forEach((nth, index) => {
+    const [{ body, column, row }, byte] = [members[nth]!, bytes[index]!];
+    for (let axis = 0; axis < 2; axis++) {
+      const fine =
+        cornerOf(body, axis ? row : column, side, axis) + ((((byte >> (2 * axis)) & 3) + 0.5) * side) / 512;
+      showing.way[3 * nth + axis]! += fine - showing.at[3 * nth + axis]!;
+      showing.at[3 * nth + axis] = fine;
+    }
+    const facing = ((byte & 0xf0) * Math.PI) / 128;
+    showing.turn[nth] = between(showing.facing[nth]! - showing.turn[nth]!, facing);
+    showing.facing[nth] = facing;
+  });
+}

@@ -1,0 +1,115 @@
+import type { Showing } from "./showing.js";
+import { SLICES } from "./slice.js";
+
+/** Enough for the longest delay, with the newest a second after the tick that is drawn. */
+const KEPT_SHOWINGS = 4;
+/** A slice that has not been shown for this long is no longer drawn. */
+const STALE_TICKS = 8 * SLICES;
+const AIRBORNE = 2;
+const JUMP_TICKS = 13;
+const JUMP_METRES = 0.23;
+
+/** How far in the past to draw the whole crowd, so that a piece which was lost once is still in time. */
+export function crowdDelayMs(roundTripMs: number): number {
+  return Math.min(1600 + 1.5 * roundTripMs, 2450 + Math.max(0, roundTripMs / 2 - 300));
+}
+
+/**
+ * Every body in the venue, ready to draw. Each is shown once a second, so they are drawn in the past, on their way from
+ * one showing to the next. {@link WholeCrowd.draw} fills the arrays, whose first `count` entries then hold. It allocates
+ * only when the crowd has outgrown them.
+ */
+export class WholeCrowd {
+  count = 0;
+  /** How many of the 30 slices were drawn. With fewer than all, the crowd is an even sample of the real one. */
+  slices = 0;
+  body = new Uint32Array(0);
+  /** East, north and up, in metres. The height of a floor is rounded down to half a metre. */
+  position = new Float32Array(0);
+  /** East and north, in metres a second. Zero for one who only sways. */
+  velocity = new Float32Array(0);
+  /** In radians. NaN for one who has been neither near nor seen to walk. */
+  facing = new Float32Array(0);
+  /** As a view's. */
+  pose = new Uint8Array(0);
+  /** By slice, oldest first. */
+  readonly #showings = Array.from({ length: SLICES }, (): Showing[] => []);
+  /** Where each slice starts in the arrays, and then where the last one ends. */
+  readonly #starts = new Uint32Array(SLICES + 1);
+
+  /** Takes what a client's `crowd` update holds. */
+  add(showing: Showing): void {
+    const earlier = this.#showings[showing.tick % SLICES]!.filter((it) => it.tick < showing.tick);
+    this.#showings[showing.tick % SLICES] = [...earlier, showing].slice(-KEPT_SHOWINGS);
+  }
+
+  /** Puts everyone where they were at a tick, which need not be whole. Give it the client's `crowdTick()`. */
+  draw(tick: number): void {
+    let count = 0;
+    for (let slice = 0; slice < SLICES; slice++) count += this.#showingFor(slice, tick)?.body.length ?? 0;
+    if (count > this.body.length) this.#grow(Math.ceil(count * 1.25));
+    this.count = this.slices = 0;
+    for (let slice = 0; slice < SLICES; slice++) {
+      const showing = this.#showingFor(slice, tick);
+      if (showing) this.#place(showing, tick);
+      this.#starts[slice + 1] = this.count;
+    }
+  }
+
+  /** Where a body is in the arrays, or -1 if it was not drawn. */
+  indexOf(body: number): number {
+    let low = this.#starts[body % SLICES]!;
+    for (let high = this.#starts[(body % SLICES) + 1]!; low < high;) {
+      const middle = (low + high) >> 1;
+      if (this.body[middle] === body) return middle;
+      if (this.body[middle]! < body) low = middle + 1;
+      else high = middle;
+    }
+    return -1;
+  }
+
+  #showingFor(slice: number, tick: number): Showing | undefined {
+    const showings = this.#showings[slice]!;
+    for (let nth = 0; nth < showings.length; nth++) if (showings[nth]!.tick >= tick) return showings[nth];
+    const last = showings.at(-1);
+    return last && tick < last.tick + STALE_TICKS ? last : undefined;
+  }
+
+  #grow(room: number): void {
+    [this.body, this.pose] = [new Uint32Array(room), new Uint8Array(room)];
+    [this.position, this.velocity, this.facing] = [
+      new Float32Array(3 * room),
+      new Float32Array(2 * room),
+      new Float32Array(room),
+    ];
+  }
+
+  #place(showing: Showing, tick: number): void {
+    const { at, way, walks, facing, turn, pose, earlierPose, onset } = showing;
+    const { position, velocity } = this;
+    const ticks = tick - showing.tick;
+    // One whose next showing is late walks on for a second.
+    const walked = Math.max(-3, Math.min(1, ticks / SLICES));
+    const swayed = Math.max(-1, Math.min(0, walked));
+    const beat = tick % (JUMP_TICKS + 1);
+    this.body.set(showing.body, this.count);
+    for (let nth = 0, to = this.count; nth < walks.length; nth++, to++) {
+      const periods = walks[nth] ? walked : swayed;
+      // Its jump or emote began in the third of the period that its onset names.
+      const sinceOnset = ticks + SLICES - 10 * onset[nth]!;
+      const jump = (pose[nth]! & earlierPose[nth]! & AIRBORNE ? beat : sinceOnset) / JUMP_TICKS;
+      const jumps = jump >= 0 && jump < 1 ? pose[nth]! & AIRBORNE : 0;
+      const drawn = ((sinceOnset >= 0 ? pose[nth]! : earlierPose[nth]!) & ~AIRBORNE) | jumps;
+      const hop = (drawn & 3) === AIRBORNE ? 4 * JUMP_METRES * jump * (1 - jump) : 0;
+      position[3 * to] = at[3 * nth]! + way[3 * nth]! * periods;
+      position[3 * to + 1] = at[3 * nth + 1]! + way[3 * nth + 1]! * periods;
+      position[3 * to + 2] = at[3 * nth + 2]! + way[3 * nth + 2]! * swayed + hop;
+      velocity[2 * to] = way[3 * nth]! * walks[nth]!;
+      velocity[2 * to + 1] = way[3 * nth + 1]! * walks[nth]!;
+      this.facing[to] = facing[nth]! + turn[nth]! * swayed;
+      this.pose[to] = drawn;
+    }
+    this.count += walks.length;
+    this.slices++;
+  }
+}

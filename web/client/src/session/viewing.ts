@@ -1,0 +1,88 @@
+import { CrowdDecoder } from "../crowd/decoder.js";
+import type { Showing } from "../crowd/showing.js";
+import type { CrowdPacket } from "../wire/crowd.js";
+import type { Up } from "../wire/up.js";
+import { divide, MS, NEVER } from "./units.js";
+
+/** A `Watch` takes a ride after the first of these, and goes alone after the second. */
+const RIDES_AFTER = 200 * MS;
+const GOES_AFTER = 600 * MS;
+/** The same while there is news. It is told twice more, as it may be lost. */
+const NEWS_RIDES_AFTER = 50 * MS;
+const NEWS_GOES_AFTER = 100 * MS;
+const TELLINGS = 3;
+/** A message is taken for lost once one this much later has come. */
+const OVERTAKEN_BY = 2n;
+const ALL = (1n << 64n) - 1n;
+
+/** What the player wants to be sent, and telling the gate what has come. That rides with other packets where it can. */
+export class Viewing {
+  #budgetKbit = 300;
+  #camera: number[] | null = null;
+  #decoder: CrowdDecoder | undefined;
+  /** Of the present gate: the highest serial, when it came, and which of those before it have. */
+  #heard: { serial: number; came: number; heard: bigint } | undefined;
+  #told = 0;
+  /** How many more times news is to be told. */
+  #tellings = 0;
+  #hasAsked = false;
+
+  /** When it needs a packet of its own. */
+  get due(): number {
+    if (!this.#hasAsked) return NEVER;
+    return this.#tellings === TELLINGS ? 0 : this.#told + (this.#tellings > 0 ? NEWS_GOES_AFTER : GOES_AFTER);
+  }
+
+  setBudget(kbit: number): void {
+    [this.#budgetKbit, this.#hasAsked, this.#tellings] = [kbit, true, TELLINGS];
+  }
+
+  setWantsCrowd(wants: boolean): void {
+    this.#decoder = wants ? (this.#decoder ?? new CrowdDecoder()) : undefined;
+    [this.#hasAsked, this.#tellings] = [true, TELLINGS];
+  }
+
+  /** In a view's steps. */
+  setCamera(camera: number[] | null): void {
+    [this.#camera, this.#hasAsked] = [camera, true];
+  }
+
+  onNewGate(): void {
+    [this.#heard, this.#tellings] = [undefined, TELLINGS];
+  }
+
+  /** What the gate was told before this, it had no seat for. */
+  onWelcome(): void {
+    this.#tellings = TELLINGS;
+  }
+
+  onPacket(now: number, attempt: number, packet: CrowdPacket): Showing[] {
+    if (packet.attempt === (attempt & 0xff)) {
+      const last = (this.#heard ??= { serial: 0xffff, came: now, heard: ALL });
+      const ahead = BigInt.asIntN(16, BigInt(packet.serial - last.serial));
+      if (ahead > 0) {
+        this.#heard = { serial: packet.serial, came: now, heard: ((last.heard << ahead) | 1n) & ALL };
+        if (~this.#heard.heard & (((1n << ahead) - 1n) << OVERTAKEN_BY) & ALL) this.#tellings = TELLINGS;
+      } else {
+        last.heard |= (1n << -ahead) & ALL;
+      }
+    }
+    return this.#decoder?.receive(packet) ?? [];
+  }
+
+  /** `hasRide` if the packet is going anyway. */
+  take(now: number, attempt: number, hasRide: boolean): Up[] {
+    const last = this.#heard;
+    const ridesAfter = this.#tellings > 0 || !last ? NEWS_RIDES_AFTER : RIDES_AFTER;
+    if (now < this.due && !(this.#hasAsked && hasRide && now >= this.#told + ridesAfter)) return [];
+    [this.#told, this.#tellings] = [now, Math.max(0, this.#tellings - 1)];
+    const waitedMs = last ? Math.min(0xffff, divide(Math.max(0, now - last.came), MS)) : 0;
+    const wish = {
+      budgetKbit: this.#budgetKbit,
+      wantsCrowd: this.#decoder !== undefined,
+      camera: this.#camera,
+    };
+    const receipt = last ? { serial: last.serial, waitedMs, heard: last.heard } : null;
+    return [{ kind: "Watch", attempt, ...wish, receipt, holdings: this.#decoder?.holdings ?? null }];
+  }
+}

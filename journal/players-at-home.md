@@ -76,3 +76,6 @@ The TypeScript session had been written after the Rust one, in milliseconds, and
 | Compile the Rust session to WebAssembly | One session, but every page would carry a binary that its authors cannot read or debug, and building it needs another toolchain. |
 | Commit a few recordings | Every change to a frame would rewrite them, and a few short ones reach little. |
 | **Record afresh in each test run, and replay to the byte** | Chosen. TypeScript now counts whole microseconds and rounds as Rust does. |
+
+We raised each of the TypeScript session's 63 constants by a quarter, one at a time, and the replay failed for 58. The other five are limits that these sessions never come near,
+or margins in which none of them happened to fall.

@@ -165,7 +165,8 @@ test("a steward finds a player by name and by clicking, moves, bans and unbans t
 
 test("the console runs, pauses and skips a set list, and a player is told each step", async () => {
   const client = await Client.join(await demo.admit(77));
-  onTestFinished(() => client.close());
+  // A body that is left behind stays for 90 s, and the next test counts them.
+  onTestFinished(() => client.leave());
   const page = await open(`${demo.url}/console/#${token}`);
   const item = (title: string) =>
     `[[item]]\ntitle = "${title}"\nlength_s = 600\ncues = [{ topic = "encore", data = "${title}" }]\n`;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use quayside_wire::Time;
 
@@ -19,6 +20,8 @@ use crate::report::{Guard, Limit, Rollback, Show, Spread, Verdict};
 /// With fewer inputs than this in a band, one refusal would be more than its whole allowance.
 const ENOUGH_INPUTS: u64 = 1000;
 
+const WORST_SECONDS: usize = 4;
+
 /// Some of the time after warm-up, and what the bots measured in it.
 struct Period {
     measured: Range<Time>,
@@ -28,7 +31,11 @@ struct Period {
 
 impl Period {
     fn new(evidence: &Evidence, without: Spans) -> Period {
-        let mut period = Period { measured: evidence.after_warmup(), without, bots: Second::default() };
+        Period::within(evidence.after_warmup(), evidence, without)
+    }
+
+    fn within(measured: Range<Time>, evidence: &Evidence, without: Spans) -> Period {
+        let mut period = Period { measured, without, bots: Second::default() };
         period.bots = evidence.record.total(|from, to| period.has(from..to));
         period
     }
@@ -52,7 +59,8 @@ impl Period {
     }
 }
 
-struct Judge {
+struct Judge<'a> {
+    evidence: &'a Evidence,
     all: Period,
     /// By [`Subject`].
     unwaived: [Period; 4],
@@ -96,6 +104,7 @@ pub fn guards(
 ) -> (Vec<Guard>, f64) {
     let subjects = [Subject::AcceptingInputs, Subject::FinalState, Subject::ProvisionalState, Subject::Other];
     let mut judge = Judge {
+        evidence,
         all: Period::new(evidence, Spans::default()),
         unwaived: subjects.map(|subject| Period::new(evidence, waived(evidence, troubles, subject))),
         guards: Vec::new(),
@@ -112,6 +121,7 @@ pub fn guards(
     );
     let most_kbit = evidence.record.total(|_, _| true).kbit.max();
     judge.always("traffic to one player in any second, at most", "kbit", AtMost(300.0), most_kbit);
+    judge.say_when(None, |period| period.bots.kbit.max());
     judge.about(Subject::Other, "traffic against a lower budget, at most", "%", AtMost(100.0), |it| {
         it.bots.budget_percent.max()
     });
@@ -125,7 +135,7 @@ pub fn guards(
     (judge.guards, judged_s)
 }
 
-impl Judge {
+impl Judge<'_> {
     fn inputs(&mut self) {
         let accepted = |counts: InputCounts| percent([counts.in_window_accepted, counts.in_window]);
         self.about(Subject::AcceptingInputs, "in-window inputs accepted", "%", AtLeast(99.9), |it| {
@@ -138,6 +148,7 @@ impl Judge {
             let judged = judged.filter(|counts| counts.in_window >= ENOUGH_INPUTS).and_then(accepted);
             let name = format!("accepted at a delay of {} {to}", band.from_ms());
             self.add(&name, "%", AtLeast(99.9), accepted(counts(&self.all)), judged);
+            self.say_when(Some(Subject::AcceptingInputs), |period| accepted(counts(period)));
         }
     }
 
@@ -316,6 +327,26 @@ impl Judge {
         of: impl Fn(&Period) -> Option<f64>,
     ) {
         self.add(name, unit, limit, of(&self.all), of(&self.unwaived[subject as usize]));
+        self.say_when(Some(subject), of);
+    }
+
+    /// If the last guard was missed, notes the seconds in which it was furthest off.
+    fn say_when(&mut self, subject: Option<Subject>, of: impl Fn(&Period) -> Option<f64>) {
+        let Some(guard) = self.guards.last_mut().filter(|it| it.verdict == Some(Verdict::Fail)) else {
+            return;
+        };
+        let Period { measured, without, .. } = subject.map_or(&self.all, |it| &self.unwaived[it as usize]);
+        let start = |second| self.evidence.record.start + Duration::from_secs(second);
+        let seconds = (0..).take_while(|&second| start(second) < measured.end);
+        let seconds = seconds.filter(|&second| subject.is_none() || start(second) >= measured.start);
+        let figure =
+            |second| of(&Period::within(start(second)..start(second + 1), self.evidence, without.clone()));
+        let mut missed = Vec::from_iter(seconds.filter_map(|second| Some((second, figure(second)?))));
+        missed.retain(|&(_, figure)| !guard.limit.allows(figure));
+        let (AtMost(limit) | AtLeast(limit)) = guard.limit;
+        missed.sort_by(|a, b| (b.1 - limit).abs().total_cmp(&(a.1 - limit).abs()));
+        missed.truncate(WORST_SECONDS);
+        guard.worst_seconds = missed;
     }
 
     fn provisional(
@@ -338,7 +369,8 @@ impl Judge {
     ) {
         let verdict = judged.map(|judged| if limit.allows(judged) { Verdict::Pass } else { Verdict::Fail });
         let excused = verdict != Some(Verdict::Fail) && figure.is_some_and(|figure| !limit.allows(figure));
-        self.guards.push(Guard { name: name.to_owned(), figure, judged, limit, unit, verdict, excused });
+        let (name, worst_seconds) = (name.to_owned(), Vec::new());
+        self.guards.push(Guard { name, figure, judged, limit, unit, verdict, excused, worst_seconds });
     }
 }
 

@@ -269,6 +269,9 @@ pub struct Guard {
     pub verdict: Option<Verdict>,
     /// The figure misses the limit, and only an excuse keeps the guard from failing.
     pub excused: bool,
+    /// If it was missed: the seconds of the script in which it was furthest off, with the figure of each.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub worst_seconds: Vec<(u64, f64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -111,6 +111,11 @@ impl Display for Guard {
         if self.figure != self.judged {
             write!(f, ", and {} with nothing excused", with_unit(self.figure))?;
         }
+        let worst =
+            self.worst_seconds.iter().map(|&(second, it)| format!("{second} s ({})", figure(Some(it))));
+        if !self.worst_seconds.is_empty() {
+            write!(f, "; worst at {}", Vec::from_iter(worst).join(", "))?;
+        }
         Ok(())
     }
 }

@@ -17,6 +17,8 @@ const KEPT_BEHIND: u32 = 32;
 const USUALLY_KEPT: usize = 128;
 /// Beyond this many, the oldest goes whether or not it has its answer. Only a flood gets there.
 const MOST_KEPT: usize = 8192;
+/// So far only a partner has been sent it.
+const NOT_YET: u8 = u8::MAX;
 /// For how long a resend must get the original answer (P2).
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
@@ -65,6 +67,8 @@ struct Entry {
     outcome: Option<Outcome>,
     band: Band,
     arrived: bool,
+    /// If a partner had its copy first: how many milliseconds later it went to the player's own gate.
+    own_gate_after: u8,
     /// Its link would have delivered it in its window, but the venue had left the player without a gate.
     was_held_up: bool,
     lead: Lead,
@@ -185,6 +189,7 @@ impl Ledger {
             outcome: None,
             band,
             arrived: false,
+            own_gate_after: 0,
             was_held_up: false,
             lead,
             timed: true,
@@ -194,14 +199,20 @@ impl Ledger {
         }
     }
 
-    /// These go onto the socket.
-    pub fn sent(&mut self, now: Time, numbers: impl Iterator<Item = InputNumber>) {
+    /// These go onto the socket, as copies if they go `to_partner`.
+    pub fn sent(&mut self, now: Time, to_partner: bool, numbers: impl Iterator<Item = InputNumber>) {
         for number in numbers {
             self.lowest_sent[0] = Some(self.lowest_sent[0].map_or(number.0, |lowest| lowest.min(number.0)));
-            if number.0 > self.arrived
-                && let Some(entry) = self.entry(number).filter(|entry| !entry.arrived)
-            {
-                (entry.at, entry.arrived) = (now, true);
+            let is_new = number.0 > self.arrived;
+            match self.entry(number) {
+                Some(entry) if is_new && !entry.arrived => {
+                    (entry.at, entry.arrived) = (now, true);
+                    entry.own_gate_after = if to_partner { NOT_YET } else { 0 };
+                }
+                Some(entry) if entry.own_gate_after == NOT_YET && !to_partner => {
+                    entry.own_gate_after = now.since(entry.at).as_millis().min((NOT_YET - 1).into()) as u8;
+                }
+                _ => {}
             }
         }
         while self.entry(InputNumber(self.arrived + 1)).is_some_and(|entry| entry.arrived) {
@@ -257,7 +268,10 @@ impl Ledger {
             }
         }
         if self.honest && entry.timed {
-            watch.samplers.ack_extra_ms.record(millis_between(entry.at, now));
+            // A copy is not answered while the player's own gate serves. If it came first, the link had lost or
+            // delayed the original, and that is part of the player's own round trip.
+            let link_ms = if entry.own_gate_after == NOT_YET { 0 } else { entry.own_gate_after };
+            watch.samplers.ack_extra_ms.record(millis_between(entry.at, now) - f64::from(link_ms));
         }
         watch.count(&entry, self.honest);
     }

@@ -47,7 +47,7 @@ fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
     let number = witness.ledger.next_number();
     let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
     witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
-    witness.ledger.sent(at(millis), [number].into_iter());
+    witness.ledger.sent(at(millis), false, [number].into_iter());
     number
 }
 
@@ -98,6 +98,26 @@ fn an_input_is_counted_once_and_timed_from_its_arrival() {
     assert_eq!(record.accepted[&Tick(100)], Tally::of(Tick(100), &input));
     assert!(record.lives[0].unsettled.iter().eq([3]) && record.inputs.len() == 1);
     assert_eq!(breaches(&record), []);
+}
+
+#[test]
+fn an_answer_is_timed_from_the_players_own_gate_unless_only_the_partner_has_had_the_input() {
+    // When the copy went, when the original did, and what an answer at 200 ms then counts as.
+    for (copy, original, expected) in [(100, Some(170), 30.0), (170, Some(100), 100.0), (100, None, 100.0)] {
+        let record = watched(|[(witness, watch), _]| {
+            let input = Stamped { number: InputNumber(1), tick: Tick(100), intent: Intent::default() };
+            witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
+            let mut sendings =
+                Vec::from_iter([(copy, true)].into_iter().chain(original.map(|it| (it, false))));
+            sendings.sort();
+            for (millis, to_partner) in sendings {
+                witness.ledger.sent(at(millis), to_partner, [input.number].into_iter());
+            }
+            witness.ledger.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
+        });
+        let timed = record.total(|_, _| true).ack_extra_ms.max().unwrap();
+        assert!((expected..expected + 1.0).contains(&timed), "{copy}, {original:?}: {timed}");
+    }
 }
 
 #[test]
@@ -227,7 +247,7 @@ fn an_input_for_a_far_tick_does_not_make_later_ones_seem_slow_to_show() {
     let record = watched(|[one, _]| {
         let far = Stamped { number: InputNumber(1), tick: Tick(190), intent: Intent::default() };
         one.0.ledger.made(at(0), far, Band(1), Lead::None, &mut one.1);
-        one.0.ledger.sent(at(10), [far.number].into_iter());
+        one.0.ledger.sent(at(10), false, [far.number].into_iter());
         let near = send(one, 60);
         one.0.ledger.answer(at(70), near, Answer::Accepted(Tick(100)), &mut one.1);
         show(one, 85, Tier::Own { last_input: near }, &[view(1, 1000)]);

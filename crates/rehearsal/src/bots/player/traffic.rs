@@ -78,7 +78,7 @@ impl Player {
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
             if body == witness.body() && has_gone {
-                witness.ledger.sent(now, is_on(self.standby, hookup), numbers);
+                witness.ledger.sent(now, is_on(self.standby, hookup), numbers, watch);
             } else if body == witness.body() && is_held_up {
                 witness.ledger.held_up(now, numbers, watch);
             }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_wire::{Answer, INPUT_WINDOW, Refusal, Stamped, Time};
+use quayside_wire::{Answer, INPUT_WINDOW, MAX_LEAD_TICKS, Refusal, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 
@@ -86,6 +86,11 @@ impl Entry {
             Outcome::Refused(refusal) => Answer::Refused(refusal),
             Outcome::TooOldToTell => Answer::TooOldToTell,
         })
+    }
+
+    /// Before it has arrived. By the schedule that its player knew, no honest stamp is this far ahead.
+    fn is_from_an_older_schedule(&self, now: Time, watch: &Watch) -> bool {
+        now > self.at + INPUT_WINDOW && watch.start_of(self.stamp) > self.at + TICK * MAX_LEAD_TICKS as u32
     }
 
     /// What is wrong with getting this answer now, if anything.
@@ -200,11 +205,21 @@ impl Ledger {
     }
 
     /// These go onto the socket, as copies if they go `to_partner`.
-    pub fn sent(&mut self, now: Time, to_partner: bool, numbers: impl Iterator<Item = InputNumber>) {
+    pub fn sent(
+        &mut self,
+        now: Time,
+        to_partner: bool,
+        numbers: impl Iterator<Item = InputNumber>,
+        watch: &Watch,
+    ) {
         for number in numbers {
             self.lowest_sent[0] = Some(self.lowest_sent[0].map_or(number.0, |lowest| lowest.min(number.0)));
             let is_new = number.0 > self.arrived;
             match self.entry(number) {
+                // It was made in an outage, and the schedule has restarted since. It is counted where it was made.
+                Some(entry) if is_new && !entry.arrived && entry.is_from_an_older_schedule(now, watch) => {
+                    (entry.arrived, entry.timed) = (true, false);
+                }
                 Some(entry) if is_new && !entry.arrived => {
                     (entry.at, entry.arrived) = (now, true);
                     entry.own_gate_after = if to_partner { NOT_YET } else { 0 };

@@ -47,7 +47,7 @@ fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
     let number = witness.ledger.next_number();
     let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
     witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
-    witness.ledger.sent(at(millis), false, [number].into_iter());
+    witness.ledger.sent(at(millis), false, [number].into_iter(), watch);
     number
 }
 
@@ -111,13 +111,25 @@ fn an_answer_is_timed_from_the_players_own_gate_unless_only_the_partner_has_had_
                 Vec::from_iter([(copy, true)].into_iter().chain(original.map(|it| (it, false))));
             sendings.sort();
             for (millis, to_partner) in sendings {
-                witness.ledger.sent(at(millis), to_partner, [input.number].into_iter());
+                witness.ledger.sent(at(millis), to_partner, [input.number].into_iter(), watch);
             }
             witness.ledger.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
         });
         let timed = record.total(|_, _| true).ack_extra_ms.max().unwrap();
         assert!((expected..expected + 1.0).contains(&timed), "{copy}, {original:?}: {timed}");
     }
+}
+
+#[test]
+fn an_input_from_before_the_schedule_restarted_is_counted_when_it_was_made() {
+    let record = watched(|[(witness, watch), _]| {
+        let input = Stamped { number: InputNumber(1), tick: Tick(220), intent: Intent::default() };
+        witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
+        witness.ledger.sent(at(2500), false, [input.number].into_iter(), watch);
+        witness.ledger.answer(at(2520), input.number, Answer::Refused(Refusal::Early), watch);
+    });
+    let counts = record.total(|from, _| from < at(1000)).inputs[1];
+    assert_eq!([counts.in_window, counts.in_window_accepted], [1, 0]);
 }
 
 #[test]
@@ -247,7 +259,7 @@ fn an_input_for_a_far_tick_does_not_make_later_ones_seem_slow_to_show() {
     let record = watched(|[one, _]| {
         let far = Stamped { number: InputNumber(1), tick: Tick(190), intent: Intent::default() };
         one.0.ledger.made(at(0), far, Band(1), Lead::None, &mut one.1);
-        one.0.ledger.sent(at(10), false, [far.number].into_iter());
+        one.0.ledger.sent(at(10), false, [far.number].into_iter(), &one.1);
         let near = send(one, 60);
         one.0.ledger.answer(at(70), near, Answer::Accepted(Tick(100)), &mut one.1);
         show(one, 85, Tier::Own { last_input: near }, &[view(1, 1000)]);

@@ -76,10 +76,9 @@ pub struct Bodies {
 impl Bodies {
     pub fn new(records: Vec<Record>) -> Bodies {
         let mix = |sum: u64, record: &Record| {
-            let bits = u128::from_le_bytes(record.0);
-            let word = (bits as u64 | 1 << 63).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
-                ^ ((bits >> 63) as u64).wrapping_mul(0xc2b2_ae3d_27d4_eb4f)
-                ^ (bits >> 127) as u64;
+            let [low, high]: [u64; 2] = bytemuck::cast(record.0);
+            let word = low.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
+                ^ (!high).wrapping_mul(0xc2b2_ae3d_27d4_eb4f);
             (sum.rotate_left(23) ^ word).wrapping_mul(0xff51_afd7_ed55_8ccd)
         };
         Bodies { checksum: records.iter().fold(0, mix), records: records.into() }
@@ -111,19 +110,29 @@ impl Delta {
     }
 }
 
+/// From one record to another, as a byte for each field. It holds only if [`changed`] agrees.
 #[inline]
-fn fields(record: &Record) -> [u32; FIELDS] {
-    let View { x, y, z, facing, pose, .. } = record.view();
-    [x, y, z.into(), facing.into(), pose.into(), input_note(record).into(), record.age().into()]
+fn changes(old: &Record, new: &Record) -> [u8; FIELDS] {
+    let (was, is) = (old.view(), new.view());
+    [
+        is.x.wrapping_sub(was.x) as u8,
+        is.y.wrapping_sub(was.y) as u8,
+        is.z.wrapping_sub(was.z) as u8,
+        is.facing.wrapping_sub(was.facing),
+        is.pose ^ was.pose,
+        input_note(new).wrapping_sub(input_note(old)) as u8,
+        new.age().wrapping_sub(old.age()),
+    ]
 }
 
+/// Every gate does this for every body, twice in a tick, so it adds to the fields where they lie in the record's two words.
 #[inline]
-fn changed(old: &Record, changes: [u8; FIELDS]) -> Record {
-    let old_fields = fields(old);
-    let [x, y, z, facing, pose, input, age] =
-        std::array::from_fn(|nth| old_fields[nth].wrapping_add_signed((changes[nth] as i8).into()));
-    let view = View { body: old.body(), x, y, z: z as _, facing: facing as u8, pose: pose as u8 };
-    with_notes(view, input as u16, age as u8)
+fn changed(old: &Record, [x, y, z, facing, pose, input, age]: [u8; FIELDS]) -> Record {
+    let at = |change: u8, bit: u32| i64::from(change as i8) << bit;
+    let [low, high]: [i64; 2] = bytemuck::cast(old.0);
+    let low = low.wrapping_add(at(x, 0) + at(y, 22) + at(z, 44)).wrapping_add(at(facing, 56));
+    let high = (high ^ i64::from(pose) << 32).wrapping_add(at(input, 40)).wrapping_add(at(age, 56));
+    Record(bytemuck::cast([low, high]))
 }
 
 /// Holds the compressor's tables and a buffer, which are costly to make for each scene.
@@ -158,10 +167,7 @@ impl Codec {
         let (mut new, mut whole) = (bodies.records.iter().peekable(), Vec::<&Record>::new());
         for (nth, old) in base.records.iter().enumerate() {
             whole.extend(std::iter::from_fn(|| new.next_if(|new| new.body() < old.body())));
-            let changes = new.peek().map(|new| {
-                let (old, new) = (fields(old), fields(new));
-                std::array::from_fn(|field| new[field].wrapping_sub(old[field]) as u8)
-            });
+            let changes = new.peek().map(|new| changes(old, new));
             match changes.filter(|&changes| new.next_if(|&new| *new == changed(old, changes)).is_some()) {
                 Some(changes) => (1..).zip(changes).for_each(|(plane, by)| planes[plane * count + nth] = by),
                 None => planes[nth] = 1,
@@ -194,15 +200,32 @@ impl Codec {
             return None;
         }
         let (planes, whole) = self.planes.split_at(PLANES * count);
-        let changes: [&[u8]; FIELDS] = std::array::from_fn(|field| &planes[(1 + field) * count..][..count]);
-        let whole = (0..wholes).map(|nth| Record(std::array::from_fn(|byte| whole[byte * wholes + nth])));
-        let (mut whole, mut records) = (whole.peekable(), Vec::with_capacity(count + wholes));
-        for (nth, old) in base.records.iter().enumerate().filter(|&(nth, _)| planes[nth] == 0) {
-            records.extend(std::iter::from_fn(|| whole.next_if(|new| new.body() < old.body())));
-            records.push(changed(old, changes.map(|plane| plane[nth])));
+        let [gone, x, y, z, facing, pose, input, age]: [&[u8]; PLANES] =
+            std::array::from_fn(|plane| &planes[plane * count..][..count]);
+        let mut records = Vec::with_capacity(count + wholes);
+        records.extend(base.records.iter().enumerate().map(|(nth, old)| {
+            changed(old, [x[nth], y[nth], z[nth], facing[nth], pose[nth], input[nth], age[nth]])
+        }));
+        if gone.iter().fold(0, |any, gone| any | gone) != 0 {
+            let mut gone = gone.iter();
+            records.retain(|_| gone.next() == Some(&0));
         }
-        records.extend(whole);
+        merge(
+            &mut records,
+            (0..wholes).map(|nth| Record(std::array::from_fn(|byte| whole[byte * wholes + nth]))),
+        );
         Some(Bodies::new(records)).filter(|bodies| bodies.checksum == delta.checksum)
+    }
+}
+
+/// Both are by id. It works from the end, so that no record moves twice.
+fn merge(records: &mut Vec<Record>, more: impl ExactSizeIterator<Item = Record> + DoubleEndedIterator) {
+    let mut unmoved = records.len();
+    records.resize(unmoved + more.len(), Record::default());
+    for (nth, new) in more.enumerate().rev() {
+        let place = records[..unmoved].partition_point(|old| old.body() <= new.body());
+        records.copy_within(place..unmoved, place + nth + 1);
+        (records[place + nth], unmoved) = (new, place);
     }
 }
 

@@ -46,6 +46,9 @@ struct PlanOptions {
     out: PathBuf,
     #[command(flatten)]
     sizing: Sizing,
+    /// Give the first machine no part, so that it can check one run while the others play the next
+    #[arg(long)]
+    first_only_checks: bool,
     /// How many machines run the log, the directors and the archives
     #[arg(long, value_name = "N", default_value_t = 3)]
     log_machines: u16,
@@ -120,6 +123,7 @@ impl PlanOptions {
         };
         let machines = Machines {
             hosts: self.hosts,
+            first_only_checks: self.first_only_checks,
             log: self.log_machines,
             gates: self.gate_machines,
             first_port: self.first_port,

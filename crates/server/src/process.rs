@@ -19,9 +19,9 @@ const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1677
 /// Who goes first when cores are short, as steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precedence {
-    /// The log, the directors and the final lanes: every tick waits for all of them.
+    /// The log, the directors, the final lanes and gates' backends: every tick waits for all of them.
     Finality = 0,
-    /// Provisional lanes and gates: a frame waits for each in turn.
+    /// Provisional lanes and gates' frontends: a frame waits for each in turn.
     Players = 3,
     /// Real players take no time from their gate, so bots give way to it.
     Bots = 6,

@@ -19,10 +19,8 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
     allow_many_sockets();
-    match me {
-        Address::Gate(_) => Precedence::Players.assume(),
-        Address::Archive(_) => Precedence::Spare.assume(),
-        _ => {}
+    if let Address::Archive(_) = me {
+        Precedence::Spare.assume();
     }
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
     tracing::info!(part = %me, time = shell.now().0, "started");

@@ -39,6 +39,8 @@ pub struct Plan {
 /// has machines of its own, so that no tick waits behind a busy gate.
 pub struct Machines {
     pub hosts: Vec<String>,
+    /// It comes before them all, and runs no part.
+    pub first_only_checks: bool,
     pub log: u16,
     pub gates: u16,
     /// Each host's ports are taken from this one up.
@@ -84,8 +86,10 @@ impl Plan {
 
     fn place(&mut self, config: &mut Config, size: Size, machines: &Machines) -> anyhow::Result<()> {
         let servers = machines.hosts.len().saturating_sub(self.witness_machines.into());
-        let (log, first_gate) = (usize::from(machines.log), servers.saturating_sub(machines.gates.into()));
-        ensure!(log >= 3, misuse!("three replicas need three machines; raise --log-machines"));
+        let first_log = usize::from(machines.first_only_checks);
+        let (log, first_gate) =
+            (first_log + usize::from(machines.log), servers.saturating_sub(machines.gates.into()));
+        ensure!(machines.log >= 3, misuse!("three replicas need three machines; raise --log-machines"));
         ensure!(
             log < first_gate && first_gate < servers,
             misuse!("no machine is left for sim nodes or for gates; add to --hosts")
@@ -104,7 +108,7 @@ impl Plan {
         config.place(Size { machines: 1, ..size }, Ports::on_hosts(&machines.hosts, 0))?;
         let kind = |is: fn(&Address) -> bool| Vec::from_iter(config.parts.keys().copied().filter(is));
         let pools: [(Vec<Address>, Range<usize>); 3] = [
-            (teams(config.layout).concat(), 0..log),
+            (teams(config.layout).concat(), first_log..log),
             (kind(|part| matches!(part, Address::Sim(_))), log..first_gate),
             (kind(|part| matches!(part, Address::Gate(_))), first_gate..servers),
         ];

@@ -10,8 +10,10 @@ mod demo;
 mod fleet;
 mod init;
 mod keys;
+mod logging;
 mod operate;
 mod progress;
+mod prune;
 mod rehearse;
 mod replay;
 mod restore;
@@ -26,12 +28,11 @@ mod up;
 mod upgrade;
 mod venue;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
 use quayside_server::{Misuse, process};
-use tracing_subscriber::EnvFilter;
 
 /// The commit that this program was built from.
 const BUILD: &str = env!("QUAYSIDE_COMMIT");
@@ -57,6 +58,7 @@ enum Command {
     Restore(restore::Options),
     Upgrade(upgrade::Options),
     Venue(venue::Options),
+    Prune(prune::Options),
     Claim(claim::Options),
     Status(status::Options),
     Targets(targets::Options),
@@ -73,7 +75,7 @@ enum Command {
 fn main() -> ExitCode {
     process::die_with_parent();
     let command = Command::parse();
-    start_logging();
+    logging::start();
     let outcome = match command {
         Command::Demo(options) => options.run(),
         Command::Up(options) => options.run(),
@@ -84,6 +86,7 @@ fn main() -> ExitCode {
         Command::Restore(options) => options.run(),
         Command::Upgrade(options) => options.run(),
         Command::Venue(options) => options.run(),
+        Command::Prune(options) => options.run(),
         Command::Claim(options) => options.run(),
         Command::Status(options) => options.run(),
         Command::Targets(options) => options.run(),
@@ -96,24 +99,14 @@ fn main() -> ExitCode {
         Command::Bench(options) => options.run(),
         Command::Bots(options) => options.run(),
     };
-    outcome.unwrap_or_else(|error| {
+    let code = outcome.unwrap_or_else(|error| {
         // Whoever closed our output, as `head` does, has heard enough.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {error:#}");
+            logging::say(&format!("error: {error:#}"));
         }
         let inner = error.downcast_ref::<io::Error>().and_then(io::Error::get_ref);
         ExitCode::from(if error.is::<Misuse>() || inner.is_some_and(|it| it.is::<Misuse>()) { 2 } else { 1 })
-    })
-}
-
-fn start_logging() {
-    let filter = EnvFilter::try_from_default_env()
-        .unwrap_or_else(|_| EnvFilter::new("warn,quayside=info,raft_engine=error"));
-    // A log that cannot be written, as on a full disk, is no reason to stop.
-    let log =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
-    match std::env::var_os("QUAYSIDE_LOG_JSON") {
-        Some(_) => log.json().init(),
-        None => log.with_ansi(io::stderr().is_terminal()).init(),
-    }
+    });
+    logging::flush();
+    code
 }

@@ -20,7 +20,7 @@ impl Progress {
         }
         if self.line.is_hidden() {
             self.due = Instant::now() + Duration::from_secs(5);
-            eprintln!("{}", describe());
+            crate::logging::say(&describe());
         } else {
             self.due = Instant::now() + Duration::from_millis(250);
             self.line.set_message(describe());
@@ -30,7 +30,7 @@ impl Progress {
 
     /// Prints a line that stays.
     pub fn say(&self, news: &str) {
-        self.line.suspend(|| eprintln!("{news}"));
+        self.line.suspend(|| crate::logging::say(news));
     }
 }
 

@@ -7,6 +7,8 @@ use quayside_cluster::address::MachineId;
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
 use quayside_server::{Config, Launch, misuse};
 
+use crate::logging;
+
 /// Runs one part of a cluster, or all the parts of one machine.
 ///
 /// SIGTERM makes a part hand its work over and leave. Ctrl-C stops it at once.
@@ -41,6 +43,7 @@ impl Options {
         if let Some(Address::Gate(_) | Address::Log(..)) = part {
             quayside_server::process::start_again_with_huge_pages();
         }
+        logging::never_block()?;
         let (config, home) = (Config::load(&config)?, Home(data));
         match (part, machine) {
             (Some(me), _) => quayside_server::run(Launch {
@@ -70,10 +73,10 @@ fn run_machine(launcher: Launcher, machine: MachineId) -> anyhow::Result<()> {
     let _lock = launcher.home.occupy()?;
     let interrupt = Interrupt::catch()?;
     let names = Vec::from_iter(parts.iter().map(Address::to_string)).join(", ");
-    eprintln!("Running {names}. Their logs are in {}.", launcher.home.logs().display());
+    logging::say(&format!("Running {names}. Their logs are in {}.", launcher.home.logs().display()));
     let mut supervisor = Supervisor::new(launcher, parts);
     while !interrupt.has_come() {
-        supervisor.tend()?.iter().for_each(|news| eprintln!("{news}"));
+        supervisor.tend()?.iter().for_each(|news| logging::say(news));
         std::thread::sleep(Duration::from_millis(50));
     }
     if interrupt.asks_to_drain() {

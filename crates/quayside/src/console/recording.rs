@@ -55,6 +55,14 @@ impl Recording {
             Ok(history.segment(last)?.entries.into_iter().map(|entry| entry.orders).collect())
         };
         let (mut segments, stretch) = (history.segments()?, history.stretches()?.pop());
+        if let Some((stretch, cut)) =
+            stretch.iter().find_map(|it| Some((it, it.opening.as_ref()?.pruned.as_ref()?)))
+        {
+            let (tick, venue) =
+                (stretch.start.0, history.state(stretch, stretch.start.0)?.checkpoint.venue.clone());
+            let (schedule, cast) = (Some(cut.schedule), Some(cut.cast.clone()));
+            index.note(&Orders { tick, schedule, cast, venue: Some(venue), ..Orders::default() });
+        }
         index.opening = stretch.map_or(Tick::OPENING, |stretch| stretch.start.0);
         segments.retain(|&(last, _)| last > index.opening);
         for segments in segments.chunks(SEGMENTS_AT_ONCE) {

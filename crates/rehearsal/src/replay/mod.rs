@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Instant;
 
-use quayside_server::archive::{Entry, History, HistoryError, StorePlace, Stretch};
+use quayside_server::archive::{Damaged, Entry, History, HistoryError, StorePlace, Stretch};
 use quayside_world::{
     BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
 };
@@ -126,8 +126,8 @@ fn each_stretch(
             .notes
             .extend(stretch.opening.as_ref().map(|it| format!("At tick {}: {}", it.tick, it.account)));
         if stretch.is_replayable() {
-            let is_start = |tick: &Tick| (stretch.start.0..=options.from.min(stretch.last)).contains(tick);
-            let start = landmarks.iter().copied().rfind(is_start).unwrap_or(stretch.start.0);
+            let (start, landmarks) =
+                sound_landmarks(history, stretch, &landmarks, options.from, &mut outcome.notes);
             let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome };
             stepped += replay(stretch, &landmarks, &mut ledger)?;
             outcome = ledger.outcome;
@@ -139,6 +139,28 @@ fn each_stretch(
     }
     let show_seconds = stepped as f64 / TICKS_PER_SECOND as f64;
     Ok(Outcome { times_real_time: show_seconds / began.elapsed().as_secs_f64(), ..outcome })
+}
+
+/// Where to start for a replay from `from`, and the checkpoints after that. History can do without one that is damaged.
+fn sound_landmarks(
+    history: &History,
+    stretch: &Stretch,
+    all: &[Tick],
+    from: Tick,
+    notes: &mut Vec<String>,
+) -> (Tick, Vec<Tick>) {
+    let is_sound =
+        |tick: &Tick| !matches!(history.checkpoint(*tick), Err(HistoryError::Damaged(_, Damaged::Bytes(_))));
+    let ours =
+        Vec::from_iter(all.iter().copied().filter(|tick| (stretch.start.0..=stretch.last).contains(tick)));
+    let start = ours.iter().copied().filter(|&tick| tick <= from.max(stretch.start.0)).rfind(is_sound);
+    let later = ours.into_par_iter().filter(|&tick| start.is_none_or(|start| tick > start));
+    let (sound, damaged): (Vec<_>, Vec<_>) = later.partition(is_sound);
+    notes.extend(
+        damaged.iter().map(|tick| format!("The checkpoint of tick {tick} is damaged, and was not used.")),
+    );
+    let next_best = sound.first().copied().filter(|_| damaged.first() == Some(&stretch.start.0));
+    (start.or(next_best).unwrap_or(stretch.start.0), sound)
 }
 
 fn replay_stretch(

@@ -36,7 +36,9 @@ impl History {
     /// Oldest first. There is always one.
     pub fn stretches(&self) -> Result<Vec<Stretch>, HistoryError> {
         let (openings, mut stretches) = (self.ticks(Kind::Opening)?, vec![self.last_stretch()?]);
-        while let Some(Opening { after: (last, end), earlier, .. }) = stretches[0].opening.clone() {
+        while let Some(Opening { after: (last, end), earlier, pruned: None, .. }) =
+            stretches[0].opening.clone()
+        {
             // Any generation that opened in between was abandoned by a restore.
             let stretch =
                 match openings.iter().rfind(|&&(tick, _)| tick <= last && tick < stretches[0].start.0) {
@@ -65,8 +67,9 @@ impl History {
 
     fn stretch_from(&self, tick: Tick, last: Tick) -> Result<Stretch, HistoryError> {
         self.read(Kind::Opening, tick, |file| {
-            let (header, opening) = (file.header.clone(), Some(file.opening()?));
-            Ok(Stretch { header, start: (tick, file.link()), last: last.max(tick), opening, end: None })
+            let (header, opening) = (file.header.clone(), file.opening()?);
+            let start = if opening.pruned.is_some() { opening.after } else { (tick, file.link()) };
+            Ok(Stretch { header, start, last: last.max(tick), opening: Some(opening), end: None })
         })
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -102,6 +103,12 @@ impl History {
     /// Adds those that are not there. If any name is taken by something else, none is written.
     pub fn put(&self, files: &[StoredFile]) -> Result<(), HistoryError> {
         self.wait(async { self.create_all(&self.lacking(files).await?).await })
+    }
+
+    /// Only for `prune`.
+    pub(crate) fn delete(&self, names: Vec<String>) -> Result<(), HistoryError> {
+        let paths = stream::iter(names).map(|name| Ok(Path::from(name))).boxed();
+        Ok(self.wait(self.store.delete_stream(paths).try_for_each(async |_| Ok(())))?)
     }
 
     /// The segment that holds `tick`, without a look at whether it belongs in the chain.

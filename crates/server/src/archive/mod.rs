@@ -35,7 +35,7 @@ pub use folder::FolderStore;
 pub use format::{Entry, Segment, decode_snapshot};
 pub use history::{History, HistoryError};
 pub use place::StorePlace;
-pub use stored::{Damaged, Header, Kind, Opening, StoredFile, Unpacked};
+pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked};
 
 const STORE_IS_AWAY: &str =
     "history stays in the live log until the object store takes it; check `store` in the cluster's file";

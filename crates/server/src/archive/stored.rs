@@ -6,8 +6,9 @@ use std::io::Read;
 
 use quayside_cluster::archive::{Link, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::calls::CallRecord;
+use quayside_cluster::control::Cast;
 use quayside_cluster::lineage::{Lineage, WorldId};
-use quayside_wire::{PlayerId, Profile};
+use quayside_wire::{PlayerId, Profile, Schedule};
 use quayside_world::{BodyId, RULES_VERSION, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -84,7 +85,7 @@ impl Header {
     }
 }
 
-/// How a generation began. Its bodies are in the checkpoint of the same tick.
+/// How a generation began, or what is left of its history. Its bodies are in the checkpoint of the same tick.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Opening {
     pub tick: Tick,
@@ -98,6 +99,15 @@ pub struct Opening {
     pub profiles: BTreeMap<BodyId, Profile>,
     pub last_body: BodyId,
     pub banned: Vec<(PlayerId, CallRecord)>,
+    /// If it stands for deleted history, in the middle of a generation.
+    pub pruned: Option<Cut>,
+}
+
+/// What a generation's own first orders would have said.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    pub schedule: Schedule,
+    pub cast: Cast,
 }
 
 /// A file that is ready to be stored.

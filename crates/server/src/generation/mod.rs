@@ -2,6 +2,8 @@
 //! differ only in where they find the end of the generation before. See `docs/worlds.md`.
 
 mod first_format;
+mod prune;
+mod register;
 mod restore;
 mod stopped;
 mod upgrade;
@@ -14,6 +16,7 @@ use quayside_cluster::lineage::{Lineage, StartId};
 use quayside_cluster::log::{Disk, Genesis, Residents};
 use quayside_world::{Body, Intent, Tick};
 
+pub use self::prune::{Pruned, prune};
 pub use self::restore::{Restored, restore};
 pub use self::upgrade::{Upgrade, Upgraded, check_is_current};
 use crate::Config;
@@ -74,6 +77,7 @@ impl Generation {
             profiles: residents.profiles.clone(),
             last_body,
             banned: Vec::from_iter(residents.banned.clone()),
+            pruned: None,
         };
         let (opening, link) = StoredFile::opening(&header, &opening);
         let files = [StoredFile::checkpoint(&header, &snapshot), opening];

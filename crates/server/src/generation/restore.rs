@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use quayside_cluster::calls::Action;
 use quayside_cluster::lineage::Lineage;
-use quayside_cluster::log::Residents;
-use quayside_wire::Schedule;
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
+use super::register::Register;
 use super::{Ending, Generation};
 use crate::archive::{Damaged, History, HistoryError, Kind, StorePlace, Stretch, Unpacked};
 use crate::files::Files;
@@ -79,14 +77,8 @@ pub fn restore(
 
 /// Follows a stretch for as long as it is whole, and says what ended it early.
 fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>), HistoryError> {
-    let mut residents = Residents::default();
-    if let Some(opening) = &stretch.opening {
-        (residents.players, residents.last_body) =
-            (opening.players.iter().copied().collect(), opening.last_body);
-        residents.profiles = opening.profiles.clone();
-        residents.banned.extend(opening.banned.iter().cloned());
-    }
-    let ((mut last, mut link), mut schedule, mut flaw) = (stretch.start, None::<Schedule>, None);
+    let (mut register, (mut last, mut link), mut flaw) =
+        (Register::at_start_of(stretch), stretch.start, None);
     for read in history.follow(stretch, stretch.start.0) {
         let (segment, its_link) = match read {
             Err(error) if error.is_in_the_history() && last > Tick::OPENING => {
@@ -96,26 +88,12 @@ fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>)
             read => read?,
         };
         for orders in segment.entries.iter().map(|entry| &entry.orders) {
-            residents
-                .players
-                .extend(orders.joins.iter().map(|join| join.body).zip(orders.players.iter().copied()));
-            residents.profiles.extend(orders.profiles.iter().cloned());
-            for (body, _) in &orders.leaves {
-                residents.players.remove(body);
-                residents.profiles.remove(body);
-            }
-            residents.last_body = orders.joins.last().map_or(residents.last_body, |join| join.body);
-            for call in orders.calls.iter().filter(|call| call.refused.is_none()) {
-                match call.action {
-                    Action::Ban { player, .. } => _ = residents.banned.insert(player, call.clone()),
-                    Action::Unban { player } => _ = residents.banned.remove(&player),
-                    _ => {}
-                }
-            }
-            (last, schedule) = (orders.tick, orders.schedule.or(schedule));
+            register.follow(orders);
+            last = orders.tick;
         }
         link = its_link;
     }
+    let Register { mut residents, schedule, .. } = register;
     // Of a player's two bodies, the earlier was leaving.
     let latest = BTreeMap::from_iter(residents.players.iter().map(|(&body, &player)| (player, body)));
     residents

@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
-use std::process::{Command, ExitStatus};
+use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -32,10 +32,13 @@ pub struct Child {
 }
 
 impl Child {
-    /// Its output is appended to `log`.
+    /// Its output is appended to `log`. If that cannot be opened it is lost, which is better than not running.
     pub fn spawn(command: &mut Command, log: &Path) -> io::Result<Child> {
-        let log = OpenOptions::new().append(true).create(true).open(log)?;
-        let process = command.stdout(log.try_clone()?).stderr(log).spawn()?;
+        let _ = log.parent().map(fs::create_dir);
+        let output = || {
+            OpenOptions::new().append(true).create(true).open(log).map_or_else(|_| Stdio::null(), Stdio::from)
+        };
+        let process = command.stdout(output()).stderr(output()).spawn()?;
         Ok(Child { process, usage: Usage::default(), ended: None })
     }
 

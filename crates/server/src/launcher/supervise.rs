@@ -75,7 +75,11 @@ impl Supervisor {
         for (part, next_start) in sims_last(&mut self.next_start) {
             if *next_start <= now && self.launcher.child(part).is_none() {
                 *next_start = now + RESTART_EVERY;
-                self.launcher.start(part)?;
+                match self.launcher.start(part) {
+                    // To give up would end the parts that still run.
+                    Err(error) if self.began.elapsed() >= OUTSET => news.push(format!("{error:#}")),
+                    started => started?,
+                }
             }
         }
         Ok(news)

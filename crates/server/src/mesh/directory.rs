@@ -13,6 +13,7 @@ use std::{fs, thread};
 
 use quayside_cluster::Address;
 
+use super::frame::fingerprint;
 use crate::Config;
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(500);
@@ -67,6 +68,11 @@ impl Directory {
             address.set_port(port.parse().ok()?);
             Some(address)
         })
+    }
+
+    /// The fingerprint of the part's address, as the file has it.
+    pub fn place_of(&self, part: Address) -> Option<u64> {
+        self.known.lock().parts.get(&part).map(|written| fingerprint(written))
     }
 
     /// The part is unknown or does not answer. It may have been added to the file, or have moved.

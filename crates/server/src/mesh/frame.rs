@@ -1,6 +1,8 @@
 //! What crosses an inner connection: a hello from each side, then messages. Each is a frame: four bytes
 //! of length, little-endian, then postcard.
 
+use std::hash::BuildHasher;
+
 use quayside_cluster::lineage::{Estrangement, Lineage};
 use quayside_cluster::{Address, Layout};
 use quayside_world::RULES_VERSION;
@@ -31,6 +33,8 @@ pub enum Flaw {
     Layout { theirs: Layout, ours: Layout },
     #[error("it says that it is {0}, and its certificate does not")]
     Impostor(Address),
+    #[error("another {0} runs where the cluster's file says, so this one has been replaced; stop it")]
+    Replaced(Address),
     #[error("it belongs to {why}: it has {theirs}, and this part has {ours}")]
     Estranged { why: Estrangement, theirs: Box<Lineage>, ours: Box<Lineage> },
 }
@@ -51,12 +55,26 @@ pub struct Hello {
     pub from: Address,
     pub channel: Channel,
     pub provenance: Provenance,
+    /// A [`fingerprint`] of where the sender's own file says that it is.
+    pub place: u64,
+}
+
+pub fn fingerprint(address: &str) -> u64 {
+    rustc_hash::FxBuildHasher.hash_one(address)
 }
 
 impl Hello {
     pub fn new(layout: Layout, from: Address) -> Hello {
         let (channel, provenance) = (Channel::Prompt, Provenance::default());
-        Hello { protocol: PROTOCOL_VERSION, rules: RULES_VERSION, layout, from, channel, provenance }
+        Hello {
+            protocol: PROTOCOL_VERSION,
+            rules: RULES_VERSION,
+            layout,
+            from,
+            channel,
+            provenance,
+            place: 0,
+        }
     }
 
     /// Reads the other side's hello, and checks that the two can work together.

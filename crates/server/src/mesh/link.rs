@@ -48,6 +48,8 @@ pub struct Link {
     pub greeted: bool,
     /// What the peer has said of itself, even if it was then refused for that.
     pub provenance: Option<Provenance>,
+    /// From the peer's hello.
+    pub place: u64,
     pub opened: Instant,
     connected: bool,
     /// The peer has hung up, so there will be no further word that there is something to read.
@@ -88,6 +90,7 @@ impl Link {
             route,
             greeted: false,
             provenance: None,
+            place: 0,
             opened: Instant::now(),
             connected: route.is_none(),
             closing: false,
@@ -149,7 +152,7 @@ impl Link {
                     self.verify(theirs.from)?;
                     self.route.get_or_insert(Route { peer: theirs.from, channel: theirs.channel });
                     ours.accept(self.provenance.insert(theirs.provenance))?;
-                    self.greeted = true;
+                    (self.greeted, self.place) = (true, theirs.place);
                 }
             }
         }

@@ -22,7 +22,7 @@ use slab::Slab;
 
 use self::backlog::Backlog;
 use self::directory::Directory;
-use self::frame::{Channel, Hello, MAX_FRAME};
+use self::frame::{Channel, Flaw, Hello, MAX_FRAME, fingerprint};
 use self::link::{Breakage, Link};
 pub use self::listen::{bind_address, listen};
 use crate::Config;
@@ -83,7 +83,9 @@ impl Mesh {
 
     /// With another hello, it can play a program of another version.
     pub fn open_as(config: &Config, hello: Hello, registry: &Registry) -> anyhow::Result<Mesh> {
-        let mut listener = listen(&config.post(hello.from)?.inner, &format!("parts.{}.inner", hello.from))?;
+        let inner = &config.post(hello.from)?.inner;
+        let hello = Hello { place: fingerprint(inner), ..hello };
+        let mut listener = listen(inner, &format!("parts.{}.inner", hello.from))?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Mesh {
             hello,
@@ -121,6 +123,7 @@ impl Mesh {
     pub fn receive(&mut self, inbox: &mut Vec<(Address, Message)>) {
         for slot in std::mem::take(&mut self.unread) {
             let Some(link) = self.links.get_mut(slot) else { continue };
+            let heard_before = inbox.len();
             let (was_greeted, read) = (link.greeted, link.read(&self.hello, &mut self.scratch, inbox));
             if !was_greeted && let Some((route, theirs)) = link.route.zip(link.provenance) {
                 self.met.retain(|&(peer, _)| peer != route.peer);
@@ -132,7 +135,11 @@ impl Mesh {
                 Ok(more) => {
                     self.unread.extend(more.then_some(slot));
                     if self.links[slot].greeted && self.ungreeted.remove(&slot) {
-                        self.adopt(slot);
+                        if self.refuse_the_replaced(slot) {
+                            inbox.truncate(heard_before);
+                        } else {
+                            self.adopt(slot);
+                        }
                     }
                 }
                 Err(breakage) => self.close(slot, &breakage),
@@ -263,6 +270,27 @@ impl Mesh {
         self.registry.register(&mut link.stream, Token(FIRST_TOKEN + slot), interest).ok()?;
         self.ungreeted.insert(slot);
         Some(self.links.insert(link))
+    }
+
+    /// A part that was replaced on another machine still has its key, and may boot again. So while there is a link to the
+    /// process that is where the file says, all others of its name are refused. Without one they are not, as the file may be
+    /// out of date. Says whether the newest link was refused.
+    fn refuse_the_replaced(&mut self, newest: usize) -> bool {
+        let peer = self.links[newest].route.expect("a greeted link has a route").peer;
+        let place = self.directory.place_of(peer);
+        let theirs = self
+            .links
+            .iter()
+            .filter(|(_, link)| link.greeted && link.route.is_some_and(|it| it.peer == peer));
+        let (rightful, others): (Vec<_>, Vec<_>) =
+            theirs.map(|(slot, _)| slot).partition(|&slot| Some(self.links[slot].place) == place);
+        if !others.is_empty() {
+            self.directory.doubt(peer, Instant::now());
+        }
+        if !rightful.is_empty() {
+            others.into_iter().for_each(|slot| self.close(slot, &Flaw::Replaced(peer).into()));
+        }
+        !self.links.contains(newest)
     }
 
     /// A peer that dials again may have lost power, so the newest link is the one to trust.

@@ -1,0 +1,41 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use quayside_rehearsal::replay;
+use quayside_server::recorder::wall_time;
+use quayside_server::{generation, misuse};
+
+/// Deletes old history for good. What is left still replays and restores. The cluster may be running.
+///
+/// Nothing else ever deletes history. The record of operators' and stewards' calls goes with it, but bans stay.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  quayside prune show --older-than 30d")]
+pub struct Options {
+    /// The --data folder of `up`, or an object store: a folder or s3://bucket/prefix
+    dir: PathBuf,
+    /// Such as 90s, 20m, 12h or 30d
+    #[arg(long, value_name = "AGE", value_parser = age)]
+    older_than: Duration,
+}
+
+fn age(text: &str) -> Result<Duration, String> {
+    let read = |(unit, seconds)| {
+        text.strip_suffix(unit)?.parse::<u32>().ok().map(|count| seconds * u64::from(count))
+    };
+    let seconds = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(read);
+    seconds.map(Duration::from_secs).ok_or_else(|| "write a whole number and then s, m, h or d".into())
+}
+
+impl Options {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let history = replay::open(&self.dir).map_err(|error| misuse!("{error}"))?;
+        let pruned = generation::prune(&history, wall_time() - self.older_than)?;
+        let (files, megabytes) = (pruned.files, pruned.bytes as f64 / 1e6);
+        println!(
+            "Deleted {files} files, of {megabytes:.1} MB. History begins after tick {}.",
+            pruned.begins_after
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,84 @@
+//! Day two: old history, and logs that nobody keeps.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use quayside_cluster::Address;
+use quayside_cluster::address::{Group, ReplicaId};
+use quayside_server::archive::{History, Kind};
+use quayside_server::launcher::Signal;
+use quayside_server::{Operator, process};
+use quayside_world::Tick;
+
+use crate::generations::{run, succeed};
+use crate::operator::operate;
+use crate::up::{Up, act};
+use crate::worlds::archived;
+use crate::{PROGRAM, take_turn, wait_until};
+
+#[test]
+fn a_live_history_is_pruned_and_still_replays_past_a_damaged_checkpoint_and_restores() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    let up = Up::start(folder, 2);
+    let (client, body) = run(up.join());
+    operate(&up.config, "ban 9").unwrap();
+    wait_until("there is a checkpoint to cut at", || archived(&up.config) >= Tick(420));
+    assert!(succeed(folder, "prune show --older-than 1h").contains("Deleted 0 files"));
+    succeed(folder, "prune show --older-than 0s");
+    let history = History::in_folder(&store).unwrap();
+    let cut = history.last_stretch().unwrap().start.0;
+    assert!(cut >= Tick(300) && history.segments().unwrap()[0].0 == cut + 60);
+
+    run(act(&client));
+    wait_until("there is a checkpoint to damage", || archived(&up.config) >= cut + 420);
+    let operator = Operator::new(up.config.clone()).unwrap();
+    let statuses = up.config.layout.archives().map(|archive| operator.status(archive).unwrap());
+    assert!(!serde_json::to_string(&Vec::from_iter(statuses)).unwrap().contains("hole:"));
+    up.stop(Signal::INT);
+    fs::write(store.join(Kind::Checkpoint.name(cut + 300)), "QCP").unwrap();
+    let said = succeed(folder, "replay show");
+    assert!(
+        said.contains("pruned") && said.contains("damaged") && said.contains(r#""mismatches":0"#),
+        "{said}"
+    );
+
+    succeed(folder, "restore --store show/history --data again/show");
+    let up = Up::start(&folder.join("again"), 2);
+    assert_eq!(run(up.join()).1, body);
+    assert!(run(up.join_as(9)).is_err());
+    up.stop(Signal::INT);
+    succeed(folder, "replay again/show");
+}
+
+#[test]
+fn a_part_whose_log_is_not_read_goes_on_and_one_whose_logs_folder_is_gone_restarts() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let (operator, home) = (Operator::new(up.config.clone()).unwrap(), top.path().join("show"));
+    fs::remove_dir_all(home.join("logs")).unwrap();
+    operate(&up.config, "restart sim-1").unwrap();
+    wait_until("it has been started again", || home.join("logs/sim-1.log").exists());
+    let config = up.config.clone();
+    up.stop(Signal::INT);
+
+    let start = |part: Address| {
+        let mut command = process::child(Path::new(PROGRAM));
+        command.args(["run", &part.to_string(), "--config"]).arg(&config.path).arg("--data").arg(&home);
+        command.env("RUST_LOG", "trace").stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let mut replicas =
+        Vec::from_iter(config.parts.keys().filter(|it| matches!(it, Address::Log(..))).map(|&it| start(it)));
+    let control = Address::Log(Group::Control, ReplicaId(0));
+    let is_full = |replica: &std::process::Child| {
+        rustix::io::ioctl_fionread(replica.stderr.as_ref().unwrap()).unwrap() > 60_000
+    };
+    wait_until("every pipe is full", || replicas.iter().all(is_full));
+    let last_sealed =
+        || config.layout.replicas_of(Group::Control).filter_map(|it| operator.status(it).ok()?.tick).max();
+    let sealed = last_sealed().unwrap_or_default();
+    wait_until("ticks are sealed all the same", || last_sealed() > Some(sealed + 60));
+    assert!(operator.status(control).unwrap().healthy);
+    replicas.iter_mut().for_each(|replica| _ = replica.kill().and(replica.wait()));
+}

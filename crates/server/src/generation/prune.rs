@@ -1,0 +1,85 @@
+//! Deletes the oldest history. It first stores an opening that says all that the deleted part did, so a prune that is
+//! cut short leaves a whole history, and the next one clears away the rest.
+
+use quayside_cluster::archive::Link;
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use super::register::Register;
+use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch};
+
+pub struct Pruned {
+    pub begins_after: Tick,
+    pub files: usize,
+    pub bytes: u64,
+}
+
+/// Keeps every tick that started after `before`, and the checkpoint that they follow.
+pub fn prune(history: &History, before: Time) -> Result<Pruned, HistoryError> {
+    let stretches = history.stretches()?;
+    let mut begins_after = stretches[0].start.0;
+    for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
+        let Some(tick) = choose_cut(history, stretch, before)? else { continue };
+        let opening = opening_at(history, stretch, tick)?;
+        history.put(&[StoredFile::opening(&stretch.header, &opening).0])?;
+        begins_after = tick;
+        break;
+    }
+    let mut pruned = Pruned { begins_after, files: 0, bytes: 0 };
+    for kind in [Kind::Segment, Kind::Checkpoint, Kind::Opening] {
+        let is_old =
+            |&(tick, _): &(Tick, u64)| tick < begins_after || (tick == begins_after && kind == Kind::Segment);
+        let old = Vec::from_iter(history.ticks(kind)?.into_iter().filter(is_old));
+        history.delete(old.iter().map(|&(tick, _)| kind.name(tick)).collect())?;
+        pruned.files += old.len();
+        pruned.bytes += old.iter().map(|&(_, bytes)| bytes).sum::<u64>();
+    }
+    Ok(pruned)
+}
+
+/// The latest sound checkpoint that is old enough. A live cluster may need to rebuild its kept checkpoint from the
+/// store, so it is none later than that: digests are logged only as checkpoints are kept.
+fn choose_cut(history: &History, stretch: &Stretch, before: Time) -> Result<Option<Tick>, HistoryError> {
+    let (mut schedule, mut old, mut kept) =
+        (Register::at_start_of(stretch).schedule, stretch.start.0, Tick::OPENING);
+    for read in history.follow(stretch, stretch.start.0) {
+        for orders in read?.0.entries.iter().map(|entry| &entry.orders) {
+            schedule = orders.schedule.or(schedule);
+            // Never past a tick that is too young, though a wrong clock may date later ones earlier.
+            if old.next() == orders.tick && schedule.is_some_and(|it| it.start_of(orders.tick) <= before) {
+                old = orders.tick;
+            }
+            kept = orders.announced.last().map_or(kept, |&(tick, _)| tick);
+        }
+        if kept > old {
+            break;
+        }
+    }
+    let candidates = history.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
+    let mut candidates = candidates.filter(|&tick| stretch.start.0 < tick && tick <= old.min(kept));
+    Ok(candidates.find(|&tick| history.state(stretch, tick).is_ok()))
+}
+
+fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Opening, HistoryError> {
+    let (mut register, mut link) = (Register::at_start_of(stretch), Link::default());
+    for read in history.follow(stretch, stretch.start.0) {
+        let (segment, its_link) = read?;
+        segment.entries.iter().for_each(|entry| register.follow(&entry.orders));
+        link = its_link;
+        if segment.entries.last().is_some_and(|entry| entry.orders.tick >= tick) {
+            break;
+        }
+    }
+    let Register { residents, schedule, cast } = register;
+    Ok(Opening {
+        tick,
+        after: (tick, link),
+        earlier: stretch.header.clone(),
+        account: "the history up to here has been pruned.".into(),
+        players: residents.players.into_iter().collect(),
+        profiles: residents.profiles,
+        last_body: residents.last_body,
+        banned: residents.banned.into_iter().collect(),
+        pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), cast }),
+    })
+}

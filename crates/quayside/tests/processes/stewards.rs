@@ -8,13 +8,15 @@ use quayside_server::launcher::Signal;
 use quayside_server::{Config, Operator, gate, keys};
 use quayside_wire::{Area, PlayerId, Profile, Reason, Ticket, TicketIssuer, Time};
 use quayside_world::{PlayerRole, Tick, metres};
+use serde_json::Value;
 
+use crate::faults::SAFETY;
 use crate::generations::{run, succeed};
 use crate::operator::operate;
 use crate::players::with_venue;
 use crate::up::{Up, act, final_state};
 use crate::worlds::archived;
-use crate::{take_turn, wait_until};
+use crate::{quayside, take_turn, wait_until};
 
 /// A folder with what a steward is given: the cluster's file, the authority's certificate, and a token.
 fn appoint(up: &Up, folder: &Path) -> Config {
@@ -154,4 +156,18 @@ fn ticket_keys_are_rotated_while_players_play() {
         assert!(!is_refused(&new, 5).await);
         act(&seated).await;
     });
+}
+
+#[test]
+fn a_scenarios_bans_are_made_and_hold_against_new_tickets() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let scenario = "duration_s = 6\ncrowd = [{ name = 'all', count = 20, spawn = 'pit' }]\n\
+                    call = [{ at_s = 2, do = 'ban', crowd = 'all', count = 5 }]";
+    fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
+    let said = quayside(folder.path(), "rehearse scenario.toml --nodes 2 --out run");
+    let report: Value =
+        serde_json::from_slice(&fs::read(folder.path().join("run/report.json")).unwrap()).unwrap();
+    assert!(SAFETY.iter().all(|promise| report["violations"][promise] == 0), "{said:?}");
+    // Were a ban not to hold, its player would be served until the end.
+    assert!(report["show"]["ban_ms"]["max"].as_f64().unwrap() < 3900.0, "{said:?}");
 }

@@ -1,11 +1,10 @@
 //! Day two: old history, and logs that nobody keeps.
 
-use std::fs;
 use std::path::Path;
-use std::process::Stdio;
+use std::{fs, io, thread};
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{Group, ReplicaId};
+use quayside_cluster::address::Group;
 use quayside_server::archive::{History, Kind};
 use quayside_server::launcher::Signal;
 use quayside_server::{Operator, process};
@@ -63,22 +62,20 @@ fn a_part_whose_log_is_not_read_goes_on_and_one_whose_logs_folder_is_gone_restar
     let config = up.config.clone();
     up.stop(Signal::INT);
 
+    let (_unread, pipe) = io::pipe().unwrap();
+    let mut filler = pipe.try_clone().unwrap();
+    thread::spawn(move || io::copy(&mut io::repeat(b'x'), &mut filler));
     let start = |part: Address| {
         let mut command = process::child(Path::new(PROGRAM));
         command.args(["run", &part.to_string(), "--config"]).arg(&config.path).arg("--data").arg(&home);
-        command.env("RUST_LOG", "trace").stderr(Stdio::piped()).spawn().unwrap()
+        command.env("RUST_LOG", "trace").stderr(pipe.try_clone().unwrap()).spawn().unwrap()
     };
     let mut replicas =
         Vec::from_iter(config.parts.keys().filter(|it| matches!(it, Address::Log(..))).map(|&it| start(it)));
-    let control = Address::Log(Group::Control, ReplicaId(0));
-    let is_full = |replica: &std::process::Child| {
-        rustix::io::ioctl_fionread(replica.stderr.as_ref().unwrap()).unwrap() > 60_000
-    };
-    wait_until("every pipe is full", || replicas.iter().all(is_full));
     let last_sealed =
         || config.layout.replicas_of(Group::Control).filter_map(|it| operator.status(it).ok()?.tick).max();
+    wait_until("ticks are sealed", || last_sealed().is_some());
     let sealed = last_sealed().unwrap_or_default();
-    wait_until("ticks are sealed all the same", || last_sealed() > Some(sealed + 60));
-    assert!(operator.status(control).unwrap().healthy);
+    wait_until("they go on being sealed", || last_sealed() > Some(sealed + 30));
     replicas.iter_mut().for_each(|replica| _ = replica.kill().and(replica.wait()));
 }

@@ -28,6 +28,7 @@ pub struct Role {
     pub cues: Vec<usize>,
     /// Whether it decodes the whole crowd.
     pub decodes: bool,
+    pub banned: Option<Duration>,
     /// For what it decides as it plays.
     pub seed: u64,
 }
@@ -73,6 +74,7 @@ pub fn deal(scenario: &Scenario) -> Vec<Role> {
         let seed = mix(mix(scenario.seed) ^ index as u64);
         roles.extend(deal_crowd(crowd, index, roles.len() as u64 + 1, seed));
     }
+    scenario.bans().into_iter().for_each(|(player, at)| roles[player.0 as usize - 1].banned = Some(at));
     roles
 }
 
@@ -92,6 +94,7 @@ fn deal_crowd(crowd: &Crowd, index: usize, first_player: u64, seed: u64) -> Vec<
         phase: TICK.mul_f64(rng.f64()),
         cues: Vec::new(),
         decodes: u64::from(nth) * u64::from(DECODERS) % u64::from(crowd.count) < DECODERS.into(),
+        banned: None,
         seed: rng.u64(..),
     };
     let mut roles: Vec<Role> = (0..).zip(rates).map(role).collect();

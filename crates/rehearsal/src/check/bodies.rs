@@ -69,7 +69,9 @@ pub fn verdict(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Violati
 
 /// Each player's body joined when they were told that it did, and stayed until they left.
 fn stays(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
-    let mut holders = BTreeMap::new();
+    let (mut holders, bans) = (BTreeMap::new(), evidence.scenario.bans());
+    let is_banned =
+        |player, at: Time| bans.get(&player).is_some_and(|&due| evidence.manifest.start + due < at);
     for life in &evidence.record.lives {
         let Life { player, body, since, .. } = *life;
         let shared = holders.insert(body, player).filter(|&other| other != player);
@@ -80,6 +82,7 @@ fn stays(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
             None => Some("is not in the log".to_owned()),
             Some(&(joined, _)) if joined != since => Some(format!("joined in tick {joined}, not {since}")),
             Some((_, None)) if life.left.is_some() => Some("left, and is still there".to_owned()),
+            Some(&(_, Some(left))) if is_banned(player, walk.calendar.start_of(left) + IN_FLIGHT) => None,
             Some(&(_, Some(left))) if !may_go(life, walk.calendar.start_of(left)) => {
                 Some(format!("was taken out in tick {left}, unasked"))
             }

@@ -73,14 +73,14 @@ pub fn after_warmup(evidence: &Evidence) -> Second {
 }
 
 /// Nothing is waived.
-pub fn show(evidence: &Evidence, Walk { programme, calendar, .. }: &Walk) -> Show {
+pub fn show(evidence: &Evidence, Walk { programme, calendar, bans, .. }: &Walk) -> Show {
     let all = Period::new(evidence, Spans::default());
     Show {
         performers_shown_share: programme
             .shown(evidence, calendar, |span| all.has_all(span))
             .performers_least,
         cues_missed: programme.cues_missed(evidence, calendar, |_| true),
-        ban_ms: Spread::default(),
+        ban_ms: bans.spans(evidence, calendar).iter().map(|span| millis(span.start, span.end)).collect(),
     }
 }
 
@@ -270,6 +270,19 @@ impl Judge<'_> {
         self.about(Subject::FinalState, "cues missed, over all players", "", AtMost(0.0), |it| {
             programme.cues_missed(evidence, calendar, |span| !it.without.touch(&span)).map(|it| it as f64)
         });
+        let bans = walk.bans.spans(evidence, calendar);
+        self.about(
+            Subject::Other,
+            "from a ban to its holding at every gate, at worst",
+            "ms",
+            AtMost(1000.0),
+            |it| {
+                let timed = bans
+                    .iter()
+                    .filter(|ban| !it.without.touch(&(ban.start..ban.start + Duration::from_secs(1))));
+                timed.map(|ban| millis(ban.start, ban.end)).reduce(f64::max)
+            },
+        );
         let wrong = programme.cues_wrong(evidence, walk.last_tick());
         self.always(
             "cues told twice, or not as the log has them",

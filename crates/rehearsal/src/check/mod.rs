@@ -3,6 +3,7 @@
 //! There are four witnesses: the bots' record, the parts' events, the archived log, and its replay. The log
 //! and the replay are walked once, a few ticks at a time, so memory does not grow with the inputs.
 
+mod bans;
 mod bodies;
 mod clocks;
 mod contacts;

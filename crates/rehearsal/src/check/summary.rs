@@ -12,7 +12,7 @@ use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::walk::{self, Walk};
 use super::{
-    Evidence, bodies, doors, exercised, guards, millis, overlap, overload, players, rollback, share,
+    Evidence, bans, bodies, doors, exercised, guards, millis, overlap, overload, players, rollback, share,
 };
 use crate::record::{Exact, Outcome};
 use crate::report::{Cluster, Costs, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
@@ -103,6 +103,7 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
     violations.join(walk.whole_crowd.violations.clone());
     violations.join(players::verdict(evidence, troubles));
     violations.join(bodies::verdict(evidence, walk, troubles));
+    violations.join(bans::verdict(walk));
     violations.join(overload::verdict(evidence, walk, troubles));
     violations
 }

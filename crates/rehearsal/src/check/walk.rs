@@ -10,6 +10,7 @@ use quayside_world::{Body, BodyId, Digest, Ground, Tick, Touch, Venue};
 use rayon::prelude::*;
 
 use super::Evidence;
+use super::bans::LoggedBans;
 use super::bodies::IntentWatch;
 use super::contacts::Contacts;
 use super::inputs::InputAudit;
@@ -61,6 +62,7 @@ pub struct Walk<'a> {
     pub sightings: Sightings,
     pub programme: Programme,
     pub whole_crowd: CrowdAudit<'a>,
+    pub bans: LoggedBans,
 }
 
 /// What has to be followed in step with the replay, because the frames are made from it.
@@ -74,7 +76,7 @@ struct Framer {
 pub fn walk(evidence: &Evidence) -> Walk<'_> {
     let (mut inputs, mut islands) = (InputAudit::new(&evidence.record), IslandWatch::new(evidence));
     let (mut contacts, mut sightings) = (Contacts::default(), Sightings::default());
-    let mut programme = Programme::default();
+    let (mut programme, mut bans) = (Programme::default(), LoggedBans::default());
     let mut intents = IntentWatch::new(evidence);
     let mut whole_crowd = CrowdAudit::new(&evidence.record);
     let (views, measured) = (ViewAudit::new(&evidence.record), evidence.after_warmup());
@@ -86,6 +88,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         let batches = std::iter::repeat_with(|| Vec::from_iter(frames.iter().take(BATCH)));
         for batch in batches.take_while(|batch| !batch.is_empty()) {
             batch.iter().for_each(|frame| programme.follow(&frame.entry.orders));
+            batch.iter().for_each(|frame| bans.follow(&frame.entry.orders));
             rayon::scope(|tasks| {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
@@ -115,6 +118,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         sightings,
         programme,
         whole_crowd,
+        bans,
     }
 }
 

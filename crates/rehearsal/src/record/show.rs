@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quayside_wire::{Cue, Time};
+use quayside_wire::{Cue, PlayerId, Time};
 use quayside_world::BodyId;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ pub struct ShowRecord {
     pub listeners: Vec<Listener>,
     /// Every different cue that any player was told.
     pub cues: Vec<Cue>,
+    /// When each player whose ban was due was last sent a frame or a welcome.
+    pub served_after_ban: BTreeMap<PlayerId, Time>,
 }
 
 /// Of the honest players who were in, and had a line, for all of one second.
@@ -73,6 +75,7 @@ impl ShowRecord {
                 .for_each(|(body, seen)| ours.performers.entry(body).or_default().add(seen));
         }
         self.listeners.extend(other.listeners);
+        self.served_after_ban.extend(other.served_after_ban);
         other.cues.iter().for_each(|cue| self.note_cue(cue));
     }
 }

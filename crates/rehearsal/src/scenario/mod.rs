@@ -77,6 +77,7 @@ impl Scenario {
         let duration = top.need("duration_s")?.some_seconds()?;
         let venue = top.read("venue", Field::venue)?.unwrap_or_else(Venue::plaza);
         let stem = || file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let crowds = top.each("crowd", |crowd| Crowd::read(crowd, &venue, duration))?;
         Ok(Scenario {
             name: top.read("name", Field::text)?.map_or_else(stem, str::to_owned),
             seed: top.read("seed", |seed| seed.whole(0..=u64::MAX))?.unwrap_or(0),
@@ -84,9 +85,9 @@ impl Scenario {
             warmup: top.read("warmup_s", |warmup| warmup.seconds_before(duration))?.unwrap_or_default(),
             overloads: top.read("overloads", Field::flag)?.unwrap_or(false),
             capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
-            crowds: top.each("crowd", |crowd| Crowd::read(crowd, &venue, duration))?,
-            calls: top.each("call", |call| Call::read(call, duration))?,
+            calls: top.each("call", |call| Call::read(call, &crowds, duration))?,
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,
+            crowds,
             venue,
         })
     }

@@ -65,10 +65,11 @@ impl State {
             }
             Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),
             Action::Move { ref to, .. } => {
-                let (body, venue) = (record.body.ok_or(CallError::NotInside)?, &self.open_notice().venue);
+                let (body, venue) =
+                    (record.body.ok_or(CallError::NotInside)?, self.open_notice().venue.clone());
+                let ground = self.ground.get_or_insert_with(|| Ground::new(&venue).into()).clone();
                 // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
-                let lattice = bounds(to, venue)
-                    .map(|area| Lattice::on(Ground::new(venue).into(), area, self.role_of(body)));
+                let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, self.role_of(body)));
                 let place = lattice.and_then(|lattice| {
                     let place = lattice.deal(&mut body.0.into())?;
                     Some((place, lattice.elevation(place)?))
@@ -88,7 +89,7 @@ impl State {
                 if (venue.size, &venue.terrain) != (old.size, &old.terrain) || !venue.is_valid() {
                     return Err(CallError::BadVenue);
                 } else if *venue != old {
-                    self.agenda.rebuilt = true;
+                    (self.agenda.rebuilt, self.ground) = (true, None);
                     self.revise(|notice| notice.venue = venue.on(&notice.venue.terrain).into());
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quayside_wire::{PlayerId, Profile, SessionId, Turnaway};
-use quayside_world::{BodyId, Bounds, Digest, InputNumber, Place, PlayerRole, Roster, Tick};
+use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, Place, PlayerRole, Roster, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
@@ -101,6 +101,9 @@ pub struct State {
     pub last_body: BodyId,
     pub past: PastSessions,
     pub agenda: Agenda,
+    /// Of the notice's venue, once a steward has moved someone. It is slow to make.
+    #[serde(skip)]
+    pub ground: Option<Arc<Ground>>,
     pub staff: Staff,
     pub bans: Bans,
     pub cues: CueBook,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_client::Event;
-use quayside_wire::{PlayerId, Time, Welcome};
+use quayside_wire::{Area, PlayerId, Reason, Ticket, Time, Welcome};
 use quayside_world::BodyId;
 
 use super::dialling::SERVED_WITHIN;
@@ -27,6 +27,9 @@ pub struct Attendance {
     /// It may turn hostile, and must not then take others' connection down with its own.
     pub sits_alone: bool,
     abuses: Vec<Abuse>,
+    /// When the scenario has the operator ban it, and whether that time has come.
+    pub ban_due: Time,
+    is_banned: bool,
     pub first_gate: usize,
     pub gate: usize,
     /// Where it has got to in the list of gates.
@@ -63,6 +66,8 @@ impl Attendance {
             budget_kbit: performance.scenario.crowds[role.crowd].budget_kbit,
             sits_alone: role.may_abuse(&performance.scenario),
             abuses: Vec::new(),
+            ban_due: role.banned.map_or(Time::NEVER, |at| performance.start + at),
+            is_banned: false,
             first_gate,
             gate: first_gate,
             last_picked: first_gate,
@@ -84,7 +89,7 @@ impl Attendance {
     }
 
     pub fn is_honest(&self) -> bool {
-        self.abuses.is_empty()
+        self.abuses.is_empty() && !self.is_banned
     }
 
     /// The gate gets a round trip in which to show that it is there. No venue could have done anything for
@@ -160,9 +165,29 @@ impl Player {
         }
     }
 
+    /// From the moment that its ban is due, nothing is owed to it. It goes on playing, and comes back with new tickets.
+    pub(super) fn heed_ban(&mut self, now: Time, watch: &Watch) {
+        if now < self.attendance.ban_due {
+            return;
+        }
+        if !std::mem::replace(&mut self.attendance.is_banned, true) {
+            watch.record().never_came.extend(self.witness.is_none().then_some(self.attendance.player));
+        }
+        self.attendance.outage = None;
+        self.witness.iter_mut().for_each(|witness| witness.ledger.honest = false);
+    }
+
+    /// A frame or a welcome has reached its socket.
+    pub(super) fn note_served(&self, arrived: Time, watch: &Watch) {
+        if arrived >= self.attendance.ban_due {
+            watch.record().show.served_after_ban.insert(self.attendance.player, arrived);
+        }
+    }
+
     /// A body is a fact from the moment that its welcome is sent, whether or not the link lets that through.
     pub(super) fn note_welcome(&mut self, now: Time, welcome: &Welcome, watch: &mut Watch) {
         watch.hear_terms(welcome.terms);
+        self.note_served(now, watch);
         if self.attendance.last_body.replace(welcome.body) == Some(welcome.body) {
             return;
         }
@@ -208,6 +233,7 @@ impl Player {
         backstage: &mut Backstage,
     ) {
         let watch = &mut backstage.watch;
+        self.heed_ban(now, watch);
         match event {
             Event::Joined(_) | Event::Resumed => self.settle_in(now, backstage),
             Event::TurnedAway { reason: why, .. } => {
@@ -232,6 +258,11 @@ impl Player {
                 self.abandon_join(now, watch);
                 if reason.ends_the_session() {
                     self.close_life(now, self.attendance.leaving.is_some(), watch);
+                }
+                if reason == Reason::Banned {
+                    let ticket =
+                        Ticket::new(self.attendance.player, Area::Anywhere, now + Duration::from_secs(3600));
+                    self.session.renew_ticket(&backstage.performance.issuer.issue(&ticket));
                 }
                 self.go_outside(if now < backstage.end { now + SULK } else { Time::NEVER }, board);
             }

@@ -165,6 +165,7 @@ impl Player {
         board: &mut Switchboard,
         backstage: &mut Backstage,
     ) -> io::Result<()> {
+        self.heed_ban(now, &backstage.watch);
         let attends = self.attention.is_some() && self.is_attending();
         self.attention.iter_mut().for_each(|attention| attention.tick(now, attends, &mut backstage.watch));
         if self.attendance.has_vanished {
@@ -215,7 +216,9 @@ impl Player {
     pub fn warm_ears(&self) {
         warm(&self.witness);
         warm(&self.link);
-        [&self.first_moment, &self.attendance.last_frame].into_iter().for_each(warm_line);
+        [&self.first_moment, &self.attendance.last_frame, &self.attendance.ban_due]
+            .into_iter()
+            .for_each(warm_line);
         warm_line(&self.attendance.outage);
         warm_line(&self.held);
     }

@@ -104,6 +104,7 @@ impl Player {
             if let Some(frame) = Down::frame(envelope) {
                 write_empty_copy(frame, hookup.seat, &mut backstage.packet);
                 self.note_frame(now, hookup, &backstage.watch);
+                self.note_served(arrived, &backstage.watch);
                 self.attention.iter_mut().for_each(|attention| attention.frame(frame));
                 if let Some(witness) = &mut self.witness {
                     witness.frame(now, hookup.gate, frame, known_from, &mut backstage.watch);

@@ -1,14 +1,19 @@
 //! Makes calls on whichever director answers.
 
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::anyhow;
 use serde::de::DeserializeOwned;
 
 use super::{PREFIX, relay};
 use crate::monitor::access::api_pass;
-use crate::monitor::{Monitors, Outgoing};
+use crate::monitor::{Monitors, Outgoing, Refused};
 use crate::{Config, keys};
+
+/// Without giving up on the one before. A director that is paused or cut off must not use up a ban's second.
+const TRY_THE_NEXT_AFTER: Duration = Duration::from_millis(150);
 
 #[derive(Clone)]
 pub struct ApiClient {
@@ -41,20 +46,31 @@ impl ApiClient {
         body: &[u8],
     ) -> anyhow::Result<Vec<u8>> {
         let key = key.map_or_else(|| format!("{:032x}", fastrand::u128(..)), String::from);
-        let request = Outgoing {
-            line: &format!("{method} {PREFIX}{path}"),
-            headers: &format!("Authorization: Bearer {}\r\nIdempotency-Key: {key}\r\n", self.bearer),
-            body,
-            patience: relay::LONGEST_WAIT + Duration::from_secs(1),
+        let line = format!("{method} {PREFIX}{path}");
+        let headers = format!("Authorization: Bearer {}\r\nIdempotency-Key: {key}\r\n", self.bearer);
+        let request = Arc::new((self.monitors.clone(), line, headers, body.to_vec()));
+        let (answer, answers) = mpsc::channel();
+        let mut failure = anyhow!("none answered");
+        let mut is_final = |outcome: anyhow::Result<_>| match outcome {
+            Err(error) if !error.is::<Refused>() => {
+                failure = error;
+                None
+            }
+            outcome => Some(outcome),
         };
-        let mut failure = None;
         for director in self.monitors.config.layout.directors() {
-            match self.monitors.exchange(director, &request) {
-                Err(error) if !error.is::<crate::monitor::Refused>() => failure = Some(error),
-                answer => return answer,
+            let (request, answer) = (request.clone(), answer.clone());
+            thread::Builder::new().spawn(move || {
+                let (monitors, line, headers, body) = &*request;
+                let patience = relay::LONGEST_WAIT + Duration::from_secs(1);
+                answer.send(monitors.exchange(director, &Outgoing { line, headers, body, patience })).ok()
+            })?;
+            if let Some(outcome) = answers.recv_timeout(TRY_THE_NEXT_AFTER).ok().and_then(&mut is_final) {
+                return outcome;
             }
         }
-        Err(failure.expect("a layout has a director"))
-            .context("no director took the call; is the cluster running?")
+        drop(answer);
+        let outcome = answers.into_iter().find_map(is_final);
+        outcome.unwrap_or_else(|| Err(failure.context("no director took the call; is the cluster running?")))
     }
 }

@@ -8,7 +8,7 @@ use quayside_wire::{
     MAX_TICKET_BYTES, PlayerId, Purpose, Reason, Seat, SessionId, TicketChecker, Time, Turnaway, TurnedAway,
     VERSION,
 };
-use quayside_world::BodyId;
+use quayside_world::{BodyId, PlayerRole};
 
 use super::allowance::Allowance;
 use super::cues::CueCursor;
@@ -264,10 +264,11 @@ impl Frontend {
                 Reason::Flood,
                 "this ticket is shown far too often",
             ),
-            // One who resumes may be owed answers, so the log tells them.
+            // One who resumes with a body may be owed answers, so the log tells them.
             Ok(ticket)
                 if self.bans.has(ticket.player)
-                    && !hello.is_some_and(|it| matches!(it.purpose, Purpose::Resume { .. })) =>
+                    && (ticket.profile.role == PlayerRole::Spectator
+                        || !hello.is_some_and(|it| matches!(it.purpose, Purpose::Resume { .. }))) =>
             {
                 self.close_seat(
                     caller.outlet.connection,

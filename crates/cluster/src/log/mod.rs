@@ -25,6 +25,7 @@ use crate::lineage::ClusterId;
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Learnt, Store};
 use control::Control;
+pub use control::ORDERS_AFTER;
 pub use disk::{Base, Disk, Done, Entry, Job, Pledge, Shelf, Write};
 pub use genesis::{Genesis, Remains, Residents};
 pub use legible::{Illegible, vet_base, vet_entry};

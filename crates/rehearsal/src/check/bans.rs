@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use quayside_cluster::calls::Action;
 use quayside_cluster::control::Orders;
+use quayside_cluster::log::ORDERS_AFTER;
 use quayside_wire::{PlayerId, Time};
 use quayside_world::{BodyId, Tick};
 
@@ -38,13 +39,15 @@ impl LoggedBans {
         self.joined_while_banned.extend(banned.map(|&player| (orders.tick, player)));
     }
 
-    /// For each of the scenario's bans: from when it was due until it was in the log, and no gate sent that player
+    /// For each of the scenario's bans: from when it was due until the orders that hold it were due to be sealed, and no gate sent that player
     /// another frame or welcome. One that never reached the log takes until the end.
     pub fn spans(&self, evidence: &Evidence, calendar: &Calendar) -> Vec<Range<Time>> {
         let span = |(player, at)| {
             let due = evidence.manifest.start + at;
-            let logged =
-                self.banned.get(&player).map_or(evidence.manifest.end, |&(tick, _)| calendar.start_of(tick));
+            let logged = self
+                .banned
+                .get(&player)
+                .map_or(evidence.manifest.end, |&(tick, _)| calendar.start_of(tick) + ORDERS_AFTER);
             let served = evidence.record.show.served_after_ban.get(&player).copied().unwrap_or(due);
             due..due.max(logged).max(served)
         };

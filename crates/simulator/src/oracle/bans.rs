@@ -33,8 +33,12 @@ impl Bans {
         self.called.insert(call.id, (now, action.clone()));
     }
 
-    /// Returns the body that the call has taken out, if any.
-    pub fn answered(&mut self, now: Duration, reply: &CallReply) -> Result<Option<BodyId>, Breach> {
+    /// Returns the body that the call has taken out, if any, and when it was called for.
+    pub fn answered(
+        &mut self,
+        now: Duration,
+        reply: &CallReply,
+    ) -> Result<Option<(BodyId, Duration)>, Breach> {
         let (Ok(Reply::Done(record)), Some((called, _))) = (&reply.result, self.called.get(&reply.id)) else {
             return Ok(None);
         };
@@ -45,7 +49,7 @@ impl Bans {
         {
             self.in_force.entry(player).or_insert((*called, now));
         }
-        Ok(expelled_by(record))
+        Ok(expelled_by(record).map(|body| (body, *called)))
     }
 
     /// `is_timed` unless a fault may have kept the ban from this gate.

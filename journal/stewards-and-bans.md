@@ -33,8 +33,11 @@ its intent and inputs, and stays in its lot. The chart takes in the new place as
 
 ## What was measured
 
-In the simulator, 300 seeds with 4,635 bans, 3,933 moves and 1,919 faults broke no promise. From the call to a gate's last frame took at most 7 ms in calm shows and 163 ms with one fault at a time.
-Storms are not timed, and neither is a gate that is itself the victim.
+In the simulator, 300 seeds with about 4,700 bans, 4,000 moves and 1,900 faults break no promise. Over two runs, from the call to a gate's last frame took at most 38 ms in calm shows and 163 ms with one fault at a time.
+A run between those two found a player who was banned just as their shard lost its majority for 10 s. The client gave up waiting for
+its last answers after 10 s. It now waits the minute for which the log keeps them.
+Storms are not timed, and neither is a gate that is itself the victim. The oracle caught each of four planted bugs: gates that end no seat, a ban list that refuses nobody, a call that
+is logged twice, and a chart that leaves out a relocation.
 
 `scenarios/griefers.toml` has 640 players and 198 bans, on one busy computer. Its first run took 931 ms for the slowest ban: the caller asked the directors in turn, and waited 900 ms for the one that was paused.
 It now asks the next too after 150 ms. The same scenario then gave a median of 30 ms, and 163 ms at worst.

@@ -5,6 +5,9 @@ use std::time::Duration;
 use quayside_simulator::{Script, Summary, Weather, play};
 use rayon::prelude::*;
 
+/// A player was banned just as their shard lost its majority for 10 s, and their client gave up an answer.
+const ONCE_FAILED: [u64; 1] = [54];
+
 #[test]
 fn a_stewards_calls_hold_under_every_fault() {
     let seeds = std::env::var("STEWARD_SEEDS").map_or(20, |count| count.parse().unwrap());
@@ -14,7 +17,7 @@ fn a_stewards_calls_hold_under_every_fault() {
             .map(|summary| (script.weather, summary))
             .map_err(|breach| format!("seed {seed}: {breach}"))
     };
-    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(show).collect();
+    let outcomes: Vec<_> = (0..seeds).into_par_iter().chain(ONCE_FAILED).map(show).collect();
     let breaches = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
     assert!(breaches.is_empty(), "{breaches:#?}");
 

@@ -11,8 +11,9 @@ use quayside_world::{BodyId, InputNumber, Tick, Venue};
 use super::inputs::Inputs;
 use super::{HURRIED_PING_EVERY, Line, Session, Wish};
 
-/// How long a session that the venue has ended goes on asking for its answers.
-const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+/// How long a session that the venue has ended goes on asking for its answers: as long as the log keeps them, since
+/// their shard may be without a majority just then.
+const SETTLE_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {

@@ -29,8 +29,8 @@ const HURRIED_PING_EVERY = 100 * MS;
 const HELLO_EVERY = HURRIED_PING_EVERY;
 /** A body stops trying to move when its player has not been heard for 2 s. So two of these may be lost. */
 const KEEPALIVE_AFTER = 500 * MS;
-/** How long a session that the venue has ended goes on asking for its answers. */
-const SETTLE_WITHIN = 10_000 * MS;
+/** How long a session that the venue has ended goes on asking for its answers: as long as the log keeps them. */
+const SETTLE_WITHIN = 60_000 * MS;
 /** A packet that is no fuller than this has room for a cue, and for questions about who is who. */
 const ROOM_FOR_THE_SHOW = 350;
 /** With more than these, a packet may have no room for one. */

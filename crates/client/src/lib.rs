@@ -9,6 +9,6 @@ mod crowd;
 mod session;
 
 pub use client::{Admission, Client, Error, Update};
-pub use crowd::{CrowdDecoder, Decoded, Figure, WholeCrowd};
+pub use crowd::{Figure, WholeCrowd};
 pub use quayside_transport as transport;
 pub use session::{Acted, CannotAct, CrowdWish, Errand, Event, Session};

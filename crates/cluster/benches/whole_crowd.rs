@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use quayside_world::scenes::{Movement, Scene};
-use quayside_world::{Body, Bounds, Place, Tick, Venue};
+use quayside_world::{Body, Bounds, Place, PlayerRole, Tick, Venue, metres};
 
 use crate::audience::{Line, Viewer, quantile, watch};
 use crate::crowd::Crowd;
@@ -30,7 +30,7 @@ const KEPT_TICKS: usize = 150;
 
 fn main() {
     let only = std::env::args().nth(1).filter(|word| !word.starts_with('-'));
-    for name in ["show", "walking", "running"]
+    for name in ["show", "walking", "running", "swerving"]
         .into_iter()
         .filter(|name| only.as_ref().is_none_or(|only| only == name))
     {
@@ -48,7 +48,7 @@ fn full_house(name: &str) -> Scene {
     .map(Bounds::from_metres);
     let mut scene = Scene::new(Venue::plaza(), 1);
     match name {
-        // The pit presses, jumps and shoves, and has a mosh pit and surfers. All of the plaza walks about.
+        // The pit presses, jumps and shoves, and has a mosh pit and surfers. All of the plaza walks about. Five perform.
         "show" => {
             let stage = Place::from_metres(100.0, 10.0);
             scene.fill(pit, 20_000, Movement::Press { to: stage }.into());
@@ -59,13 +59,21 @@ fn full_house(name: &str) -> Scene {
                 scene.roles.iter_mut().zip(&scene.bodies).filter(|(_, body)| mosh.contains(body.place()));
             moshers.for_each(|(role, _)| role.movement = Movement::Mosh { area: mosh });
             scene.fill(plaza, 20_000, Movement::Wander { area: plaza }.into());
+            scene.bodies[100..105].iter_mut().for_each(|body| *body = body.in_role(PlayerRole::Performer));
         }
         "walking" => scene.fill(field, 40_000, Movement::Wander { area: field }.into()),
-        _ => scene.fill(
-            field,
-            40_000,
-            Movement::Circle { centre: Place::from_metres(100.0, 85.0), radius: 60.0 }.into(),
-        ),
+        // With room to run: round and round a field, or each second in a new direction.
+        _ => {
+            let (centre, field) =
+                (Place::from_metres(300.0, 300.0), Bounds::from_metres([100.0, 100.0, 500.0, 500.0]));
+            scene = Scene::new(Venue::hall(Place::from_metres(600.0, 600.0), Vec::new()), 1);
+            scene.fill(field, 40_000, Movement::Mosh { area: field }.into());
+            for (role, body) in scene.roles.iter_mut().zip(&scene.bodies).filter(|_| name == "running") {
+                let radius =
+                    metres(body.place().x - centre.x).hypot(metres(body.place().y - centre.y)) as f32;
+                role.movement = Movement::Circle { centre, radius };
+            }
+        }
     }
     scene.run(SETTLING_SECONDS);
     scene

@@ -52,6 +52,8 @@ struct Seen {
     answers: Vec<Duration>,
     accepted: usize,
     reconnections: usize,
+    /// How many bodies each player could draw at the end.
+    crowds: Vec<usize>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -74,6 +76,7 @@ async fn main() -> anyhow::Result<()> {
     }
     let accepted = 100.0 * seen.accepted as f64 / seen.answers.len() as f64;
     println!("{:<12} {}; {accepted:.2}% accepted", "answers", spread(seen.answers, 2 * one_way));
+    println!("{:<12} {:?} bodies", "whole crowd", seen.crowds);
     println!("{} reconnections", seen.reconnections);
     Ok(())
 }
@@ -86,6 +89,8 @@ async fn play(options: Rc<Options>, player: u64, seen: Rc<RefCell<Seen>>) -> any
     let ticket = keys::ticket_issuer(&config)?.issue(&ticket);
     let mut client = Client::join(&[relay.to_string()], &gate::trust(&config)?, &ticket).await?;
 
+    client.watch_crowd(true);
+
     let (from, mut beat) = (Instant::now() + SETTLE_FOR, tokio::time::interval(TICK));
     while from.elapsed() < Duration::from_secs(options.seconds) {
         tokio::select! {
@@ -97,6 +102,9 @@ async fn play(options: Rc<Options>, player: u64, seen: Rc<RefCell<Seen>>) -> any
             },
         }
     }
+    let mut figures = Vec::new();
+    client.crowd(&mut figures);
+    seen.borrow_mut().crowds.push(figures.len());
     Ok(client.leave().await?)
 }
 

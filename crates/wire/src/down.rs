@@ -9,6 +9,8 @@ use crate::{
     Turnaway, WhoDown,
 };
 
+/// What a spectator is welcomed with, and leaves with, in place of a body. Bodies are numbered from 1.
+pub const NO_BODY: BodyId = BodyId(0);
 /// The most answers in one message, so that it fits a datagram whatever their numbers and ticks are.
 pub const MAX_ANSWERS: usize = 64;
 

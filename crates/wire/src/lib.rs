@@ -28,7 +28,7 @@ pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, MAX_CUE_DATA_BYTES, MAX_TOPIC_BYTES,
 };
 pub use down::{
-    Close, Down, Finding, MAX_ANSWERS, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,
+    Close, Down, Finding, MAX_ANSWERS, NO_BODY, Partner, Pong, Reason, Terms, TurnedAway, VenuePart, Welcome,
 };
 pub use frame::{
     Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, MOST_VIEWS, NEAREST, Scene, Section, Tier,

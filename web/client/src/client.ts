@@ -103,6 +103,11 @@ export class Client {
     return this.#session.body;
   }
 
+  /** Whether the ticket is a spectator's. Their `body` is 0, and they are shown what is around their camera. */
+  get isSpectator(): boolean {
+    return this.body === 0;
+  }
+
   get roundTripMs(): number | undefined {
     return this.#session.path && this.#session.path.roundTrip / MS;
   }
@@ -176,6 +181,7 @@ export class Client {
    * input is refused, or lapses while the line is down, the client makes it again without its jump, shove or emote.
    */
   async act(wish: Wish): Promise<Answer> {
+    if (this.isSpectator) throw new TypeError("A spectator has no body to act with.");
     const input = this.#session.act(micros(), intentOf(wish));
     if (!input) throw new QuaysideError(this.body === undefined ? "Gone" : "Backlogged");
     const answer = this.next("answer", ({ number }) => number === input.number);

@@ -13,9 +13,9 @@ use std::{io, thread};
 use quayside_transport::{Hub, Route, Transport, Trust, Waker};
 use quayside_wire::{
     Answer, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape, Person, PlayerId, Reason,
-    SessionId, Tier, Turnaway, View,
+    SessionId, Tier, Turnaway, View, Watch,
 };
-use quayside_world::{BodyId, Intent, Tick, Venue};
+use quayside_world::{BodyId, Intent, Place, Tick, Venue};
 use tokio::sync::oneshot;
 
 use self::dialler::Dialler;
@@ -23,7 +23,7 @@ use self::driver::{Driver, Login, Shared, lock};
 use self::mailbox::Mailbox;
 pub use self::renewal::Admission;
 use self::renewal::Renewal;
-use crate::{CannotAct, Session};
+use crate::{CannotAct, CrowdWish, Figure, Session};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
@@ -107,6 +107,7 @@ impl Client {
         let waker = hub.waker()?;
         let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
+        session.set_budget(*Watch::BUDGETS_KBIT.end());
         let (answers, findings, verdicts, people, login) = Default::default();
         let shared = Arc::new(Mutex::new(Shared {
             origin: Instant::now(),
@@ -172,6 +173,32 @@ impl Client {
     /// Has up to eight friends shown ten times a second wherever they are, in place of any before.
     pub fn follow(&self, friends: &[PlayerId]) -> Result<(), Error> {
         self.change(|shared| shared.session.follow(friends)).then_some(()).ok_or(Error::TooMany)
+    }
+
+    /// Asks to be sent at most this much in any second, from 100 to 300 kbit. A line that carries less gets less by itself.
+    pub fn set_budget(&self, kbit: u16) {
+        self.change(|shared| shared.session.set_budget(kbit));
+    }
+
+    /// Asks for every body in the venue, for [`Client::crowd`], or no longer does. It takes all of the budget that is left.
+    pub fn watch_crowd(&self, is_wanted: bool) {
+        self.change(|shared| {
+            shared.session.watch_crowd(if is_wanted { CrowdWish::Decode } else { CrowdWish::None })
+        });
+    }
+
+    /// Around where the whole crowd is to be finest, if not around the player's body. A spectator is shown who is near it.
+    pub fn set_camera(&self, camera: Option<Place>) {
+        self.change(|shared| shared.session.set_camera(camera));
+    }
+
+    /// Fills `figures` with everyone as they are to be drawn now, and returns which tick that is: one of 1.6 to 2.5 s ago.
+    pub fn crowd(&self, figures: &mut Vec<Figure>) -> Option<f64> {
+        let shared = lock(&self.shared);
+        figures.clear();
+        let tick = shared.session.crowd_tick(shared.origin.elapsed())?;
+        figures.extend(shared.session.crowd()?.at(tick));
+        Some(tick)
     }
 
     /// The next thing that the player sees, or why there will be no more. A caller who falls behind misses old

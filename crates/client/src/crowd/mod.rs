@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_wire::{CrowdPacket, FarView, Fine, Holdings, SLICES, Slice};
-use quayside_world::Tick;
 
-pub use self::decoder::{CrowdDecoder, Decoded};
+use self::decoder::{CrowdDecoder, Decoded};
 pub use self::showing::Figure;
 use self::showing::Showing;
 
@@ -67,10 +66,5 @@ impl WholeCrowd {
     /// The last showing of each slice, as it was sent, with the fine bytes that came for its members.
     pub fn latest(&self) -> impl Iterator<Item = (&Slice, &[(usize, Fine)])> {
         self.showings.iter().filter_map(|showings| showings.back().map(Showing::as_sent))
-    }
-
-    /// Whether every slice has been shown since `tick`.
-    pub fn is_whole_since(&self, tick: Tick) -> bool {
-        self.showings.iter().all(|showings| showings.back().is_some_and(|last| last.tick() >= tick))
     }
 }

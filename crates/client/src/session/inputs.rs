@@ -43,6 +43,8 @@ pub struct Acted {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CannotAct {
+    #[error("a spectator has no body")]
+    Spectator,
     #[error("the player has no body in the venue, or is leaving")]
     Outside,
     #[error("the body's first tick has not started yet")]

@@ -19,8 +19,8 @@ mod who;
 use std::time::Duration;
 
 use quayside_wire::{
-    CueDraft, CueRefusal, MAX_DATAGRAM, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Stamped, TICK,
-    Terms, Time, Up, VERSION, View, Welcome,
+    CueDraft, CueRefusal, MAX_DATAGRAM, NO_BODY, PlayerId, Purpose, Reason, Schedule, Seat, SessionId,
+    Stamped, TICK, Terms, Time, Up, VERSION, View, Welcome,
 };
 use quayside_world::{BodyId, Intent, Place, Tick};
 
@@ -191,6 +191,9 @@ impl Session {
 
     /// Stamps and numbers an input. The next [`Session::transmit`] sends it.
     pub fn act(&mut self, now: Duration, intent: Intent) -> Result<Acted, CannotAct> {
+        if self.is_spectator() {
+            return Err(CannotAct::Spectator);
+        }
         let known = (self.wish, self.venue_time(now), self.terms, self.clock.path_at(now), &mut self.inputs);
         let (Wish::Play, Some(time), Some(terms), Some(path), Some(inputs)) = known else {
             return Err(CannotAct::Outside);
@@ -205,7 +208,7 @@ impl Session {
         self.act(now, intent).ok()
     }
 
-    /// Whether the player has a body whose first tick has started.
+    /// Whether the player has a body whose first tick has started, or is a spectator who is in.
     pub fn can_act(&self, now: Duration) -> bool {
         let joined = self
             .inputs
@@ -275,6 +278,11 @@ impl Session {
 
     pub fn body(&self) -> Option<BodyId> {
         self.inputs.as_ref().map(|inputs| inputs.body)
+    }
+
+    /// Whether the player has been let in to watch, with [`NO_BODY`].
+    pub fn is_spectator(&self) -> bool {
+        self.body() == Some(NO_BODY)
     }
 
     /// Whether the player is in the venue, through this connection or an earlier one.

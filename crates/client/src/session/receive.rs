@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, Close, Cue, CueVerdict, Down, Finding, Frame, Malformed, Person, PlayerId, Reason, Refusal,
-    Section, Stamped, Terms, Tier, Turnaway, Welcome, envelopes,
+    Answer, Close, Cue, CueVerdict, Down, Finding, Frame, Malformed, NO_BODY, Person, PlayerId, Reason,
+    Refusal, Section, Stamped, Terms, Tier, Turnaway, Welcome, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, Tick, Venue};
 
@@ -126,7 +126,7 @@ impl Session {
                 self.go_out(Event::TurnedAway { reason: refusal.reason, retry_after }, tell);
             }
             Down::Left { body } if self.body() == Some(body) => {
-                self.gone = Some(body);
+                self.gone = Some(body).filter(|&body| body != NO_BODY);
                 self.go_out(Event::Left(body), tell);
             }
             Down::SlowDown { retry_ms } => {

@@ -37,10 +37,10 @@ const LOOK_FOR_A_FRIEND: Duration = Duration::from_millis(300);
 
 /// One try by one seat.
 #[derive(Clone, Copy, Debug)]
-struct Caller {
-    outlet: Outlet,
-    seat: Seat,
-    attempt: u32,
+pub struct Caller {
+    pub outlet: Outlet,
+    pub seat: Seat,
+    pub attempt: u32,
 }
 
 /// What a hello says, apart from its ticket.
@@ -238,7 +238,8 @@ impl Frontend {
         joining.retain(|_, joining| self.is_waiting(joining.caller));
         self.door.joining = joining;
 
-        let present: Vec<_> = self.players.iter().map(|player| player.session).collect();
+        let present: Vec<_> =
+            self.players.iter().filter(|it| !it.is_spectator()).map(|player| player.session).collect();
         for replica in self.layout.replicas_of(Group::Control) {
             out.send(replica, Usher { present: present.clone(), ..Usher::default() });
         }
@@ -282,6 +283,9 @@ impl Frontend {
                     return self.let_stand_by(now, caller.outlet, caller.seat, ticket.player);
                 };
                 let session = SessionKey { player: ticket.player, id };
+                if ticket.profile.role == PlayerRole::Spectator {
+                    return self.seat_spectator(caller, session, purpose);
+                }
                 let beside = ticket
                     .beside
                     .filter(|_| purpose == Purpose::Join)
@@ -400,6 +404,7 @@ impl Frontend {
         let player = Player::new(self.now, admitted, caller.outlet, caller.seat, caller.attempt, duty);
         let player = self.players.insert(player);
         if let Purpose::Resume { last_input } = purpose {
+            player.traffic.take_over(self.now);
             player.answers.resume_at(last_input);
         }
         if let (Purpose::Join, Some(posted)) = (purpose, &self.posted) {
@@ -419,7 +424,12 @@ impl Frontend {
     }
 
     /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
-    fn retire(&mut self, Caller { outlet, seat, attempt }: Caller, player: PlayerId, end: SessionEnd) {
+    pub(super) fn retire(
+        &mut self,
+        Caller { outlet, seat, attempt }: Caller,
+        player: PlayerId,
+        end: SessionEnd,
+    ) {
         let closed = |reason: Reason| Ending::Closed(reason, reason.ending().into());
         let ending = match end {
             SessionEnd::TurnedAway(reason) => {
@@ -458,6 +468,7 @@ impl Frontend {
     /// Ends the seats of those whom stewards have removed or banned, whether this is their own gate or their partner.
     pub(super) fn impose(&mut self, news: &Sanctions) {
         self.bans.hear(news, self.announcements.latest());
+        self.impose_on_spectators();
         let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
         let ended =
             self.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();

@@ -28,6 +28,7 @@ mod relay;
 mod relief;
 mod retired;
 mod seats;
+mod spectators;
 mod standby;
 mod view;
 
@@ -249,6 +250,7 @@ impl Frontend {
         }
         self.dismiss_standbys();
         for player in self.players.iter_mut().filter(|player| !player.is_covered_only()) {
+            player.traffic.expect_a_move(now);
             player.send(now, Down::Move { address: "" }, &mut self.outgoing);
         }
     }

@@ -21,6 +21,8 @@ pub enum Duty {
     },
     /// It sends nothing but the final ticks that this gate fails to.
     Cover(GateId),
+    /// The player has no body, and so no final ticks for a partner to cover.
+    Spectate,
 }
 
 /// A player's partner, as their own gate knows it.

@@ -1,6 +1,6 @@
 //! A player who is in, through this gate. Nothing here matters if the gate dies.
 
-use quayside_wire::{Down, MAX_ANSWERS, Seat, Terms, Time, Welcome};
+use quayside_wire::{Down, MAX_ANSWERS, NO_BODY, Seat, Terms, Time, Welcome};
 use quayside_world::{BodyId, PlayerRole};
 
 use super::allowance::Allowance;
@@ -25,6 +25,7 @@ pub struct Player {
     pub next_frame: Time,
     /// When what is owed stops waiting to share a packet with that frame.
     pub owed_by: Time,
+    /// For a spectator, a number that no body has, by which this gate knows them.
     pub body: BodyId,
     pub epoch: Epoch,
     /// For how many seconds it has said nothing.
@@ -33,6 +34,7 @@ pub struct Player {
     pub shares: bool,
     /// In the last round, its traffic had nothing to spare.
     pub over_pace: bool,
+    pub role: PlayerRole,
     pub heard: LastHeard,
     pub answers: Answers,
 
@@ -44,7 +46,6 @@ pub struct Player {
     pub traffic: Traffic,
     pub friends: Friends,
     pub cues: CueCursor,
-    pub role: PlayerRole,
     pub viewer: Option<Box<Viewer>>,
     pub session: SessionKey,
     pub warnings: Allowance<4, 1>,
@@ -89,7 +90,8 @@ impl Player {
     }
 
     pub fn welcome(&self, terms: Terms) -> Down<'static> {
-        let Player { attempt, session: SessionKey { player, .. }, body, .. } = *self;
+        let Player { attempt, session: SessionKey { player, .. }, .. } = *self;
+        let body = if self.is_spectator() { NO_BODY } else { self.body };
         let (since, last_input) = (self.answers.since, self.answers.after);
         Down::Welcome(Welcome { attempt, player, body, since, last_input, terms })
     }
@@ -107,6 +109,11 @@ impl Player {
         if bytes > 0 {
             self.traffic.spend(now, bytes + overhead);
         }
+    }
+
+    #[inline]
+    pub fn is_spectator(&self) -> bool {
+        self.role == PlayerRole::Spectator
     }
 
     /// Whether this gate is only the player's partner.

@@ -13,6 +13,8 @@ use crate::warm::warm_first;
 
 /// Sending answers alone is so little work that it takes several players' to cover the wait for memory.
 const WARM_AHEAD: usize = 4;
+/// Spectators are known by the last so many numbers, which bodies never reach.
+const SPECTATOR_KEYS: u32 = 1 << 24;
 
 /// Where a player is kept for as long as they are in. Another may have it a second after they have gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,9 @@ pub struct Players {
     /// Of those who have given up their seats, until the shards have been told of their last packets.
     unseated: Vec<(BodyId, LastHeard)>,
     by_seat: FxHashMap<(ConnectionId, Seat), Slot>,
+    /// The numbers that spectators have in place of bodies, and how many have been dealt.
+    spectators: FxHashMap<PlayerId, BodyId>,
+    keys_dealt: u32,
     /// For how many this gate is only the partner.
     covered: usize,
     /// Of those who have just gone, so that coming back earns them nothing.
@@ -71,9 +76,23 @@ impl Players {
 
     pub fn last_heard(&mut self) -> impl Iterator<Item = (BodyId, &mut LastHeard)> {
         self.unseated.retain(|(_, heard)| !heard.is_reported());
-        let seated = self.slots.iter_mut().zip(&self.taken).filter(|(_, taken)| **taken);
+        let seated = self
+            .slots
+            .iter_mut()
+            .zip(&self.taken)
+            .filter(|(player, taken)| **taken && !player.is_spectator());
         let seated = seated.map(|(player, _)| (player.body, &mut player.heard));
         seated.chain(self.unseated.iter_mut().map(|(body, heard)| (*body, heard)))
+    }
+
+    /// The one that they have if they are in, and otherwise one that is free.
+    pub fn key_for_spectator(&mut self, player: PlayerId) -> BodyId {
+        let mut keys = std::iter::repeat_with(|| {
+            self.keys_dealt = (self.keys_dealt + 1) % SPECTATOR_KEYS;
+            BodyId(u32::MAX - self.keys_dealt)
+        });
+        let free = || keys.find(|key| !self.by_body.contains_key(key));
+        self.spectators.get(&player).copied().or_else(free).expect("there are more keys than seats")
     }
 
     pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {
@@ -131,6 +150,7 @@ impl Players {
         self.order.push(slot);
         self.covered += usize::from(player.is_covered_only());
         assert!(self.by_body.insert(player.body, slot).is_none(), "one body has two seats");
+        self.spectators.extend(player.is_spectator().then_some((player.session.player, player.body)));
         let seat = (player.outlet.connection, player.seat);
         assert!(self.by_seat.insert(seat, slot).is_none(), "one seat has two bodies");
         let index = slot.0 as usize;
@@ -148,7 +168,11 @@ impl Players {
         let slot = self.by_body.remove(&body).expect("a seat's player is in");
         assert!(std::mem::take(&mut self.taken[slot.0 as usize]), "a body's slot is taken");
         let player = &self.slots[slot.0 as usize];
-        self.unseated.push((body, player.heard));
+        if player.is_spectator() {
+            self.spectators.remove(&player.session.player);
+        } else {
+            self.unseated.push((body, player.heard));
+        }
         self.by_seat.remove(&(player.outlet.connection, player.seat));
         self.covered -= usize::from(player.is_covered_only());
         self.meters.insert(player.session.player, player.meter);

@@ -83,6 +83,7 @@ fn send_on(
         partnership.name(Some(relief.gate));
     }
     player.tell_partner(now, partners, outgoing);
+    player.traffic.expect_a_move(now);
     player.send(now, Down::Move { address: &relief.address }, outgoing);
     true
 }

@@ -130,7 +130,7 @@ impl Frontend {
     }
 
     fn read(&mut self, now: Time, arrived: Time, connection: ConnectionId, envelope: Envelope) {
-        let (seat, mut own) = (envelope.seat, None);
+        let (seat, mut own, mut is_spectator) = (envelope.seat, None, false);
         if let Some(slot) = self.players.slot_at(connection, seat) {
             let player = self.players.at(slot).expect("a seat's player is in");
             player.silent = 0;
@@ -139,10 +139,12 @@ impl Frontend {
                 return player.slow_down(now, &mut self.outgoing);
             }
             // Nearly every message ends here, having needed nothing but its player.
-            if let Some((_, inputs)) = Up::inputs(envelope).filter(|&(body, _)| body == player.body) {
+            if let Some((_, inputs)) =
+                Up::inputs(envelope).filter(|&(body, _)| body == player.body && !player.is_spectator())
+            {
                 return self.take_inputs(now, arrived, slot, inputs);
             }
-            own = Some(player.body);
+            (own, is_spectator) = (Some(player.body), player.is_spectator());
         }
         let Some(line) = self.lines.get_mut(&connection) else { return };
         match own.map_or_else(|| line.meter.charge_unseated(now, envelope.bytes.len()), |_| Verdict::Read) {
@@ -171,6 +173,7 @@ impl Frontend {
             }
             (Ok(Up::Watch(_)), None) => {}
             (Ok(_), None) => self.repeat_ending(connection, seat),
+            (Ok(Up::Leave { .. }), Some(own)) if is_spectator => self.let_spectator_go(own),
             (Ok(Up::Leave { body }), Some(own)) if body == own => self.leave(own),
             (Ok(Up::Inputs { body, .. } | Up::Leave { body }), Some(_)) => {
                 if Some(body) != former {
@@ -247,10 +250,11 @@ impl Frontend {
     }
 
     fn hush(&mut self, body: BodyId, attempt: u32) {
-        if let Some(player) = self.players.get(body).filter(|player| player.attempt == attempt)
-            && let Duty::Serve(partnership) = &player.duty
-        {
-            player.duty = Duty::Hushed { sends_finals: partnership.is_ready() };
+        let Some(player) = self.players.get(body).filter(|player| player.attempt == attempt) else { return };
+        match &player.duty {
+            Duty::Serve(partnership) => player.duty = Duty::Hushed { sends_finals: partnership.is_ready() },
+            Duty::Spectate => player.duty = Duty::Hushed { sends_finals: false },
+            Duty::Hushed { .. } | Duty::Cover(_) => {}
         }
     }
 

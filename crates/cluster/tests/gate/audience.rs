@@ -82,7 +82,11 @@ impl Seen {
 
 impl Viewer {
     pub fn new(rig: &mut Rig, player: u32, line: Line) -> Viewer {
-        let mut session = Session::new(&ticket(player), SessionId(0));
+        Viewer::with_ticket(rig, player, &ticket(player), line)
+    }
+
+    pub fn with_ticket(rig: &mut Rig, player: u32, ticket: &str, line: Line) -> Viewer {
+        let mut session = Session::new(ticket, SessionId(0));
         session.watch_crowd(CrowdWish::Decode);
         let (seen, in_flight, lost_last, line_free) = Default::default();
         let (random, next_input) = (Rng::with_seed(player.into()), rig.now);

@@ -11,6 +11,7 @@ mod overload;
 mod rig;
 mod sessions;
 mod show;
+mod spectators;
 mod whole_crowd;
 
 use quayside_wire::{Down, Scene, Seat, Time, envelopes};

@@ -307,7 +307,9 @@ impl Judge<'_> {
         }
         let answered =
             record.lives.iter().map(|it| it.player).chain(record.refused_joins.iter().map(|it| it.player));
-        let answered = BTreeSet::from_iter(answered.chain(record.never_came.iter().copied())).len() as u64;
+        let answered =
+            BTreeSet::from_iter(answered.chain(record.never_came.iter().chain(&record.spectators).copied()))
+                .len() as u64;
         let joins = percent([answered, evidence.scenario.players().into()]);
         self.always("players let in or turned away", "%", AtLeast(99.0), joins);
     }

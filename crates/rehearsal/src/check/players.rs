@@ -15,7 +15,10 @@ pub fn players(evidence: &Evidence) -> Players {
     let record = &evidence.record;
     Players {
         wanted: evidence.scenario.players(),
-        joined: BTreeSet::from_iter(record.lives.iter().map(|life| life.player)).len(),
+        joined: BTreeSet::from_iter(
+            record.lives.iter().map(|life| life.player).chain(record.spectators.iter().copied()),
+        )
+        .len(),
         refused: BTreeSet::from_iter(record.refused_joins.iter().map(|join| join.player)).len(),
         connections: record.connections,
         sent_on: evidence.events.values().flatten().map(|recorded| sent_on(&recorded.event)).sum(),

@@ -64,6 +64,8 @@ pub struct Record {
     pub schedules: Vec<Schedule>,
     /// One for each body that a player was given.
     pub lives: Vec<Life>,
+    /// Those who were let in with no body, once for each stay.
+    pub spectators: Vec<PlayerId>,
     pub refused_joins: Vec<RefusedJoin>,
     /// From when to when players were asking to join who then stopped, before any answer came.
     pub abandoned_joins: Vec<Range<Time>>,
@@ -180,6 +182,7 @@ impl Record {
         self.connections += other.connections;
         other.schedules.into_iter().for_each(|schedule| self.note_schedule(schedule));
         self.lives.extend(other.lives);
+        self.spectators.extend(other.spectators);
         self.refused_joins.extend(other.refused_joins);
         self.abandoned_joins.extend(other.abandoned_joins);
         self.never_came.extend(other.never_came);

@@ -9,10 +9,10 @@ use crate::{Record, View};
 
 /// A slice's last showing is the base of its next delta for this long.
 const LONGEST_GAP: u64 = 4 * SLICES;
-/// When a delta is over the first of these, cells grow, and when it is under the second they shrink again. A player's
-/// line has room for about 560 bytes a tick, and needs some of that for repairs.
-const TOO_LARGE: usize = 510;
-const ROOMY: usize = 420;
+/// A player's line has room for about 560 bytes a tick, and needs some of that for repairs.
+const MOST_DELTA_BYTES: usize = 510;
+/// Of that. Under it, a step back to finer cells will not pass it again.
+const ROOMY_PERCENT: usize = 82;
 const LEVEL_STEP: u8 = 16;
 const COARSEST: Level = Level(128);
 
@@ -29,8 +29,9 @@ pub struct Pieces {
 
 /// Its views are a pure function of final state. Its bytes depend on a slice's last three showings as well, so two encoders
 /// that have had the same ticks for four seconds write the same bytes, and a player can go from one to the other.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct CrowdEncoder {
+    most_delta_bytes: usize,
     slices: [Chain; SLICES as usize],
     views: Vec<View>,
 }
@@ -40,12 +41,24 @@ type Poses = Vec<(BodyId, u8)>;
 #[derive(Debug, Default)]
 struct Chain {
     last: Option<Slice>,
-    last_delta_bytes: usize,
+    /// Unless it says nothing of how large the next will be.
+    last_delta_bytes: Option<usize>,
     /// 20 and 10 ticks before its next showing: the tick, and those who were jumping or had an emote, by number.
     earlier: [(Option<Tick>, Poses); 2],
 }
 
+impl Default for CrowdEncoder {
+    fn default() -> CrowdEncoder {
+        CrowdEncoder::within(MOST_DELTA_BYTES)
+    }
+}
+
 impl CrowdEncoder {
+    /// While a slice's deltas are larger than this, its cells grow, up to a metre.
+    pub fn within(most_delta_bytes: usize) -> CrowdEncoder {
+        CrowdEncoder { most_delta_bytes, slices: Default::default(), views: Vec::new() }
+    }
+
     /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing.
     pub fn encode<'a>(&mut self, tick: Tick, everyone: impl Iterator<Item = &'a Record>) -> Option<Pieces> {
         let [own, next, last] = [0, 1, 2].map(|nth| FarView::slice_of_tick(tick + nth * SAMPLE_EVERY));
@@ -69,18 +82,20 @@ impl CrowdEncoder {
         self.views.sort_unstable_by_key(|view| view.body);
         self.views.dedup_by_key(|view| view.body);
         self.views.truncate(MOST_MEMBERS);
-        self.slices[own].show(tick, &self.views)
+        self.slices[own].show(tick, &self.views, self.most_delta_bytes)
     }
 }
 
 impl Chain {
-    fn show(&mut self, tick: Tick, views: &[View]) -> Option<Pieces> {
+    fn show(&mut self, tick: Tick, views: &[View], most_bytes: usize) -> Option<Pieces> {
         let is_from = |nth: usize, ago: u64| self.earlier[nth].0.is_some_and(|then| then + ago == tick);
         if !is_from(0, 2 * SAMPLE_EVERY) || !is_from(1, SAMPLE_EVERY) {
             return None;
         }
         let base = self.last.take().filter(|last| last.tick < tick && tick.since(last.tick) <= LONGEST_GAP);
-        let level = base.as_ref().map_or(Level::USUAL, |base| next_level(base.level, self.last_delta_bytes));
+        let level = base
+            .as_ref()
+            .map_or(Level::USUAL, |base| next_level(base.level, self.last_delta_bytes, most_bytes));
         let mut earlier = [0, 1].map(|nth| self.earlier[nth].1.iter().peekable());
         let far_view = |view: &View| {
             let poses = earlier.each_mut().map(|poses| {
@@ -101,17 +116,17 @@ impl Chain {
                 && (base.level, base.tick + SLICES) == (level, tick)
                 && slice.members.len() <= base.members.len() * 101 / 100
         });
-        self.last_delta_bytes = if is_telling { delta.len() } else { ROOMY };
+        self.last_delta_bytes = is_telling.then_some(delta.len());
         let (key, fine) = (slice.encode_key(), FineLayer::new(&slice, views));
         self.last = Some(slice);
         Some(Pieces { tick, base: base.map(|base| base.tick), delta, key, fine })
     }
 }
 
-fn next_level(Level(side): Level, last_delta_bytes: usize) -> Level {
+fn next_level(Level(side): Level, last_delta_bytes: Option<usize>, most_bytes: usize) -> Level {
     match last_delta_bytes {
-        ..ROOMY => Level(side - LEVEL_STEP).max(Level::USUAL),
-        ROOMY..=TOO_LARGE => Level(side),
-        _ => Level(side + LEVEL_STEP).min(COARSEST),
+        Some(bytes) if bytes > most_bytes => Level(side + LEVEL_STEP).min(COARSEST),
+        Some(bytes) if bytes < most_bytes * ROOMY_PERCENT / 100 => Level(side - LEVEL_STEP).max(Level::USUAL),
+        _ => Level(side),
     }
 }

@@ -1,7 +1,7 @@
 //! A small crowd that does everything which the whole crowd's code can say, and the vectors of one of its slices.
 
 use quayside_wire::{
-    CrowdEncoder, CrowdWriter, Down, Fragment, Pieces, Record, Seat, Slice, View, envelopes,
+    CrowdEncoder, CrowdWriter, Down, Fragment, Level, Pieces, Record, Seat, Slice, View, envelopes,
 };
 use quayside_world::{BodyId, Tick};
 use serde_json::{Value, json};
@@ -33,12 +33,14 @@ fn everyone(tick: u64) -> Vec<Record> {
     (1..14).filter(is_in).map(view).map(Record::new).collect()
 }
 
-/// Slice 0, whose fourth showing is never made.
+/// Slice 0, whose fourth showing is never made, and whose cells grow in the end.
 fn showings() -> Vec<Pieces> {
-    let mut encoder = CrowdEncoder::default();
-    let ticks = (FIRST - 20..=FIRST + 150).filter(|&tick| tick != FIRST + 80);
+    let mut encoder = CrowdEncoder::within(12);
+    let ticks = (FIRST - 20..=FIRST + 180).filter(|&tick| tick != FIRST + 80);
     let pieces = ticks.filter_map(|tick| encoder.encode(Tick(tick), everyone(tick).iter()));
-    pieces.filter(|pieces| pieces.tick.0 % 30 == 0).collect()
+    let showings = Vec::from_iter(pieces.filter(|pieces| pieces.tick.0 % 30 == 0));
+    assert!(showings.last().is_some_and(|last| last.fine.level() > Level::USUAL));
+    showings
 }
 
 pub fn vectors() -> Value {

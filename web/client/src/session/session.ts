@@ -374,7 +374,7 @@ export class Session {
         return [];
       case "Left":
         if (message.body !== this.body) return [];
-        this.#gone = message.body;
+        this.#gone = message.body || undefined;
         return this.#goOut({ kind: "left" });
       case "Exact":
         return this.questions.onExact(message.tick, message.body) ? [{ ...message, kind: "exact" }] : [];

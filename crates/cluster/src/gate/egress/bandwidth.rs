@@ -25,6 +25,11 @@ const NARROW: usize = 18_000;
 const KEPT_FOR_A_FRAME: [usize; 2] = [650, 1_000];
 /// What a gate that the player is moving from may still send: a long round trip's answers.
 const FROM_THE_OLD_GATE: usize = 1_000;
+/// The old gate also sends a few whole frames before it is hushed. Meanwhile the new one sends only what it must, and the
+/// old one has left room for that.
+const BOTH_GATES_SEND_FOR: Duration = Duration::from_millis(200);
+const FOR_THE_NEW_GATE: usize = 1_500;
+const MOVES_WITHIN: Duration = Duration::from_secs(3);
 /// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
 const KEPT_FREE: u16 = 150;
 /// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
@@ -44,6 +49,9 @@ pub struct Traffic {
     ceiling: usize,
     /// What has been spent since this was last taken.
     tally: usize,
+    /// Packets are not filled before the first of these, and leave room for another gate before the second.
+    fills_from: Time,
+    moves_by: Time,
     slots: [u16; SLOTS as usize],
     latest_slot: u64,
     /// Of all the slots.
@@ -59,12 +67,14 @@ impl Traffic {
             paid_at: now,
             ceiling: CEILING,
             tally: 0,
+            fills_from: now,
+            moves_by: now,
             kept_free,
             slots: [0; SLOTS as usize],
             latest_slot: 0,
             sum: 0,
         };
-        traffic.take_over(now);
+        traffic.charge(now, BURST);
         traffic
     }
 
@@ -72,6 +82,12 @@ impl Traffic {
     pub fn take_over(&mut self, now: Time) {
         self.charge(now, self.left_of_burst(now));
         self.count(now, FROM_THE_OLD_GATE);
+        self.fills_from = now + BOTH_GATES_SEND_FOR;
+    }
+
+    /// The player has been asked to move. The second in which both gates send must have room for that.
+    pub fn expect_a_move(&mut self, now: Time) {
+        self.moves_by = now + MOVES_WITHIN;
     }
 
     pub fn leave_room_for_a_partner(&mut self) {
@@ -99,9 +115,15 @@ impl Traffic {
         std::mem::take(&mut self.tally)
     }
 
+    /// Whether what is left over may go on the whole crowd.
+    pub fn may_fill(&self, now: Time) -> bool {
+        now >= self.fills_from
+    }
+
     /// How many bytes may go on filling a packet, if the next frame comes so many ticks from now.
     pub fn left_over(&mut self, now: Time, ticks: usize) -> usize {
-        let headroom = self.headroom(now);
+        let headroom =
+            self.headroom(now).saturating_sub(if now < self.moves_by { FOR_THE_NEW_GATE } else { 0 });
         // The oldest slots will have gone by then, though the frame may be a little early.
         let gone = (1..2 * ticks as u64)
             .map(|nth| usize::from(self.slots[((self.latest_slot + nth) % SLOTS) as usize]));

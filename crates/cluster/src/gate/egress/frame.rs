@@ -117,6 +117,12 @@ impl FrameBuilder {
         self.write_records(tick, Tier::Others);
     }
 
+    /// For a frame that has no scene of the nearest. It begins with the tick, so that it is never empty.
+    pub fn add_nobody(&mut self, tick: Tick) {
+        self.provisional.clear();
+        self.writer.scene(tick, Tier::Others, &[]);
+    }
+
     /// How many more bodies the player's traffic allows.
     pub fn spare_room(&self) -> usize {
         (self.allowed.saturating_sub(self.bytes() + SCENE_HEAD_BYTES) / FARTHER_VIEW_BYTES).min(MOST_VIEWS)

@@ -231,6 +231,7 @@ impl Round {
                         .filter(|_| is_ready)
                         .map_or(self.unsent, |it| it.min(self.unsent));
                 }
+                Duty::Spectate => sender.send_frame(player, false),
                 Duty::Hushed { sends_finals: true } => _ = sender.send_finals(player, Tick(u64::MAX)),
                 _ => {}
             }
@@ -264,7 +265,10 @@ impl Sender<'_> {
         }
         let next_final = player.sight.next_final;
         self.frame.begin(now, player, pace);
-        let ticks = if is_narrow {
+        let ticks = if player.is_spectator() {
+            self.show.choose_around_camera(player, self.frame, self.found);
+            ticks + usize::from(is_narrow)
+        } else if is_narrow {
             self.show.choose_pair(player, self.frame, self.found)
         } else {
             self.show.choose(player, self.frame, self.found);

@@ -27,6 +27,10 @@ const SCENES_IN_A_PACKET: usize = 3;
 /// Provisional state gives up its place to final ticks (P9), but not in more frames in a row than this,
 /// or twice as many while a delay is being made up.
 const GIVES_WAY_FOR: u8 = 4;
+/// A spectator is shown this many in each frame, the nearest of those within this many steps of their camera. The reach is
+/// fixed, so that a camera which jumps about costs no search of the whole crowd.
+const AROUND_A_CAMERA: usize = (NEAREST + FARTHER) / FAR_EVERY;
+const CAMERA_REACH: f32 = 10.0 * STEPS_PER_METRE as f32;
 /// A body that is missing from this many whole final ticks in a row has left the venue.
 const GONE_AFTER_TICKS: u8 = 90;
 
@@ -127,6 +131,35 @@ impl Show<'_> {
         }
         player.next_frame = self.now + 2 * TICK;
         ticks as usize
+    }
+
+    /// For a spectator: those whom they follow, and those near their camera. A gate that hears nothing sends nothing.
+    pub fn choose_around_camera(
+        &self,
+        player: &mut Player,
+        frame: &mut FrameBuilder,
+        found: &mut Neighbours,
+    ) {
+        let is_narrow = player.traffic.is_narrow();
+        player.sight.paired_in = self.round;
+        for round in (self.round - u64::from(is_narrow)).through(self.round) {
+            let view = self.snapshots.provisional(round);
+            if view.serial <= player.sight.shown {
+                continue;
+            }
+            player.sight.shown = view.serial;
+            frame.add_nobody(view.tick);
+            frame.add_followed(view.tick, player.friends.next_share(view));
+            if let Some(camera) = player.viewer.as_ref().and_then(|viewer| viewer.camera) {
+                view.in_turn.ring(
+                    camera,
+                    0.0..=CAMERA_REACH * CAMERA_REACH,
+                    frame.spare_room().min(AROUND_A_CAMERA),
+                    found,
+                );
+                frame.add_farther(view.tick, found, &view.in_turn);
+            }
+        }
     }
 
     /// Whether the frame holds provisional state, and how many final ticks at most.

@@ -54,6 +54,9 @@ pub fn fill_packet(
     outgoing: &mut Outgoing,
 ) {
     let Some(viewer) = &mut player.viewer else { return };
+    if !player.traffic.may_fill(now) {
+        return;
+    }
     let most = MAX_DATAGRAM.saturating_sub(in_packet).min(player.traffic.room(now));
     let room = player.traffic.left_over(now, ticks).clamp(CrowdWriter::EMPTY_BYTES, MAX_DATAGRAM).min(most);
     viewer

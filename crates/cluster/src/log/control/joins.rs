@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Area, Profile, SessionId, TicketChecker, Time};
-use quayside_world::Place;
+use quayside_world::{Place, PlayerRole};
 
 use crate::Address;
 use crate::message::{JoinRequest, SessionKey};
@@ -90,7 +90,9 @@ impl JoinQueue {
             let joiner = self.joiners.get_mut(&session).expect("whoever is queued is a joiner");
             // It may have expired since its gate read it.
             match tickets.check_within(&joiner.ticket, now - BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
-                Ok(ticket) if ticket.player == session.player => {
+                Ok(ticket)
+                    if ticket.player == session.player && ticket.profile.role != PlayerRole::Spectator =>
+                {
                     (joiner.area, joiner.profile) = (ticket.area, ticket.profile);
                     joiner.beside = ticket.beside.and(joiner.beside);
                     self.checked.push_back(session);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{Seat, Stamped, Time, Up};
-use quayside_world::{BodyId, Intent, TICKS_PER_SECOND, Tick};
+use quayside_world::{BodyId, Bounds, Intent, Place, TICKS_PER_SECOND, Tick};
 
 use super::{Player, uptime};
 use crate::bots::abuse;
@@ -22,6 +22,7 @@ const FRAME_TELLS_WITHIN: Duration = Duration::from_millis(200);
 const PINGS_TELL_WITHIN: Duration = Duration::from_millis(1000);
 /// About this many glimpses and exact queries in a run, over the whole crowd.
 const SAMPLES: f64 = 3000.0;
+const CUTS_EVERY_TICKS: u64 = 4 * TICKS_PER_SECOND;
 const MOST_SAMPLES_PER_S: f64 = 20.0;
 
 impl Player {
@@ -36,6 +37,9 @@ impl Player {
         let start = backstage.performance.start;
         if self.mind.is_cued(moment.since(start)) {
             self.take_cues(now, moment, board, backstage);
+        }
+        if self.session.is_spectator() {
+            return self.look_about(backstage);
         }
         // One whose gate has failed it does not know that yet, or goes on playing all the same.
         let is_playing = self.has_a_gate() || self.is_owed_ticks();
@@ -53,6 +57,15 @@ impl Player {
             self.act(now, intent, backstage);
         }
         self.sample(now, backstage);
+    }
+
+    /// Every few seconds a spectator's camera cuts to another place in their crowd's area.
+    fn look_about(&mut self, backstage: &Backstage) {
+        if self.rng.u64(..CUTS_EVERY_TICKS) == 0 {
+            let Bounds { min, max } = backstage.performance.scenario.crowds[self.crowd].spawn;
+            self.session
+                .set_camera(Some(Place { x: self.rng.i32(min.x..=max.x), y: self.rng.i32(min.y..=max.y) }));
+        }
     }
 
     fn take_cues(&mut self, now: Time, moment: Time, board: &mut Switchboard, backstage: &mut Backstage) {

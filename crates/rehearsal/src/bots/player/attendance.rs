@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_client::Event;
-use quayside_wire::{Area, PlayerId, Reason, Ticket, Time, Welcome};
+use quayside_wire::{Area, NO_BODY, PlayerId, Reason, Ticket, Time, Welcome};
 use quayside_world::BodyId;
 
 use super::dialling::SERVED_WITHIN;
@@ -279,6 +279,7 @@ impl Player {
     pub(super) fn close_life(&mut self, now: Time, has_left: bool, watch: &mut Watch) {
         self.close_question(None, watch);
         let Some(mut witness) = self.witness.take() else { return };
+        self.attendance.last_body.take_if(|body| *body == NO_BODY);
         witness.life.asked_to_leave = self.attendance.leaving.map(|(asked, _)| asked);
         witness.life.left = has_left.then_some(now);
         witness.close(now, watch);

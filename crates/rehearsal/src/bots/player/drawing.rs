@@ -79,7 +79,7 @@ impl Player {
             at: now,
             tick,
             age_ms: age_ms(tick),
-            body: self.session.body(),
+            body: self.session.body().filter(|_| !self.session.is_spectator()),
             is_owed,
             fresh,
             figures,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{FINAL_WITHIN, Frame, Grid, Scene, Section, Tier, Time, View, Welcome};
+use quayside_wire::{FINAL_WITHIN, Frame, Grid, NO_BODY, Scene, Section, Tier, Time, View, Welcome};
 use quayside_world::{BodyId, Digest, Place, Tick};
 
 use super::ledger::Ledger;
@@ -62,7 +62,7 @@ impl Witness {
             silences: Vec::new(),
         };
         let mut receipts = Receipts::default();
-        if abuses.is_empty() {
+        if abuses.is_empty() && welcome.body != NO_BODY {
             receipts.start(now, welcome.since, watch);
         }
         Witness {
@@ -197,13 +197,14 @@ impl Witness {
     /// Once a tick.
     pub fn tick(&mut self, now: Time, is_owed_ticks: bool, watch: &mut Watch) {
         self.last_spoke.1 |= !is_owed_ticks;
-        match (self.receipts.is_owed(), is_owed_ticks) {
+        let has_body = self.body() != NO_BODY;
+        match (self.receipts.is_owed(), is_owed_ticks && has_body) {
             (false, true) => self.receipts.start(now, self.life.since, watch),
             (true, false) => self.receipts.stop(now, watch),
             _ => {}
         }
         let Some(reception) = &mut self.reception else { return };
-        watch.counts.player_ticks += u64::from(self.ledger.honest && now >= self.counted_from);
+        watch.counts.player_ticks += u64::from(has_body && self.ledger.honest && now >= self.counted_from);
         if now.since(reception.tidied) < SECOND {
             return;
         }
@@ -254,6 +255,9 @@ impl Witness {
         self.traffic.rest().into_iter().for_each(|bytes| self.note_traffic(now, bytes, watch));
         self.ledger.close(watch);
         let Ledger { accepted, unsettled, .. } = self.ledger;
-        watch.record().lives.push(Life { accepted, unsettled, ..*self.life });
+        match self.life.body {
+            NO_BODY => watch.record().spectators.push(self.life.player),
+            _ => watch.record().lives.push(Life { accepted, unsettled, ..*self.life }),
+        }
     }
 }

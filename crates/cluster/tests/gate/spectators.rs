@@ -1,0 +1,103 @@
+//! Those who watch without a body.
+
+use quayside_cluster::gate::{Carrier, ConnectionId};
+use quayside_wire::{
+    Area, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, Tier,
+    Time, Turnaway, Up, VERSION, Watch,
+};
+use quayside_world::{BodyId, Place, PlayerRole};
+
+use crate::audience::{Line, Viewer, watch};
+use crate::crowd::Crowd;
+use crate::inputs::input;
+use crate::rig::{Rig, ms};
+use crate::small_venue;
+
+/// The rig's log has no body for this player, and would turn them away.
+const PLAYER: u32 = 90_000;
+
+fn ticket() -> String {
+    let profile = Profile { role: PlayerRole::Spectator, ..Profile::default() };
+    let ticket = Ticket { profile, ..Ticket::new(PlayerId(PLAYER.into()), Area::Anywhere, Time::NEVER) };
+    TicketIssuer::from_secret([7; 32]).issue(&ticket)
+}
+
+fn come(rig: &mut Rig, connection: u32, session: u64) {
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+    let (session, purpose) = (SessionId(session), Purpose::Join);
+    rig.say(
+        connection,
+        Seat(0),
+        Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket: &ticket() },
+    );
+    rig.run(ms(100));
+}
+
+#[test]
+fn a_spectator_is_shown_the_whole_crowd_and_can_leave_and_come_back() {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 90.0, 40.0])]), 2);
+    let mut viewers =
+        [Viewer::with_ticket(&mut rig, PLAYER, &ticket(), Line { loss: 0.02, ..Line::default() })];
+    viewers[0].session.set_camera(Some(Place::from_metres(80.0, 20.0)));
+    watch(&mut rig, &mut viewers, ms(4_000), 100);
+    assert!(viewers[0].session.is_spectator() && viewers[0].seen.shown_share() == 1.0);
+    viewers[0].assert_holds_the_truth(&rig);
+    assert!(viewers[0].session.crowd().unwrap().latest().any(|(_, fines)| !fines.is_empty()));
+    assert!(rig.submitted == 0 && rig.heard_reports.is_empty(), "the log has heard of them");
+
+    viewers[0].session.leave(ms(0));
+    watch(&mut rig, &mut viewers, ms(500), 100);
+    assert_eq!((viewers[0].session.body(), rig.gate.players()), (None, 0));
+    viewers[0].session.join(ms(0));
+    watch(&mut rig, &mut viewers, ms(500), 100);
+    assert_eq!((viewers[0].session.body(), rig.gate.players()), (Some(NO_BODY), 1));
+}
+
+#[test]
+fn a_spectator_is_shown_who_is_near_their_camera_wherever_it_goes() {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 90.0, 40.0])]), 2);
+    come(&mut rig, 1, 1);
+    for camera in [[10, 10], [80, 30]].map(|metres| metres.map(|it| it * 128)) {
+        let camera_only = Watch {
+            attempt: 1,
+            budget_kbit: 300,
+            wants_crowd: false,
+            camera: Some(camera),
+            receipt: None,
+            holdings: None,
+        };
+        rig.say(1, Seat(0), Up::Watch(camera_only));
+        rig.packets.clear();
+        rig.run(ms(200));
+        let views = Vec::from_iter(
+            rig.scenes(1).filter(|(_, it)| it.tier == Tier::Farther).flat_map(|(_, it)| it.views()),
+        );
+        assert!(
+            views.len() >= 150
+                && views.iter().all(|it| it.x.abs_diff(camera[0]).max(it.y.abs_diff(camera[1])) <= 1_284)
+        );
+    }
+}
+
+#[test]
+fn a_spectator_can_move_no_body_whatever_number_they_guess() {
+    for body in [NO_BODY, BodyId(1), BodyId(u32::MAX - 1)] {
+        let mut rig = small_venue();
+        come(&mut rig, 1, 1);
+        rig.say(1, Seat(0), input(body.0, 1, rig.tick()));
+        rig.run(ms(100));
+        assert_eq!((rig.submitted, &rig.closes[..]), (0, &[(ConnectionId(1), Reason::Forbidden)][..]));
+    }
+}
+
+#[test]
+fn a_spectators_ticket_has_one_seat_at_a_gate_and_none_while_the_doors_are_closed() {
+    let mut rig = small_venue();
+    (1..=2).for_each(|nth| come(&mut rig, nth, nth.into()));
+    assert_eq!((rig.gate.players(), &rig.closes[..]), (1, &[(ConnectionId(1), Reason::Replaced)][..]));
+
+    (rig.notice.closed, rig.notice.version) = (true, rig.notice.version + 1);
+    rig.run(ms(300));
+    come(&mut rig, 3, 3);
+    assert!(rig.heard(3).any(|(_, it)| matches!(it, Down::TurnedAway(it) if it.reason == Turnaway::Closed)));
+}

@@ -180,14 +180,14 @@ def read_views(scene):
             z, pose = deeds(wz)
             views.append(View(old.body, x, y, old.z + signed(z), facing, old.pose ^ pose))
     wx, wy, wz, wf = take(5), take(5), take(4), take(4)
-    ground, k, body = take(take(4)), take(5), take(take(5) + 1)
+    ground, stride, k, body = take(take(4)), 6 if take(1) else 1, take(5), take(take(5) + 1)
     while len(views) < scene.count:
         x, y, facing = scene.lead.x + signed(take(wx)), scene.lead.y + signed(take(wy)), take(wf)
         z, pose = deeds(wz)
         views.append(View(body, x, y, ground + z, facing, pose))
         while take(1):
-            body += 1 << k
-        body += take(k)
+            body += stride << k
+        body += stride * take(k)
     return views
 
 

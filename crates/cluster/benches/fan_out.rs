@@ -13,7 +13,7 @@ mod rig;
 use std::time::Duration;
 
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_wire::{Seat, Stamped, Up};
+use quayside_wire::{Holdings, Receipt, Seat, Stamped, Up, Watch};
 use quayside_world::{BodyId, InputNumber, Intent};
 
 use crate::crowd::Crowd;
@@ -52,7 +52,7 @@ fn measure(name: &str, crowd: Crowd, players: u32) {
         }
         rig.hello(line(player), Seat(player as u16), 1, player);
     }
-    rig.run(ms(1500));
+    rig.run(ms(2500));
     assert_eq!(rig.gate.players(), players as usize);
 
     let mut best = [Duration::MAX; 2];
@@ -76,7 +76,7 @@ fn line(player: u32) -> u32 {
     (player - 1) / PER_CONNECTION
 }
 
-/// Each player sends an input every 100 ms, and repeats the one before.
+/// Each player sends an input every 100 ms, and repeats the one before. Every second one has a receipt for the whole crowd.
 fn play(rig: &mut Rig, players: u32, milli: u32) {
     let (number, tick) = (2 + milli / 100, rig.tick() - 2);
     let mut packets = vec![Vec::new(); line(players) as usize + 1];
@@ -89,6 +89,17 @@ fn play(rig: &mut Rig, players: u32, milli: u32) {
             inputs.into_iter(),
             &mut packets[line(player) as usize],
         );
+        if number % 2 == 0 {
+            let receipt = Some(Receipt {
+                serial: (milli * 3 / 100).saturating_sub(6) as u16,
+                waited_ms: 0,
+                heard: u64::MAX,
+            });
+            let holdings = Some(Holdings::of(tick - 12, (tick - 41).through(tick - 12)));
+            let watch =
+                Watch { attempt: 1, budget_kbit: 300, wants_crowd: true, camera: None, receipt, holdings };
+            Up::Watch(watch).encode(Seat(player as u16), &mut packets[line(player) as usize]);
+        }
     }
     (0..).zip(packets).for_each(|(line, packet)| rig.say_bytes(line, &packet));
     let end = rig.now.0 / 1000 * 1000 + 1000;

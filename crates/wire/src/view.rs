@@ -28,7 +28,7 @@ pub struct View {
 impl View {
     /// 81.9 m.
     pub const HIGHEST: u16 = (1 << 12) - 1;
-    pub(crate) const COARSE_PLACE_BITS: u32 = 2;
+    pub(crate) const COARSE_PLACE_BITS: u32 = 3;
     pub(crate) const COARSE_FACING_BITS: u32 = 4;
 
     #[inline]
@@ -39,7 +39,7 @@ impl View {
         View { body: body.id, x, y, z, facing: body.facing(), pose: body.pose() }
     }
 
-    /// As it is shown to those who are a few metres away: to the nearest 32nd of a metre, and 16th of a turn.
+    /// As it is shown to those who are a few metres away: to the nearest 16th of a metre, and 16th of a turn.
     #[inline]
     pub fn coarse(self) -> View {
         let round = |value: u32, bits: u32| (value + (1 << bits >> 1)) >> bits << bits;

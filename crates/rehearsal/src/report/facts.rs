@@ -38,7 +38,14 @@ impl Report {
         ];
         let finality = [("finality, ms".to_owned(), self.finality_ms)].into_iter();
         let stages = [Stage::Sealed, Stage::Stepped, Stage::Announced].map(stage);
-        finality.chain(stages).chain(others.map(|(name, spread)| (name.to_owned(), spread))).collect()
+        let crowd = self
+            .whole_crowd
+            .iter()
+            .flat_map(|it| [("whole crowd's age, ms", it.age_ms), ("· error, cm", it.error_cm)]);
+        finality
+            .chain(stages)
+            .chain(others.into_iter().chain(crowd).map(|(name, spread)| (name.to_owned(), spread)))
+            .collect()
     }
 
     /// The counts, each as a heading and a sentence.

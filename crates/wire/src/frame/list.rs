@@ -15,6 +15,7 @@ pub type Views = ArrayVec<View, MOST_VIEWS>;
 
 const AIRBORNE: u8 = 2;
 const PLACE_MASK: u32 = 0xff_ffff;
+const TURNS: u32 = super::FAR_EVERY as u32;
 const GUESSES: usize = 4096;
 
 /// What a list is written against.
@@ -202,12 +203,18 @@ fn put_strangers(views: &[View], reference: Reference, out: &mut BitWriter) {
     };
     let widths = Widths::write_for(views.iter().map(change).fold(Change::default(), Change::or), 0, out);
     out.put((width(ground) | ground << 4).into(), 4 + width(ground));
+    // Those whose turn it is have numbers that are all a multiple of this apart.
+    let is_turn = views.iter().all(|view| (view.body.0 - first.body.0).is_multiple_of(TURNS));
+    let gap = |from: &View, to: &View| {
+        if is_turn { (to.body.0 - from.body.0) / TURNS } else { to.body.0 - from.body.0 }
+    };
+    out.put(is_turn.into(), 1);
     let (first_bits, gap_bits) =
-        (width(first.body.0 | 1), ((last.body.0 - first.body.0) / views.len() as u32).max(1).ilog2());
+        (width(first.body.0 | 1), (gap(first, last) / views.len() as u32).max(1).ilog2());
     out.put(u64::from(gap_bits | (first_bits - 1) << 5) | u64::from(first.body.0) << 10, 10 + first_bits);
     widths.put(change(first), out);
     for pair in views.windows(2) {
-        out.put_rice(pair[1].body.0 - pair[0].body.0, gap_bits);
+        out.put_rice(gap(&pair[0], &pair[1]), gap_bits);
         widths.put(change(&pair[1]), out);
     }
 }
@@ -230,7 +237,8 @@ pub fn unpack(bytes: &[u8], count: usize, reference: Reference, views: &mut View
     }
     let ((place_shift, facing_shift), widths) = (reference.shifts(), Widths::read(0, &mut from));
     let ground_bits = from.take(4);
-    let (ground, gap_bits, first_bits) = (from.take(ground_bits), from.take(5), from.take(5) + 1);
+    let (ground, stride) = (from.take(ground_bits), if from.take(1) == 1 { TURNS } else { 1 });
+    let (gap_bits, first_bits) = (from.take(5), from.take(5) + 1);
     let mut body = from.take(first_bits);
     let place =
         |lead: u32, offset| (lead >> place_shift).wrapping_add_signed(unzigzag(offset)) << place_shift;
@@ -248,6 +256,6 @@ pub fn unpack(bytes: &[u8], count: usize, reference: Reference, views: &mut View
         if views.len() == end {
             return;
         }
-        body = body.wrapping_add(from.take_rice(gap_bits));
+        body = body.wrapping_add(from.take_rice(gap_bits).wrapping_mul(stride));
     }
 }

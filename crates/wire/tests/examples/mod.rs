@@ -126,7 +126,10 @@ pub fn down() -> Examples {
                 (310, 12_700, 3000),
             ]),
         ),
-        ("a frame far from the origin", frame(&[(70_000, 65_540, 131_070), (8, 65_500, 131_100)])),
+        (
+            "a frame far from the origin",
+            frame(&[(70_000, 65_540, 131_070), (8, 65_500, 131_100), (614, 65_600, 131_000)]),
+        ),
         ("a frame with high ids", frame(&[(u32::MAX, 5, 5), (1 << 24, 0, 32_000)])),
         ("a frame with a distant neighbour", frame(&[(7, 5, 5), (9, 4_000_000, 70_000)])),
         one("left", Down::Left { body: BODY }),

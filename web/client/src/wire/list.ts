@@ -66,12 +66,12 @@ export function readList(
   }
   if (views.length === count) return views;
 
-  const [placeShift, facingShift] = isCoarse ? [2, 4] : [0, 0];
+  const [placeShift, facingShift] = isCoarse ? [3, 4] : [0, 0];
   const place = (near: number, offset: number) =>
     (((near >> placeShift) + offset) << placeShift) & PLACE_MASK;
   const next = fieldReader(from, false);
-  const [ground, gapBits] = [from.take(from.take(4)), from.take(5)];
-  for (let body = from.take(from.take(5) + 1); ; body = (body + from.rice(gapBits)) >>> 0) {
+  const [ground, stride, gapBits] = [from.take(from.take(4)), from.take(1) ? 6 : 1, from.take(5)];
+  for (let body = from.take(from.take(5) + 1); ; body = (body + stride * from.rice(gapBits)) >>> 0) {
     const { x, y, z, facing, pose } = next();
     views.push({
       body,

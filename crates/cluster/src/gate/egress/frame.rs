@@ -20,6 +20,8 @@ const SCENE_HEAD_BYTES: usize = 24;
 const NEAREST_BYTES: usize = SCENE_HEAD_BYTES + NEAREST * NEAR_VIEW_BYTES;
 /// Each run of the coarse grid has a heading, so its cells are saved up until there are this many.
 const CELLS_IN_A_RUN: usize = 24;
+/// Half of the grid. A player who is new to this gate is due so many at once, as they may have had none for a while.
+const MOST_CELLS_DUE: usize = 5 * CELLS_IN_A_RUN;
 
 #[derive(Debug, Default)]
 pub struct FrameBuilder {
@@ -54,7 +56,7 @@ impl FrameBuilder {
                 .left_over(now, 2)
                 .saturating_sub(player.outlet.carrier.overhead() + ANSWER_BYTES);
         }
-        if player.traffic.is_narrow() && usize::from(player.sight.cells_due) + self.cells >= CELLS_IN_A_RUN {
+        if player.traffic.is_narrow() && cells_due(player) + self.cells >= CELLS_IN_A_RUN {
             self.allowed = self.allowed.saturating_sub(FrameWriter::grid_bytes(CELLS_IN_A_RUN));
         }
         // Thinning is meant to save packets, so the farther bodies must not spill into a second one.
@@ -204,12 +206,13 @@ impl FrameBuilder {
     /// The player's next run of the coarse grid, if it is due and there is room for it.
     fn add_grid(&mut self, now: Time, player: &mut Player, coarse: &CoarseGrid) {
         let (all, next) = (coarse.cells.len(), usize::from(player.sight.next_cell));
-        let due = CELLS_IN_A_RUN.min(usize::from(player.sight.cells_due)) + self.cells;
-        player.sight.cells_due = due as u8;
+        let due = MOST_CELLS_DUE.min(cells_due(player) + self.cells);
+        player.sight.cells_due = Some(due as u8);
         let first = if next < all { next } else { 0 };
         let cells = &coarse.cells[first..all.min(first + CELLS_IN_A_RUN)];
         let bytes = FrameWriter::grid_bytes(cells.len());
         if self.cells > 0
+            && !cells.is_empty()
             && due >= CELLS_IN_A_RUN
             && self.writer.bytes() + bytes <= MAX_DATAGRAM - ANSWER_BYTES
             && self.bytes() + bytes + player.most_owed_bytes() + 2 * player.outlet.carrier.overhead()
@@ -217,7 +220,11 @@ impl FrameBuilder {
         {
             self.writer.grid(coarse.shape, first as u16, cells);
             (player.sight.next_cell, player.sight.cells_due) =
-                ((first + cells.len()) as u16, (due - CELLS_IN_A_RUN) as u8);
+                ((first + cells.len()) as u16, Some((due - CELLS_IN_A_RUN) as u8));
         }
     }
+}
+
+fn cells_due(player: &Player) -> usize {
+    player.sight.cells_due.map_or(MOST_CELLS_DUE, usize::from)
 }

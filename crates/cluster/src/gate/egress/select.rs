@@ -76,7 +76,7 @@ pub struct Sight {
     missing: u8,
     /// Of the coarse grid.
     pub next_cell: u16,
-    pub cells_due: u8,
+    pub cells_due: Option<u8>,
 }
 
 impl Sight {

@@ -172,8 +172,8 @@ impl Provisional {
     }
 }
 
-/// Hashed, because neighbours' ids are often in step with their places.
+/// A frame says their numbers in fewer bits for this.
 #[inline]
 fn turn_of(body: BodyId) -> usize {
-    ((u64::from(body.0.wrapping_mul(0x9e37_79b1)) * FAR_EVERY as u64) >> 32) as usize
+    body.0 as usize % FAR_EVERY
 }

@@ -1,0 +1,82 @@
+//! The whole crowd, as bots drew it.
+
+use quayside_wire::{FarView, Fine, Level, Slice, View};
+use quayside_world::{Events, Tick, Venue, World};
+
+use super::assert_breaks;
+use super::show::{Show, time};
+use crate::record::{DecodedSlice, Drawing, DrawnFigure};
+use crate::report::Verdict;
+
+/// Nobody jumps or waves in this show, so a far view needs only its own tick.
+fn drawn() -> Show {
+    let (mut show, mut world) = (Show::flawless(), World::new(Venue::plaza()));
+    for entry in &show.log[..200] {
+        let joins = Vec::from_iter(entry.orders.joins.iter().map(|join| join.newcomer()));
+        world.step(Events { joins: &joins, inputs: &entry.inputs, ..Events::default() });
+    }
+    let (tick, level, views) = (Tick(200), Level::USUAL, Vec::from_iter(world.bodies().iter().map(View::of)));
+    let members =
+        views.iter().filter(|view| FarView::slice_of_body(view.body) == FarView::slice_of_tick(tick));
+    let checksum =
+        Slice::checksum_of(tick, level, members.clone().map(|&view| FarView::of(level, view, [0; 2])));
+    let fines = members.map(|&view| (view.body, Fine::of(level, view).0)).collect();
+    let figure = |view: &View| DrawnFigure {
+        body: view.body,
+        metres: [view.metres()[0], view.metres()[1]],
+        age_ms: 1_500,
+    };
+    let drawing = Drawing {
+        at: time(8.6),
+        tick,
+        age_ms: 2_000,
+        body: None,
+        is_owed: true,
+        fresh: views.iter().map(|view| view.body.0).collect(),
+        figures: views.iter().map(figure).collect(),
+        slices: vec![DecodedSlice { tick, level: level.0, checksum, fines }],
+    };
+    show.evidence.record.drawings = vec![drawing; 10];
+    show
+}
+
+#[test]
+fn a_crowd_that_is_drawn_where_it_was_passes() {
+    assert_breaks(&drawn(), &[]);
+    let figures = drawn().check().whole_crowd.unwrap();
+    assert!(figures.shown_share == 1.0 && figures.error_cm.max < Some(1.0), "{figures:?}");
+}
+
+#[test]
+fn a_wrong_slice_or_fine_byte_breaks_p5() {
+    let doctors: [fn(&mut DecodedSlice); 3] =
+        [|it| it.checksum ^= 1, |it| it.fines[0].1 ^= 1, |it| it.tick = it.tick + 30];
+    for doctor in doctors {
+        let mut show = drawn();
+        doctor(&mut show.evidence.record.drawings[3].slices[0]);
+        assert_breaks(&show, &[5]);
+    }
+}
+
+#[test]
+fn a_crowd_that_is_thin_misplaced_or_old_misses_its_guard() {
+    let misses = |doctor: fn(&mut [Drawing])| {
+        let mut show = drawn();
+        doctor(&mut show.evidence.record.drawings);
+        let missed = show.check().guards.into_iter().filter(|guard| guard.verdict == Some(Verdict::Fail));
+        Vec::from_iter(missed.map(|guard| guard.name))
+    };
+    assert_eq!(misses(|all| all.iter_mut().for_each(|it| _ = it.fresh.remove(7))), ["the whole crowd shown"]);
+    assert_eq!(
+        misses(|all| all.iter_mut().for_each(|it| it.figures[7].metres[0] += 0.5)),
+        ["error of the whole crowd, p99"]
+    );
+    assert_eq!(
+        misses(|all| all[3].figures[7].metres[1] -= 0.8),
+        ["error of the whole crowd in its worst frame, p99"]
+    );
+    assert_eq!(
+        misses(|all| all[3].age_ms = 2_501),
+        ["age of the tick at which the whole crowd is drawn, at worst"]
+    );
+}

@@ -1,22 +1,20 @@
 //! Plays the scenes of `docs/crowd.md`, and writes their bodies as CSV files for `tools/crowd/draw.py`.
 //!
-//!     cargo run --release --example snapshots -- DIR
+//!     cargo run --example snapshots -- DIR
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use quayside_world::scenes::{self, GATE_LINE, Movement, Scene};
-use quayside_world::{Body, Cutter, Parcel, Place, TICKS_PER_SECOND, metres};
+use quayside_world::scenes::{self, GATE_LINE, Movement, Role, Scene};
+use quayside_world::{Body, Bounds, Cutter, Parcel, Place, TICKS_PER_SECOND, metres, units};
 
 fn main() -> io::Result<()> {
     let folder = PathBuf::from(std::env::args().nth(1).ok_or(io::Error::other("name a folder to write to"))?);
     Film::new(&folder, "row")?.shoot(scenes::row_of_five().paths(2.5))?;
     gate(&folder)?;
     pit(&folder)?;
-    let mut mosh = scenes::mosh_pit();
-    mosh.run(6.0);
-    Film::new(&folder, "mosh")?.shoot(ticks(&mut mosh, 1))?;
+    show(&folder)?;
     Film::new(&folder, "surfer")?.shoot(ticks(&mut scenes::surfer(), 14))
 }
 
@@ -54,6 +52,39 @@ fn pit(folder: &Path) -> io::Result<()> {
         parcels.iter().for_each(|parcel| film.pieces[parcel.label as usize] = parcel.piece);
     }
     film.shoot([scene.bodies])
+}
+
+/// Twelve seconds of a pit of 4,000, at ten frames a second: a circle pit, some surfers, and a shove from the back.
+fn show(folder: &Path) -> io::Result<()> {
+    let (mut scene, mut film) = (scenes::gathered_at_stage(4000), Film::new(folder, "show")?);
+    let stage = scene.venue.blocks[0].rect;
+    film.origin = [stage.centre().x, stage.max.y].map(metres);
+    let spot = |x: f64, y: f64| Place::from_metres(film.origin[0] + x, film.origin[1] + y);
+    let cast = |scene: &mut Scene, at: Place, reach: f64, change: &dyn Fn(&mut Role)| {
+        let near = |body: &Body| Bounds::at(at).grown(units(reach)).contains(body.place());
+        scene
+            .roles
+            .iter_mut()
+            .zip(&scene.bodies)
+            .filter(|(_, body)| near(body))
+            .for_each(|(role, _)| change(role));
+    };
+    scene.run(20.0);
+    let circle = Movement::Circle { centre: spot(-6.0, 6.5), radius: 3.5 };
+    cast(&mut scene, spot(-6.0, 6.5), 1.9, &|role| role.movement = circle);
+    scene.run(12.0);
+    for x in [2.0, 5.0, 8.0, 11.0] {
+        cast(&mut scene, spot(x, 14.0 - x / 2.0), 0.2, &|role| {
+            role.movement = Movement::Surf { to: spot(x, 2.0) }
+        });
+    }
+    let frames = Vec::from_iter((0..120).map(|frame| {
+        cast(&mut scene, spot(6.0, 11.0), 3.3, &|role| role.shoves_a_minute = 1800 * u64::from(frame == 60));
+        scene.run(0.1);
+        scene.cue(1.0, 1, |role| role.shoves_a_minute = 0);
+        scene.bodies.clone()
+    }));
+    film.shoot(frames)
 }
 
 /// Everyone's state now, and after each tick.

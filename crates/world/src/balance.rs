@@ -7,17 +7,17 @@
 
 use std::ops::Range;
 
-use crate::Body;
 use crate::act::{SHOVE_TICKS, WINDED_TICKS};
 use crate::si::{self, TICK_SECONDS};
+use crate::{Body, Stance};
 
 /// Newtons of squeeze between which a body comes to move with the crowd.
 const LOOSE: f32 = 40.0;
 const PACKED: f32 = 100.0;
 /// It then steps along at this multiple of its speed, to and fro and from side to side. Over 1, a jostle grows into
 /// a sway, and a wave is not lost to the legs of those whom it passes.
-const STEP_ALONG: f32 = 1.2;
-const STEP_ASIDE: f32 = 1.05;
+const STEP_ALONG: f32 = 1.16;
+const STEP_ASIDE: f32 = 0.92;
 /// Metres a second at which that is halved. It bounds the sway.
 const STEP_FADES: f32 = 1.4;
 /// Metres a second at which it steps back, for each metre that it was carried. With legs that respond in half a
@@ -29,19 +29,22 @@ const REMEMBERING: f32 = 25.0;
 const FORGETTING: f32 = 4.0;
 const ASTRAY_STEPS_A_METRE: f32 = 4096.0;
 
-/// Metres a second of quick jostling, this way and that, by someone who is going somewhere and is squeezed by well
-/// over [`LOOSE`]. It breaks the arches that would block a gate.
-const JOSTLE: f32 = 0.5;
+/// Metres a second of quick jostling, this way and that, by someone who is going somewhere and is stuck, and the squeeze
+/// at which it is half that. It breaks the arches that would block a gate.
+const JOSTLE: f32 = 0.68;
+const JOSTLE_HALVES: f32 = 22.0;
+/// Those who press mean to be squeezed. If they jostled as soon, a small knot of them would shake itself apart.
+const PRESSING_JOSTLE_HALVES: f32 = 70.0;
 const JOSTLE_TICKS: u32 = 14;
 /// Even the idle shift when squeezed, which is what parts two who join on the very same spot.
 const FIDGET: f32 = 0.02;
 /// Metres a second of working one way for seconds on end, by the same, and the squeeze at which it is half that.
-const WORM: f32 = 0.7;
+const WORM: f32 = 0.65;
 const WORM_TICKS: u32 = 128;
 const WORM_HALVES: f32 = 200.0;
 /// Metres a second with which a packed body throws its weight into a shove, and the squeeze at which it cannot.
-const LUNGE: f32 = 3.0;
-const LUNGE_STOPS: f32 = 800.0;
+const LUNGE: f32 = 4.5;
+const LUNGE_STOPS: f32 = 900.0;
 /// That follows the push of its arms, and lasts a little over half a second.
 const LUNGING: Range<u8> = WINDED_TICKS - 24..WINDED_TICKS - SHOVE_TICKS / 2 - 1;
 
@@ -51,7 +54,9 @@ impl Body {
     pub(crate) fn keep_balance(&mut self, keen: f32) -> [f32; 2] {
         let squeeze = self.squeeze();
         let packed = ((squeeze - LOOSE) * (1.0 / (PACKED - LOOSE))).clamp(0.0, 1.0);
-        let jostle = (JOSTLE * keen + FIDGET) * squeeze / (squeeze + LOOSE);
+        let halves =
+            if self.intent.stance() == Stance::Press { PRESSING_JOSTLE_HALVES } else { JOSTLE_HALVES };
+        let jostle = (JOSTLE * keen + FIDGET) * squeeze / (squeeze + halves);
         let worm = WORM * keen * squeeze * squeeze / (squeeze * squeeze + WORM_HALVES * WORM_HALVES);
         let (quick, slow, sway) = (self.whim(JOSTLE_TICKS), self.whim(WORM_TICKS), self.sway());
         self.drift(packed, keen);

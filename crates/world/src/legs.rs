@@ -17,35 +17,35 @@ const GRIP: f32 = 2.7;
 /// Newtons of squeeze at which nobody can push any more.
 const PINNED: f32 = 1500.0;
 /// A walker stops pushing at this squeeze, and as much again for each metre a second of pace.
-const WALKER_STOPS: f32 = 180.0;
+const WALKER_STOPS: f32 = 200.0;
 
 /// A body's *stride* is the ground that it covers in this many seconds, up to so many metres.
-const HEADWAY: f32 = 0.5;
+const HEADWAY: f32 = 0.58;
 const LONGEST_STRIDE: f32 = 0.6;
 /// Effort is halved when others are this many metres into the stride, for each metre a second that is asked for.
-const PATIENCE: f32 = 0.013;
+const PATIENCE: f32 = 0.0105;
 /// The share of their effort that those who press keep, whoever is in the way, and the squeeze by which that is gone
 /// at full effort. So they close up and lean where walkers would queue.
-const LEAN: f32 = 0.25;
-const LEAN_STOPS: f32 = 200.0;
+const LEAN: f32 = 0.31;
+const LEAN_STOPS: f32 = 125.0;
 /// The share that they keep even then, at full effort.
-const WEIGHT: f32 = 0.025;
+const WEIGHT: f32 = 0.06;
 /// The same for walkers, who close up in a queue until they brush against each other.
-const CLOSE_UP: f32 = 0.1;
-const CLOSE_UP_STOPS: f32 = 100.0;
+const CLOSE_UP: f32 = 0.26;
+const CLOSE_UP_STOPS: f32 = 80.0;
 /// Metres a second: a run starts at the first, and is wild at the second.
 pub(crate) const JOG: f32 = 1.6;
-const RUN: f32 = 3.0;
+pub(crate) const RUN: f32 = 2.4;
 /// The share of their effort that the wild keep, whoever is in the way.
 const RECKLESS: f32 = 0.12;
 /// Metres a second that they keep beyond that while they only bump into others, and the squeeze by which that is gone.
 /// As a share it would carry a crowd of sprinters into a jam at full speed.
-const ABANDON: f32 = 2.1;
+const ABANDON: f32 = 1.8;
 const ABANDON_STOPS: f32 = 60.0;
 /// Newtons with which a body steps aside, for each metre that it is into a runner's stride and each newton of its
 /// squeeze. So it is gentle in the open, where only the second figure counts as squeeze, and holds back a crush.
-const DODGE: f32 = 26.0;
-const DODGE_IN_THE_OPEN: f32 = 20.0;
+const DODGE: f32 = 28.0;
+const DODGE_IN_THE_OPEN: f32 = 70.0;
 /// Metres a second: whoever already moves this fast steps aside no more, or runners together would fling them.
 const DODGE_SPEED: f32 = 2.0;
 
@@ -55,7 +55,7 @@ const DODGE_SPEED: f32 = 2.0;
 pub(crate) struct Aim {
     /// The velocity that its player asks for.
     pub wish: [f32; 2],
-    /// Its stride, in seconds of that velocity.
+    /// Its stride, in seconds of that velocity. It is negated for one who presses.
     pub headway: f32,
     /// Newtons with which it steps aside, for each metre that it is into a runner's stride.
     pub dodge: f32,
@@ -66,7 +66,7 @@ impl Body {
     #[inline]
     pub(crate) fn stride(&mut self) {
         let ([vx, vy, _], asked) = (self.velocity(), self.asked_speed());
-        let (ahead, [east, north]) = (asked * self.will(asked), si::direction(self.intent.heading));
+        let (ahead, [east, north]) = (asked * self.will(asked), self.course());
         let [bx, by] = self.keep_balance((asked * (1.0 / PRESS_SPEED)).min(1.0));
         let [ax, ay] =
             [east * ahead + bx - vx, north * ahead + by - vy].map(|gap| gap * (1.0 / RESPONSE_SECONDS));
@@ -83,15 +83,21 @@ impl Body {
     #[inline(always)]
     pub(crate) fn aim(&self) -> Aim {
         let speed = if self.recline == 0 { self.asked_speed() } else { 0.0 };
-        let ([x, y], [vx, vy, _]) = (si::direction(self.intent.heading), self.velocity());
+        let ([x, y], [vx, vy, _]) = (self.course(), self.velocity());
         let (squeeze, haste) = (self.squeeze(), (vx * vx + vy * vy) * (1.0 / (DODGE_SPEED * DODGE_SPEED)));
         // The wild claim their whole stride even before they have room to take it.
         let stride = ((vx * x + vy * y).min(speed) * HEADWAY).max(wildness(speed) * LONGEST_STRIDE);
+        let headway = stride.clamp(1e-6, LONGEST_STRIDE) / speed.max(1e-3);
         Aim {
             wish: [x * speed, y * speed],
-            headway: stride.min(LONGEST_STRIDE) / speed.max(1e-3),
+            headway: if self.intent.stance() == Stance::Press { -headway } else { headway },
             dodge: DODGE * (squeeze + DODGE_IN_THE_OPEN) * (1.0 - squeeze * (1.0 / PINNED) - haste).max(0.0),
         }
+    }
+
+    #[inline(always)]
+    fn course(&self) -> [f32; 2] {
+        si::direction(self.intent.heading.wrapping_add_signed(self.veer))
     }
 
     /// Metres a second.
@@ -108,21 +114,18 @@ impl Body {
     /// few newtons, which add up from its rim to its front. It also fades with squeeze, which bounds that sum.
     #[inline(always)]
     fn will(&self, asked: f32) -> f32 {
-        let (squeeze, hemmed) = (self.squeeze(), f32::from(self.hemmed) * METRES_PER_UNIT);
+        let (squeeze, hemmed) = (self.squeeze(), f32::from(u16::from(self.hemmed).pow(2)) * METRES_PER_UNIT);
+        let until = |stops: f32| (1.0 - squeeze / stops).max(0.0);
         let borne = PATIENCE * asked + 1e-4;
         let free = borne * borne / (borne * borne + hemmed * hemmed);
         let (regardless, stops) = if self.intent.stance() == Stance::Press {
-            (
-                LEAN * (1.0 - squeeze / (asked * (LEAN_STOPS / PRESS_SPEED) + 1.0)).max(0.0)
-                    + asked * (WEIGHT / PRESS_SPEED),
-                PINNED,
-            )
+            let effort = asked * (1.0 / PRESS_SPEED);
+            (LEAN * until(effort * effort * LEAN_STOPS + 1.0) + effort * WEIGHT, PINNED)
         } else {
-            let close_up = CLOSE_UP * (1.0 - squeeze * (1.0 / CLOSE_UP_STOPS)).max(0.0);
-            let abandon = ABANDON / asked.max(JOG) * (1.0 - squeeze * (1.0 / ABANDON_STOPS)).max(0.0);
-            (close_up + (RECKLESS + abandon) * wildness(asked), WALKER_STOPS * (1.0 + asked))
+            let wild = (RECKLESS + ABANDON / asked.max(JOG) * until(ABANDON_STOPS)) * wildness(asked);
+            (CLOSE_UP * until(CLOSE_UP_STOPS) + wild, WALKER_STOPS * (1.0 + asked))
         };
-        (free + (1.0 - free) * regardless.min(1.0)) * (1.0 - squeeze / stops).max(0.0)
+        (free + (1.0 - free) * regardless.min(1.0)) * until(stops)
     }
 }
 

@@ -84,14 +84,14 @@ impl Passage {
         (self.times.len() - 1) as f64 / (self.times[self.times.len() - 1] - self.times[0])
     }
 
+    fn density(&self) -> f64 {
+        self.densities.iter().sum::<f64>() / self.densities.len() as f64
+    }
+
     fn assert_believable(self) {
         let wait = quantile(self.times.windows(2).map(|two| two[1] - two[0]), 1.0);
         println!("flow: {:.2} a second, longest wait: {wait:.1} s", self.flow());
-        assert_within(
-            "density",
-            self.densities.iter().sum::<f64>() / self.densities.len() as f64,
-            [6.0, 8.5],
-        );
+        assert_within("density", self.density(), [6.0, 8.5]);
         assert_within("speed, 99th percentile", quantile(self.speeds, 0.99), [0.0, 0.6]);
     }
 }
@@ -126,7 +126,9 @@ fn a_gate_does_not_jam_for_good_when_everyone_presses() {
     let mut scene = scenes::entrance_gate(&recorded_starts(), 0.5, 1);
     let to = Place::from_metres(GATE_LINE[0], GATE_LINE[1] - 0.15);
     scene.roles.fill(Movement::Enter { to, stance: Stance::Press }.into());
-    println!("flow: {:.2}", Passage::of(scene).flow());
+    let passage = Passage::of(scene);
+    assert_within("keen flow", passage.flow(), [1.0, 1.4]);
+    assert_within("keen density", passage.density(), [7.0, 8.5]);
 }
 
 #[test]

@@ -46,7 +46,7 @@ pub(crate) struct Disc {
 }
 
 impl Disc {
-    fn of(body: &Body) -> Disc {
+    pub fn of(body: &Body) -> Disc {
         Disc {
             centre: body.place(),
             z: body.z,
@@ -60,7 +60,7 @@ impl Disc {
         Disc { centre, z, radius: MAX_RADIUS, barred: 0, role }
     }
 
-    fn moved(self, [x, y]: [i32; 2]) -> Disc {
+    pub fn moved(self, [x, y]: [i32; 2]) -> Disc {
         Disc {
             centre: Place { x: self.centre.x.saturating_add(x), y: self.centre.y.saturating_add(y) },
             ..self

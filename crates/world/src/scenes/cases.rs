@@ -81,19 +81,6 @@ pub fn riot(count: usize, seed: u64) -> Scene {
     scene
 }
 
-/// 100 run about in a square of 6 m, inside a standing crowd. The venue is 16 m square.
-pub fn mosh_pit() -> Scene {
-    let mut scene = Scene::new(venue(16.0, 16.0, []), 1);
-    let area = Bounds::from_metres([5.0, 5.0, 11.0, 11.0]);
-    scene.fill(area, 100, Movement::Mosh { area }.into());
-    let sides =
-        [[0.0, 0.0, 11.0, 5.0], [11.0, 0.0, 16.0, 11.0], [5.0, 11.0, 16.0, 16.0], [0.0, 5.0, 5.0, 16.0]];
-    for side in sides {
-        scene.fill(Bounds::from_metres(side), 275, Role::default());
-    }
-    scene
-}
-
 /// Body 0 climbs onto a standing crowd that reaches from x = 0 to 10, and asks to be carried east off its end.
 pub fn surfer() -> Scene {
     let mut scene = Scene::new(venue(20.0, 5.0, []), 1);

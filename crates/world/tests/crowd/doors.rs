@@ -49,6 +49,28 @@ fn a_gate_of_half_a_metre_passes_1_to_1_3_a_second_from_a_pen_or_a_lane_however_
     }
 }
 
+/// As bots do, who know nothing of the gate: everyone makes for one point, 12 m beyond it. Its posts are square.
+#[test]
+fn a_crowd_that_aims_past_the_gate_finds_it() {
+    let to = place([2.8, 18.0]);
+    let flow = |movement: Movement, crowd: usize| {
+        let mut scene = hall([5.6, 40.0], &[[0.0, 29.0, 2.55, 30.0], [3.05, 29.0, 5.6, 30.0]]);
+        scene.fill(Bounds::from_metres([0.0, 30.2, 5.6, 36.0]), crowd, movement.into());
+        let [first, last] = [10, 80].map(|count| {
+            while scene.bodies.iter().filter(|body| at(body)[1] < 29.4).count() < count {
+                scene.step();
+                assert!(scene.tick.0 < 120 * 30, "it has locked");
+            }
+            scene.tick.0 as f64 / 30.0
+        });
+        70.0 / (last - first)
+    };
+    for (mood, movement) in [("calm", Movement::Walk { to }), ("keen", Movement::Press { to })] {
+        let flow = mean((98..102).map(|crowd| flow(movement, crowd)));
+        assert_within(&format!("{mood}, aiming past it"), flow, 1.0..=1.3);
+    }
+}
+
 /// Openings in a wall 0.3 m thick, with 100 people for each metre.
 #[test]
 fn flow_grows_with_a_doors_width_by_about_two_a_second_for_each_metre() {

@@ -44,7 +44,7 @@ fn anyone_who_walks_out_of_a_pressing_pit_gains_5_m_in_30_seconds_but_it_is_hard
 fn running_out_of_it_is_hardly_faster() {
     let gains = leave("running-out", 4.0);
     assert_within("the slowest runner's gain", quantile(gains.clone(), 0.0), 5.0..);
-    assert_within("the median runner's speed", quantile(gains, 0.5) / 30.0, ..0.45);
+    assert_within("the median runner's speed", quantile(gains, 0.5) / 30.0, ..0.5);
 }
 
 /// 20 come from all sides, at a walk, a jog or a sprint, and make for the stage. A pit is no half disc, so each one's

@@ -116,10 +116,10 @@ fn a_dense_pit_sways_by_itself_in_groups_of_hundreds() {
     assert_within("people whose motion is at least half alike", together, 150.0..1500.0);
 }
 
-/// The 150 nearest to `RING` start to run. Returns the scene after 45 s and who they are.
-fn open_ring(name: &str, movement: Movement) -> (Scene, Vec<usize>) {
+/// The `count` nearest to `RING` start to run. Returns the scene after 45 s and who they are.
+fn open_ring(name: &str, count: usize, movement: Movement) -> (Scene, Vec<usize>) {
     let (mut scene, mut faults, mut seen) = (pressed(), Faults::default(), vec![]);
-    let runners = nearest(&scene.bodies, RING, 150);
+    let runners = nearest(&scene.bodies, RING, count);
     runners.iter().for_each(|&index| scene.roles[index] = movement.into());
     for _ in 0..45 * 30 {
         scene.step_checked(&mut faults);
@@ -143,12 +143,12 @@ const RING: Point = [100.0, 24.0];
 
 #[test]
 fn a_mosh_pit_is_held_open_inside_a_pressing_pit() {
-    open_ring("mosh", Movement::Mosh { area: Bounds::at(place(RING)).grown(units(3.5)) });
+    open_ring("mosh", 150, Movement::Mosh { area: Bounds::at(place(RING)).grown(units(3.5)) });
 }
 
 #[test]
 fn a_circle_pit_is_held_open_inside_it_and_goes_round() {
-    let (scene, runners) = open_ring("circle", Movement::Circle { centre: place(RING), radius: 4.0 });
+    let (scene, runners) = open_ring("circle", 220, Movement::Circle { centre: place(RING), radius: 4.0 });
     let round = |body: &Body| {
         let ([x, y], [east, north, _]) = (at(body), body.velocity().map(f64::from));
         ((x - RING[0]) * north - (y - RING[1]) * east) / distance([x, y], RING)

@@ -24,7 +24,7 @@ def framed(image, scale=None, label=None):
 
 
 def pit(film):
-    bodies, scale = film[-1], ScalarMappable(Normalize(0, 1600), HEAT)
+    bodies, scale = film[-1], ScalarMappable(Normalize(0, 1200), HEAT)
     colours = scale.to_rgba(bodies["squeeze"])
     colours[bodies["lean"] > 0.5] = (0.35, 1, 0.9, 1)
     camera = Camera((-27, -9, 22), (0, 13, -2), 68, SIZE)
@@ -36,12 +36,6 @@ def lots(film):
     palette = np.array(plt.get_cmap("tab20").colors + plt.get_cmap("Set2").colors)
     camera = Camera((0, -26, 52), (0, 17.5, 0), 62, SIZE)
     return framed(render(camera, bodies, palette[bodies["piece"].astype(int)], stage=((-40, -10, 0), (40, 0, 2))))
-
-
-def mosh(film):
-    bodies, scale = film[-1], ScalarMappable(Normalize(0, 2.5), HEAT)
-    camera = Camera((8, -5, 14), (8, 7.2, 0.8), 68, SIZE)
-    return framed(render(camera, bodies, scale.to_rgba(bodies["speed"])), scale, "speed, metres a second")
 
 
 def surfer(film):

@@ -25,6 +25,7 @@ pub struct Ledge {
     pub plane: Plane,
     /// At the middle of the cell.
     pub height: f64,
+    pub ceiling: f64,
     pub node: usize,
     pub faces_up: bool,
     /// Of the surfaces above it, how many more face up than down. None if there are none. In the open air under a
@@ -50,11 +51,20 @@ impl Ledges {
                     continue;
                 }
                 let Some(plane) = footing(soup, cell.middle, surface) else { continue };
-                let mut here =
-                    surfaces[..=nth].iter().rev().take_while(|it| surface.height - it.height < COINCIDENT);
+                let here =
+                    || surfaces[..=nth].iter().rev().take_while(|it| surface.height - it.height < COINCIDENT);
+                let [faces_up, faces_down] = [true, false].map(|up| here().any(|it| it.faces_up == up));
+                // A crack between two boxes is closed at its top, and its ends must not let the air in below that.
+                if bridge.is_some() && faces_down && above.first().is_some_and(|next| next.faces_up) {
+                    continue;
+                }
                 let winding = above.iter().map(|it| if it.faces_up { 1 } else { -1 }).reduce(|a, b| a + b);
-                let (height, node, faces_up) = (surface.height, surface.node, here.any(|it| it.faces_up));
-                ledges.all.push(Ledge { cell: index, plane, height, node, faces_up, winding });
+                // A roof that is one skin and faces down does not cancel the lid of a box.
+                let winding =
+                    winding.map(|winding: i32| if above[0].faces_up { winding.max(1) } else { winding });
+                let (height, node) = (surface.height, surface.node);
+                let ceiling = above.first().map_or(f64::MAX, |next| next.height);
+                ledges.all.push(Ledge { cell: index, plane, height, ceiling, node, faces_up, winding });
             }
             ledges.starts.push(ledges.all.len());
         }
@@ -99,10 +109,11 @@ fn bridge(soup: &Soup, cell: &Cell, problems: &mut Problems) -> Option<Vec<Surfa
     if cell.outline.area() > widest * cell.outline.perimeter() / 2.0 {
         return None;
     }
-    let longest = cell.outline.edges().max_by(|a, b| a.length().total_cmp(&b.length()))?.line();
+    let longest = cell.outline.edges().max_by(|a, b| a.length().total_cmp(&b.length()))?;
+    let across = longest.line().normal;
     let top = |surfaces: &[Surface]| surfaces.last().map_or(f64::MIN, |top| top.height);
     let sides = |reach: f64| {
-        [longest.normal, longest.normal.perp()].into_iter().find_map(|way| {
+        [across, across.perp()].into_iter().find_map(|way| {
             let [one, other] = [way, -way].map(|way| soup.surfaces(cell.middle + way * reach));
             let is_crack = one.len().min(other.len()) > cell.surfaces.len();
             is_crack.then(|| if top(&one) < top(&other) { one } else { other })
@@ -111,7 +122,10 @@ fn bridge(soup: &Soup, cell: &Cell, problems: &mut Problems) -> Option<Vec<Surfa
     sides(SEAM).or_else(|| {
         let surfaces = sides(widest)?;
         let (node, size) = (surfaces.last()?.node, cell.outline.area());
-        problems.sight(Sighting { fault: Fault::Crack, node, group: 0, at: cell.middle, size });
+        // A speck in a corner has something to both sides too.
+        if longest.length() > CRACK {
+            problems.sight(Sighting { fault: Fault::Crack, node, group: 0, at: cell.middle, size });
+        }
         Some(surfaces)
     })
 }

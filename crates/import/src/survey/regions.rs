@@ -106,7 +106,25 @@ impl Regions {
                 is_room(site, &ledges, self.regions[name].area / all_ground)
             };
         }
+        while self.let_air_in(site, &mut is_open) {}
         is_open
+    }
+
+    /// Opens each region that looks down on an open one, as a stage does in a hall. Says whether there was any.
+    fn let_air_in(&self, site: &Site, is_open: &mut [bool]) -> bool {
+        let mut any = false;
+        for stretch in &site.stretches {
+            let [a, b] = stretch.border.cells.map(|cell| site.ledges.of(cell));
+            let pairs = a.flat_map(|a| b.clone().flat_map(move |b| [[a, b], [b, a]]));
+            for pair in pairs {
+                let [high, low] = pair.map(|ledge| &site.ledges[ledge]);
+                let overlooks = (low.height..low.ceiling - HEADROOM).contains(&high.height);
+                if overlooks && is_open[self.name(pair[1])] && stretch.bars([high, low]).is_none() {
+                    any |= !std::mem::replace(&mut is_open[self.name(pair[0])], true);
+                }
+            }
+        }
+        any
     }
 }
 

@@ -109,6 +109,7 @@ impl Options {
         let transport =
             |name| if name == "websocket" { Transport::WebSocket } else { Transport::WebTransport };
         Ok(Performance {
+            routes: quayside_rehearsal::bots::Routes::plan(&scenario).into(),
             scenario: Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
             gates,
             trust: gate::trust(&config)?,

@@ -3,7 +3,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
 use quayside_client::transport::Trust;
 use quayside_cluster::Address;
 use quayside_server::archive::{History, StorePlace};
@@ -14,7 +13,7 @@ use quayside_world::Venue;
 
 use crate::console::{self, Live};
 use crate::progress::Progress;
-use crate::site::{BoxOffice, LOOPBACK, Site};
+use crate::site::{BoxOffice, LOOPBACK, Scenery, Site};
 use crate::sizing::Sizing;
 use crate::status::Survey;
 
@@ -38,7 +37,7 @@ pub struct Options {
     /// Refuse joins past this many bodies
     #[arg(long, value_name = "N")]
     capacity: Option<u32>,
-    /// A new world's venue, written like a scenario's [venue] table [default: Quayside Plaza]
+    /// A new world's venue: from `venue import`, or written like a scenario's [venue] table [default: Quayside Plaza]
     #[arg(long, value_name = "FILE")]
     venue: Option<PathBuf>,
     /// The address at which gates wait for players. Inner ports stay on loopback
@@ -71,7 +70,7 @@ impl Options {
         if issues_tickets {
             site = site.with(BoxOffice::new(&config, config.venue.bounds())?);
         }
-        let address = site.with(console::pages(None)).open()?;
+        let address = site.with(Scenery::in_world(&home.0)).with(console::pages(None)).open()?;
         let page = issues_tickets.then(|| format!("{address}/venue/"));
         introduce(&config, &home, page, &console::link(&address, Some(&operator.token)))?;
 
@@ -94,10 +93,21 @@ impl Options {
 
     fn plan(&self, home: &Home) -> anyhow::Result<Config> {
         let size = self.sizing.or(Size::for_this_computer(self.sizing.nodes, self.players));
+        let venue = self.read_venue(home)?;
         let mut config = match home.config().exists() {
             true => Config::load(&home.config())?,
-            false => Config { venue: self.read_venue()?, ..Config::new(home.config(), size.layout()) },
+            false => Config {
+                venue: venue.clone().unwrap_or_else(Venue::plaza),
+                ..Config::new(home.config(), size.layout())
+            },
         };
+        if venue.is_some_and(|venue| venue != config.venue) {
+            return Err(misuse!(
+                "{} holds a world that opened in another venue; leave out --venue, or give a new --data",
+                home.0.display()
+            )
+            .into());
+        }
         config.capacity = self.capacity.or(config.capacity);
         config.place(size, Ports::local())?;
         for (part, post) in &mut config.parts {
@@ -110,12 +120,12 @@ impl Options {
         Ok(config)
     }
 
-    fn read_venue(&self) -> anyhow::Result<Venue> {
-        let Some(path) = &self.venue else { return Ok(Venue::plaza()) };
-        let name = path.display().to_string();
-        let text =
-            std::fs::read_to_string(path).with_context(|| misuse!("cannot read {name}; check --venue"))?;
-        Ok(Venue::from_toml(&name, &text).map_err(|error| misuse!("{error}"))?)
+    /// Keeps its scenery in the world's folder.
+    fn read_venue(&self, home: &Home) -> anyhow::Result<Option<Venue>> {
+        let Some(path) = &self.venue else { return Ok(None) };
+        let file = crate::venue::read(path)?;
+        file.scenery.iter().try_for_each(|glb| Scenery::in_world(&home.0).keep(glb))?;
+        Ok(Some(file.venue))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod box_office;
 mod pages;
+mod scenery;
 
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use url::{Host, Url};
 
 pub use self::box_office::BoxOffice;
 pub use self::pages::Pages;
+pub use self::scenery::Scenery;
 
 const USUAL_PORT: u16 = 8080;
 pub const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);

@@ -1,15 +1,17 @@
 //! When a player sends an input, and what is in it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_world::{Intent, Place, TICKS_PER_SECOND};
+use quayside_world::{Intent, Place, PlayerRole, TICKS_PER_SECOND};
 
 use super::cues::{CueSheet, Directions};
 use super::huddle::Huddles;
 use super::role::Role;
+use super::routes::Routes;
 use super::steering::{Moment, Steering, point};
-use crate::scenario::{Deed, Scenario};
+use crate::scenario::{Deed, Movement, Scenario};
 
 const TICK_SECONDS: f64 = 1.0 / TICKS_PER_SECOND as f64;
 
@@ -21,6 +23,8 @@ pub struct Mind {
     crowd: usize,
     huddles: Huddles,
     steering: Steering,
+    routes: Arc<Routes>,
+    role: PlayerRole,
     rng: Rng,
     usual_inputs_per_s: f64,
     /// Inputs that it is behind its rate by. A jump or a shove cannot wait, and is paid off afterwards.
@@ -32,7 +36,7 @@ pub struct Mind {
 }
 
 impl Mind {
-    pub fn new(scenario: &Scenario, role: &Role) -> Mind {
+    pub fn new(scenario: &Scenario, routes: &Arc<Routes>, role: &Role) -> Mind {
         let mut rng = Rng::with_seed(role.seed);
         let cues = &scenario.crowds[role.crowd].cues;
         Mind {
@@ -41,6 +45,8 @@ impl Mind {
             crowd: role.crowd,
             huddles: Huddles::default(),
             steering: Steering::new(&mut rng),
+            routes: routes.clone(),
+            role: scenario.crowds[role.crowd].role,
             usual_inputs_per_s: role.inputs_per_s,
             owed: rng.f64(),
             rng,
@@ -112,6 +118,11 @@ impl Mind {
             elapsed: now.saturating_sub(self.directions.movement_since).as_secs_f32(),
             gap: now.saturating_sub(std::mem::replace(&mut self.last_input, now)).as_secs_f32().min(2.0),
         };
+        if let (Movement::Walk { to, speed }, None) = (self.directions.movement, self.directions.surf_to)
+            && let Some(waypoint) = self.routes.waypoint(self.role, place, to)
+        {
+            return self.steering.pass(waypoint, speed as f32, moment);
+        }
         match self.directions.surf_to {
             Some(to) => self.steering.surf(to, moment),
             None => self.steering.decide(self.directions.movement, &self.huddles, moment, &mut self.rng),

@@ -16,6 +16,7 @@ mod mind;
 mod player;
 mod raid;
 mod role;
+mod routes;
 mod steering;
 mod switchboard;
 #[cfg(test)]
@@ -40,6 +41,7 @@ use crate::record::Record;
 use crate::scenario::Scenario;
 use raid::Raid;
 use role::Role;
+pub use routes::Routes;
 use troupe::Troupe;
 use watch::Scribe;
 
@@ -50,6 +52,8 @@ const MOST_INPUTS_LISTED: f64 = 2e6;
 #[derive(Clone, Debug)]
 pub struct Performance {
     pub scenario: Scenario,
+    /// Planned for that scenario.
+    pub routes: std::sync::Arc<Routes>,
     /// In the same order for every part.
     pub gates: Vec<Route>,
     pub trust: Trust,

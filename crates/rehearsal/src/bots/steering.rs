@@ -93,6 +93,11 @@ impl Steering {
         self.follow(wish, moment.gap)
     }
 
+    /// Walks toward a place on its way, and does not slow for it.
+    pub fn pass(&mut self, waypoint: Place, speed: f32, moment: Moment) -> Intent {
+        self.follow(Wish::walk(point(waypoint) - moment.at, speed), moment.gap)
+    }
+
     pub fn surf(&mut self, to: Place, moment: Moment) -> Intent {
         let wish = Wish::stop_at(point(to), 1.3, moment);
         self.follow(Wish { stance: Stance::Surf, ..wish }, moment.gap)

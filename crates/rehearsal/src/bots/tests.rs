@@ -30,13 +30,21 @@ impl Stage {
     const TICKS_BEHIND: usize = 8;
 
     fn new(count: u32, spawn: &str, cues: &str) -> Stage {
-        let scenario = scenario(&format!("count = {count}\nspawn = {spawn}\ncues = [{cues}]"));
+        Stage::of(scenario(&format!("count = {count}\nspawn = {spawn}\ncues = [{cues}]")))
+    }
+
+    fn of(scenario: Scenario) -> Stage {
+        let count = scenario.crowds[0].count;
         let lattice = Lattice::new(&scenario.venue, scenario.crowds[0].spawn);
-        let joins: Vec<_> =
-            (0..count).map(BodyId).zip(lattice.places()).map(|(id, place)| Body::arrive(id, place)).collect();
+        let joins: Vec<_> = (0..count)
+            .map(BodyId)
+            .zip(lattice.places())
+            .map(|(id, place)| Body::arrive(id, place).at_elevation(lattice.elevation(place).unwrap()))
+            .collect();
         let mut world = World::new(scenario.venue.clone());
         world.step(Events { joins: &joins, ..Events::default() });
-        let minds = deal(&scenario).iter().map(|role| Mind::new(&scenario, role)).collect();
+        let routes = super::Routes::plan(&scenario).into();
+        let minds = deal(&scenario).iter().map(|role| Mind::new(&scenario, &routes, role)).collect();
         Stage {
             scenario,
             world,
@@ -92,6 +100,19 @@ fn velocity(body: &Body) -> Vec2 {
 #[track_caller]
 fn at_least(least: f64, share: f64) {
     assert!(share >= least, "only {share}");
+}
+
+#[test]
+fn walkers_find_the_stairs_to_the_top_of_the_amphitheatre() {
+    let text = "duration_s = 90\nvenue.file = 'venues/amphitheatre.venue'\n[[crowd]]\ncount = 40\nspawn = 'pit'\n\
+                cues = [{ at_s = 0, do = 'walk', to = [72, 75] }]";
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../show.toml");
+    let mut stage = Stage::of(Scenario::parse(file.as_ref(), text).unwrap());
+    stage.run_to(90.0);
+    let goal = Bounds::from_metres([66.0, 70.0, 78.0, 78.0]);
+    let astray =
+        Vec::from_iter(stage.world.bodies().iter().map(Body::place).filter(|&it| !goal.contains(it)));
+    assert_eq!(astray, []);
 }
 
 #[test]

@@ -5,6 +5,9 @@ use quayside_world::{Body, MAX_MOVE, TICKS_PER_SECOND, UNITS_PER_METRE, passed_t
 use super::walk::Frame;
 use crate::report::Spread;
 
+/// How far a body may be inside a wall, a floor or a zone that is closed to it.
+const MOST_INSIDE: i32 = quayside_world::units(0.08);
+
 /// How deep bodies were in each other, and who went through what.
 #[derive(Default)]
 pub struct Contacts {
@@ -36,7 +39,9 @@ impl Contacts {
         let moves = frame.before.bodies.iter().filter_map(|old| Some((old, frame.after.body(old.id)?)));
         let mut moves = Vec::from_iter(moves);
         for &(old, new) in &moves {
-            if ground.crossed(old, new) || ground.depth_in_solid(new) > new.radius() {
+            // One that something was built on is inside it until it has been eased out.
+            let is_inside = |body: &Body| ground.depth_in_solid(body) > MOST_INSIDE;
+            if ground.crossed(old, new) || is_inside(new) && (!is_inside(old) || !old.is_grown()) {
                 contacts.trespass(|| format!("body {} went into a wall or the floor in tick {tick}", old.id));
             }
         }
@@ -109,10 +114,15 @@ mod tests {
     use crate::check::walk::State;
 
     fn trespasses(before: &[[f64; 2]], after: &[[f64; 2]]) -> u64 {
-        let state = |places: &[[f64; 2]]| {
-            let body = |(id, &[x, y]): (u32, &[f64; 2])| Body::grown(BodyId(id), Place::from_metres(x, y));
-            let venue = Arc::new((Venue::plaza(), Ground::new(&Venue::plaza())));
-            Arc::new(State { bodies: (0..).zip(places).map(body).collect(), berths: Vec::new(), venue })
+        let body = |(id, &[x, y]): (u32, &[f64; 2])| Body::grown(BodyId(id), Place::from_metres(x, y));
+        let [before, after] = [before, after].map(|places| (0..).zip(places).map(body).collect());
+        trespasses_in(&Venue::plaza(), before, after)
+    }
+
+    fn trespasses_in(venue: &Venue, before: Vec<Body>, after: Vec<Body>) -> u64 {
+        let state = |bodies| {
+            let venue = Arc::new((venue.clone(), Ground::new(venue)));
+            Arc::new(State { bodies, berths: Vec::new(), venue })
         };
         let (entry, starts) = (Entry { orders: Arc::default(), inputs: Vec::new() }, Default::default());
         let frame = Frame { entry, starts, before: state(before), after: state(after), touches: Vec::new() };
@@ -127,6 +137,17 @@ mod tests {
             assert_eq!(trespasses(&[at(-0.18), at(0.18)], &[at(0.02), at(-0.02)]), 1);
             assert_eq!(trespasses(&[at(-0.3), at(0.3)], &[at(-0.18), at(0.18)]), 0);
         }
+    }
+
+    #[test]
+    fn a_body_that_sinks_into_a_tier_or_a_fan_on_the_stage_is_caught() {
+        let venue = Venue::from_toml("", include_str!("../../../../venues/amphitheatre.venue")).unwrap();
+        let at = |y, z| {
+            vec![Body::grown(BodyId(1), Place::from_metres(70.0, y)).at_elevation(quayside_world::units(z))]
+        };
+        assert_eq!(trespasses_in(&venue, at(54.0, 6.75), at(54.1, 6.75)), 0);
+        assert_eq!(trespasses_in(&venue, at(54.0, 6.75), at(54.1, 6.65)), 1);
+        assert_eq!(trespasses_in(&venue, at(11.3, 1.8), at(11.0, 1.8)), 1);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-import type { Cell, Grid, Venue } from "quayside-client";
+import { type Cell, type Grid, Ground, type Venue } from "quayside-client";
 import { chance, range } from "../maths.js";
 
 /** Steps of the R2 sequence, any first few of whose points are evenly spread. */
@@ -13,6 +13,7 @@ export interface Extra {
   id: number;
   x: number;
   y: number;
+  z: number;
   /** The mean velocity of its cell. */
   vx: number;
   vy: number;
@@ -21,13 +22,14 @@ export interface Extra {
 /** The coarse grid, and a crowd made up to match it. */
 export class Census {
   readonly #venue: Venue;
+  readonly #ground: Ground;
   #shape = { cellMetres: 1, columns: 0, rows: 0 };
   #cells: Cell[] = [];
   /** The share of each cell that can be stood on. */
   #open: number[] = [];
 
   constructor(venue: Venue) {
-    this.#venue = venue;
+    [this.#venue, this.#ground] = [venue, new Ground(venue)];
   }
 
   get total(): number {
@@ -61,7 +63,14 @@ export class Census {
         const [x, y] = this.#spot(cell, nth);
         if (nth >= SPOTS_PER_BODY * this.#fillAt(x, y) + 1 || !this.#isOpen(x, y)) continue;
         placed += 1;
-        yield { id: cell * 65_536 + nth, x, y, vx: east / 16, vy: north / 16 };
+        yield {
+          id: cell * 65_536 + nth,
+          x,
+          y,
+          z: this.#ground.floorAt(x, y) ?? 0,
+          vx: east / 16,
+          vy: north / 16,
+        };
       }
     }
   }
@@ -97,12 +106,12 @@ export class Census {
   }
 
   #isOpen(x: number, y: number): boolean {
-    const { size, blocks } = this.#venue;
+    const { blocks } = this.#venue;
     const covers = ({ rect }: Venue["blocks"][number]) =>
       x > rect[0] - CLEARANCE &&
       y > rect[1] - CLEARANCE &&
       x < rect[2] + CLEARANCE &&
       y < rect[3] + CLEARANCE;
-    return x < size[0] && y < size[1] && !blocks.some(covers);
+    return this.#ground.floorAt(x, y, "fan") !== undefined && !blocks.some(covers);
   }
 }

@@ -47,17 +47,18 @@ export class Extras {
       person.presence = clamp(person.presence + ((isWanted ? 1 : -1) * seconds) / FADE_SECONDS, 0, 1);
       if (person.presence === 0 && !isWanted) this.#near.delete(id);
       const aloft = ((beat - 0.4 * chance(~id)) % 1) * SECONDS_PER_BEAT;
-      const hops = person.z > 0 || (aloft < HOP_SECONDS / 4 && chance(id + 1) < energy);
-      person.z = hops ? hopHeight(aloft) : 0;
+      const hops = person.z > person.floor || (aloft < HOP_SECONDS / 4 && chance(id + 1) < energy);
+      person.z = person.floor + (hops ? hopHeight(aloft) : 0);
       const pose = { facing: person.facing, surfing: false, shoving: false, emote: Gesture.none };
       person.strike(pose, habitOf(person.seed, beat, energy), seconds);
     }
   }
 }
 
-function cast({ id, x, y, vx, vy }: Extra, stage: Place): Person {
+function cast({ id, x, y, z, vx, vy }: Extra, stage: Place): Person {
   const walks = Math.hypot(vx, vy) > WALKS_ABOVE;
   const ahead = walks ? Math.atan2(vy, vx) : Math.atan2(stage.y - y, stage.x - x);
   const build = { radius: 0.14 + 0.066 * chance(id + 3), height: 1.6 + 0.25 * chance(id + 4) };
-  return new Person(id, { x, y, z: 0, facing: ahead + (chance(id + 2) - 0.5) * 0.7 }, build);
+  const facing = ahead + (chance(id + 2) - 0.5) * 0.7;
+  return Object.assign(new Person(id, { x, y, z, facing }, build), { floor: z });
 }

@@ -1,4 +1,4 @@
-import { type Figure, figureOf, TICKS_PER_SECOND, type View } from "quayside-client";
+import { type Figure, figureOf, type Ground, TICKS_PER_SECOND, type View } from "quayside-client";
 import { closing, mix } from "../maths.js";
 import { HOP_SECONDS, hopHeight } from "./legs.js";
 import { Gesture, habitOf, Person } from "./person.js";
@@ -57,16 +57,17 @@ export class Neighbours {
     return distances.sort((a, b) => a - b)[Math.min(ALWAYS_SHOWN, distances.length - 1)] ?? 0;
   }
 
-  advance(now: number, beat: number, seconds: number, me: Person): void {
+  advance(now: number, beat: number, seconds: number, me: Person, ground?: Ground): void {
     const all = [...this.#known.values()];
     const tick = now - this.#behind;
-    const aloft = [me, ...all.map((it) => it.person)].filter((person) => person.z > 0.8);
+    const aloft = [me, ...all.map((it) => it.person)].filter((person) => person.z > person.floor + 0.8);
     const jumping = all.filter((it) => tick < it.hoppedAt + TICKS_PER_SECOND).length;
     this.energy = mix(this.energy, jumping / Math.max(1, all.length), closing(seconds, 0.7));
     for (const neighbour of all) {
       const { person, figure } = neighbour;
       const carries = aloft.some((it) => it !== person && distance(it, person) < CARRIES_WITHIN);
       const ownHabit = person.gait > 0.5 ? Gesture.none : habitOf(person.seed, beat, this.energy);
+      person.floor = ground?.floorAt(figure.x, figure.y) ?? 0;
       follow(neighbour, tick, seconds);
       person.strike(figure, carries ? Gesture.cheer : ownHabit, seconds);
       const fade = this.#newest > neighbour.tick + FORGET_AFTER_TICKS ? -1 : 1;
@@ -110,13 +111,14 @@ function follow(
   seconds: number,
 ) {
   const guessed = Math.min(MOST_GUESSED_SECONDS, Math.max(0, now - tick) / TICKS_PER_SECOND);
+  const isLow = figure.z < person.floor + 0.3;
   const z =
-    isSparse && figure.z < 0.3 ? hopHeight(Math.min(1, (now - hoppedAt) / TICKS_PER_SECOND)) : figure.z;
+    isSparse && isLow ? person.floor + hopHeight(Math.min(1, (now - hoppedAt) / TICKS_PER_SECOND)) : figure.z;
   const share = closing(seconds, isSparse ? 0.14 : 0.06);
   person.moveTo(
     mix(person.x, figure.x + vx * guessed, share),
     mix(person.y, figure.y + vy * guessed, share),
-    mix(person.z, z, closing(seconds, z > 0.3 ? 0.12 : 0.03)),
+    mix(person.z, z, closing(seconds, isLow ? 0.03 : 0.12)),
     seconds,
   );
 }

@@ -11,6 +11,8 @@ export class Person {
   x = 0;
   y = 0;
   z = 0;
+  /** The height of the ground under it. */
+  floor = 0;
   facing = 0;
   /** Radians through a pair of steps, and how big the steps are. */
   stride = 0;

@@ -1,4 +1,5 @@
-import { figureOf, type Section, type Venue, type Wish } from "quayside-client";
+import { figureOf, Ground, type Section, type Venue, type Wish } from "quayside-client";
+import { closing, mix } from "../maths.js";
 import type { News } from "../net/link.js";
 import { Census } from "./census.js";
 import { Neighbours } from "./neighbours.js";
@@ -11,6 +12,7 @@ const EMOTE_TICKS = 45;
 /** All that the page believes about the venue. */
 export class World {
   venue: Venue | undefined;
+  ground: Ground | undefined;
   census: Census | undefined;
   me: Person | undefined;
   readonly neighbours = new Neighbours();
@@ -20,7 +22,9 @@ export class World {
 
   /** `now` is the present tick. */
   hear(news: News, now: number): void {
-    if (news.kind === "venue") [this.venue, this.census] = [news.venue, new Census(news.venue)];
+    if (news.kind === "venue") {
+      [this.venue, this.ground, this.census] = [news.venue, new Ground(news.venue), new Census(news.venue)];
+    }
     if (news.kind === "acted") this.#prediction.onInput(news.input, now);
     if (news.kind === "answer" && news.answer !== "Accepted") this.#prediction.onRefusal(news.number);
     if (news.kind === "frame") news.sections.forEach((section) => this.#see(section, now));
@@ -39,12 +43,20 @@ export class World {
   advance(now: number, beat: number, seconds: number): void {
     const [place, figure] = [this.#prediction.place(now), this.#prediction.figure];
     if (!place || !figure) return;
-    const me = (this.me ??= Object.assign(new Person(this.#body, figure), { presence: 1 }));
-    me.moveTo(...keepOutOfWalls(place, me.build.radius, figure.z, this.venue), place.z, seconds);
+    const me = (this.me ??= Object.assign(new Person(this.#body, figure), { presence: 1, floor: figure.z }));
+    // The prediction knows nothing of walls or stairs.
+    const role = figure.performer ? "performer" : "fan";
+    const { x, y, floor } = this.ground?.walk(figure, [place.x, place.y], me.build.radius, role) ?? {
+      ...place,
+      floor: 0,
+    };
+    const rise = floor - (this.ground?.floorAt(figure.x, figure.y) ?? floor);
+    me.floor = mix(me.floor, floor, closing(seconds, 0.06));
+    me.moveTo(x, y, Math.abs(rise) > 1 ? place.z : place.z + rise + me.floor - floor, seconds);
     const { facing, shovedAt, emote, emotedAt } = this.#pose;
     const deeds = { shoving: now < shovedAt + SHOVE_TICKS, emote: now < emotedAt + EMOTE_TICKS ? emote : 0 };
     me.strike({ facing, surfing: figure.surfing, ...deeds }, Gesture.none, seconds);
-    this.neighbours.advance(now, beat, seconds, me);
+    this.neighbours.advance(now, beat, seconds, me, this.ground);
   }
 
   #see(section: Section, now: number): void {
@@ -59,23 +71,4 @@ export class World {
       this.#prediction.onProvisional({ tick, lastInput: section.lastInput, figure, neighbours });
     }
   }
-}
-
-/** The prediction knows nothing of walls. */
-function keepOutOfWalls(
-  { x, y }: { x: number; y: number },
-  radius: number,
-  z: number,
-  venue?: Venue,
-): [number, number] {
-  if (!venue) return [x, y];
-  for (const { rect, height } of venue.blocks) {
-    const depths = [x - rect[0], y - rect[1], rect[2] - x, rect[3] - y].map((depth) => depth + radius);
-    const least = Math.min(...depths);
-    if (least <= 0 || z > height - 0.3) continue;
-    const side = depths.indexOf(least);
-    [x, y] = [x + least * [-1, 0, 1, 0][side]!, y + least * [0, -1, 0, 1][side]!];
-  }
-  const within = (at: number, size: number) => Math.min(size - radius, Math.max(radius, at));
-  return [within(x, venue.size[0]), within(y, venue.size[1])];
 }

@@ -18,7 +18,7 @@ import { coarseFigure, fineFigure } from "./figure.js";
 import { Instances } from "./instances.js";
 import type { Lighting } from "./lighting.js";
 
-const COLUMNS = { place: 4, motion: 4, manner: 4, build: 2 };
+const COLUMNS = { place: 4, motion: 4, manner: 4, build: 3 };
 const MOST_NEAR = 2_500;
 const MOST_FAR = 45_000;
 /** Metres. Further off, a thinner crowd hardly shows. */
@@ -110,5 +110,6 @@ function row(it: Person, isMe = false): number[] {
     it.presence,
     it.build.radius,
     it.build.height,
+    it.floor,
   ];
 }

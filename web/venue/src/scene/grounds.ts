@@ -60,7 +60,7 @@ export class Grounds extends Group {
   /** Sky and ground have no edge to be reached. */
   surround(eye: Vector3): void {
     this.#sky.position.copy(eye);
-    this.#ground.position.set(eye.x, eye.y, 0);
+    this.#ground.position.set(eye.x, eye.y, -0.02);
   }
 
   #festoon(from: Vector3, to: Vector3): BufferGeometry[] {

@@ -25,6 +25,7 @@ import { Lamps } from "./lamps.js";
 import { Lighting } from "./lighting.js";
 import { Quality } from "./quality.js";
 import { Stage } from "./stage.js";
+import { TerrainView } from "./terrain.js";
 
 /** The camera turns about a point just over the head, and looks this much above it, to take in the rig. */
 const PIVOT_HEIGHT = 1.85;
@@ -65,7 +66,7 @@ export class Picture {
       this.#scenery?.strike();
       this.#scene.add((this.#scenery = new Scenery(world.venue, this.#lighting)));
     }
-    this.#follow(world.me, look, seconds);
+    this.#follow(world.me, world.ground, look, seconds);
     this.#lighting.advance(beat);
     this.#scenery.grounds.surround(this.#camera.position);
     this.#scenery.lamps.advance(this.#camera.position);
@@ -74,12 +75,13 @@ export class Picture {
     this.#composer.render();
   }
 
-  #follow(me: Person, { yaw, pitch, distance }: Look, seconds: number): void {
+  #follow(me: Person, ground: World["ground"], { yaw, pitch, distance }: Look, seconds: number): void {
     const way = (tilt: number) =>
       new Vector3(Math.cos(yaw) * Math.cos(tilt), Math.sin(yaw) * Math.cos(tilt), Math.sin(tilt));
     this.#height = mix(this.#height, me.z - 1.3 * me.recline, closing(seconds, 0.3));
     const eye = this.#camera.position.set(me.x, me.y, this.#height + PIVOT_HEIGHT);
     eye.addScaledVector(way(-pitch), -distance);
+    eye.z = Math.max(eye.z, (ground?.floorAt(eye.x, eye.y) ?? 0) + 0.4);
     // From far back the player is kept in the middle.
     this.#camera.lookAt(way(LOOKS_UP * Math.min(1, 12 / distance) - pitch).add(eye));
     this.#camera.updateMatrixWorld();
@@ -117,7 +119,7 @@ class Scenery extends Group {
       new Grounds(venue, lighting),
     ];
     this.lamps = new Lamps(lighting, this.stage, this.grounds.lanterns);
-    this.add(this.stage, this.grounds, this.lamps);
+    this.add(this.stage, this.grounds, this.lamps, new TerrainView(venue.terrain, lighting));
   }
 
   strike(): void {

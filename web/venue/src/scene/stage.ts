@@ -1,4 +1,4 @@
-import type { Venue } from "quayside-client";
+import { Ground, type Venue } from "quayside-client";
 import {
   type BufferGeometry,
   CanvasTexture,
@@ -35,7 +35,7 @@ export function onArch({ y, half, rise }: (typeof ARCHES)[number], share: number
 }
 
 /**
- * Stands on the venue's largest block, facing the middle; if there is none, outside the south wall. Its own
+ * Stands on the zone "stage", or else the largest block, facing the middle; if there is none, outside the south wall. Its own
  * origin is the middle of the front edge of its floor, and +y is toward the crowd.
  */
 export class Stage extends Group {
@@ -63,13 +63,17 @@ export class Stage extends Group {
     });
   }
 
-  #stand({ size, blocks }: Venue): void {
+  #stand(venue: Venue): void {
+    const { size, blocks, zones } = venue;
     const area = ({ rect }: Venue["blocks"][number]) => (rect[2] - rect[0]) * (rect[3] - rect[1]);
     const fitting = blocks.filter(
       ({ rect, height }) => Math.min(rect[2] - rect[0], rect[3] - rect[1]) >= 3 && height < 5,
     );
     const outside = { rect: [size[0] / 2 - 30, -10, size[0] / 2 + 30, 0], height: 2 } as const;
-    const { rect, height } = fitting.sort((a, b) => area(b) - area(a))[0] ?? outside;
+    const named = zones.find((zone) => zone.name === "stage")?.rect;
+    const floor = named && new Ground(venue).floorAt((named[0] + named[2]) / 2, (named[1] + named[3]) / 2);
+    const largest = fitting.sort((a, b) => area(b) - area(a))[0] ?? outside;
+    const { rect, height } = named ? { rect: named, height: floor ?? 0 } : largest;
     const [x, y, width, depth] = [
       (rect[0] + rect[2]) / 2,
       (rect[1] + rect[3]) / 2,

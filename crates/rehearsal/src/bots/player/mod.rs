@@ -108,7 +108,7 @@ impl Player {
             lag_ended: Time::default(),
             clock_error_micros: role.clock_error_micros,
             crowd: role.crowd,
-            mind: Mind::new(&performance.scenario, role),
+            mind: Mind::new(&performance.scenario, &performance.routes, role),
             session,
             link: EmulatedLink::new(
                 &performance.scenario.crowds[role.crowd].link,

@@ -3,10 +3,10 @@ attribute vec3 part; // limb, side, paint
 attribute vec4 place; // x, y, z, facing
 attribute vec4 motion; // stride, gait, recline, shove
 attribute vec4 manner; // seed, gesture, raise, presence
-attribute vec2 build; // the radius and height of the capsule that the venue steps
+attribute vec3 build; // the radius and height of the capsule that the venue steps, and the floor under it
 uniform float energy;
 varying vec3 vAt, vNormal, vAlbedo, vLight;
-varying vec2 vShown; // presence, whether it is the player
+varying vec3 vShown; // presence, whether it is the player, height above the floor
 
 const vec3 SHIRTS[10] = vec3[](
   vec3(0.02), vec3(0.03, 0.03, 0.04), vec3(0.75), vec3(0.5, 0.04, 0.05), vec3(0.04, 0.12, 0.4),
@@ -101,12 +101,12 @@ void main() {
   float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
   vec3 band = mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave);
   // The player is followed by a spot, and so is whoever is above the crowd: a surfer, or the band.
-  vec3 followSpot = vec3(1.0, 0.85, 0.7) * mix(0.7 * smoothstep(0.8, 2.0, place.z), 0.4, own);
+  vec3 followSpot = vec3(1.0, 0.85, 0.7) * mix(0.7 * max(smoothstep(0.8, 2.0, place.z - build.z), step(distance(place.xy, stageAt.xy), 6.0) * step(0.8, build.z)), 0.4, own);
   bool shines = paint == 4 || paint == 6;
   vLight = !shines ? spotlight(vAt) + followSpot : paint == 4 ? band : vec3(2.2, 2.0, 1.8);
   if (shines) vAlbedo = vec3(-1);
   // Whoever is up against the camera is seen through.
   float clear = smoothstep(1.3, 1.6, distance(place.xyz + vec3(0, 0, 1.6 - 1.4 * recline), cameraPosition));
-  vShown = vec2(manner.w * max(own, clear), own);
+  vShown = vec3(manner.w * max(own, clear), own, vAt.z - build.z);
   gl_Position = projectionMatrix * viewMatrix * vec4(vAt, 1);
 }

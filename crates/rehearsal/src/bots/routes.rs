@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use quayside_world::{Ground, Place, PlayerRole, STEP, units};
+use quayside_world::{Ground, Place, PlayerRole, units};
 use rayon::prelude::*;
 
 use crate::scenario::{Deed, Movement, Scenario};
@@ -27,8 +27,8 @@ struct Map {
     ground: Ground,
     columns: i32,
     rows: i32,
-    /// By tile: the floor at its middle, if there is room there, and a bit for each move that can be made from it.
-    tiles: Vec<Option<(i32, u8)>>,
+    /// By tile: if there is room at its middle, a bit for each move that can be made from it.
+    tiles: Vec<Option<u8>>,
     /// For each goal, how far it is from each tile.
     distances: BTreeMap<Place, Vec<u32>>,
 }
@@ -56,13 +56,14 @@ impl Routes {
     pub fn waypoint(&self, role: PlayerRole, from: Place, goal: Place) -> Option<Place> {
         let map = self.0.get(&role)?;
         let (distances, floor) = (map.distances.get(&goal)?, map.ground.floor_at(from, role)?);
-        let is_level = |&tile: &usize| map.tiles[tile].is_some_and(|(z, _)| (z - floor).abs() <= STEP);
-        let nearest = map.around(from).filter(is_level).min_by_key(|&tile| apart(map.middle(tile), from))?;
-        let onward = |tile: usize| {
-            let next = map.moves(tile).min_by_key(|&(next, length)| distances[next].saturating_add(length));
-            next.map(|(next, _)| next).filter(|&next| distances[next] < distances[tile])
-        };
-        Some(map.middle(onward(onward(nearest)?)?))
+        let can_reach = |&tile: &usize| map.reaches((from, floor), tile, role);
+        let mut near = Vec::from_iter(map.around(from).filter(|&tile| distances[tile] != NO_WAY));
+        near.sort_by_key(|&tile| {
+            u64::from(distances[tile]) + u64::from(apart(map.middle(tile), from) >> (TILE_SHIFT - 2))
+        });
+        let best = near.into_iter().find(can_reach).filter(|&tile| distances[tile] > 0)?;
+        let next = map.moves(best).min_by_key(|&(next, length)| distances[next].saturating_add(length));
+        Some(map.middle(next.map(|(next, _)| next).filter(can_reach).unwrap_or(best)))
     }
 }
 
@@ -73,13 +74,18 @@ impl Map {
             let from = map.middle(tile);
             let (z, _) = map.ground.landing(from, role)?;
             let can_make = |&nth: &usize| {
-                let to = map.moved(tile, MOVES[nth].0, MOVES[nth].1).map(|next| map.middle(next));
-                to.is_some_and(|to| apart(map.ground.stroll((from, z), to, role).0, to) < units(0.02) as u32)
+                map.moved(tile, MOVES[nth].0, MOVES[nth].1)
+                    .is_some_and(|next| map.reaches((from, z), next, role))
             };
-            Some((z, (0..MOVES.len()).filter(can_make).map(|nth| 1 << nth).sum()))
+            Some((0..MOVES.len()).filter(can_make).map(|nth| 1 << nth).sum())
         };
         map.tiles = (0..(columns * rows) as usize).into_par_iter().map(survey).collect();
         map
+    }
+
+    /// Whether walking straight at a tile that is near gets one there.
+    fn reaches(&self, from: (Place, i32), tile: usize, role: PlayerRole) -> bool {
+        apart(self.ground.stroll(from, self.middle(tile), role).0, self.middle(tile)) < units(0.02) as u32
     }
 
     /// Dijkstra's search, against the direction of the moves, as one can drop off a ledge and not climb it.
@@ -102,7 +108,7 @@ impl Map {
 
     /// Each tile that can be walked to from this one, and how far it is.
     fn moves(&self, tile: usize) -> impl Iterator<Item = (usize, u32)> {
-        let bits = self.tiles[tile].map_or(0, |(_, bits)| bits);
+        let bits = self.tiles[tile].unwrap_or(0);
         let possible = MOVES.into_iter().enumerate().filter(move |(nth, _)| bits >> nth & 1 == 1);
         possible.filter_map(move |(_, (east, north, length))| Some((self.moved(tile, east, north)?, length)))
     }

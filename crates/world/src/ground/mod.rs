@@ -26,6 +26,8 @@ const MARGIN: i32 = units(1.0);
 pub struct Ground {
     size: Place,
     terrain: Terrain,
+    /// Whether that has no slabs.
+    is_bare: bool,
     /// The blocks, and the zones that are closed to some. They can change in any tick, so their index is one that is
     /// quick to build.
     movables: Vec<Solid>,
@@ -92,6 +94,7 @@ impl Ground {
         Ground {
             size,
             terrain: terrain.clone(),
+            is_bare: terrain.slabs().is_empty(),
             columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
             rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
             movables,
@@ -154,6 +157,19 @@ impl Ground {
             place.x.min(place.y),
             place.x.saturating_sub(self.size.x).max(place.y.saturating_sub(self.size.y)),
         );
+        if min <= reach || max >= -reach {
+            return None;
+        }
+        // This is all that a body in the middle of a plain floor costs.
+        let (column, row) = (self.columns.at(place.x), self.rows.at(place.y));
+        if self.is_bare && column.iter().zip(row).all(|(one, other)| one & other == 0) {
+            return Some(0);
+        }
+        self.level_among_solids(place, reach, role)
+    }
+
+    #[inline(never)]
+    fn level_among_solids(&self, place: Place, reach: i32, role: PlayerRole) -> Option<i32> {
         let (mut level, mut others) = (0, 0);
         self.near(place, role).filter(|solid| solid.surrounds(place, -reach)).for_each(|solid| {
             let is_the_floor =
@@ -161,7 +177,7 @@ impl Ground {
             let highest = if is_the_floor { &mut level } else { &mut others };
             *highest = solid.highest.max(*highest);
         });
-        (min > reach && max < -reach && others <= level).then_some(level)
+        (others <= level).then_some(level)
     }
 
     /// The highest thing at a place.
@@ -179,6 +195,24 @@ impl Ground {
         let radius = disc.radius.max(Body::MIN_RADIUS);
         let below = self.touched(Disc { radius, ..disc }).filter(|it| !it.bars(disc.z));
         below.fold(0, |floor, it| floor.max(held_at(it, radius)))
+    }
+
+    /// As [`Ground::floor`], if there is no wall within `clearance`. It looks at each solid once, for the usual move.
+    fn floor_if_clear(&self, body: Disc, clearance: i32) -> Option<i32> {
+        let (radius, mut floor, mut is_clear) = (body.radius.max(Body::MIN_RADIUS), 0, true);
+        self.near(body.centre, body.role).for_each(|solid| {
+            if solid.highest > floor
+                && let Some(it) = solid.intrusion(body.centre, clearance)
+            {
+                let depth = it.depth.saturating_sub(clearance - radius);
+                if it.bars(body.z) {
+                    is_clear = false;
+                } else if depth > 0 {
+                    floor = floor.max(held_at(Intrusion { depth, ..it }, radius));
+                }
+            }
+        });
+        (is_clear && self.bounds().grown(-clearance).contains(body.centre)).then_some(floor)
     }
 
     /// What the disc is in that is too high to step onto.

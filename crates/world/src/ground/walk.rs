@@ -35,6 +35,9 @@ impl Ground {
     /// Moves a body by `wanted`, sliding along whatever is within `clearance` of its centre, and by no
     /// more than `most` on either axis. One that starts inside a solid is eased out.
     pub(crate) fn walk(&self, body: Disc, clearance: i32, wanted: [i32; 2], most: i32) -> Walk {
+        if let Some(floor) = self.floor_if_clear(body.moved(wanted), clearance) {
+            return Walk { step: wanted, kept: wanted, floor, buried: false };
+        }
         let disc = Disc { radius: clearance, ..body };
         if self.depth(disc) > SLOP {
             return self.dig_out(body, disc, wanted, most);

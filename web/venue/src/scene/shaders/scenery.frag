@@ -11,5 +11,7 @@ void main() {
   float facing = 0.35 + 0.65 * max(0.0, dot(normal, normalize(stageAt - vAt)));
   vec3 sky = vec3(0.03, 0.033, 0.065) * (1.0 + 0.5 * normal.z + 0.2 * normal.x);
   vec3 light = sky + (warm + cool) * (0.1 + 0.04 * pulse) * reach * facing + 0.4 * spotlight(vAt);
+  // From above no riser shows, so each height has a shade of its own.
+  light *= 1.2 + 0.3 * sin(vAt.z * 5.6);
   gl_FragColor = vec4(fogged(albedo * (hasMap ? texture2D(map, vUv).rgb : vec3(1)) * light, vAt), 1);
 }

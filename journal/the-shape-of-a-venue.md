@@ -25,7 +25,7 @@ The best of 150 ticks, on a busy computer, so roughly:
 | 5,000 wander on the amphitheatre's tiers | | 5.1 ms | 3.6 ms |
 | The same with the tiers taken away | | 0.82 ms | 0.70 ms |
 
-Two thirds of the first loss was a chain of iterators that every body paid for. We blamed the rest on following the ground down, wrongly:
+Counted by callgrind, the first two scenes together, with their scripts, take 10.09 billion instructions against 10.01 before. Two thirds of the first loss was a chain of iterators that every body paid for. We blamed the rest on following the ground down, wrongly:
 a function of `act` had grown by one test and was no longer inlined. On the tiers, one look at each slab for a move that meets no wall took the place of three.
 
 ## Telling a roof from a floor

@@ -1,8 +1,10 @@
-//! What players do at a concert, beside running about.
+//! What players and the operator do at a concert.
 
 use std::time::Duration;
 
 use quayside_client::Session;
+use quayside_cluster::calls::Action;
+use quayside_cluster::cues::{Item, ItemCue, SetCommand, SetList};
 use quayside_wire::{CueDraft, PlayerId, Profile};
 use quayside_world::{BodyId, PlayerRole, Tick};
 use rand::RngExt;
@@ -11,6 +13,10 @@ use rand::seq::IndexedRandom;
 use crate::Dice;
 
 const PERFORMERS: u64 = 2;
+/// The set list has so many items of so many ticks. Each has one cue on this topic, whose data is its number.
+pub const ITEMS: u64 = 4;
+pub const ITEM_TICKS: u64 = 60;
+pub const SET_TOPIC: &str = "item";
 
 pub fn profile(player: PlayerId) -> Profile {
     let role = if player.0 < PERFORMERS { PlayerRole::Performer } else { PlayerRole::Fan };
@@ -51,4 +57,29 @@ pub fn take_part(
         _ => {}
     }
     None
+}
+
+/// Called ten times a second.
+pub fn operate(dice: &mut Dice) -> Option<Action> {
+    let item = |nth: u64| {
+        let cue = ItemCue { at: 0, lasts: u32::MAX, topic: SET_TOPIC.into(), data: nth.to_string().into() };
+        Item { title: "".into(), ticks: ITEM_TICKS as u32, cues: vec![cue] }
+    };
+    Some(Action::Set(match dice.random_range(0..50) {
+        0 | 1 => SetCommand::Run(SetList { items: (0..ITEMS).map(item).collect() }.into()),
+        2 | 3 => SetCommand::Pause,
+        4..8 => SetCommand::Resume,
+        8 | 9 => SetCommand::Skip,
+        10 => SetCommand::Stop,
+        11 | 12 => {
+            let data = dice.random::<u64>().to_string().into();
+            return Some(Action::Cue(CueDraft {
+                lasts: 90,
+                topic: "lights".into(),
+                data,
+                ..CueDraft::default()
+            }));
+        }
+        _ => return None,
+    }))
 }

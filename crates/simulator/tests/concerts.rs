@@ -19,6 +19,7 @@ fn in_any_weather_every_cue_is_logged_once_and_heard_once_by_all() {
     assert!(
         total(|it| it.cues) > 150 && total(|it| it.cues_heard) > 3000 && total(|it| it.cues_refused) > 100
     );
+    assert!(total(|it| it.set_list_ticks) > 1500);
     assert!(total(|it| it.people_told) > 2000 && total(|it| it.faults) > 60 && total(|it| it.leaves) > 30);
 }
 

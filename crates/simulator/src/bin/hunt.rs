@@ -2,6 +2,7 @@
 //!
 //!     cargo run --profile hunt --bin hunt -- 0 1000
 //!     cargo run --profile hunt --bin hunt -- 417
+//!     cargo run --profile hunt --bin hunt -- concert 0 1000
 
 use std::process::ExitCode;
 
@@ -9,10 +10,13 @@ use quayside_simulator::{Script, Summary, play};
 use rayon::prelude::*;
 
 fn main() -> ExitCode {
-    let seeds: Result<Vec<u64>, _> = std::env::args().skip(1).map(|seed| seed.parse()).collect();
+    let mut words = std::env::args().skip(1).peekable();
+    let concert = words.next_if_eq("concert").is_some();
+    let script = |seed| Script { concert, ..Script::from_seed(seed) };
+    let seeds: Result<Vec<u64>, _> = words.map(|seed| seed.parse()).collect();
     let kept = match seeds.as_deref() {
-        Ok(&[seed]) => one(seed),
-        Ok(&[first, end]) => many(first, end),
+        Ok(&[seed]) => one(script(seed)),
+        Ok(&[first, end]) => many(first, end, script),
         _ => {
             eprintln!(
                 "give one seed to see its show in detail, or two to play from the first up to the second"
@@ -23,8 +27,8 @@ fn main() -> ExitCode {
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn one(seed: u64) -> bool {
-    let script = Script { narrate: true, ..Script::from_seed(seed) };
+fn one(script: Script) -> bool {
+    let script = Script { narrate: true, ..script };
     println!("{script:?}");
     let outcome = play(&script);
     match &outcome {
@@ -34,9 +38,8 @@ fn one(seed: u64) -> bool {
     outcome.is_ok()
 }
 
-fn many(first: u64, end: u64) -> bool {
-    let play =
-        |seed| play(&Script::from_seed(seed)).inspect_err(|breach| println!("seed {seed}: {breach}")).ok();
+fn many(first: u64, end: u64, script: impl Fn(u64) -> Script + Sync) -> bool {
+    let play = |seed| play(&script(seed)).inspect_err(|breach| println!("seed {seed}: {breach}")).ok();
     let kept: Vec<Summary> = (first..end).par_bridge().filter_map(play).collect();
     let total = |count: fn(&Summary) -> u64| kept.iter().map(count).sum::<u64>();
     println!(
@@ -50,6 +53,10 @@ fn many(first: u64, end: u64) -> bool {
         total(|show| show.roused),
         total(|show| show.schedule_restarts),
     );
+    if let cues @ 1.. = total(|show| show.cues) {
+        let [heard, late] = [total(|show| show.cues_heard), total(|show| show.cues_late)];
+        println!("{cues} cues were heard {heard} times, {late} of them late");
+    }
     let failed = end.saturating_sub(first) - kept.len() as u64;
     println!("seeds: {} passed, {failed} failed", kept.len());
     failed == 0

@@ -1,4 +1,5 @@
 //! A steward who bans, removes and moves players all through a show, one call at a time, and at its end unbans them.
+//! At a concert the operator's calls come in between.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use rand::RngExt;
 
 use super::Show;
 use crate::agenda::Happening;
+use crate::concert;
 
 /// As often as a director sends a call again.
 const TURN: Duration = Duration::from_millis(100);
@@ -62,6 +64,9 @@ impl Show {
         let (now, Steward { calls, banned, is_finishing, .. }) = (self.agenda.now, &mut self.steward);
         if let Some((player, _)) = banned.pop_front_if(|(_, until)| *is_finishing || now >= *until) {
             return Some(Action::Unban { player });
+        }
+        if self.script.concert && (!self.script.steward || (*calls > 0 && self.dice.random())) {
+            return concert::operate(&mut self.dice).filter(|_| !*is_finishing);
         }
         let player = PlayerId(self.dice.random_range(0..self.script.players as u64));
         match self.dice.random_range(0..10) {

@@ -32,6 +32,9 @@ pub struct CueCursor {
     repeats: u8,
     next_repeat: Time,
     giving: Allowance<20, 20>,
+    /// The latest of their own cues that was passed on. Each new one sends every gate the sheet, even if it is refused.
+    given: u64,
+    new_cues: Allowance<3, 10>,
 }
 
 impl CueCursor {
@@ -119,7 +122,11 @@ impl CueRelay {
         let refusal = (player.role != PlayerRole::Performer).then_some(CueRefusal::NotAllowed);
         match sheet.verdict(player.body, key).or(refusal.or(draft.check_size().err()).map(Err)) {
             Some(verdict) => player.send(now, Down::Cue(CueDown::Verdict { key, verdict }), outgoing),
-            None => self.0.push(PerformersCue { session: player.session, key, draft }),
+            None if key == player.cues.given || player.cues.new_cues.take(now) => {
+                player.cues.given = key;
+                self.0.push(PerformersCue { session: player.session, key, draft });
+            }
+            None => {}
         }
     }
 

@@ -1,9 +1,9 @@
 //! Who is who. A gate asks the control group only what its players ask it, and remembers the answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_wire::{Down, Person, PlayerId, Time, WhoDown, WhoUp};
+use quayside_wire::{Down, MAX_FRIENDS, MAX_LOOKUPS, Person, PlayerId, Time, WhoDown, WhoUp};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
@@ -16,22 +16,25 @@ use crate::message::{AskPeople, People};
 use crate::{Address, Layout};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
+/// A question is put to the control group once. If there is no reply within this, its player asks again.
+const REPLY_WITHIN: Duration = Duration::from_millis(100);
 /// Whose a body is never changes, but a friend may come and go.
 const BODY_BELIEVED_FOR: Duration = Duration::from_secs(1);
 /// Beyond this, those who came first are forgotten.
 const MOST_PEOPLE: usize = 1 << 17;
-/// A question that finds no room is dropped, and its player asks again.
-const MOST_WAITING: usize = 1024;
+const MOST_QUEUED: usize = 1024;
 
 #[derive(Debug, Default)]
 pub struct Directory {
     people: BTreeMap<BodyId, Option<Person>>,
     /// Each with when it was heard.
     bodies: FxHashMap<PlayerId, (Option<BodyId>, Time)>,
-    wanted_people: BTreeSet<BodyId>,
-    wanted_bodies: BTreeSet<PlayerId>,
-    /// Questions that need the control group's reply, each with its asker and when it is given up.
-    waiting: Vec<(BodyId, WhoUp, Time)>,
+    /// Questions that need the control group, in turn, each with its asker.
+    queued: VecDeque<(BodyId, WhoUp)>,
+    /// Those that have been put to it, each with when it is given up.
+    asked: Vec<(BodyId, WhoUp, Time)>,
+    /// Friends whom joiners want to arrive beside.
+    sought: BTreeSet<PlayerId>,
     replica: ReplicaId,
     next_ask: Time,
     next_sweep: Time,
@@ -39,8 +42,11 @@ pub struct Directory {
 
 impl Directory {
     pub fn hear_player(&mut self, now: Time, question: WhoUp, player: &mut Player, outgoing: &mut Outgoing) {
-        if player.friends.questions.take(now) {
-            self.serve(now, now + BODY_BELIEVED_FOR, question, player, outgoing);
+        if player.friends.questions.take(now)
+            && let Some(rest) = self.serve(now, question, player, outgoing)
+            && self.queued.len() < MOST_QUEUED
+        {
+            self.queued.push_back((player.body, rest));
         }
     }
 
@@ -49,18 +55,11 @@ impl Directory {
             self.next_sweep = now + BODY_BELIEVED_FOR;
             self.bodies.retain(|_, (_, heard)| now < *heard + BODY_BELIEVED_FOR);
         }
-        for (body, person) in reply.people {
-            self.wanted_people.remove(&body);
-            self.people.entry(body).or_insert(person);
-        }
-        for (player, body) in reply.bodies {
-            self.wanted_bodies.remove(&player);
-            self.bodies.insert(player, (body, now));
-        }
-        for (asker, question, until) in std::mem::take(&mut self.waiting) {
-            if let Some(player) = players.get(asker).filter(|_| now < until) {
-                self.serve(now, until, question, player, outgoing);
-            }
+        self.people.extend(reply.people);
+        self.bodies.extend(reply.bodies.into_iter().map(|(player, body)| (player, (body, now))));
+        for (asker, question, until) in std::mem::take(&mut self.asked) {
+            let rest = players.get(asker).and_then(|player| self.serve(now, question, player, outgoing));
+            self.asked.extend(rest.filter(|_| now < until).map(|rest| (asker, rest, until)));
         }
         while self.people.len() > MOST_PEOPLE {
             self.people.pop_first();
@@ -68,50 +67,46 @@ impl Directory {
     }
 
     /// None while the control group is being asked.
-    pub fn body_of(&mut self, now: Time, player: PlayerId) -> Option<Option<BodyId>> {
-        let known = self.bodies.get(&player).filter(|(_, heard)| now < *heard + BODY_BELIEVED_FOR);
-        if known.is_none() && self.wanted_bodies.len() < AskPeople::MOST {
-            self.wanted_bodies.insert(player);
+    pub fn seek(&mut self, now: Time, player: PlayerId) -> Option<Option<BodyId>> {
+        let known = self.body_of(now, player);
+        if known.is_none() && self.sought.len() < AskPeople::MOST / 2 {
+            self.sought.insert(player);
         }
-        known.map(|&(body, _)| body)
+        known
     }
 
+    fn body_of(&self, now: Time, player: PlayerId) -> Option<Option<BodyId>> {
+        self.bodies.get(&player).filter(|(_, heard)| now < *heard + BODY_BELIEVED_FOR).map(|&(body, _)| body)
+    }
+
+    /// Answers as much as is known, and returns the rest.
     fn serve(
-        &mut self,
+        &self,
         now: Time,
-        until: Time,
         question: WhoUp,
         player: &mut Player,
         outgoing: &mut Outgoing,
-    ) {
-        let (reply, rest) = match question {
+    ) -> Option<WhoUp> {
+        match question {
             WhoUp::Ask(mut bodies) => {
                 let known = bodies.extract_if(.., |body| self.people.contains_key(body));
                 let people = Vec::from_iter(known.map(|body| (body, self.people[&body].clone())));
-                self.wanted_people.extend(bodies.iter().take(AskPeople::MOST - self.wanted_people.len()));
-                (
-                    (!people.is_empty()).then_some(WhoDown::People(people)),
-                    (!bodies.is_empty()).then_some(WhoUp::Ask(bodies)),
-                )
+                if !people.is_empty() {
+                    player.send(now, Down::Who(WhoDown::People(people)), outgoing);
+                }
+                (!bodies.is_empty()).then_some(WhoUp::Ask(bodies))
             }
             WhoUp::Follow(friends) => {
-                let mut body_of = |friend| {
-                    player.friends.body_in_view(friend).map(Some).or_else(|| self.body_of(now, friend))
-                };
-                // Every one is looked up before any is waited for.
-                let bodies = Vec::from_iter(friends.iter().map(|&friend| Some((friend, body_of(friend)?))));
-                match Option::<Vec<_>>::from_iter(bodies) {
-                    Some(following) => {
-                        player.friends.follow(&following);
-                        (Some(WhoDown::Following(following)), None)
-                    }
-                    None => (None, Some(WhoUp::Follow(friends))),
-                }
+                let body_of =
+                    |friend| player.friends.body_in_view(friend).map(Some).or(self.body_of(now, friend));
+                let following =
+                    Option::<Vec<_>>::from_iter(friends.iter().map(|&it| Some((it, body_of(it)?))));
+                let Some(following) = following else { return Some(WhoUp::Follow(friends)) };
+                player.friends.follow(&following);
+                player.send(now, Down::Who(WhoDown::Following(following)), outgoing);
+                None
             }
-        };
-        reply.into_iter().for_each(|reply| player.send(now, Down::Who(reply), outgoing));
-        let has_room = self.waiting.len() < MOST_WAITING;
-        self.waiting.extend(rest.filter(|_| has_room).map(|rest| (player.body, rest, until)));
+        }
     }
 
     /// The replicas take turns, so none has all the work and a dead one costs a moment.
@@ -120,16 +115,22 @@ impl Directory {
             return;
         }
         (self.next_ask, self.replica) = (now + ASK_EVERY, layout.replica_after(self.replica));
-        let bodies = std::mem::take(&mut self.wanted_people).into_iter().collect();
-        let players = std::mem::take(&mut self.wanted_bodies).into_iter().collect();
-        out.send(Address::Log(Group::Control, self.replica), AskPeople { bodies, players });
+        self.asked.retain(|&(.., until)| now < until);
+        let (mut bodies, mut players) = (BTreeSet::new(), std::mem::take(&mut self.sought));
+        while (bodies.len() + MAX_LOOKUPS).max(players.len() + MAX_FRIENDS) <= AskPeople::MOST
+            && let Some((asker, question)) = self.queued.pop_front()
+        {
+            match &question {
+                WhoUp::Ask(asked) => bodies.extend(asked),
+                WhoUp::Follow(friends) => players.extend(friends),
+            }
+            self.asked.push((asker, question, now + REPLY_WITHIN));
+        }
+        let ask = AskPeople { bodies: bodies.into_iter().collect(), players: players.into_iter().collect() };
+        out.send(Address::Log(Group::Control, self.replica), ask);
     }
 
     pub fn next_wake(&self) -> Time {
-        if self.wanted_people.is_empty() && self.wanted_bodies.is_empty() {
-            Time::NEVER
-        } else {
-            self.next_ask
-        }
+        if self.queued.is_empty() && self.sought.is_empty() { Time::NEVER } else { self.next_ask }
     }
 }

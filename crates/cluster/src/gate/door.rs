@@ -346,7 +346,7 @@ impl Frontend {
         let mut usher = Usher { crowded: self.is_overloaded(), ..Usher::default() };
         for Joining { caller, session, purpose, ticket, asked, beside } in self.door.joining.values_mut() {
             let friend = beside.map_or(Some(None), |(friend, until)| {
-                self.directory.body_of(now, friend).or((now >= until).then_some(None))
+                self.directory.seek(now, friend).or((now >= until).then_some(None))
             });
             if friend.is_none() || !is_due(asked) {
                 continue;

@@ -277,8 +277,12 @@ impl Rig {
                 self.heard_reports.extend(heard.bodies.into_iter().map(when));
             }
             (_, Message::AskPeople(ask)) => {
+                let (last, _) = *self.crowd.homes.last().unwrap();
                 let bodies = ask.players.iter().map(|&it| (it, Some(BodyId(it.0 as u32)))).collect();
-                let people = People { people: ask.bodies.iter().map(|&it| (it, None)).collect(), bodies };
+                let people = People {
+                    people: ask.bodies.iter().filter(|&&it| it <= last).map(|&it| (it, None)).collect(),
+                    bodies,
+                };
                 self.committing.push_back((self.now + COMMIT, to, people.into()));
             }
             (_, Message::Usher(usher)) => self.usher(to, usher),

@@ -4,7 +4,9 @@ use quayside_cluster::Address;
 use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::cues::CueBook;
 use quayside_cluster::message::Bulletin;
-use quayside_wire::{CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, PlayerId, Seat, Up, View, WhoUp};
+use quayside_wire::{
+    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, PlayerId, Seat, Up, View, WhoDown, WhoUp,
+};
 use quayside_world::BodyId;
 
 use crate::crowd::Crowd;
@@ -85,5 +87,21 @@ fn a_fans_cue_and_an_oversized_one_are_refused_at_the_gate() {
         rig.say(player, Seat(0), Up::Cue(CueUp::Give { key: 7, draft }));
         rig.run(ms(50));
         assert_eq!(rig.cue_messages(player), [CueDown::Verdict { key: 7, verdict: Err(refusal) }]);
+    }
+}
+
+#[test]
+fn players_who_ask_about_bodies_that_never_joined_do_not_keep_others_from_their_names() {
+    let mut rig = small_venue();
+    rig.admit(1..=60);
+    for round in 0..20 {
+        for player in 2..=60 {
+            let nobodies = (0..8).map(|nth| BodyId(1000 + 10_000 * round + 8 * player + nth));
+            rig.say(player, Seat(0), Up::Who(WhoUp::Ask(nobodies.collect())));
+        }
+        rig.packets.clear();
+        rig.say(1, Seat(0), Up::Who(WhoUp::Ask(vec![BodyId(round + 1)])));
+        rig.run(ms(170));
+        assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Who(WhoDown::People(_)))), "in round {round}");
     }
 }

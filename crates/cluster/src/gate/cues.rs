@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{CueDown, CueNumber, CueRefusal, CueUp, Down, MAX_DATAGRAM, Time};
-use quayside_world::{PlayerRole, Tick};
+use quayside_world::{PlayerRole, TICKS_PER_SECOND, Tick};
 
 use super::Out;
 use super::allowance::Allowance;
@@ -65,8 +65,6 @@ impl CueCursor {
     fn next_page(&mut self, now: Time, present: Tick, sheet: &CueSheet) -> CueDown {
         let is_news = std::mem::replace(&mut self.offered, sheet.last()) < sheet.last();
         self.repeats = if is_news { 0 } else { self.repeats.saturating_add(1) };
-        self.next_repeat =
-            now + if self.repeats < QUICK_REPEATS { REPEAT_EVERY } else { REPEAT_SLOWLY_EVERY };
 
         let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
         let after = self.heard.unwrap_or(to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1)));
@@ -79,8 +77,18 @@ impl CueCursor {
             }
             cues.push(posted.cue.clone());
         }
+        self.next_repeat =
+            now + if self.repeats < QUICK_REPEATS { REPEAT_EVERY } else { REPEAT_SLOWLY_EVERY };
         CueDown::Cues { after, through, cues }
     }
+}
+
+/// What a partner that has stepped in spends on cues in a tick. It hears no reply, so it repeats all that are to come.
+pub fn partners_bytes(present: Tick, sheet: &CueSheet, overhead: usize) -> usize {
+    let page = sheet.posted().iter().skip_while(|it| it.cue.says.tick < present).map(|it| it.cue.bytes());
+    let Some(bytes) = page.reduce(|a, b| a + b) else { return 0 };
+    let repeats = 1_000 / REPEAT_EVERY.as_millis() as usize;
+    repeats * (MAX_DATAGRAM.min(CueDown::EMPTY_BYTES + bytes) + overhead) / TICKS_PER_SECOND as usize
 }
 
 /// Sends the player the cues that they are not known to have, if that is due.

@@ -407,8 +407,9 @@ impl Frontend {
             player.traffic.take_over(self.now);
             player.answers.resume_at(last_input);
         }
-        if let (Purpose::Join, Some(posted)) = (purpose, &self.posted) {
-            player.cues = CueCursor::of_newcomer(posted.terms.schedule.tick_at(self.now));
+        if purpose == Purpose::Join {
+            // Not by the clock, which during an outage runs far ahead of the ticks.
+            player.cues = CueCursor::of_newcomer(self.announcements.latest().max(admitted.since));
         }
         player.heard.note(self.now);
         player.shares = self.lines[&caller.outlet.connection].seats.len() > 1;

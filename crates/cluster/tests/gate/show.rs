@@ -105,3 +105,15 @@ fn players_who_ask_about_bodies_that_never_joined_do_not_keep_others_from_their_
         assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Who(WhoDown::People(_)))), "in round {round}");
     }
 }
+
+/// The schedule will start again from where the ticks stopped, so this cue is still to come.
+#[test]
+fn a_player_who_joins_during_an_outage_is_sent_a_cue_whose_tick_the_clock_has_passed() {
+    let (mut rig, mut book) = (small_venue(), CueBook::default());
+    book.give(rig.tick(), None, &CueDraft { topic: "jump".into(), ..CueDraft::default() }).unwrap();
+    rig.post_cues(&book);
+    rig.announce_after = |_| ms(60_000);
+    rig.run(ms(4000));
+    rig.admit([1]);
+    assert!(matches!(&rig.cue_messages(1)[0], CueDown::Cues { cues, .. } if cues.len() == 1));
+}

@@ -257,7 +257,9 @@ impl Sender<'_> {
         self.offer_cues(player);
         let ticks = pace.period().div_duration_f32(TICK).round() as usize;
         if may_be_covered {
-            player.traffic.spend_for_a_partner(now, ticks, FrameBuilder::cover_bytes(player));
+            let (present, overhead) = (self.show.schedule.tick_at(now), player.outlet.carrier.overhead());
+            let cues = cues::partners_bytes(present, &self.show.snapshots.cues, overhead);
+            player.traffic.spend_for_a_partner(now, ticks, FrameBuilder::cover_bytes(player) + cues);
         }
         let is_narrow = player.traffic.is_narrow() && !pace.is_thin();
         if is_narrow && self.show.may_wait(&player.sight) {

@@ -29,6 +29,8 @@ pub struct CueCursor {
     came: Tick,
     /// The sheet's last when they were last sent any.
     offered: CueNumber,
+    /// Where the last page ended, if it was full. Pages take turns, so that none waits for a reply to another.
+    broke_off: CueNumber,
     repeats: u8,
     next_repeat: Time,
     giving: Allowance<20, 20>,
@@ -50,7 +52,7 @@ impl CueCursor {
 
     fn hear(&mut self, number: CueNumber) {
         if self.heard.replace(number) != Some(number) {
-            (self.repeats, self.next_repeat) = (0, Time::default());
+            (self.repeats, self.next_repeat, self.broke_off) = Default::default();
         }
     }
 
@@ -68,11 +70,13 @@ impl CueCursor {
 
         let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
         let after = self.heard.unwrap_or(to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1)));
+        let after = after.max(std::mem::take(&mut self.broke_off));
         let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
         for posted in sheet.posted().iter().filter(|it| it.cue.number > after && it.ends >= self.came) {
             bytes += posted.cue.bytes();
             if bytes > MAX_DATAGRAM {
                 through = CueNumber(posted.cue.number.0 - 1);
+                self.broke_off = through;
                 break;
             }
             cues.push(posted.cue.clone());

@@ -1,0 +1,43 @@
+# Cues, performers and who is who
+
+A concert needs three things that the world's step does not: messages that reach everyone before a given tick, a band that everyone sees, and names.
+[docs/cues.md](../docs/cues.md) says what was built. The options below were weighed on paper, and only the chosen ones were built.
+
+## Where cues live
+
+| Option | Why not |
+|---|---|
+| In the notice | Every part follows it, so each cue would send a checkpoint's charts to some 500 processes that have no use for them. |
+| In the orders alone | Gates do not follow orders, and one that starts mid-song would have to read history to find what holds. |
+| **A sheet in the control group's state, pulled with the notice by those who ask** | Chosen. Each cue is also copied into the next orders, for history. |
+
+The set list runs in the same state machine, one step for each sealed tick. A console that ran it would stop the show when its tab closed, and a director
+would need to hand its place in the list to the next. The price is that pausing takes two seconds, since the cues before then have already gone out.
+
+A performer's refusals are logged too. Otherwise a stray copy of a refused cue could be taken a moment later, after its performer had been told no.
+
+## Getting them to players
+
+A client keeps one number, and a gate keeps nothing that the client cannot tell the next. Waiting for a time-out would give a player 300 ms away three chances in
+two seconds, so the gate repeats every 200 ms instead, which gives eight. A client that ignores cues costs a packet every two seconds.
+
+The simulator found two faults in that.
+
+- **A newcomer's cues were chosen by the clock.** Of 400 seeds, with 13,651 cues heard 391,588 times, seed 259 lost one. The player had joined during an outage, when the
+  clock is far ahead of the ticks, so the gate took a cue that was still to come for over. It now goes by the last final tick.
+- **A full page hid the cues behind it.** A partner, or a new gate, does not know what the player has, and sent all that was still to come, up to one packet. Large cues that the player
+  already had filled that packet, and three newer ones came 0.3 s late after a gate was killed. My first guess was that large cues were repeated too seldom; sending them more
+  often changed nothing. Pages now take turns. Repeating large pages less often, to spare thin lines, was taken out during that search and has not been tried again.
+
+## Performers and friends
+
+A performer is a bit of the pose, so a gate finds the band in the scenes that it already has, and needs no list. Each frame carries a third of the performers and
+friends, which keeps frames the same size. All of them in every third frame would save a few headers, and make that frame spill into a second packet.
+
+## Names
+
+A copy of every name at every gate would need a snapshot for each gate that starts. Instead a gate asks any control replica for what its players ask, and keeps it: a body's name never changes.
+The first version put an unanswered question back in the queue with every reply. So 59 players who asked about bodies that had never joined kept an honest one from any
+name, as `tests/gate/show.rs` showed. Each question now has one turn.
+
+The control group does not know where anybody stands. So the gate says where the friend of a `beside` is, and is believed only within the ticket's area.

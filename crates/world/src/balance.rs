@@ -60,7 +60,8 @@ impl Body {
         let worm = WORM * keen * squeeze * squeeze / (squeeze * squeeze + WORM_HALVES * WORM_HALVES);
         let (quick, slow, sway) = (self.whim(JOSTLE_TICKS), self.whim(WORM_TICKS), self.sway());
         self.drift(packed, keen);
-        [0, 1].map(|axis| quick[axis] * jostle + slow[axis] * worm + sway[axis] * packed)
+        let sum = |axis: usize| quick[axis] * jostle + slow[axis] * worm + sway[axis] * packed;
+        [sum(0), sum(1)]
     }
 
     #[inline(always)]
@@ -71,8 +72,8 @@ impl Body {
         let ahead = (vx * east + vy * north) * STEP_ALONG * fade
             + lunge * (1.0 - self.squeeze() * (1.0 / LUNGE_STOPS)).max(0.0);
         let aside = (vy * east - vx * north) * STEP_ASIDE * fade;
-        let [x, y] = self.astray.map(|steps| f32::from(steps) * (STEP_BACK / ASTRAY_STEPS_A_METRE));
-        [east * ahead - north * aside - x, north * ahead + east * aside - y]
+        let back = |axis: usize| f32::from(self.astray[axis]) * (STEP_BACK / ASTRAY_STEPS_A_METRE);
+        [east * ahead - north * aside - back(0), north * ahead + east * aside - back(1)]
     }
 
     /// Notes how far this tick carries it.
@@ -80,7 +81,7 @@ impl Body {
     fn drift(&mut self, packed: f32, keen: f32) {
         let velocity = self.velocity();
         let fading = 1.0 / FORGETTING + packed * keen * (1.0 / REMEMBERING - 1.0 / FORGETTING);
-        for (astray, speed) in self.astray.iter_mut().zip(velocity) {
+        for (astray, &speed) in self.astray.iter_mut().zip(&velocity) {
             let kept = f32::from(*astray) * (1.0 - TICK_SECONDS * fading);
             *astray = (kept + packed * speed * (TICK_SECONDS * ASTRAY_STEPS_A_METRE)) as i16;
         }

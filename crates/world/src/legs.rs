@@ -68,8 +68,8 @@ impl Body {
         let ([vx, vy, _], asked) = (self.velocity(), self.asked_speed());
         let (ahead, [east, north]) = (asked * self.will(asked), self.course());
         let [bx, by] = self.keep_balance((asked * (1.0 / PRESS_SPEED)).min(1.0));
-        let [ax, ay] =
-            [east * ahead + bx - vx, north * ahead + by - vy].map(|gap| gap * (1.0 / RESPONSE_SECONDS));
+        let ax = (east * ahead + bx - vx) * (1.0 / RESPONSE_SECONDS);
+        let ay = (north * ahead + by - vy) * (1.0 / RESPONSE_SECONDS);
         let wanted_squared = ax * ax + ay * ay;
         let seconds = if wanted_squared > GRIP * GRIP {
             TICK_SECONDS * GRIP / wanted_squared.sqrt()

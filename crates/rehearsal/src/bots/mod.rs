@@ -123,6 +123,11 @@ impl Performance {
     }
 
     /// How many players share a connection to this gate.
+    /// Whether a gate is known to be on another machine than these bots.
+    fn is_elsewhere(&self, gate: usize) -> bool {
+        self.far_sharing.as_ref().is_some_and(|(near, _)| !near.contains(&gate))
+    }
+
     fn sharing_to(&self, gate: usize) -> u16 {
         match &self.far_sharing {
             Some((near, players)) if !near.contains(&gate) => players.get(),

@@ -234,7 +234,21 @@ pub fn blame(evidence: &Evidence, passage: &Passage, usual: &BTreeMap<Stage, Spr
     };
     let (sent_ms, skipped) = (passage.sent_ms(), passage.skipped);
     let sent_by = passage.sent.map(|(_, gate)| gate.to_string());
-    SlowTick { tick, at_s, lag_ms, stage, process, stages_ms, hindered, sent_ms, sent_by, skipped }
+    let arrived = evidence.record.deliveries.get(&tick).filter(|it| it.last.is_some());
+    let arrived_ms = arrived.map(|delivery| millis(passage.due, delivery.last_arrival.max(passage.due)));
+    SlowTick {
+        tick,
+        at_s,
+        lag_ms,
+        stage,
+        process,
+        stages_ms,
+        hindered,
+        arrived_ms,
+        sent_ms,
+        sent_by,
+        skipped,
+    }
 }
 
 /// Replicas tell of a wait when it is over, and ten times a second, so their word may come well after it.

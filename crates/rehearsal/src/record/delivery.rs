@@ -14,6 +14,8 @@ pub struct Delivery {
     pub gates: BTreeMap<u16, Time>,
     /// When the last player got it, and from which gate.
     pub last: Option<(Time, u16)>,
+    /// When the kernel got it for the last of them. It tells a bot that was slow to read from a gate that was slow to send.
+    pub last_arrival: Time,
     /// How many players never got it, and when the last of them stopped waiting.
     pub skipped: u32,
     pub given_up: Time,
@@ -32,6 +34,7 @@ impl Delivery {
     pub fn join(&mut self, other: Delivery) {
         other.gates.into_iter().for_each(|(gate, first)| self.receive(first, gate));
         self.last = self.last.max(other.last);
+        self.last_arrival = self.last_arrival.max(other.last_arrival);
         (self.skipped, self.given_up) = (self.skipped + other.skipped, self.given_up.max(other.given_up));
     }
 }

@@ -306,6 +306,8 @@ pub struct SlowTick {
     pub sent_ms: Option<f64>,
     pub sent_by: Option<String>,
     pub skipped: u32,
+    /// When it reached the last player's machine. `sent_ms` runs on until the bot had read it.
+    pub arrived_ms: Option<f64>,
 }
 
 /// The longest of each kind of wait. A round trip that is longer than the stall is the network's doing.

@@ -73,6 +73,9 @@ impl Display for SlowTick {
         if let Some((ms, gate)) = self.sent_ms.zip(self.sent_by.as_ref()) {
             write!(f, "; last sent at {ms:.0} by {gate}")?;
         }
+        if let Some(ms) = self.arrived_ms.filter(|ms| self.sent_ms > Some(ms + 20.0)) {
+            write!(f, " (all had arrived by {ms:.0}, and a bot was slow to read)")?;
+        }
         if self.skipped > 0 {
             write!(f, "; never sent to {} players", self.skipped)?;
         }

@@ -78,7 +78,8 @@ impl Player {
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
             if body == witness.body() && has_gone {
-                witness.ledger.sent(now, is_on(self.standby, hookup), numbers, watch);
+                let delivered = now + watch.transits.least_to(hookup.gate);
+                witness.ledger.sent(delivered, is_on(self.standby, hookup), numbers, watch);
             } else if body == witness.body() && is_held_up {
                 witness.ledger.held_up(now, numbers, watch);
             }
@@ -95,6 +96,7 @@ impl Player {
         packet: &[u8],
         backstage: &mut Backstage,
     ) {
+        backstage.watch.packet_arrived = arrived;
         let delays = self.link.down.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
@@ -120,6 +122,11 @@ impl Player {
                 Some((body, answers)) => self.witness_answers(now, body, answers, &mut backstage.watch),
                 None => Down::decode(envelope).map(|message| {
                     can_wait &= message.is_none();
+                    if let Some(Down::Pong(pong)) = &message
+                        && backstage.performance.is_elsewhere(hookup.gate.into())
+                    {
+                        backstage.watch.transits.note(hookup.gate, pong.sent, arrived);
+                    }
                     message.into_iter().for_each(|it| self.witness_message(now, it, &mut backstage.watch));
                 }),
             };

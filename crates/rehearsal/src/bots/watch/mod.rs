@@ -13,6 +13,7 @@ mod sight;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod transit;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ use crate::record::{
 pub use attention::Attention;
 use finals::{Finals, OpenTicks};
 pub use ledger::Lead;
+use transit::Transits;
 pub use witness::Witness;
 
 #[derive(Debug)]
@@ -77,6 +79,9 @@ pub struct Watch {
     inputs_by_slice: BTreeMap<usize, ([InputCounts; Band::COUNT], u64)>,
     accepted: BTreeMap<Tick, Tally>,
     deliveries: BTreeMap<Tick, Delivery>,
+    /// When the kernel got the packet that is being read.
+    pub packet_arrived: Time,
+    pub transits: Transits,
     inputs: Vec<SentInput>,
     show: ShowRecord,
 }
@@ -100,6 +105,8 @@ impl Watch {
             inputs_by_slice: BTreeMap::new(),
             accepted: BTreeMap::new(),
             deliveries: BTreeMap::new(),
+            packet_arrived: Time::default(),
+            transits: Transits::default(),
             inputs: Vec::new(),
             show: ShowRecord::default(),
         }

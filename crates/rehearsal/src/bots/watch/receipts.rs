@@ -52,7 +52,9 @@ impl Receipts {
         let is_first = self.received & bit == 0;
         self.received |= bit;
         if is_first && self.owes(tick) {
-            watch.deliveries.entry(tick).or_default().receive(now, gate);
+            let delivery = watch.deliveries.entry(tick).or_default();
+            delivery.receive(now, gate);
+            delivery.last_arrival = delivery.last_arrival.max(watch.packet_arrived);
         }
         is_first
     }

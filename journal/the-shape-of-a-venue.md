@@ -47,6 +47,9 @@ that would be over 100 MB a second from three replicas. We could have named ever
 in a show, but puts a fetch that can fail in front of every lane, replay and restore. We fixed the terrain for the life of a world, like its size, and leave it out of all that repeats.
 Indexing the amphitheatre takes 3 ms, once in each process. Taking a change to it takes 6 µs.
 
+On real processes, 200 players wandered a hillside of 46,245 slabs (874 kB) while a barrier was added each second, ten times. No tick was late, and the worst was final
+at 319 ms. An earlier run of the same, on an overloaded computer, was void: its bots fell 0.8 s behind, and one tick, before the first change, was final at 411 ms.
+
 The price is that a new terrain needs a new world. And blocks still travel in every notice, as they did.
 
 ## Zones

@@ -30,7 +30,8 @@ impl WholeCrowd {
     pub fn delay(round_trip: Duration) -> Duration {
         const PERIOD_FINALITY_AND_QUEUE: Duration = Duration::from_millis(1_600);
         const LONGEST: Duration = Duration::from_millis(2_450);
-        let beyond_300_ms = (round_trip / 2).saturating_sub(Duration::from_millis(300));
+        // The round trip has its jitter in it, which is no delay beyond 300 ms.
+        let beyond_300_ms = (round_trip / 2).saturating_sub(Duration::from_millis(360));
         (PERIOD_FINALITY_AND_QUEUE + round_trip * 3 / 2).min(LONGEST + beyond_300_ms)
     }
 

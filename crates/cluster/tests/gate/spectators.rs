@@ -1,5 +1,8 @@
 //! Those who watch without a body.
 
+use quayside_cluster::Address;
+use quayside_cluster::address::{Group, ReplicaId};
+use quayside_cluster::calls::{Sanction, Sanctions};
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_wire::{
     Area, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, Tier,
@@ -100,4 +103,23 @@ fn a_spectators_ticket_has_one_seat_at_a_gate_and_none_while_the_doors_are_close
     rig.run(ms(300));
     come(&mut rig, 3, 3);
     assert!(rig.heard(3).any(|(_, it)| matches!(it, Down::TurnedAway(it) if it.reason == Turnaway::Closed)));
+}
+
+#[test]
+fn a_spectator_who_is_removed_may_come_back_and_one_who_is_banned_may_not() {
+    let mut rig = small_venue();
+    for (nth, sanction) in (1..).zip([Sanction::Removed, Sanction::Banned]) {
+        come(&mut rig, nth, nth.into());
+        assert_eq!(rig.gate.players(), 1);
+        let (sanctions, count) = (vec![(PlayerId(PLAYER.into()), sanction(rig.tick()))], u64::from(nth));
+        let news = Sanctions { after: Some(count - 1), sanctions, count };
+        rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
+        rig.run(ms(100));
+    }
+    assert_eq!(rig.closes, [(ConnectionId(1), Reason::Removed), (ConnectionId(2), Reason::Banned)]);
+    come(&mut rig, 3, 3);
+    assert!(
+        rig.gate.players() == 0
+            && rig.heard(3).any(|(_, it)| matches!(it, Down::Close(it) if it.reason == Reason::Banned))
+    );
 }

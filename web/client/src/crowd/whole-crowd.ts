@@ -11,7 +11,7 @@ const JUMP_METRES = 0.23;
 
 /** How far in the past to draw the whole crowd, so that a piece which was lost once is still in time. */
 export function crowdDelayMs(roundTripMs: number): number {
-  return Math.min(1600 + 1.5 * roundTripMs, 2450 + Math.max(0, roundTripMs / 2 - 300));
+  return Math.min(1600 + 1.5 * roundTripMs, 2450 + Math.max(0, roundTripMs / 2 - 360));
 }
 
 /**

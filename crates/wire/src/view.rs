@@ -43,7 +43,7 @@ impl View {
     #[inline]
     pub fn coarse(self) -> View {
         let round = |value: u32, bits: u32| (value + (1 << bits >> 1)) >> bits << bits;
-        let [x, y] = [self.x, self.y].map(|at| round(at, View::COARSE_PLACE_BITS));
+        let (x, y) = (round(self.x, View::COARSE_PLACE_BITS), round(self.y, View::COARSE_PLACE_BITS));
         View { x, y, facing: round(self.facing.into(), View::COARSE_FACING_BITS) as u8, ..self }
     }
 
@@ -77,9 +77,9 @@ impl Record {
     #[inline]
     pub fn new(view: View) -> Record {
         let View { body, x, y, z, facing, pose } = view;
-        let [x, y] = [x, y].map(|at| u64::from(at & Record::PLACE_MASK));
+        let (x, y) = (u64::from(x & Record::PLACE_MASK), u64::from(y & Record::PLACE_MASK));
         let low = x | y << 22 | u64::from(z & View::HIGHEST) << 44 | u64::from(facing) << 56;
-        Record(bytemuck::cast([low, u64::from(body.0) | u64::from(pose) << 32].map(u64::to_le)))
+        Record((u128::from(low) | u128::from(body.0) << 64 | u128::from(pose) << 96).to_le_bytes())
     }
 
     #[inline]
@@ -89,7 +89,8 @@ impl Record {
 
     #[inline]
     pub fn at(&self) -> [u32; 2] {
-        [0, 22].map(|shift| (self.words()[0] >> shift) as u32 & Record::PLACE_MASK)
+        let [low, _] = self.words();
+        [low as u32 & Record::PLACE_MASK, (low >> 22) as u32 & Record::PLACE_MASK]
     }
 
     #[inline]
@@ -104,8 +105,10 @@ impl Record {
         View { body: self.body(), x, y, z, facing, pose }
     }
 
+    /// Nothing here uses `array::map`: it is not always inlined, and then costs a gate three times its whole work.
     #[inline]
     fn words(&self) -> [u64; 2] {
-        bytemuck::cast::<_, [u64; 2]>(self.0).map(u64::from_le)
+        let both = u128::from_le_bytes(self.0);
+        [both as u64, (both >> 64) as u64]
     }
 }

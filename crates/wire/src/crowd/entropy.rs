@@ -27,7 +27,7 @@ pub trait Coder {
 
     #[inline]
     fn bit(&mut self, counts: &mut Counts, value: bool) -> bool {
-        let [zeros, ones] = counts.0.map(u64::from);
+        let (zeros, ones) = (u64::from(counts.0[0]), u64::from(counts.0[1]));
         let zero = ((4 * zeros + 1) * u64::from(ONE) / (4 * (zeros + ones) + 2)) as u32;
         let value = self.split(zero.clamp(1, ONE - 1), value);
         counts.0[usize::from(value)] += 1;

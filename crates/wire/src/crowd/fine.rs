@@ -23,7 +23,8 @@ pub struct Disc {
 
 impl Disc {
     fn columns_in(self, row: u32) -> Range<u32> {
-        let ([column, middle], radius) = (self.centre.map(u32::from), u32::from(self.radius));
+        let (column, middle, radius) =
+            (u32::from(self.centre[0]), u32::from(self.centre[1]), u32::from(self.radius));
         let room = (radius * (radius + 1)).checked_sub(row.abs_diff(middle).saturating_pow(2));
         room.map(|room| (room as f32).sqrt() as u32)
             .map_or(0..0, |half| column.saturating_sub(half)..column + half + 1)

@@ -86,7 +86,7 @@ impl Model {
     /// Returns the move, and by how much it was not the expected one.
     #[inline]
     fn code_along(&mut self, coder: &mut impl Coder, moves: [i8; 2], side: usize, moved: i32) -> (i32, i32) {
-        let [last, before] = moves.map(i32::from);
+        let (last, before) = (i32::from(moves[0]), i32::from(moves[1]));
         // Mirrored, so that east and west share their counts.
         let sign = if (last + before, last) < (0, 0) { -1 } else { 1 };
         let (speed, trend) = (sign * (last + before), (sign * (last - before)).clamp(-2, 2));

@@ -88,7 +88,7 @@ struct Widths {
 
 impl Widths {
     fn write_for(all: Change, turn_flag: u32, out: &mut BitWriter) -> Widths {
-        let [x, y, z, facing] = [all.x, all.y, all.z, all.facing].map(width);
+        let (x, y, z, facing) = (width(all.x), width(all.y), width(all.z), width(all.facing));
         out.put((x | y << 5 | z << 10 | facing << 14).into(), 18);
         Widths { x, y, z, facing, turn_flag }
     }
@@ -244,7 +244,7 @@ pub fn unpack(bytes: &[u8], count: usize, reference: Reference, views: &mut View
         |lead: u32, offset| (lead >> place_shift).wrapping_add_signed(unzigzag(offset)) << place_shift;
     loop {
         let Change { x, y, z, facing, pose } = widths.take(&mut from);
-        let [x, y] = [place(reference.lead[0], x), place(reference.lead[1], y)].map(|at| at & PLACE_MASK);
+        let (x, y) = (place(reference.lead[0], x) & PLACE_MASK, place(reference.lead[1], y) & PLACE_MASK);
         views.push(View {
             body: BodyId(body),
             x,

@@ -113,7 +113,10 @@ impl FrameWriter {
 }
 
 fn put_lead(old: View, new: View, out: &mut Vec<u8>) {
-    let numbers = |view: View| [view.body.0, view.x, view.y, view.z.into()].map(i64::from);
-    numbers(new).into_iter().zip(numbers(old)).for_each(|(new, old)| Step(new - old).put(out));
+    let numbers = |view: View| [view.body.0, view.x, view.y, view.z.into()];
+    numbers(new)
+        .into_iter()
+        .zip(numbers(old))
+        .for_each(|(new, old)| Step(i64::from(new) - i64::from(old)).put(out));
     out.extend([new.facing, new.pose]);
 }

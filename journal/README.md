@@ -66,7 +66,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [When an intent ends](when-an-intent-ends.md): players who vanish, and inputs from before an outage.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
-- [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and two ways in which a cue was lost or late.
+- [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and how cues were lost, late and doubled.
 - [Who pays](who-pays.md): strangers, ticket-holders and stolen keys.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.

@@ -21,13 +21,15 @@ A performer's refusals are logged too. Otherwise a stray copy of a refused cue c
 A client keeps one number, and a gate keeps nothing that the client cannot tell the next. Waiting for a time-out would give a player 300 ms away three chances in
 two seconds, so the gate repeats every 200 ms instead, which gives eight. A client that ignores cues costs a packet every two seconds.
 
-The simulator found two faults in that.
+The simulator found three faults in that.
 
 - **A newcomer's cues were chosen by the clock.** Of 400 seeds, with 13,651 cues heard 391,588 times, seed 259 lost one. The player had joined during an outage, when the
   clock is far ahead of the ticks, so the gate took a cue that was still to come for over. It now goes by the last final tick.
 - **A full page hid the cues behind it.** A partner, or a new gate, does not know what the player has, and sent all that was still to come, up to one packet. Large cues that the player
   already had filled that packet, and three newer ones came 0.3 s late after a gate was killed. My first guess was that large cues were repeated too seldom; sending them more
   often changed nothing. Pages now take turns. Repeating large pages less often, to spare thin lines, was taken out during that search and has not been tried again.
+- **A stray copy gave a cue twice.** In the next 400 seeds, a performer in seed 107 left and came back on the same connection. A copy of their last cue then arrived, and was judged
+  afresh for the new body. Inputs name their body for just this reason, and now cues do too.
 
 ## Performers and friends
 

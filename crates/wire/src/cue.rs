@@ -85,7 +85,8 @@ pub enum CueUp {
     /// The reply to every [`CueDown::Cues`]: the player has all that matter, up to this one.
     Heard(CueNumber),
     /// From a performer, until there is a verdict. `key` is the same in repeats, and higher for each new cue.
-    Give { key: u64, draft: CueDraft },
+    /// It names their body, or a stray copy would be a new cue of the next body on that seat.
+    Give { body: BodyId, key: u64, draft: CueDraft },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,7 +114,8 @@ impl CueUp {
     pub(crate) fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
         match self {
             CueUp::Heard(number) => enclose(HEARD, seat, out, |out| number.put(out)),
-            CueUp::Give { key, draft } => enclose(GIVE, seat, out, |out| {
+            CueUp::Give { body, key, draft } => enclose(GIVE, seat, out, |out| {
+                body.put(out);
                 key.put(out);
                 draft.put(out);
             }),
@@ -123,7 +125,7 @@ impl CueUp {
     pub(crate) fn read(kind: u8, from: &mut Reader) -> Result<CueUp, Malformed> {
         Ok(match kind {
             HEARD => CueUp::Heard(from.get()?),
-            _ => CueUp::Give { key: from.get()?, draft: from.get()? },
+            _ => CueUp::Give { body: from.get()?, key: from.get()?, draft: from.get()? },
         })
     }
 }

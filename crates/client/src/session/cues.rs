@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_wire::{CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Seat, Time, Up};
+use quayside_world::BodyId;
 
 use super::{Event, NEVER};
 
@@ -72,10 +73,10 @@ impl Cues {
     }
 
     /// Up to half a packet.
-    pub fn write_own(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
+    pub fn write_own(&mut self, now: Duration, body: BodyId, seat: Seat, out: &mut Vec<u8>) {
         if let Some((key, draft)) = self.unjudged.front().filter(|_| self.give_due <= now) {
             self.give_due = now + GIVE_AGAIN_AFTER;
-            Up::Cue(CueUp::Give { key: *key, draft: draft.clone() }).encode(seat, out);
+            Up::Cue(CueUp::Give { body, key: *key, draft: draft.clone() }).encode(seat, out);
         }
     }
 }

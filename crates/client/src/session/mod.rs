@@ -442,7 +442,7 @@ impl Session {
         // If inputs have filled the packet, these are still due, and make another.
         if out.len() - start < ROOM_FOR_THE_SHOW {
             self.cues.write_reply(seat, out);
-            self.cues.write_own(now, seat, out);
+            self.cues.write_own(now, inputs.body, seat, out);
             self.who.iter_mut().for_each(|who| who.write(now, again_at, seat, out));
         }
         if let Wish::Leave { due, .. } = &mut self.wish

@@ -128,8 +128,8 @@ impl CueRelay {
     ) {
         let (key, draft) = match message {
             CueUp::Heard(number) => return player.cues.hear(number),
-            CueUp::Give { .. } if !player.cues.giving.take(now) => return,
-            CueUp::Give { key, draft } => (key, draft),
+            CueUp::Give { body, .. } if body != player.body || !player.cues.giving.take(now) => return,
+            CueUp::Give { key, draft, .. } => (key, draft),
         };
         let refusal = (player.role != PlayerRole::Performer).then_some(CueRefusal::NotAllowed);
         match sheet.verdict(player.body, key).or(refusal.or(draft.check_size().err()).map(Err)) {

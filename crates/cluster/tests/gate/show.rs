@@ -85,7 +85,7 @@ fn a_fans_cue_and_an_oversized_one_are_refused_at_the_gate() {
     rig.admit([1, 2]);
     for (player, bytes, refusal) in [(2, 1, CueRefusal::NotAllowed), (1, 401, CueRefusal::WrongSize)] {
         let draft = CueDraft { topic: "song".into(), data: "x".repeat(bytes).into(), ..CueDraft::default() };
-        rig.say(player, Seat(0), Up::Cue(CueUp::Give { key: 7, draft }));
+        rig.say(player, Seat(0), Up::Cue(CueUp::Give { body: BodyId(player), key: 7, draft }));
         rig.run(ms(50));
         assert_eq!(rig.cue_messages(player), [CueDown::Verdict { key: 7, verdict: Err(refusal) }]);
     }
@@ -117,4 +117,15 @@ fn a_player_who_joins_during_an_outage_is_sent_a_cue_whose_tick_the_clock_has_pa
     rig.run(ms(4000));
     rig.admit([1]);
     assert!(matches!(&rig.cue_messages(1)[0], CueDown::Cues { cues, .. } if cues.len() == 1));
+}
+
+/// Were it heard, a fan would be refused, and a performer's cue would be logged a second time.
+#[test]
+fn a_stray_cue_of_a_seats_earlier_body_is_ignored() {
+    let mut rig = small_venue();
+    rig.admit([2]);
+    let draft = CueDraft { topic: "song".into(), ..CueDraft::default() };
+    rig.say(2, Seat(0), Up::Cue(CueUp::Give { body: BodyId(1), key: 7, draft }));
+    rig.run(ms(50));
+    assert!(rig.cue_messages(2).is_empty() && rig.closes.is_empty());
 }

@@ -19,7 +19,10 @@ fn song() -> CueDraft {
 pub fn up() -> [(&'static str, Up<'static>); 4] {
     [
         ("cues heard", Up::Cue(CueUp::Heard(CueNumber(12)))),
-        ("a performer's cue", Up::Cue(CueUp::Give { key: KEY, draft: CueDraft { tick: Tick(0), ..song() } })),
+        (
+            "a performer's cue",
+            Up::Cue(CueUp::Give { body: BODY, key: KEY, draft: CueDraft { tick: Tick(0), ..song() } }),
+        ),
         ("ask who bodies are", Up::Who(WhoUp::Ask(vec![BODY, BodyId(70_000)]))),
         ("follow friends", Up::Who(WhoUp::Follow(vec![FRIEND, PlayerId(0)]))),
     ]
@@ -45,7 +48,9 @@ pub fn down() -> [(&'static str, Down<'static>); 5] {
 pub fn cue_up(message: CueUp) -> Value {
     match message {
         CueUp::Heard(number) => json!({ "kind": "CuesHeard", "through": wide(number.0) }),
-        CueUp::Give { key, draft } => with_draft(json!({ "kind": "GiveCue", "key": wide(key) }), &draft),
+        CueUp::Give { body, key, draft } => {
+            with_draft(json!({ "kind": "GiveCue", "body": body, "key": wide(key) }), &draft)
+        }
     }
 }
 

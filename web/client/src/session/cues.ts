@@ -55,13 +55,13 @@ export class Cues {
     this.#unjudged = [];
   }
 
-  takeDue(now: number): Up[] {
+  takeDue(now: number, body: number): Up[] {
     const messages: Up[] = this.#replyDue < NEVER ? [{ kind: "CuesHeard", through: this.#heard }] : [];
     this.#replyDue = NEVER;
     const [own] = this.#unjudged;
     if (own && this.#giveDue <= now) {
       this.#giveDue = now + GIVE_AGAIN_AFTER;
-      messages.push({ ...own, kind: "GiveCue" });
+      messages.push({ ...own, body, kind: "GiveCue" });
     }
     return messages;
   }

@@ -325,7 +325,7 @@ export class Session {
     messages.push(...this.questions.takeDue(now, againAt));
     // If inputs have filled the packet, these are still due, and make another.
     if (Math.min(this.#cues.due, this.who.due) < NEVER && encode(messages).length < ROOM_FOR_THE_SHOW)
-      messages.push(...this.#cues.takeDue(now), ...this.who.takeDue(now, againAt));
+      messages.push(...this.#cues.takeDue(now, inputs.body), ...this.who.takeDue(now, againAt));
     if (this.#wish.to === "leave" && this.#leaveDue <= now) {
       [this.#wish.due, inputs.givenUp] = [now + ASK_AGAIN_AFTER, true];
       messages.push({ kind: "Leave", body: inputs.body });

@@ -47,7 +47,7 @@ export interface Friend {
 
 export type ShowUp =
   | { kind: "CuesHeard"; through: number }
-  | ({ kind: "GiveCue"; key: number } & CueDraft)
+  | ({ kind: "GiveCue"; body: number; key: number } & CueDraft)
   | { kind: "AskWho"; bodies: number[] }
   | { kind: "Follow"; players: bigint[] };
 
@@ -71,9 +71,10 @@ export function showContents(message: ShowUp): number[] {
     case "CuesHeard":
       return unsigned(8, message.through);
     case "GiveCue": {
-      const { key, tick, lasts, elapsed, topic, data } = message;
+      const { body, key, tick, lasts, elapsed, topic, data } = message;
       const texts = [topic, data].map(utf8).flatMap((bytes) => [...unsigned(2, bytes.length), ...bytes]);
       return [
+        ...unsigned(4, body),
         ...unsigned(8, key),
         ...unsigned(8, tick),
         ...unsigned(4, lasts),

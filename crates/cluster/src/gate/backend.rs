@@ -8,9 +8,9 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::Out;
-use super::bans::SanctionFeed;
 use super::batcher::Batcher;
 use super::peers::{Own, PeerTable, Peers};
+use super::sessions::SanctionFeed;
 use super::view::{CrowdView, Snapshot};
 use crate::address::{GateId, MachineId};
 use crate::calls::Sanctions;

@@ -6,13 +6,12 @@ use quayside_wire::{CueDown, CueNumber, CueRefusal, CueUp, Down, MAX_DATAGRAM, T
 use quayside_world::{PlayerRole, TICKS_PER_SECOND, Tick};
 
 use super::Out;
-use super::allowance::Allowance;
-use super::line::Outgoing;
-use super::player::Player;
+use super::connections::{Outgoing, Player};
 use crate::Layout;
 use crate::address::Group;
 use crate::control::Proposal;
 use crate::cues::{CueSheet, PerformersCue};
+use crate::token_bucket::TokenBucket;
 
 /// A gate does not wait a round trip to learn that a cue was lost. It repeats it for as long as it may be in time,
 /// and then seldom.
@@ -33,10 +32,10 @@ pub struct CueCursor {
     broke_off: CueNumber,
     repeats: u8,
     next_repeat: Time,
-    giving: Allowance<20, 20>,
+    giving: TokenBucket<20, 20>,
     /// The latest of their own cues that was passed on. Each new one sends every gate the sheet, even if it is refused.
     given: u64,
-    new_cues: Allowance<3, 10>,
+    new_cues: TokenBucket<3, 10>,
 }
 
 impl CueCursor {

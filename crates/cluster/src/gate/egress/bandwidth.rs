@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::TICKS_PER_SECOND;
 
-use crate::gate::line::Carrier;
+use crate::gate::connections::Carrier;
 
 /// Of any budget, this much is for what the player's standby is told.
 const FOR_THE_STANDBY: usize = 200;

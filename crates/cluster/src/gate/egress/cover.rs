@@ -3,9 +3,9 @@
 
 use quayside_world::Tick;
 
-use crate::gate::partnership::Duty;
+use crate::gate::connections::Player;
 use crate::gate::peers::PeerTable;
-use crate::gate::player::Player;
+use crate::gate::sessions::Duty;
 
 /// A pass through all players, a slice at a time.
 #[derive(Debug, Default)]

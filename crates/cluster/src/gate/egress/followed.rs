@@ -3,8 +3,8 @@
 use quayside_wire::{FOLLOWED_EVERY, PlayerId, Record};
 use quayside_world::BodyId;
 
-use crate::gate::allowance::Allowance;
 use crate::gate::view::ProvisionalView;
+use crate::token_bucket::TokenBucket;
 
 #[derive(Debug, Default)]
 pub struct Friends {
@@ -12,7 +12,7 @@ pub struct Friends {
     /// Which share of the followed the next frame shows.
     turn: u8,
     /// About who is who.
-    pub questions: Allowance<6, 10>,
+    pub questions: TokenBucket<6, 10>,
 }
 
 /// One who has a body.

@@ -7,8 +7,7 @@ use quayside_world::{BodyId, Tick};
 
 use super::overload::Pace;
 use crate::delta::Notes;
-use crate::gate::line::Outgoing;
-use crate::gate::player::Player;
+use crate::gate::connections::{Outgoing, Player};
 use crate::gate::view::{CELLS_PER_FRAME, CoarseGrid, Neighbours, SpatialIndex};
 
 /// Room for the few answers that usually go with a frame.

@@ -28,12 +28,10 @@ use self::overload::Strain;
 use self::select::Show;
 pub use self::select::Sight;
 pub use self::viewer::Viewer;
+use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
-use super::line::Outgoing;
-use super::partnership::{Duty, Matchmaker};
 use super::peers::PeerTable;
-use super::player::Player;
-use super::players::{Players, Slot};
+use super::sessions::{Duty, Matchmaker};
 use super::view::{Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.

@@ -8,7 +8,7 @@ use quayside_world::Tick;
 use super::frame::FrameBuilder;
 use super::overload::Pace;
 use crate::delta::Notes;
-use crate::gate::player::Player;
+use crate::gate::connections::Player;
 use crate::gate::view::{Edge, FinalView, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.

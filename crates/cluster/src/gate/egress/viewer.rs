@@ -4,8 +4,7 @@ use quayside_wire::{CrowdWriter, MAX_DATAGRAM, Time, Watch};
 
 use super::congestion::Congestion;
 use super::crowd::CrowdSender;
-use crate::gate::line::Outgoing;
-use crate::gate::player::Player;
+use crate::gate::connections::{Outgoing, Player};
 use crate::gate::view::PieceRing;
 
 /// The places of the largest venue, in a view's steps.

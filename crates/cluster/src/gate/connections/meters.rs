@@ -7,7 +7,7 @@
 use quayside_wire::{PlayerId, Time};
 use rustc_hash::FxHashMap;
 
-use super::line::ConnectionId;
+use super::outgoing::ConnectionId;
 use crate::token_bucket::TokenBucket;
 
 /// At one gate: a seat, a standby, and the two that these are replacing.

@@ -7,11 +7,9 @@ use quayside_wire::{Down, MAX_FRIENDS, MAX_LOOKUPS, Person, PlayerId, Time, WhoD
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use super::Out;
-use super::line::Outgoing;
-use super::player::Player;
-use super::players::Players;
 use crate::address::{Group, ReplicaId};
+use crate::gate::Out;
+use crate::gate::connections::{Outgoing, Player, Players};
 use crate::message::{AskPeople, People};
 use crate::{Address, Layout};
 

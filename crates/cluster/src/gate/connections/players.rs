@@ -4,11 +4,11 @@ use quayside_wire::{PlayerId, Seat, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use super::heard::LastHeard;
-use super::line::ConnectionId;
 use super::meters::PlayerMeter;
-use super::partnership::{Duty, Partnership};
+use super::outgoing::ConnectionId;
 use super::player::Player;
+use crate::gate::ingress::LastHeard;
+use crate::gate::sessions::{Duty, Partnership};
 use crate::warm::warm_first;
 
 /// Sending answers alone is so little work that it takes several players' to cover the wait for memory.
@@ -144,7 +144,7 @@ impl Players {
         self.owed_by.iter().copied().fold(Time::NEVER, Time::min)
     }
 
-    pub fn insert(&mut self, mut player: Player) -> &mut Player {
+    pub(super) fn insert(&mut self, mut player: Player) -> &mut Player {
         player.meter = self.meters.remove(&player.session.player).unwrap_or_default();
         let slot = self.free.pop().unwrap_or(Slot(self.slots.len() as u32));
         self.order.push(slot);
@@ -164,7 +164,7 @@ impl Players {
         &mut self.slots[index]
     }
 
-    pub fn remove(&mut self, body: BodyId) {
+    pub(super) fn remove(&mut self, body: BodyId) {
         let slot = self.by_body.remove(&body).expect("a seat's player is in");
         assert!(std::mem::take(&mut self.taken[slot.0 as usize]), "a body's slot is taken");
         let player = &self.slots[slot.0 as usize];

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::line::ConnectionId;
+use crate::gate::connections::ConnectionId;
 
 /// Beyond the one that every connection may have.
 const PLACES: usize = 4_096;

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use super::Out;
-use super::players::Players;
 use crate::Layout;
 use crate::address::Group;
+use crate::gate::Out;
+use crate::gate::connections::Players;
 use crate::message::Heard;
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);

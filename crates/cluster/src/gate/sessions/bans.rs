@@ -7,10 +7,10 @@ use std::time::Duration;
 use quayside_wire::{PlayerId, Time};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
-use super::Out;
 use crate::Layout;
 use crate::address::Group;
 use crate::calls::{PullSanctions, Sanction, Sanctions};
+use crate::gate::Out;
 use crate::message::{Epoch, SessionEnd};
 
 /// Every replica is asked, so this is only for lost messages.

@@ -49,7 +49,7 @@ pub struct Outgoing {
 
 impl Carrier {
     /// What the layers below add to a packet.
-    pub(super) fn overhead(self) -> usize {
+    pub(in crate::gate) fn overhead(self) -> usize {
         match self {
             // IP, UDP, QUIC with an acknowledgement, and HTTP/3.
             Carrier::Datagrams => 72,

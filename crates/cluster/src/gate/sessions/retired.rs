@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quayside_wire::{Answer, Down, MAX_ANSWERS, PlayerId, Seat, Time};
 use quayside_world::{BodyId, InputNumber};
 
-use super::line::{Outgoing, Outlet};
+use crate::gate::connections::{Outgoing, Outlet};
 use crate::message::Epoch;
 use crate::token_bucket::TokenBucket;
 

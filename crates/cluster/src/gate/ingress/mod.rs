@@ -1,15 +1,24 @@
 //! An input's way from a player to the log, and its answer's way back.
 
+mod answers;
+mod heard;
+mod relay;
+
 use std::time::Duration;
 
-use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Seat, Stamped, TICK, Time};
+use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
-use super::Frontend;
-use super::line::ConnectionId;
-use super::player::Player;
-use super::players::Slot;
+pub use self::answers::Answers;
+use self::heard::HeardReports;
+pub use self::heard::LastHeard;
+use self::relay::Relay;
+use super::Out;
+use super::connections::{Connections, Player, Players, SeatEntry, Slot};
+use super::sessions::Retired;
+use crate::Layout;
 use crate::address::{ReplicaId, ShardId};
+use crate::event::Verdicts;
 use crate::message::Submitted;
 
 /// A packet costs far more than its bytes, so an answer waits for the player's next frame if that is due
@@ -24,20 +33,70 @@ const REPEAT_WITHIN: Duration = Duration::from_millis(120);
 /// Of a player's allowance: a second's worth, which only inputs that are in their window may use.
 const KEPT_FOR_NEW_INPUTS: usize = 30;
 
-impl Frontend {
-    pub(super) fn take_inputs(
+#[derive(Debug)]
+pub struct Ingress {
+    layout: Layout,
+    /// By shard.
+    relays: Vec<Relay>,
+    heard: HeardReports,
+    /// No player's answers stop waiting for a frame before this.
+    answers_due: Time,
+    verdicts: Verdicts,
+}
+
+impl Ingress {
+    pub fn new(layout: Layout) -> Ingress {
+        Ingress {
+            layout,
+            relays: layout.shards().map(|shard| Relay::new(layout, shard)).collect(),
+            heard: HeardReports::default(),
+            answers_due: Time::NEVER,
+            verdicts: Verdicts::default(),
+        }
+    }
+
+    /// Whether every input that came here has had its answer.
+    pub fn is_idle(&self) -> bool {
+        self.relays.iter().all(Relay::is_idle)
+    }
+
+    pub fn follow(&mut self, shard: ShardId, leader: ReplicaId) {
+        self.relays[shard.index()].follow(leader);
+    }
+
+    /// The answers that have come since this was last asked.
+    pub fn take_verdicts(&mut self) -> Verdicts {
+        std::mem::take(&mut self.verdicts)
+    }
+
+    /// Sends the shards what is due to them.
+    pub fn wake(&mut self, now: Time, players: &mut Players, out: &mut Out) {
+        self.relays.iter_mut().for_each(|relay| relay.wake(now, out));
+        self.heard.wake(now, self.layout, players, out);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.relays
+            .iter()
+            .map(Relay::next_wake)
+            .fold(self.heard.next_wake().min(self.next_answer_due()), Time::min)
+    }
+
+    pub fn take_inputs(
         &mut self,
         now: Time,
         arrived: Time,
         slot: Slot,
         inputs: impl Iterator<Item = Stamped>,
+        schedule: Schedule,
+        Connections { players, outgoing, .. }: &mut Connections,
     ) {
-        let (Some(player), Some(posted)) = (self.players.at(slot), &self.posted) else { return };
+        let Some(player) = players.at(slot) else { return };
         let (body, epoch) = (player.body, player.epoch);
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
             // After an outage a client has a backlog of inputs that can only be refused. New ones go first.
-            let objection = || objection(posted.terms.schedule, tick, arrived);
+            let objection = || objection(schedule, tick, arrived);
             let has_tokens = |player: &Player| {
                 objection().is_none() || player.meter.new_inputs.left(now) > KEPT_FOR_NEW_INPUTS
             };
@@ -50,7 +109,7 @@ impl Frontend {
             } else if relay.awaits(body, number) {
                 continue;
             } else if relay.is_full_for(body) || !has_tokens(player) || !player.meter.new_inputs.take(now) {
-                player.slow_down(now, &mut self.outgoing);
+                player.slow_down(now, outgoing);
             } else if number <= player.answers.after {
                 // Whatever the log has under this number is an earlier session's.
                 player.answers.owe(number, Answer::TooOldToTell);
@@ -60,56 +119,55 @@ impl Frontend {
                 let absent = (tick < player.answers.since).then_some(Refusal::Absent);
                 let objection = objection().or(absent);
                 let submitted = Submitted { tick, input: Input { body, number, intent }, epoch, objection };
-                relay.submit(arrived, posted.terms.schedule.window_closes(tick), submitted);
+                relay.submit(arrived, schedule.window_closes(tick), submitted);
             }
         }
         let owed_by = player.owed_by;
-        self.note_owed_by(slot, owed_by);
+        self.note_owed_by(players, slot, owed_by);
     }
 
     /// A session that has ended gets the answer that each input had, and has the rest refused.
-    pub(super) fn take_retired_inputs(
+    pub fn take_retired_inputs(
         &mut self,
         now: Time,
-        connection: ConnectionId,
-        seat: Seat,
+        entry: &mut SeatEntry,
         body: BodyId,
         inputs: Vec<Stamped>,
+        retired: &mut Retired,
     ) {
-        let Some(sitting) = self.lines.get_mut(&connection).and_then(|it| it.seats.get_mut(&seat)) else {
-            return;
-        };
-        let Some(session @ (_, epoch)) = sitting.retired.filter(|&(had, _)| had == body) else { return };
+        let Some(session @ (_, epoch)) = entry.retired.filter(|&(had, _)| had == body) else { return };
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
-            if !relay.awaits(body, number) && !relay.is_full_for(body) && self.retired.may_ask(now, session) {
-                sitting.age = 0;
+            if !relay.awaits(body, number) && !relay.is_full_for(body) && retired.may_ask(now, session) {
+                entry.age = 0;
                 let (input, objection) = (Input { body, number, intent }, Some(Refusal::Absent));
                 relay.submit(now, Time::NEVER, Submitted { tick, input, epoch, objection });
             }
         }
     }
 
-    pub(super) fn hear_answers(
+    pub fn hear_answers(
         &mut self,
         now: Time,
         (shard, leader): (ShardId, ReplicaId),
         answers: Vec<(BodyId, InputNumber, Answer)>,
+        retired: &mut Retired,
+        Connections { players, outgoing, .. }: &mut Connections,
     ) {
         let Some(relay) = self.relays.get_mut(shard.index()) else { return };
         relay.follow(leader);
         // The rest are other frontends'.
         let settle = |(body, number, answer)| {
-            Some((body, number, answer, relay.settle(now, body, number)?, self.players.slot_of(body)))
+            Some((body, number, answer, relay.settle(now, body, number)?, players.slot_of(body)))
         };
         let ours: Vec<_> = answers.into_iter().filter_map(settle).collect();
         let slots = ours.iter().filter_map(|&(.., slot)| slot);
-        slots.for_each(|slot| self.players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
+        slots.for_each(|slot| players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
         for (body, number, answer, (arrived, epoch), slot) in ours {
-            let seated = slot.and_then(|slot| Some((slot, self.players.at(slot)?)));
+            let seated = slot.and_then(|slot| Some((slot, players.at(slot)?)));
             let Some((slot, player)) = seated.filter(|(_, player)| player.epoch == epoch) else {
                 self.verdicts.count(answer);
-                self.retired.owe((body, epoch), number, answer);
+                retired.owe((body, epoch), number, answer);
                 continue;
             };
             player.answers.owe(number, answer);
@@ -120,37 +178,41 @@ impl Frontend {
             self.verdicts.count(answer);
             player.owed_by = player.owed_by.min(answer_by(now, arrived, player));
             let owed_by = player.owed_by;
-            self.note_owed_by(slot, owed_by);
+            self.note_owed_by(players, slot, owed_by);
         }
-        self.retired.send_answers(&mut self.outgoing);
+        retired.send_answers(outgoing);
     }
 
-    fn note_owed_by(&mut self, slot: Slot, owed_by: Time) {
-        self.players.note_owed_by(slot, owed_by);
+    fn note_owed_by(&mut self, players: &mut Players, slot: Slot, owed_by: Time) {
+        players.note_owed_by(slot, owed_by);
         self.answers_due = self.answers_due.min(owed_by);
     }
 
-    /// Sends the answers that no frame has taken in time.
-    pub(super) fn send_due_answers(&mut self, now: Time) {
-        let most = self.egress.most_lone_answers();
+    /// Sends the answers that no frame has taken in time, to at `most` so many players.
+    pub fn send_due_answers(
+        &mut self,
+        now: Time,
+        most: usize,
+        Connections { players, outgoing, .. }: &mut Connections,
+    ) {
         if now < self.answers_due || most == 0 {
             return;
         }
-        self.answers_due = self.players.take_overdue(now, most, |player| {
+        self.answers_due = players.take_overdue(now, most, |player| {
             // A partner's go only with the frames that it covers: the player's own gate answers too.
             if player.is_covered_only() {
                 return player.answers.drop_strays();
             }
             // Otherwise they go with the next frame that there is room for.
             if player.traffic.room(now) >= player.most_owed_bytes() + player.outlet.carrier.overhead() {
-                let bytes = player.send_answers(&mut self.outgoing);
+                let bytes = player.send_answers(outgoing);
                 player.traffic.spend(now, bytes + player.outlet.carrier.overhead());
             }
         });
     }
 
     /// Most deadlines are void by the time they come, so they are met to the millisecond and no closer.
-    pub(super) fn next_answer_due(&self) -> Time {
+    pub fn next_answer_due(&self) -> Time {
         self.answers_due + Duration::from_millis(1)
     }
 }

@@ -7,8 +7,8 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, InputNumber};
 use rustc_hash::FxHashMap;
 
-use super::Out;
 use crate::address::{Group, ReplicaId, ShardId};
+use crate::gate::Out;
 use crate::message::{Epoch, Submit, Submitted};
 use crate::{Address, Layout};
 

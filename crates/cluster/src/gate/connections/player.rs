@@ -1,17 +1,17 @@
 //! A player who is in, through this gate. Nothing here matters if the gate dies.
 
-use quayside_wire::{Down, MAX_ANSWERS, NO_BODY, Seat, Terms, Time, Welcome};
-use quayside_world::{BodyId, PlayerRole};
+use quayside_wire::{Down, MAX_ANSWERS, NO_BODY, PartnerState, Seat, Terms, Time, Welcome};
+use quayside_world::{BodyId, PlayerRole, Tick};
 
-use super::allowance::Allowance;
-use super::answers::Answers;
-use super::cues::CueCursor;
-use super::egress::{Friends, Sight, Traffic, Viewer};
-use super::heard::LastHeard;
-use super::line::{Outgoing, Outlet};
 use super::meters::PlayerMeter;
-use super::partnership::{Duty, Matchmaker};
+use super::outgoing::{Outgoing, Outlet};
+use super::seat::Caller;
+use crate::gate::cues::CueCursor;
+use crate::gate::egress::{Friends, Sight, Traffic, Viewer};
+use crate::gate::ingress::{Answers, LastHeard};
+use crate::gate::sessions::{Duty, Matchmaker};
 use crate::message::{Admitted, Epoch, SessionKey};
+use crate::token_bucket::TokenBucket;
 
 /// So that no backlog of answers is too large ever to be sent.
 const MOST_OWED_BYTES: usize = 8_000;
@@ -48,7 +48,7 @@ pub struct Player {
     pub cues: CueCursor,
     pub viewer: Option<Box<Viewer>>,
     pub session: SessionKey,
-    pub warnings: Allowance<4, 1>,
+    pub warnings: TokenBucket<4, 1>,
 }
 
 impl Player {
@@ -58,9 +58,7 @@ impl Player {
     pub fn new(
         now: Time,
         admitted: Admitted,
-        outlet: Outlet,
-        seat: Seat,
-        attempt: u32,
+        Caller { outlet, seat, attempt }: Caller,
         duty: Duty,
     ) -> Player {
         Player {
@@ -78,7 +76,7 @@ impl Player {
             heard: LastHeard::default(),
             traffic: Traffic::new(now, outlet.carrier),
             meter: PlayerMeter::default(),
-            warnings: Allowance::default(),
+            warnings: TokenBucket::default(),
             answers: Answers::new(admitted.since, admitted.last_input),
             owed_by: Time::NEVER,
             sight: Sight::default(),
@@ -87,6 +85,10 @@ impl Player {
             role: admitted.role,
             viewer: None,
         }
+    }
+
+    pub fn caller(&self) -> Caller {
+        Caller { outlet: self.outlet, seat: self.seat, attempt: self.attempt }
     }
 
     pub fn welcome(&self, terms: Terms) -> Down<'static> {
@@ -129,6 +131,23 @@ impl Player {
             && let Some(message) = partnership.tell(partners.me, self.attempt, &partners.peers)
         {
             self.send(now, message, outgoing);
+        }
+    }
+
+    /// The player says how their connection to their partner is. `next_final` is the first tick yet to be announced.
+    pub fn hear_partnered(&mut self, serial: u32, state: PartnerState, next_final: Tick) {
+        if let Duty::Serve(partnership) = &mut self.duty {
+            partnership.hear(serial, state, next_final);
+            self.traffic.leave_room_for_a_partner();
+        }
+    }
+
+    /// The player is moving to another gate, and wants no more frames from this one.
+    pub fn hush(&mut self) {
+        match &self.duty {
+            Duty::Serve(partnership) => self.duty = Duty::Hushed { sends_finals: partnership.is_ready() },
+            Duty::Spectate => self.duty = Duty::Hushed { sends_finals: false },
+            Duty::Hushed { .. } | Duty::Cover(_) => {}
         }
     }
 

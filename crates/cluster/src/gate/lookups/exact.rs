@@ -7,10 +7,12 @@ use std::time::Duration;
 use quayside_wire::{Down, Finding, KEPT_TICKS, Time};
 use quayside_world::{BodyId, Tick};
 
-use super::{Frontend, Out};
 use crate::Address;
 use crate::address::NodeId;
 use crate::control::{Cast, LotId};
+use crate::gate::Out;
+use crate::gate::connections::{Connections, Outgoing, Player};
+use crate::gate::context::Context;
 use crate::message::{ExactQuery, ExactReply};
 
 const BATCH_EVERY: Duration = Duration::from_millis(25);
@@ -48,51 +50,64 @@ impl Queries {
     pub fn next_wake(&self) -> Time {
         if self.open.is_empty() { Time::NEVER } else { self.next_batch }
     }
-}
 
-impl Frontend {
-    pub(super) fn ask_exact(&mut self, now: Time, asker: BodyId, tick: Tick, body: BodyId) {
-        let player = self.players.get(asker).expect("a seat's player is in");
-        let finding = match (self.announcements.digest(tick), self.announcements.lots(tick)) {
+    pub fn ask(
+        &mut self,
+        now: Time,
+        (tick, body): (Tick, BodyId),
+        context: &Context,
+        player: &mut Player,
+        outgoing: &mut Outgoing,
+    ) {
+        let finding = match (context.announcements.digest(tick), context.announcements.lots(tick)) {
             _ if !player.meter.queries.take(now) => {
                 if !player.warnings.take(now) {
                     return;
                 }
                 Finding::TryAgain
             }
-            _ if tick > self.announcements.latest() => Finding::NotFinalYet,
-            _ if tick < self.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
+            _ if tick > context.announcements.latest() => Finding::NotFinalYet,
+            _ if tick < context.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
-            (Some(_), Some(lots)) if self.queries.open.len() < MOST_OPEN => {
+            (Some(_), Some(lots)) if self.open.len() < MOST_OPEN => {
                 let new = || Query { askers: Vec::new(), lots: lots.to_vec(), batches: 0 };
-                return self.queries.open.entry((tick, body)).or_insert_with(new).askers.push(asker);
+                return self.open.entry((tick, body)).or_insert_with(new).askers.push(player.body);
             }
             _ => Finding::TryAgain,
         };
-        player.send(now, Down::Exact { tick, body, finding }, &mut self.outgoing);
+        player.send(now, Down::Exact { tick, body, finding }, outgoing);
     }
 
-    pub(super) fn hear_exact(&mut self, reply: ExactReply) {
+    pub fn hear(&mut self, reply: ExactReply, context: &Context, connections: &mut Connections) {
         for (tick, bodies) in &reply.found {
-            let Some(digest) = self.announcements.digest(*tick) else { continue };
-            bodies.iter().for_each(|&body| self.conclude((*tick, body.id), Finding::Found(digest, body)));
+            let Some(digest) = context.announcements.digest(*tick) else { continue };
+            bodies.iter().for_each(|&body| {
+                self.conclude((*tick, body.id), Finding::Found(digest, body), context.now, connections)
+            });
         }
         for wanted in reply.absent {
-            let Some(query) = self.queries.open.get_mut(&wanted) else { continue };
+            let Some(query) = self.open.get_mut(&wanted) else { continue };
             query.lots.retain(|&lot| lot != reply.lot);
             if query.lots.is_empty() {
-                self.conclude(wanted, Finding::Absent);
+                self.conclude(wanted, Finding::Absent, context.now, connections);
             }
         }
     }
 
-    pub(super) fn wake_queries(&mut self, now: Time, cast: &Cast, out: &mut Out) {
-        if now < self.queries.next_wake() {
+    pub fn wake(
+        &mut self,
+        now: Time,
+        cast: &Cast,
+        context: &Context,
+        connections: &mut Connections,
+        out: &mut Out,
+    ) {
+        if now < self.next_wake() {
             return;
         }
-        self.queries.next_batch = now + BATCH_EVERY;
+        self.next_batch = now + BATCH_EVERY;
         let (mut batches, mut stale) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for (&wanted, query) in &mut self.queries.open {
+        for (&wanted, query) in &mut self.open {
             let nodes = match query.batches {
                 0 => 1,
                 ASK_AGAIN_AT => usize::MAX,
@@ -104,7 +119,7 @@ impl Frontend {
                     .for_each(|node| batches.entry((node, lot)).or_default().push(wanted));
             }
             if query.batches == ASK_AGAIN_AT {
-                for &(lot, node) in self.queries.former.keys().filter(|(lot, _)| query.lots.contains(lot)) {
+                for &(lot, node) in self.former.keys().filter(|(lot, _)| query.lots.contains(lot)) {
                     batches.entry((node, lot)).or_default().push(wanted);
                 }
             }
@@ -114,13 +129,21 @@ impl Frontend {
         for ((node, lot), wanted) in batches {
             out.send(Address::Sim(node), ExactQuery { lot, wanted });
         }
-        stale.into_iter().for_each(|wanted| self.conclude(wanted, Finding::TryAgain));
+        stale
+            .into_iter()
+            .for_each(|wanted| self.conclude(wanted, Finding::TryAgain, context.now, connections));
     }
 
-    fn conclude(&mut self, (tick, body): (Tick, BodyId), finding: Finding) {
-        for asker in self.queries.open.remove(&(tick, body)).into_iter().flat_map(|query| query.askers) {
-            if let Some(player) = self.players.get(asker) {
-                player.send(self.now, Down::Exact { tick, body, finding }, &mut self.outgoing);
+    fn conclude(
+        &mut self,
+        (tick, body): (Tick, BodyId),
+        finding: Finding,
+        now: Time,
+        connections: &mut Connections,
+    ) {
+        for asker in self.open.remove(&(tick, body)).into_iter().flat_map(|query| query.askers) {
+            if let Some(player) = connections.players.get(asker) {
+                player.send(now, Down::Exact { tick, body, finding }, &mut connections.outgoing);
             }
         }
     }

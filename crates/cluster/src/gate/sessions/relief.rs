@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use quayside_wire::{Down, Time};
 
-use super::line::Outgoing;
 use super::partnership::{Duty, Matchmaker};
-use super::player::Player;
-use super::players::Players;
+use crate::gate::connections::{Outgoing, Player, Players};
 use crate::message::{Movers, Relief};
 
 /// Of its players, for each referral. There are five a second at most.

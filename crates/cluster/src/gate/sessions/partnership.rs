@@ -3,8 +3,8 @@
 use quayside_wire::{Down, Partner, PartnerState, Time};
 use quayside_world::Tick;
 
-use super::peers::{PeerState, PeerTable};
 use crate::address::GateId;
+use crate::gate::peers::{PeerState, PeerTable};
 
 /// A name that the client has not confirmed is sent this often, this many rounds apart. A client that knows
 /// nothing of partners never confirms, and one that does asks again with each ping.

@@ -1,3 +1,0 @@
-//! Rate limits.
-
-pub use crate::token_bucket::TokenBucket as Allowance;

@@ -1,0 +1,298 @@
+//! Connections, the seats on them, the players in those seats, and what waits to be sent to them.
+
+mod meters;
+mod outgoing;
+mod player;
+mod players;
+mod seat;
+
+use std::collections::BTreeSet;
+
+use quayside_wire::{Down, IDLE_AFTER, PlayerId, Pong, Reason, Seat, Time};
+use quayside_world::BodyId;
+use rustc_hash::FxHashMap;
+
+use self::meters::{ConnectionMeter, Holders, Showing, Verdict};
+pub use self::outgoing::{Carrier, ConnectionId, Outgoing, Outlet, Transmit};
+pub use self::player::Player;
+pub use self::players::{Players, Slot};
+pub use self::seat::{Caller, Ending, SeatEntry, SeatState};
+use super::context::Context;
+
+/// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
+const ENDING_KEPT: u8 = 10;
+const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
+
+/// Only this seats a player or takes their seat away, so a seat that is in always has its player.
+#[derive(Debug, Default)]
+pub struct Connections {
+    by_id: FxHashMap<ConnectionId, Connection>,
+    /// Those whose number of players the shell has yet to be told.
+    recounted: BTreeSet<ConnectionId>,
+    holders: Holders,
+    pub players: Players,
+    pub outgoing: Outgoing,
+}
+
+#[derive(Debug)]
+struct Connection {
+    outlet: Outlet,
+    seats: FxHashMap<Seat, SeatEntry>,
+    meter: ConnectionMeter,
+    /// For how many seconds it has had no seat at all.
+    vacant: u8,
+}
+
+impl Connection {
+    fn bodies(&self) -> impl Iterator<Item = BodyId> {
+        self.seats
+            .values()
+            .filter_map(|it| if let SeatState::In(body) = it.state { Some(body) } else { None })
+    }
+}
+
+impl Connections {
+    pub fn opened(&mut self, outlet: Outlet) {
+        let open =
+            Connection { outlet, seats: FxHashMap::default(), meter: ConnectionMeter::default(), vacant: 0 };
+        self.closed(outlet.connection);
+        self.by_id.insert(outlet.connection, open);
+    }
+
+    pub fn closed(&mut self, connection: ConnectionId) {
+        self.recounted.remove(&connection);
+        for entry in self.by_id.remove(&connection).into_iter().flat_map(|open| open.seats.into_values()) {
+            if let SeatState::In(body) = entry.state {
+                self.players.remove(body);
+            }
+        }
+    }
+
+    pub fn poll_recount(&mut self) -> Option<(ConnectionId, usize)> {
+        let connection = self.recounted.pop_first()?;
+        let open = &self.by_id[&connection];
+        Some((connection, open.meter.holders.min(open.seats.len()).max(1)))
+    }
+
+    /// Hands over each player who is in through one connection, with how many those are.
+    pub fn for_players_on(&mut self, connection: ConnectionId, mut visit: impl FnMut(&mut Player, usize)) {
+        let Some(open) = self.by_id.get(&connection) else { return };
+        let count = open.bodies().count();
+        open.bodies().for_each(|body| visit(self.players.get(body).expect("a seat's player is in"), count));
+    }
+
+    /// Returns where replies go, if the message is to be read. Unless its seat is in, the connection pays for it.
+    pub fn accept(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        is_seated: bool,
+        bytes: usize,
+    ) -> Option<Outlet> {
+        let open = self.by_id.get_mut(&connection)?;
+        match if is_seated { Verdict::Read } else { open.meter.charge_unseated(now, bytes) } {
+            Verdict::Read => return Some(open.outlet),
+            Verdict::Drop => {}
+            Verdict::HangUp => {
+                self.hang_up(connection, Reason::Flood, "far too much was sent for seats that are not in");
+            }
+        }
+        None
+    }
+
+    /// How many players' tickets pay for a connection.
+    pub fn holders_of(&self, connection: ConnectionId) -> usize {
+        self.by_id.get(&connection).map_or(0, |open| open.meter.holders)
+    }
+
+    /// Has a player's ticket pay for a connection, unless it is shown too often.
+    pub fn credit(&mut self, now: Time, player: PlayerId, connection: ConnectionId) -> bool {
+        let showing = self.holders.show(now, player, connection, |other| self.by_id.contains_key(&other));
+        if let Showing::First { instead_of } = showing {
+            self.by_id.get_mut(&connection).expect("the ticket came over it").meter.holders += 1;
+            instead_of.into_iter().for_each(|oldest| self.debit(oldest));
+        }
+        self.recounted.extend((showing != Showing::TooOften).then_some(connection));
+        showing != Showing::TooOften
+    }
+
+    fn debit(&mut self, connection: ConnectionId) {
+        let meter = &mut self.by_id.get_mut(&connection).expect("it is open").meter;
+        meter.holders -= 1;
+        if meter.holders == 0 {
+            self.hang_up(
+                connection,
+                Reason::Displaced,
+                "the same player has opened several newer connections",
+            );
+        } else {
+            self.recounted.insert(connection);
+        }
+    }
+
+    /// Ends whatever the seat had, and keeps it for the caller while their ticket is checked.
+    pub fn reserve(&mut self, Caller { outlet, seat, attempt }: Caller, greeted: Time) {
+        self.end_seat(outlet.connection, seat, Ending::Bye);
+        let Connection { seats, .. } =
+            self.by_id.get_mut(&outlet.connection).expect("the hello came over it");
+        let former = seats.get(&seat).and_then(|entry| entry.former);
+        seats.insert(seat, SeatEntry { attempt, former, greeted, ..SeatEntry::default() });
+    }
+
+    /// When the caller last said hello, if their seat is still kept for them.
+    pub fn waiting_since(&self, caller: Caller) -> Option<Time> {
+        let entry = self.by_id.get(&caller.outlet.connection)?.seats.get(&caller.seat)?;
+        entry.waits_with(caller.attempt).then_some(entry.greeted)
+    }
+
+    pub fn is_waiting(&self, caller: Caller) -> bool {
+        self.waiting_since(caller).is_some()
+    }
+
+    /// Puts a player in their seat, unless that has gone.
+    pub fn seat(&mut self, mut player: Player) -> Option<&mut Player> {
+        let seats = &mut self.by_id.get_mut(&player.outlet.connection)?.seats;
+        seats.get_mut(&player.seat)?.state = SeatState::In(player.body);
+        player.shares = seats.len() > 1;
+        Some(self.players.insert(player))
+    }
+
+    pub fn welcome(&mut self, context: &Context, body: BodyId) {
+        if let (Some(player), Some(config)) = (self.players.get(body), &context.config) {
+            player.send(context.now, player.welcome(config.terms), &mut self.outgoing);
+        }
+    }
+
+    pub fn pong(&mut self, outlet: Outlet, seat: Seat, pong: Pong) {
+        match self.players.slot_at(outlet.connection, seat).and_then(|slot| self.players.at(slot)) {
+            Some(player) => player.send(pong.sent, Down::Pong(pong), &mut self.outgoing),
+            None => _ = self.outgoing.send(outlet, seat, Down::Pong(pong)),
+        }
+    }
+
+    pub fn bye(&mut self, connection: ConnectionId, seat: Seat, attempt: u32) {
+        let player = self.players.slot_at(connection, seat).and_then(|slot| self.players.at(slot));
+        let is_partner = attempt == 0 && player.is_some_and(|player| player.is_covered_only());
+        if is_partner || self.entry(connection, seat).is_some_and(|entry| entry.attempt == attempt) {
+            self.end_seat(connection, seat, Ending::Bye);
+            // No ticket would pay for remembering it.
+            if let Some(open) = self.by_id.get_mut(&connection).filter(|open| open.meter.holders == 0) {
+                open.seats.remove(&seat);
+            }
+        }
+    }
+
+    pub fn displace(&mut self, outlet: Outlet, seat: Seat) {
+        self.close_seat(outlet.connection, seat, Reason::Displaced, "the same player has connected again");
+    }
+
+    /// Nothing says whose fault it is, so it is the connection's.
+    pub fn refuse_packet(&mut self, connection: ConnectionId, why: &str) {
+        if let Some(open) = self.by_id.get(&connection).filter(|open| open.seats.len() <= 1) {
+            let seat = open.seats.keys().next().copied().unwrap_or_default();
+            self.close_seat(connection, seat, Reason::Malformed, why);
+        }
+        self.hang_up(connection, Reason::Malformed, why);
+    }
+
+    pub fn entry(&mut self, connection: ConnectionId, seat: Seat) -> Option<&mut SeatEntry> {
+        self.by_id.get_mut(&connection)?.seats.get_mut(&seat)
+    }
+
+    pub fn end_seat(&mut self, connection: ConnectionId, seat: Seat, ending: Ending) {
+        let Some(entry) = self.entry(connection, seat) else { return };
+        entry.age = 0;
+        if let SeatState::In(body) = std::mem::replace(&mut entry.state, SeatState::Ended(ending)) {
+            entry.former = Some(body);
+            let player = self.players.get(body).expect("a seat's player is in");
+            player.send_answers(&mut self.outgoing);
+            self.players.remove(body);
+        }
+        self.repeat_ending(connection, seat);
+    }
+
+    pub fn repeat_ending(&mut self, connection: ConnectionId, seat: Seat) {
+        if let Some(open) = self.by_id.get(&connection)
+            && let Some(SeatEntry { attempt, state: SeatState::Ended(ending), .. }) = open.seats.get(&seat)
+            && let Some(message) = ending.message(*attempt)
+        {
+            self.outgoing.send(open.outlet, seat, message);
+        }
+    }
+
+    /// Ends one seat, and its connection unless others sit on it.
+    pub fn close_seat(&mut self, connection: ConnectionId, seat: Seat, reason: Reason, why: &str) {
+        let Some(open) = self.by_id.get_mut(&connection) else { return };
+        open.seats.entry(seat).or_default();
+        let shared = open.seats.len() > 1;
+        self.end_seat(connection, seat, Ending::Closed(reason, why.into()));
+        if !shared {
+            self.hang_up(connection, reason, why);
+        }
+    }
+
+    /// Closes a seat for something that its client did wrong.
+    pub fn expel(&mut self, now: Time, connection: ConnectionId, seat: Seat, reason: Reason, why: &str) {
+        let Some(open) = self.by_id.get_mut(&connection) else { return };
+        if matches!(
+            open.seats.get(&seat),
+            Some(SeatEntry { state: SeatState::Ended(Ending::Closed(..)), .. })
+        ) {
+            return;
+        }
+        // Only tickets tell a shared connection from a stranger's, whose garbage names seats at random.
+        if reason != Reason::BadTicket && open.meter.holders <= 1 {
+            self.close_seat(connection, seat, reason, why);
+            self.hang_up(connection, reason, why);
+        } else if open.meter.charge_fault(now) {
+            self.close_seat(connection, seat, reason, why);
+        } else {
+            self.hang_up(connection, Reason::Flood, "too many of this connection's seats were at fault");
+        }
+    }
+
+    pub fn hang_up(&mut self, connection: ConnectionId, reason: Reason, why: &str) {
+        if self.by_id.contains_key(&connection) {
+            self.closed(connection);
+            self.outgoing.close(connection, reason, why);
+        }
+    }
+
+    /// Called once a second. It counts calls and not time, so that a pause of this process, or a jump of
+    /// its clock, closes nobody.
+    pub fn sweep(&mut self, now: Time) {
+        let mut vacant = Vec::new();
+        for (&connection, open) in &mut self.by_id {
+            let seats = open.seats.len();
+            open.seats.retain(|_, entry| {
+                entry.age = entry.age.saturating_add(1);
+                match entry.state {
+                    SeatState::Waiting | SeatState::StandingBy => entry.age <= IDLE_SECONDS,
+                    SeatState::In(_) => true,
+                    SeatState::Ended(_) => entry.age <= ENDING_KEPT,
+                }
+            });
+            self.recounted.extend((open.meter.holders > 1 && open.seats.len() < seats).then_some(connection));
+            open.vacant = if open.seats.is_empty() { open.vacant + 1 } else { 0 };
+            vacant.extend((open.vacant > IDLE_SECONDS).then_some(connection));
+        }
+        for connection in vacant {
+            self.hang_up(connection, Reason::Idle, "nobody has said hello on this connection for 30 seconds");
+        }
+
+        self.holders.sweep(now, |connection| self.by_id.contains_key(&connection));
+        self.players.forget_rested_meters(now);
+        self.players.iter_mut().for_each(|player| player.silent += 1);
+        let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
+        self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);
+    }
+
+    pub fn close_players(&mut self, reason: Reason, why: &str, which: impl Fn(&Player) -> bool) {
+        let chosen = self.players.iter().filter(|player| which(player));
+        for (connection, seat) in
+            chosen.map(|player| (player.outlet.connection, player.seat)).collect::<Vec<_>>()
+        {
+            self.close_seat(connection, seat, reason, why);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! One seat of a connection: who waits for it, who has it, or how it ended.
+
+use quayside_wire::{Close, Down, Reason, Seat, Time, TurnedAway};
+use quayside_world::BodyId;
+
+use super::Outlet;
+use crate::message::Epoch;
+
+/// One try by one seat.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub outlet: Outlet,
+    pub seat: Seat,
+    pub attempt: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct SeatEntry {
+    pub attempt: u32,
+    pub state: SeatState,
+    /// The body that this seat had before. Stray messages about it are not forgeries.
+    pub former: Option<BodyId>,
+    /// Seconds since it came to this state, or last said hello.
+    pub age: u8,
+    /// When its latest hello arrived.
+    pub greeted: Time,
+    /// Its session has ended, and may still ask for the answers that it had under this epoch.
+    pub retired: Option<(BodyId, Epoch)>,
+}
+
+impl SeatEntry {
+    pub fn waits_with(&self, attempt: u32) -> bool {
+        self.attempt == attempt && matches!(self.state, SeatState::Waiting)
+    }
+}
+
+#[derive(Debug, Default)]
+pub enum SeatState {
+    /// Its ticket or its join is being seen to.
+    #[default]
+    Waiting,
+    /// It has shown a ticket, and not yet said hello.
+    StandingBy,
+    In(BodyId),
+    Ended(Ending),
+}
+
+#[derive(Clone, Debug)]
+pub enum Ending {
+    Bye,
+    Left(BodyId),
+    TurnedAway(TurnedAway),
+    Closed(Reason, Box<str>),
+}
+
+impl Ending {
+    pub fn message(&self, attempt: u32) -> Option<Down<'_>> {
+        match *self {
+            Ending::Bye => None,
+            Ending::Left(body) => Some(Down::Left { body }),
+            Ending::TurnedAway(refusal) => Some(Down::TurnedAway(refusal)),
+            Ending::Closed(reason, ref why) => Some(Down::Close(Close { attempt, reason, why })),
+        }
+    }
+}

@@ -1,0 +1,356 @@
+//! One thread's share of a gate. It hands each message and each moment to the part that it concerns.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{Envelope, Pong, Reason, TicketChecker, Time, Up, envelopes};
+use quayside_world::BodyId;
+
+use super::connections::{Caller, Carrier, ConnectionId, Connections, Outlet, Player, Transmit};
+use super::context::Context;
+use super::cues::CueRelay;
+use super::egress::{Egress, MAY_BUNCH_BY};
+use super::ingress::Ingress;
+use super::lookups::{self, Lookups};
+use super::sessions::{Hello, Sessions};
+use super::{Out, Status, Update};
+use crate::address::{GateId, Group};
+use crate::control::Notice;
+use crate::event::Verdicts;
+use crate::message::NotLeader;
+use crate::{Address, Event, Layout, Message};
+
+/// Six times in a tick.
+const LOOK_EVERY: Duration = Duration::from_micros(5_556);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+const ROLL_EVERY_SWEEPS: u64 = 3;
+
+/// One thread's players. Its shell hands over all that has arrived from them and from the backend, calls
+/// [`Frontend::wake`], gives the outbox to the backend, and then empties [`Frontend::poll_transmit`].
+#[derive(Debug)]
+pub struct Frontend {
+    layout: Layout,
+    context: Context,
+    connections: Connections,
+    sessions: Sessions,
+    ingress: Ingress,
+    egress: Egress,
+    lookups: Lookups,
+    cues: CueRelay,
+    next_sweep: Time,
+    sweeps: u64,
+    busy_percent: u8,
+}
+
+impl Frontend {
+    pub fn new(layout: Layout, id: GateId, tickets: TicketChecker) -> Frontend {
+        Frontend {
+            layout,
+            context: Context::default(),
+            connections: Connections::default(),
+            sessions: Sessions::new(layout, id, tickets),
+            ingress: Ingress::new(layout),
+            egress: Egress::default(),
+            lookups: Lookups::default(),
+            cues: CueRelay::default(),
+            next_sweep: Time::default(),
+            sweeps: 0,
+            busy_percent: 0,
+        }
+    }
+
+    pub fn opened(&mut self, _now: Time, connection: ConnectionId, carrier: Carrier) {
+        self.connections.opened(Outlet { connection, carrier });
+    }
+
+    /// The connection has ended. Its players' bodies stay.
+    pub fn closed(&mut self, connection: ConnectionId) {
+        self.connections.closed(connection);
+    }
+
+    /// A connection, and how many players with tickets now use it. The shell sizes its allowances by this,
+    /// and closes one that has had none after a few seconds.
+    pub fn poll_recount(&mut self) -> Option<(ConnectionId, usize)> {
+        self.connections.poll_recount()
+    }
+
+    /// Starts to bring into the cache those whom a packet is from. It pays to do this for several packets
+    /// before any of them is [`Frontend::received`].
+    pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
+        let players = &self.connections.players;
+        let slots = envelopes(packet).flatten().filter_map(|it| players.slot_at(connection, it.seat));
+        slots.for_each(|slot| players.warm(slot, Player::BYTES_FOR_AN_INPUT));
+    }
+
+    /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
+    pub fn received(&mut self, now: Time, arrived: Time, connection: ConnectionId, packet: &[u8]) {
+        self.context.now = self.context.now.max(now);
+        self.egress.queue = now.since(arrived);
+        for envelope in envelopes(packet) {
+            match envelope {
+                Ok(envelope) => self.read(now, arrived, connection, envelope),
+                Err(fault) => self.connections.refuse_packet(connection, &fault.to_string()),
+            }
+        }
+    }
+
+    fn read(&mut self, now: Time, arrived: Time, connection: ConnectionId, envelope: Envelope) {
+        let (seat, mut own) = (envelope.seat, None);
+        let Frontend { context, connections, sessions, ingress, .. } = self;
+        if let Some(slot) = connections.players.slot_at(connection, seat) {
+            let player = connections.players.at(slot).expect("a seat's player is in");
+            player.silent = 0;
+            player.heard.note(arrived);
+            if !player.meter.messages.take(now) {
+                return player.slow_down(now, &mut connections.outgoing);
+            }
+            // Nearly every message ends here, having needed nothing but its player.
+            if let Some((_, inputs)) =
+                Up::inputs(envelope).filter(|&(body, _)| body == player.body && !player.is_spectator())
+            {
+                let Some(config) = &context.config else { return };
+                return ingress.take_inputs(now, arrived, slot, inputs, config.terms.schedule, connections);
+            }
+            own = Some(player.body);
+        }
+        let Some(outlet) = connections.accept(now, connection, own.is_some(), envelope.bytes.len()) else {
+            return;
+        };
+        match (Up::decode(envelope), own) {
+            (Err(fault), _) => {
+                connections.expel(context.now, connection, seat, Reason::Malformed, &fault.to_string())
+            }
+            (Ok(Up::Hello { version, attempt, session, purpose, ticket }), _) => {
+                let (caller, hello) = (Caller { outlet, seat, attempt }, Hello { version, session, purpose });
+                sessions.hello(arrived, caller, hello, ticket, context, connections);
+            }
+            (Ok(Up::StandBy { ticket }), _) => {
+                sessions.stand_by(now, outlet, seat, ticket, context, connections)
+            }
+            (Ok(Up::Ping { echo }), _) => {
+                let Some(config) = &context.config else { return };
+                connections.pong(
+                    outlet,
+                    seat,
+                    Pong { echo, received: arrived, sent: context.now, terms: config.terms },
+                );
+            }
+            (Ok(Up::Bye { attempt }), _) => connections.bye(connection, seat, attempt),
+            (Ok(Up::Inputs { body, inputs }), None) => {
+                if let Some(entry) = connections.entry(connection, seat) {
+                    ingress.take_retired_inputs(now, entry, body, inputs, &mut sessions.retired);
+                }
+                connections.repeat_ending(connection, seat);
+            }
+            (Ok(Up::Watch(_)), None) => {}
+            (Ok(_), None) => connections.repeat_ending(connection, seat),
+            (Ok(message), Some(own)) => self.serve(now, arrived, own, message),
+        }
+    }
+
+    /// What only one who is in may say, apart from inputs for their own body.
+    fn serve(&mut self, now: Time, arrived: Time, own: BodyId, message: Up) {
+        let Frontend { context, connections, sessions, egress, lookups, cues, .. } = self;
+        let player = connections.players.get(own).expect("a seat's player is in");
+        let outgoing = &mut connections.outgoing;
+        match message {
+            Up::Leave { body } if body == own || player.is_spectator() => sessions.leave(own, connections),
+            Up::Inputs { body, .. } | Up::Leave { body } => {
+                let (connection, seat) = (player.outlet.connection, player.seat);
+                if connections.entry(connection, seat).and_then(|entry| entry.former) != Some(body) {
+                    let why = "a player may move only their own body";
+                    connections.expel(context.now, connection, seat, Reason::Forbidden, why);
+                }
+            }
+            Up::Watch(watch) => egress.hear_watch(player, arrived, watch),
+            Up::Hush { attempt } if attempt == player.attempt => player.hush(),
+            Up::Partnered { serial, state } => {
+                player.hear_partnered(serial, state, context.announcements.latest().next())
+            }
+            Up::AskExact { tick, body } => lookups.exact.ask(now, (tick, body), context, player, outgoing),
+            Up::Who(question) => lookups.people.hear_player(now, question, player, outgoing),
+            Up::AskVenue { offset } => {
+                context
+                    .config
+                    .iter()
+                    .for_each(|config| lookups::send_venue(now, offset, config, player, outgoing));
+            }
+            Up::Cue(message) => cues.hear(now, message, &egress.snapshots().cues, player, outgoing),
+            Up::Hush { .. } | Up::Hello { .. } | Up::StandBy { .. } | Up::Ping { .. } | Up::Bye { .. } => {}
+        }
+    }
+
+    pub fn hear(&mut self, now: Time, update: Update) {
+        self.context.now = self.context.now.max(now);
+        match update {
+            Update::Message(from, message) => self.handle(now, from, message),
+            Update::Notice(notice) => self.hear_notice(notice),
+            Update::Snapshot(snapshot) => self.egress.add(snapshot, &self.sessions.partners.peers),
+            Update::Peers(peers) => {
+                self.egress.note_peers(&self.sessions.partners.peers, &peers);
+                self.sessions.partners.peers = peers;
+            }
+            Update::Sanctions(news) => self.sessions.impose(&news, &self.context, &mut self.connections),
+            Update::Drain => self.sessions.start_drain(),
+        }
+    }
+
+    fn hear_notice(&mut self, notice: Arc<Notice>) {
+        let Frontend { context, connections, .. } = self;
+        self.sessions.door.tickets.rotate_to(&notice.admission.ticket_keys);
+        if let Some(old) = context.config.as_ref().filter(|old| old.notice.cast.id != notice.cast.id) {
+            self.lookups.exact.recast(&old.notice.cast, &notice.cast, context.announcements.latest());
+        }
+        if let Some(terms) = context.hear_notice(notice) {
+            for player in connections.players.iter_mut() {
+                player.send(context.now, player.welcome(terms), &mut connections.outgoing);
+            }
+        }
+    }
+
+    fn handle(&mut self, now: Time, from: Address, message: Message) {
+        let Frontend { context, connections, sessions, ingress, egress, lookups, .. } = self;
+        match (from, message) {
+            (Address::Log(Group::Shard(shard), replica), Message::Answers(answers)) => {
+                ingress.hear_answers(
+                    now,
+                    (shard, replica),
+                    answers.answers,
+                    &mut sessions.retired,
+                    connections,
+                );
+            }
+            (Address::Log(group, _), Message::NotLeader(NotLeader { leader: Some(leader) })) => match group {
+                Group::Control => sessions.door.follow(leader),
+                Group::Shard(shard) => ingress.follow(shard, leader),
+            },
+            (Address::Log(Group::Control, replica), Message::Ushered(ushered)) => {
+                sessions.door.follow(replica);
+                sessions.hear_ushered(ushered, context, connections);
+            }
+            (_, Message::WallOffset(offset)) => sessions.door.tickets.set_wall_offset(offset.micros),
+            (_, Message::Bulletin(bulletin)) => {
+                bulletin.leader.into_iter().for_each(|leader| sessions.door.follow(leader));
+            }
+            (_, Message::Announcement(announcement)) => _ = context.announcements.hear(now, &announcement),
+            (Address::Director(_), Message::Relief(relief)) => {
+                sessions.hear_relief(now, relief, egress.is_overloaded(), connections);
+            }
+            (_, Message::People(people)) => {
+                lookups.people.hear_control(now, people, &mut connections.players, &mut connections.outgoing);
+            }
+            (_, Message::ExactReply(reply)) => lookups.exact.hear(reply, context, connections),
+            _ => {}
+        }
+    }
+
+    pub fn wake(&mut self, now: Time, out: &mut Out) {
+        self.context.now = self.context.now.max(now);
+        self.ingress.wake(now, &mut self.connections.players, out);
+        if now >= self.next_sweep {
+            self.sweep(now, out);
+        }
+        let Frontend { layout, context, connections, sessions, ingress, egress, lookups, cues, .. } = self;
+        sessions.wake_drain(now, connections);
+
+        let Some(notice) = context.config.as_ref().map(|config| &config.notice) else { return };
+        sessions.check_tickets(now, egress.is_overloaded(), context, connections);
+        sessions.door.usher(
+            now,
+            egress.is_overloaded(),
+            connections,
+            &mut lookups.people,
+            egress.snapshots(),
+            out,
+        );
+
+        let Connections { players, outgoing, .. } = connections;
+        egress.wake(now, notice.schedule, players, &mut sessions.partners, outgoing);
+        if let players @ 1.. = sessions.take_sent_on() {
+            out.note(Event::SentOn { players });
+        }
+        ingress.send_due_answers(now, egress.most_lone_answers(), connections);
+        lookups.people.wake(now, *layout, out);
+        cues.wake(*layout, out);
+        lookups.exact.wake(now, &notice.cast, context, connections, out);
+    }
+
+    fn sweep(&mut self, now: Time, out: &mut Out) {
+        (self.next_sweep, self.sweeps) = (now + SWEEP_EVERY, self.sweeps + 1);
+        self.connections.sweep(self.context.now);
+        self.sessions.sweep(&self.context, &mut self.connections);
+        let verdicts =
+            Verdicts { turned_away: self.sessions.take_turned_away(), ..self.ingress.take_verdicts() };
+        out.note(Event::Served { players: self.connections.players.served() as u32, verdicts });
+        if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
+            self.sessions.door.call_the_roll(&self.connections, out);
+        }
+    }
+
+    /// When a busy thread, which last looked for packets at `last`, should look again. All of a gate's threads look
+    /// together, so that their inputs make one batch, and they look just as each tick's window closes.
+    pub fn next_look(&self, last: Time) -> Time {
+        let Some(schedule) = self.context.config.as_ref().map(|config| config.terms.schedule) else {
+            return last + LOOK_EVERY;
+        };
+        let next_tick = schedule.start_of(schedule.tick_at(last).next());
+        let looks_between = next_tick.since(last).as_micros().saturating_sub(1) / LOOK_EVERY.as_micros();
+        let look = next_tick - LOOK_EVERY * looks_between as u32;
+        look.min(self.ingress.next_answer_due()).min(self.egress.next_wake(schedule))
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let always = self.next_sweep.min(self.sessions.next_drain_wake());
+        let Some(config) = &self.context.config else { return always };
+        let rounds = self.egress.next_wake(config.terms.schedule);
+        let others = [self.sessions.door.next_wake(), self.ingress.next_wake(), self.lookups.next_wake()];
+        others.into_iter().fold(always.min(rounds), Time::min)
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit<'_>> {
+        self.connections.outgoing.poll()
+    }
+
+    /// All that was polled has been handed to the transport. If that took long, as when the process was not
+    /// run, it reaches players together with what follows, and counts against their traffic from now.
+    pub fn transmitted(&mut self, now: Time) {
+        self.egress.fit_slices(now);
+        let left = now - MAY_BUNCH_BY;
+        if left > self.context.now {
+            self.connections
+                .players
+                .iter_mut()
+                .for_each(|player| player.traffic.postpone(self.context.now, left));
+        }
+    }
+
+    /// The same for bytes that a full path held up in the transport, and that have only now left.
+    pub fn left_late(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
+        self.connections
+            .for_players_on(connection, |player, count| player.traffic.spend(now, bytes.div_ceil(count)));
+    }
+
+    /// And for what a path that stood still has only now delivered, all at once: that of the last `delay`.
+    pub fn held_up(&mut self, now: Time, connection: ConnectionId, delay: Duration) {
+        self.connections.for_players_on(connection, |player, _| player.traffic.bunch(now - delay, now));
+    }
+
+    pub fn status(&self) -> Status {
+        // An input that is still unanswered is safe with its player, but may have come here first.
+        let idle =
+            self.connections.players.count() == 0 && self.ingress.is_idle() && self.sessions.door.is_idle();
+        let (players, sent) = (self.connections.players.served() as u32, self.egress.sent());
+        Status {
+            players,
+            sent,
+            busy_percent: self.busy_percent,
+            overloaded: self.egress.is_overloaded(),
+            idle,
+        }
+    }
+
+    /// How much of the time its thread has lately had no rest.
+    pub fn note_busy(&mut self, percent: u8) {
+        self.busy_percent = percent;
+    }
+}

@@ -1,0 +1,249 @@
+//! Those who are on their way in or out: tickets that wait to be checked, and what is asked of the control group.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::{MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, Time};
+
+use super::fair_queue::FairQueue;
+use crate::address::{Group, ReplicaId};
+use crate::gate::Out;
+use crate::gate::connections::{Caller, ConnectionId, Connections};
+use crate::gate::context::Context;
+use crate::gate::lookups::Directory;
+use crate::gate::view::Snapshots;
+use crate::message::{JoinRequest, SessionKey, Usher};
+use crate::token_bucket::TokenBucket;
+use crate::{Address, Layout};
+
+/// A signature takes about 50 microseconds to check. A rush of joins must not keep inputs waiting.
+/// They go by time and not by turn, or a busy gate, whose turns are long, would let hardly anyone back in.
+type Checks = TokenBucket<6_000, 48>;
+const CHECK_EVERY: Duration = Duration::from_millis(1);
+/// Hellos beyond these are dropped, and their senders repeat them.
+const MOST_JOINING: usize = 16_384;
+const USHER_EVERY: Duration = Duration::from_millis(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// How long a join waits to learn where the friend that its ticket names is.
+const LOOK_FOR_A_FRIEND: Duration = Duration::from_millis(300);
+
+/// What a hello says, apart from its ticket.
+#[derive(Clone, Copy, Debug)]
+pub struct Hello {
+    pub version: u16,
+    pub session: SessionId,
+    pub purpose: Purpose,
+}
+
+/// A caller whose ticket has been checked, and is good.
+#[derive(Debug)]
+pub struct Arrival {
+    pub caller: Caller,
+    /// One with none only stands by.
+    pub hello: Option<Hello>,
+    pub ticket: Ticket,
+    token: Arc<str>,
+}
+
+#[derive(Debug)]
+struct Joining {
+    caller: Caller,
+    session: SessionKey,
+    purpose: Purpose,
+    ticket: Arc<str>,
+    asked: Option<Time>,
+    /// The friend to arrive beside, and until when they are looked for.
+    beside: Option<(PlayerId, Time)>,
+}
+
+#[derive(Debug)]
+pub struct Door {
+    layout: Layout,
+    pub tickets: TicketChecker,
+    /// One with no hello only stands by.
+    unchecked: FairQueue<(Caller, Option<Hello>, Arc<str>)>,
+    checks: Checks,
+    /// One for each player, or a ticket would be good for any amount of memory (P11).
+    joining: BTreeMap<PlayerId, Joining>,
+    /// With when the control group was last asked.
+    leaving: BTreeMap<SessionKey, Option<Time>>,
+    leader: ReplicaId,
+    next_check: Time,
+    next_usher: Time,
+}
+
+impl Door {
+    pub fn new(layout: Layout, tickets: TicketChecker) -> Door {
+        Door {
+            layout,
+            tickets,
+            unchecked: FairQueue::new(),
+            checks: Checks::default(),
+            joining: BTreeMap::new(),
+            leaving: BTreeMap::new(),
+            leader: ReplicaId(0),
+            next_check: Time::default(),
+            next_usher: Time::default(),
+        }
+    }
+
+    /// A replica that does not lead has dropped what it was asked.
+    pub fn follow(&mut self, leader: ReplicaId) {
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            self.joining.values_mut().for_each(|joining| joining.asked = None);
+            self.leaving.values_mut().for_each(|asked| *asked = None);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.joining.is_empty() && self.leaving.is_empty()
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let check = if self.unchecked.is_empty() { Time::NEVER } else { self.next_check };
+        check.min(if self.is_idle() { Time::NEVER } else { self.next_usher })
+    }
+
+    pub fn has_room_for(&self, connection: ConnectionId) -> bool {
+        self.unchecked.has_room_for(connection) && self.joining.len() < MOST_JOINING
+    }
+
+    pub fn queue_ticket(&mut self, caller: Caller, hello: Option<Hello>, ticket: &str) {
+        // One that is too long stays so, and is refused when its turn comes.
+        let ticket = &ticket[..ticket.ceil_char_boundary(MAX_TICKET_BYTES + 1)];
+        self.unchecked.push(caller.outlet.connection, (caller, hello, ticket.into()));
+    }
+
+    /// Whether it is time for a round of [`Door::next_arrival`].
+    pub fn start_checks(&mut self, now: Time) -> bool {
+        let is_due = now >= self.next_check;
+        if is_due {
+            self.next_check = now + CHECK_EVERY;
+        }
+        is_due
+    }
+
+    /// Checks tickets until one is good or the allowance is spent, and expels those who showed the others.
+    pub fn next_arrival(
+        &mut self,
+        now: Time,
+        context: &Context,
+        connections: &mut Connections,
+    ) -> Option<Arrival> {
+        while !self.unchecked.is_empty() && self.checks.left(now) > 0 {
+            let next = self.unchecked.pop(|connection| connections.holders_of(connection));
+            let Some((caller, hello, token)) = next.filter(|&(caller, ..)| connections.is_waiting(caller))
+            else {
+                continue;
+            };
+            self.checks.spend(now, 1);
+            let (reason, why) = match self.tickets.check(&token, now) {
+                Ok(ticket) if connections.credit(now, ticket.player, caller.outlet.connection) => {
+                    return Some(Arrival { caller, hello, ticket, token });
+                }
+                Ok(_) => (Reason::Flood, "this ticket is shown far too often".to_owned()),
+                Err(bad) => (Reason::BadTicket, bad.to_string()),
+            };
+            connections.expel(context.now, caller.outlet.connection, caller.seat, reason, &why);
+        }
+        None
+    }
+
+    /// Of two hellos of one session the later attempt counts, in whichever order they are read.
+    pub fn queue_join(&mut self, now: Time, arrival: Arrival, hello: Hello, connections: &mut Connections) {
+        let (Arrival { caller, ticket, token, .. }, purpose) = (arrival, hello.purpose);
+        let session = SessionKey { player: ticket.player, id: hello.session };
+        let beside =
+            ticket.beside.filter(|_| purpose == Purpose::Join).map(|it| (it, now + LOOK_FOR_A_FRIEND));
+        let mut joining = Joining { caller, session, purpose, ticket: token, asked: None, beside };
+        if let Some(mut other) =
+            self.joining.remove(&session.player).filter(|it| connections.is_waiting(it.caller))
+        {
+            if other.session == joining.session && other.caller.attempt > joining.caller.attempt {
+                std::mem::swap(&mut other, &mut joining);
+            }
+            connections.displace(other.caller.outlet, other.caller.seat);
+        }
+        self.joining.insert(session.player, joining);
+    }
+
+    /// The control group has decided about this session. Returns who still waits to hear, and what they came for.
+    pub fn take_joining(
+        &mut self,
+        session: SessionKey,
+        connections: &Connections,
+    ) -> Option<(Caller, Purpose)> {
+        self.joining.get(&session.player).filter(|joining| joining.session == session)?;
+        let Joining { caller, purpose, .. } = self.joining.remove(&session.player)?;
+        connections.is_waiting(caller).then_some((caller, purpose))
+    }
+
+    pub fn queue_leave(&mut self, session: SessionKey) {
+        self.leaving.entry(session).or_default();
+    }
+
+    pub fn note_ended(&mut self, session: SessionKey) {
+        self.leaving.remove(&session);
+    }
+
+    /// What is asked for the first time goes to the leader. What is asked again goes to every replica.
+    pub fn usher(
+        &mut self,
+        now: Time,
+        crowded: bool,
+        connections: &Connections,
+        directory: &mut Directory,
+        snapshots: &Snapshots,
+        out: &mut Out,
+    ) {
+        if now < self.next_usher || self.is_idle() {
+            return;
+        }
+        self.next_usher = now + USHER_EVERY;
+        let mut again = false;
+        let mut is_due = |asked: &mut Option<Time>| {
+            let due = asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER);
+            again |= due && asked.replace(now).is_some();
+            due
+        };
+        let mut usher = Usher { crowded, ..Usher::default() };
+        for Joining { caller, session, purpose, ticket, asked, beside } in self.joining.values_mut() {
+            let friend = beside.map_or(Some(None), |(friend, until)| {
+                directory.seek(now, friend).or((now >= until).then_some(None))
+            });
+            if friend.is_none() || !is_due(asked) {
+                continue;
+            }
+            let Some(greeted) = connections.waiting_since(*caller) else { continue };
+            match purpose {
+                Purpose::Resume { .. } | Purpose::Partner { .. } => usher.resumes.push(*session),
+                Purpose::Join => usher.joins.push(JoinRequest {
+                    session: *session,
+                    ticket: ticket.clone(),
+                    asked: greeted,
+                    beside: friend.flatten().and_then(|body| snapshots.place_of(body)),
+                }),
+            }
+        }
+        for (&leaver, asked) in &mut self.leaving {
+            usher.leaves.extend(is_due(asked).then_some(leaver));
+        }
+        if again {
+            self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, usher.clone()));
+        } else if !usher.joins.is_empty() || !usher.resumes.is_empty() || !usher.leaves.is_empty() {
+            out.send(Address::Log(Group::Control, self.leader), usher);
+        }
+    }
+
+    /// Tells the control group who is here, so that their bodies are not shown out. It is not answered, so
+    /// it goes to every replica: nothing else would tell a quiet gate that the leader has changed.
+    pub fn call_the_roll(&mut self, connections: &Connections, out: &mut Out) {
+        self.joining.retain(|_, joining| connections.is_waiting(joining.caller));
+        let present: Vec<_> =
+            connections.players.iter().filter(|it| !it.is_spectator()).map(|player| player.session).collect();
+        for replica in self.layout.replicas_of(Group::Control) {
+            out.send(replica, Usher { present: present.clone(), ..Usher::default() });
+        }
+    }
+}

@@ -1,0 +1,386 @@
+//! Who gets a seat, and who loses one: hellos, the control group's decisions, bans, and a gate that is leaving.
+
+mod bans;
+mod door;
+mod drain;
+mod fair_queue;
+mod partnership;
+mod relief;
+mod retired;
+mod spectators;
+mod standby;
+
+use quayside_wire::{
+    NO_BODY, PlayerId, Purpose, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway, VERSION,
+};
+use quayside_world::{BodyId, PlayerRole};
+
+use self::bans::BanList;
+pub use self::bans::SanctionFeed;
+pub use self::door::Hello;
+use self::door::{Arrival, Door};
+use self::drain::{DRAINING, Drain};
+pub use self::partnership::{Duty, Matchmaker, Partnership};
+use self::relief::Referrals;
+pub use self::retired::Retired;
+use self::standby::Standbys;
+use super::connections::{Caller, Connections, Ending, Outlet, Player, SeatEntry, SeatState};
+use super::context::Context;
+use super::cues::CueCursor;
+use crate::Layout;
+use crate::address::GateId;
+use crate::calls::Sanctions;
+use crate::message::{Admitted, Relief, SessionEnd, SessionKey, Ushered};
+
+#[derive(Debug)]
+pub struct Sessions {
+    pub door: Door,
+    pub partners: Matchmaker,
+    pub retired: Retired,
+    bans: BanList,
+    standbys: Standbys,
+    referrals: Referrals,
+    drain: Option<Drain>,
+    turned_away: u32,
+}
+
+impl Sessions {
+    pub fn new(layout: Layout, gate: GateId, tickets: TicketChecker) -> Sessions {
+        Sessions {
+            door: Door::new(layout, tickets),
+            partners: Matchmaker::new(gate),
+            retired: Retired::default(),
+            bans: BanList::default(),
+            standbys: Standbys::default(),
+            referrals: Referrals::default(),
+            drain: None,
+            turned_away: 0,
+        }
+    }
+
+    pub fn hello(
+        &mut self,
+        arrived: Time,
+        caller: Caller,
+        hello: Hello,
+        ticket: &str,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let Caller { outlet: Outlet { connection, .. }, seat, attempt } = caller;
+        if let Some(entry) = connections.entry(connection, seat).filter(|entry| attempt <= entry.attempt) {
+            match entry.state {
+                SeatState::Waiting | SeatState::StandingBy => (entry.age, entry.greeted) = (0, arrived),
+                SeatState::In(body) => connections.welcome(context, body),
+                SeatState::Ended(_) => connections.repeat_ending(connection, seat),
+            }
+        } else if !self.promote(caller, hello, context, connections) {
+            self.knock(arrived, caller, Some(hello), ticket, context, connections);
+        }
+    }
+
+    pub fn stand_by(
+        &mut self,
+        now: Time,
+        outlet: Outlet,
+        seat: Seat,
+        ticket: &str,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        match connections.entry(outlet.connection, seat) {
+            None => self.knock(now, Caller { outlet, seat, attempt: 0 }, None, ticket, context, connections),
+            Some(SeatEntry { state: SeatState::StandingBy, age, .. }) => {
+                *age = 0;
+                standby::say_ready(now, outlet, seat, context, connections);
+            }
+            Some(_) => connections.repeat_ending(outlet.connection, seat),
+        }
+    }
+
+    pub fn leave(&mut self, body: BodyId, connections: &mut Connections) {
+        let player = connections.players.get(body).expect("a seat's player is in");
+        let Caller { outlet, seat, .. } = player.caller();
+        if player.is_spectator() {
+            connections.end_seat(outlet.connection, seat, Ending::Left(NO_BODY));
+        } else {
+            self.door.queue_leave(player.session);
+        }
+    }
+
+    /// Checks the tickets whose turn has come, and sends each who showed a good one on their way.
+    pub fn check_tickets(
+        &mut self,
+        now: Time,
+        is_overloaded: bool,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        if self.door.start_checks(now) {
+            while let Some(arrival) = self.door.next_arrival(now, context, connections) {
+                self.admit(now, arrival, is_overloaded, context, connections);
+            }
+        }
+    }
+
+    pub fn hear_ushered(&mut self, ushered: Ushered, context: &Context, connections: &mut Connections) {
+        for (session, end) in ushered.ended {
+            self.door.note_ended(session);
+            let seated = end.body().and_then(|(body, _)| connections.players.get(body));
+            if let Some(caller) = seated.filter(|it| it.session == session).map(|it| it.caller()) {
+                self.retire(caller, session.player, end, context, connections);
+            }
+            if let Some((caller, _)) = self.door.take_joining(session, connections) {
+                self.retire(caller, session.player, end, context, connections);
+            }
+        }
+        for admitted in ushered.admitted {
+            if let Some((caller, purpose)) = self.door.take_joining(admitted.session, connections) {
+                self.seat_player(caller, purpose, admitted, context, connections);
+            }
+        }
+    }
+
+    /// Ends the seats of those whom stewards have removed or banned, whether this is their own gate or their partner.
+    pub fn impose(&mut self, news: &Sanctions, context: &Context, connections: &mut Connections) {
+        self.bans.hear(news, context.announcements.latest());
+        spectators::impose(&self.bans, connections);
+        let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
+        let ended =
+            connections.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
+        self.hear_ushered(Ushered { ended, ..Ushered::default() }, context, connections);
+    }
+
+    pub fn hear_relief(
+        &mut self,
+        now: Time,
+        relief: Relief,
+        is_overloaded: bool,
+        connections: &mut Connections,
+    ) {
+        let Connections { players, outgoing, .. } = connections;
+        self.referrals.hear(now, relief, is_overloaded, players, &self.partners, outgoing);
+    }
+
+    pub fn start_drain(&mut self) {
+        self.drain.get_or_insert_default();
+    }
+
+    pub fn wake_drain(&mut self, now: Time, connections: &mut Connections) {
+        if let Some(drain) = &mut self.drain {
+            drain.wake(now, &mut self.standbys, connections);
+        }
+    }
+
+    pub fn next_drain_wake(&self) -> Time {
+        self.drain.as_ref().map_or(Time::NEVER, Drain::next_wake)
+    }
+
+    /// Called once a second. Ends the sessions whose bodies are no longer in final state.
+    pub fn sweep(&mut self, context: &Context, connections: &mut Connections) {
+        let gone = connections.players.iter().filter(|player| player.sight.is_gone());
+        let ending = |it: &Player| (it.caller(), it.session.player, SessionEnd::ShownOut(it.body, it.epoch));
+        for (caller, player, end) in Vec::from_iter(gone.map(ending)) {
+            self.retire(caller, player, end, context, connections);
+        }
+        self.retired.sweep(context.now);
+        self.standbys.sweep(connections);
+    }
+
+    /// How many have been turned away since this was last asked.
+    pub fn take_turned_away(&mut self) -> u32 {
+        std::mem::take(&mut self.turned_away)
+    }
+
+    /// How many have been asked to move to another gate since this was last asked.
+    pub fn take_sent_on(&mut self) -> u32 {
+        std::mem::take(&mut self.referrals.asked)
+    }
+
+    /// A partner already knows the session, so it becomes the player's own gate without asking anyone.
+    fn promote(
+        &mut self,
+        caller: Caller,
+        hello: Hello,
+        context: &Context,
+        connections: &mut Connections,
+    ) -> bool {
+        let (Caller { outlet, seat, attempt }, players) = (caller, &mut connections.players);
+        let player = players.slot_at(outlet.connection, seat).and_then(|slot| players.at(slot));
+        let player = player.filter(|player| player.session.id == hello.session && self.drain.is_none());
+        let (Some(player), Purpose::Resume { last_input }) = (player, hello.purpose) else { return false };
+        let Duty::Cover(former) = player.duty else { return false };
+        // It goes on where the former gate is known to have got to.
+        let unsent = self.partners.peers.get(former).map(|peer| peer.sent.next());
+        player.sight.next_final = player.sight.next_final.max(unsent).filter(|_| unsent.is_some());
+        player.traffic.take_over(context.now);
+        player.answers.resume_at(last_input);
+        player.attempt = attempt;
+        let body = player.body;
+        players.promote(body);
+        connections.entry(outlet.connection, seat).expect("the player sits there").attempt = attempt;
+        self.welcome(body, hello.purpose, context, connections);
+        true
+    }
+
+    /// Welcomes a player who has just been seated, and names a partner to them.
+    fn welcome(&mut self, body: BodyId, purpose: Purpose, context: &Context, connections: &mut Connections) {
+        connections.welcome(context, body);
+        let player = connections.players.get(body).expect("the player has just been seated");
+        if purpose == Purpose::Join {
+            self.referrals.meet_newcomer(context.now, player, &self.partners, &mut connections.outgoing);
+        }
+        if let Duty::Serve(partnership) = &mut player.duty {
+            self.partners.review(partnership);
+        }
+        player.tell_partner(context.now, &self.partners, &mut connections.outgoing);
+    }
+
+    /// Has a ticket checked. Without a hello, the caller only stands by.
+    fn knock(
+        &mut self,
+        arrived: Time,
+        caller: Caller,
+        hello: Option<Hello>,
+        ticket: &str,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let (connection, seat) = (caller.outlet.connection, caller.seat);
+        let knows_bans =
+            context.config.as_ref().is_some_and(|it| !self.bans.is_unknown(it.notice.admission.sanctions));
+        if !self.door.has_room_for(connection) || !knows_bans {
+            return;
+        }
+        connections.reserve(caller, arrived);
+        let version = hello.map_or(VERSION, |hello| hello.version);
+        if version != VERSION {
+            let why =
+                format!("this venue speaks version {VERSION} of the protocol, and the client {version}");
+            connections.expel(context.now, connection, seat, Reason::Version, &why);
+        } else if self.drain.is_some() {
+            connections.close_seat(connection, seat, Reason::Draining, DRAINING);
+        } else {
+            self.door.queue_ticket(caller, hello, ticket);
+        }
+    }
+
+    fn admit(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        is_overloaded: bool,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let (caller, player) = (arrival.caller, arrival.ticket.player);
+        let is_spectator = arrival.ticket.profile.role == PlayerRole::Spectator;
+        // One who resumes with a body may be owed answers, so the log tells them.
+        let resumes = arrival.hello.is_some_and(|it| matches!(it.purpose, Purpose::Resume { .. }));
+        if self.bans.has(player) && (is_spectator || !resumes) {
+            return connections.close_seat(
+                caller.outlet.connection,
+                caller.seat,
+                Reason::Banned,
+                Reason::Banned.ending(),
+            );
+        }
+        let Some(hello) = arrival.hello else {
+            return self.standbys.add(now, player, caller, context, connections);
+        };
+        if !is_spectator {
+            return self.door.queue_join(now, arrival, hello, connections);
+        }
+        let Some(config) = &context.config else { return };
+        match spectators::refusal(hello.purpose, &config.notice, is_overloaded) {
+            Some(refusal) => self.retire(caller, player, refusal, context, connections),
+            None => spectators::seat(caller, SessionKey { player, id: hello.session }, context, connections),
+        }
+    }
+
+    fn seat_player(
+        &mut self,
+        caller: Caller,
+        purpose: Purpose,
+        admitted: Admitted,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let Admitted { session: SessionKey { player, .. }, body, epoch, since, .. } = admitted;
+        if let Some(end) = self.bans.end_of(player, since, body, epoch) {
+            return self.retire(caller, player, end, context, connections);
+        }
+        if let Some((other, seated)) = connections.players.get(body).map(|it| (it.caller(), it.epoch)) {
+            if seated > epoch {
+                return self.retire(caller, player, SessionEnd::Replaced(body, epoch), context, connections);
+            } else if seated < epoch {
+                self.retire(other, player, SessionEnd::Replaced(body, seated), context, connections);
+            } else if other.attempt > caller.attempt {
+                return connections.displace(caller.outlet, caller.seat);
+            } else {
+                connections.displace(other.outlet, other.seat);
+            }
+        }
+        let duty = match purpose {
+            Purpose::Partner { gate } => Duty::Cover(GateId(gate)),
+            _ => Duty::Serve(Partnership::default()),
+        };
+        let Some(player) = connections.seat(Player::new(context.now, admitted, caller, duty)) else { return };
+        if let Purpose::Resume { last_input } = purpose {
+            player.traffic.take_over(context.now);
+            player.answers.resume_at(last_input);
+        }
+        if purpose == Purpose::Join {
+            // Not by the clock, which during an outage runs far ahead of the ticks.
+            player.cues = CueCursor::of_newcomer(context.announcements.latest().max(since));
+        }
+        player.heard.note(context.now);
+        if player.is_covered_only() {
+            player.sight.next_final = Some(context.announcements.latest());
+        }
+        self.welcome(body, purpose, context, connections);
+    }
+
+    /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
+    fn retire(
+        &mut self,
+        Caller { outlet, seat, attempt }: Caller,
+        player: PlayerId,
+        end: SessionEnd,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let closed = |reason: Reason| Ending::Closed(reason, reason.ending().into());
+        let ending = match end {
+            SessionEnd::TurnedAway(reason) => {
+                self.turned_away += 1;
+                Ending::TurnedAway(TurnedAway { attempt, reason, retry_ms: retry_ms(reason, player) })
+            }
+            SessionEnd::BadTicket => {
+                let why =
+                    "the venue's log does not accept this ticket; tell the operator that its keys differ";
+                return connections.expel(context.now, outlet.connection, seat, Reason::BadTicket, why);
+            }
+            SessionEnd::Left(body, _) => Ending::Left(body),
+            SessionEnd::Replaced(..) => closed(Reason::Replaced),
+            SessionEnd::Removed(..) => closed(Reason::Removed),
+            SessionEnd::Banned(_) => closed(Reason::Banned),
+            SessionEnd::ShownOut(..) | SessionEnd::Unknown => closed(Reason::ShownOut),
+        };
+        connections.end_seat(outlet.connection, seat, ending);
+        if let (Some(had), Some(entry)) = (end.body(), connections.entry(outlet.connection, seat)) {
+            (entry.former, entry.retired) = (Some(had.0), Some(had));
+            self.retired.seat(had, player, outlet, seat);
+        }
+    }
+}
+
+/// It differs among players, so that those who were turned away together do not come back together.
+fn retry_ms(reason: Turnaway, player: PlayerId) -> u32 {
+    let least = match reason {
+        Turnaway::Overloaded => 2000,
+        Turnaway::Full | Turnaway::Closed => 5000,
+        Turnaway::NoSuchArea | Turnaway::TooOften => 30_000,
+    };
+    least + (player.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 % least
+}

@@ -75,6 +75,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 
 ## Pages
 
+- [A client for game engines](a-client-for-game-engines.md): a C library that never waits or aborts, and the release.
 - [The page and the demo](the-page-and-the-demo.md): a browser joins without a certificate warning.
 - [Drawing one's own body](drawing-ones-own-body.md): predicting the legs alone.
 - [Looking in from outside](looking-in-from-outside.md): a console that shows every body and steps none.

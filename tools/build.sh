@@ -24,11 +24,45 @@ check_tools() {
     stop "The pages need Node $node or later, with npm. Install it from https://nodejs.org, and run this again."
 }
 
-find_chromium() {
+# Prints the path of the first of these programs that is installed.
+find_any() {
   local name
-  for name in "${CHROMIUM:-chromium}" chromium-browser google-chrome; do
-    command -v "$name" && return
-  done
+  for name in "$@"; do command -v "$name" && return; done
+}
+
+find_chromium() { find_any "${CHROMIUM:-chromium}" chromium-browser google-chrome; }
+find_firefox() { find_any "${FIREFOX:-firefox-esr}" firefox; }
+
+needs=()
+
+# Notes that the Debian packages $1 are needed, unless the command $2 succeeds.
+need() { eval "$2" >/dev/null 2>&1 || needs+=($1); }
+
+install_needs() {
+  [ ${#needs[@]} -gt 0 ] || return 0
+  local as_root=() advice="Install what Debian calls these, and run this again: ${needs[*]}"
+  has apt-get || stop "$advice"
+  [ "$(id -u)" = 0 ] || { has sudo && as_root=(sudo); } || stop "$advice"
+  echo "Installing ${needs[*]}."
+  "${as_root[@]}" sh -c "apt-get update -q &&
+    DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends ${needs[*]}" || stop "$advice"
+  needs=()
+}
+
+# All that the tests need beyond Rust, a C compiler and Node. Python's and Node's own packages go in the build folders.
+set_up_tests() {
+  need chromium find_chromium
+  need firefox-esr find_firefox
+  # Firefox draws only on a screen, with Mesa.
+  need xvfb 'has Xvfb'
+  need 'libegl1 libgl1 libgl1-mesa-dri' 'PATH=$PATH:/sbin ldconfig -p | grep libEGL_mesa'
+  need 'mono-mcs mono-runtime' 'has mcs && has mono'
+  need buildah 'has buildah'
+  need pkgconf 'has pkg-config'
+  need curl 'has curl'
+  need python3-venv 'python3 -c "import ensurepip"'
+  install_needs
+  CHROMIUM=$(find_chromium) && FIREFOX=$(find_firefox) && export CHROMIUM FIREFOX
 }
 
 # Pages that are up to date are left alone, as new ones make cargo link the program again.

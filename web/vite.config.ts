@@ -21,6 +21,6 @@ export default defineConfig(({ mode }) => ({
   test: {
     testTimeout: 120_000,
     fileParallelism: false,
-    include: [`**/*.${mode === "timed" ? "timed" : "test"}.ts`],
+    include: [`**/*.${["timed", "packaged"].includes(mode) ? mode : "test"}.ts`],
   },
 }));

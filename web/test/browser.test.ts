@@ -1,6 +1,8 @@
 import { figureOf, type Intent, type Scene, wishOf } from "quayside-client";
 import { expect, onTestFinished, test } from "vitest";
+import { launchChromium } from "./chromium.js";
 import { Demo, PATIENCE_MS } from "./demo.js";
+import { launchFirefox } from "./firefox.js";
 import { Player } from "./player.js";
 
 const shoves = (intent: Intent) => wishOf(intent).shove;
@@ -24,13 +26,17 @@ async function agreedAfter(tick: number, one: Player, other: Player): Promise<Sc
   }
 }
 
-test(
-  "two browsers, one on each transport, share a shove and play on when their gates are killed",
+test.for([
+  { name: "Chromium", launch: launchChromium, hasTouch: true },
+  // It cannot be made to touch.
+  { name: "Firefox", launch: launchFirefox, hasTouch: false },
+])(
+  "two of $name, one on each transport, share a shove and play on when their gates are killed",
   { timeout: PATIENCE_MS },
-  async () => {
+  async ({ launch, hasTouch }) => {
     const demo = await Demo.start(0);
     onTestFinished(() => demo.stop(), PATIENCE_MS);
-    const [ann, bob] = await Promise.all([Player.launch(false), Player.launch(true)]);
+    const [ann, bob] = await Promise.all([Player.launch(false, launch), Player.launch(hasTouch, launch)]);
     onTestFinished(
       async () => void (await Promise.all([ann, bob].map((it) => it.browser.close()))),
       PATIENCE_MS,
@@ -54,7 +60,9 @@ test(
       expect(back).toMatchObject({ body: connections[0]!.body, resumed: true });
     }
 
-    const jumped = await bob.perform(() => bob.page.getByRole("button", { name: "Jump" }).tap(), jumps);
+    const jump = () =>
+      hasTouch ? bob.page.getByRole("button", { name: "Jump" }).tap() : bob.page.keyboard.press("Space");
+    const jumped = await bob.perform(jump, jumps);
     const stepBack = async () => (await ann.page.keyboard.up("s"), ann.page.keyboard.down("s"));
     const walked = await ann.perform(stepBack, walks);
     const last = await agreedAfter(Math.max(jumped, walked) + 45, ann, bob);

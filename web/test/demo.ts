@@ -18,11 +18,11 @@ export class Demo {
     readonly url: string,
   ) {}
 
-  static async start(bots: number, nodes = 2): Promise<Demo> {
+  static async start(bots: number, nodes = 2, program = join(BUILD, "quayside")): Promise<Demo> {
     const options = ["demo", "--port", "0", "--nodes", String(nodes), "--players", String(bots)];
     // With this it cannot outlive the test.
     const env = { ...process.env, QUAYSIDE_PARENT: String(process.pid) };
-    const child = spawn(join(BUILD, "quayside"), options, { env, stdio: ["ignore", "pipe", "pipe"] });
+    const child = spawn(program, options, { env, stdio: ["ignore", "pipe", "pipe"] });
     return new Promise((resolve, reject) => {
       let said = "";
       const hear = (words: Buffer) => {

@@ -36,8 +36,8 @@ export class Player {
     readonly page: Page,
   ) {}
 
-  static async launch(hasTouch: boolean): Promise<Player> {
-    const browser = await launchChromium();
+  static async launch(hasTouch: boolean, launchBrowser = launchChromium): Promise<Player> {
+    const browser = await launchBrowser();
     const page = await browser.newPage({ viewport: { width: 480, height: 320 }, hasTouch });
     page.setDefaultTimeout(PATIENCE_MS / 2);
     return new Player(browser, page);
@@ -47,14 +47,19 @@ export class Player {
     const { page, complaints } = this;
     page.on("pageerror", (error) => complaints.push(String(error)));
     page.on("console", (it) => it.text().includes("THREE.") && complaints.push(it.text()));
-    const knocks = (await demo.admit(0)).gates.map((gate) => `://${gate}/certificate`);
+    // Firefox counts the opening of a WebSocket as a request.
+    const knocks = (await demo.admit(0)).gates.flatMap((gate) => [
+      `://${gate}/certificate`,
+      `://${gate}/play`,
+    ]);
     const isOurs = (url: string) => url.startsWith(demo.url) || knocks.some((it) => url.endsWith(it));
     page.on("request", (it) => isOurs(it.url()) || complaints.push(`fetched ${it.url()}`));
     await page.route("**/api/admission", async (route) => {
       await page.waitForFunction(() => "quayside" in window, undefined, { polling: 50 });
       await page.evaluate(listen);
-      await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...LEAVING_ONLY[transport] } });
+      await route.continue();
     });
+    await page.addInitScript(changeAdmissions, LEAVING_ONLY[transport]);
     await page.goto(`${demo.url}/venue/?quality=0&area=${[x - 0.01, y - 0.01, x + 0.01, y + 0.01]}`);
     await page.waitForFunction(() => quayside.world.me, undefined, { polling: 100 });
   }
@@ -83,6 +88,16 @@ export class Player {
       await this.page.waitForTimeout(100);
     }
   }
+}
+
+/** Runs in the page. A route could not do it, as Firefox does not show it the request's body. */
+function changeAdmissions(change: Partial<Admission>): void {
+  const { fetch } = window;
+  window.fetch = async (...request) => {
+    const response = await fetch(...request);
+    if (!response.ok || !response.url.endsWith("/api/admission")) return response;
+    return Response.json({ ...(await response.json()), ...change });
+  };
 }
 
 /** Runs in the page. */

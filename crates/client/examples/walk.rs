@@ -1,9 +1,9 @@
 //! Joins, walks east until that is final, and leaves: `walk GATE CERTIFICATE_HASH TICKET`.
 
 use quayside_client::transport::Trust;
+use quayside_client::wire::{Answer, Tier};
+use quayside_client::world::{Intent, Stance};
 use quayside_client::{Client, Update};
-use quayside_wire::{Answer, Tier};
-use quayside_world::{Intent, Stance};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -11,4 +11,6 @@ mod session;
 pub use client::{Admission, Client, Error, Update};
 pub use crowd::{Figure, WholeCrowd};
 pub use quayside_transport as transport;
+pub use quayside_wire as wire;
+pub use quayside_world as world;
 pub use session::{Acted, CannotAct, CrowdWish, Errand, Event, Session};

@@ -57,6 +57,13 @@ enum Heard {
     Closed(Ending),
 }
 
+/// Also after a panic, when the caller would otherwise wait for ever.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.updates.close();
+    }
+}
+
 impl Driver {
     pub fn run(mut self, shared: Arc<Mutex<Shared>>) {
         let ending = loop {
@@ -71,7 +78,6 @@ impl Driver {
         shared.findings.clear();
         shared.verdicts.clear();
         shared.people.clear();
-        self.updates.close();
     }
 
     /// Returns how long to wait for the next.

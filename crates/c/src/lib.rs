@@ -1,0 +1,171 @@
+//! The client as a C library, for game engines. `include/quayside.h` is generated from this crate, and
+//! README.md says how to use it.
+//!
+//! This file is the boundary: it checks pointers and catches panics, and is the only one with unsafe code.
+//! Every pointer that a caller passes must be null or valid for its type, and no two threads may use one client at once.
+
+#![allow(unsafe_code, clippy::missing_safety_doc)]
+
+#[deny(unsafe_code)]
+mod handle;
+#[deny(unsafe_code)]
+mod stage;
+#[deny(unsafe_code)]
+mod types;
+#[deny(unsafe_code)]
+mod worker;
+
+use std::ffi::{CStr, c_char};
+use std::mem::MaybeUninit;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use quayside_client::transport::Trust;
+use quayside_wire::{CueDraft, MAX_FRIENDS, PlayerId, Watch};
+use quayside_world::{BodyId, Tick};
+
+pub use crate::handle::Handle;
+pub use crate::types::*;
+use crate::worker::Command;
+
+/// Starts to join, and returns at once. The first event says how it went. Returns null only for a bad argument.
+/// With `renews`, the caller promises to answer `QUAYSIDE_EVENT_KIND_RENEW`, so that the ticket may expire.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_connect(
+    admission: Option<&Admission>,
+    renews: bool,
+) -> Option<Box<Handle>> {
+    let connect = || Some(Box::new(Handle::connect(unsafe { admission?.read() }?, renews)));
+    catch_unwind(AssertUnwindSafe(connect)).ok().flatten()
+}
+
+/// Hangs up. The body stays for 90 s, and the same ticket finds it again. The client's threads end by themselves
+/// a moment later, so never unload the library.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_free(client: Option<Box<Handle>>) {
+    let _ = catch_unwind(AssertUnwindSafe(|| drop(client)));
+}
+
+/// Takes the oldest event. Call it in each frame for as long as it returns `QUAYSIDE_STATUS_OK`.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_poll(
+    client: Option<&mut Handle>,
+    event: Option<&mut MaybeUninit<Event>>,
+) -> Status {
+    guard(client, |client| {
+        let event = event?;
+        Some(client.poll().map(|next| event.write(next)).err().unwrap_or(Status::Ok))
+    })
+}
+
+/// Gives all that there is to draw, without copying it. It was drawn on another thread, after the last call.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_frame(
+    client: Option<&mut Handle>,
+    frame: Option<&mut MaybeUninit<Frame>>,
+) -> Status {
+    guard(client, |client| {
+        frame?.write(client.frame());
+        Some(Status::Ok)
+    })
+}
+
+/// Sends an input. Call it when the intent changes, and at most 30 times a second. If it returns `QUAYSIDE_STATUS_OK`,
+/// one event answers it, with `request`, which is any number.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_act(client: Option<&mut Handle>, intent: Option<&Intent>, request: u64) -> Status {
+    guard(client, |client| Some(client.request(Command::Act(request, intent?.packed()?))))
+}
+
+/// Says what the player wants to be sent. It may be called in every frame, and before the player has joined.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_view(client: Option<&mut Handle>, viewing: Option<&Viewing>) -> Status {
+    let is_sound = |it: &&Viewing| {
+        (it.budget_kbit == 0 || Watch::BUDGETS_KBIT.contains(&it.budget_kbit))
+            && (it.camera_x + it.camera_y).is_finite()
+    };
+    guard(client, |client| Some(client.command(Command::View(*viewing.filter(is_sound)?))))
+}
+
+/// Asks whose a body is. That never changes, so keep the answer. About 40 are answered in a second.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_who(client: Option<&mut Handle>, body: u32, request: u64) -> Status {
+    guard(client, |client| Some(client.request(Command::Who(request, BodyId(body)))))
+}
+
+/// Has up to eight players shown wherever they are, in place of any before.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_follow(
+    client: Option<&mut Handle>,
+    players: *const u64,
+    count: u32,
+) -> Status {
+    guard(client, |client| {
+        let is_sound = count as usize <= MAX_FRIENDS && (count == 0 || !players.is_null());
+        let player = |index| PlayerId(unsafe { *players.add(index) });
+        is_sound.then(|| client.command(Command::Follow((0..count as usize).map(player).collect())))
+    })
+}
+
+/// Gives a cue, as a performer.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_cue(
+    client: Option<&mut Handle>,
+    cue: Option<&Cue>,
+    request: u64,
+) -> Status {
+    guard(client, |client| {
+        let &Cue { tick, topic, data, lasts, elapsed } = cue?;
+        let (topic, data) = unsafe { (text(topic)?.into(), text(data)?.into()) };
+        Some(
+            client.request(Command::Cue(request, CueDraft { tick: Tick(tick), lasts, elapsed, topic, data })),
+        )
+    })
+}
+
+/// Answers `QUAYSIDE_EVENT_KIND_RENEW`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_renew(
+    client: Option<&mut Handle>,
+    admission: Option<&Admission>,
+) -> Status {
+    guard(client, |client| Some(client.renew(unsafe { admission?.read() }?)))
+}
+
+/// Takes the body out of the venue, once every input has its answer. It ends in `QUAYSIDE_EVENT_KIND_LEFT`.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_leave(client: Option<&mut Handle>) -> Status {
+    guard(client, |client| Some(client.command(Command::Leave)))
+}
+
+/// For testing how a game takes a bug in this library. It panics in this call, and on the client's thread once that has joined.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_inject_panic(client: Option<&mut Handle>) -> Status {
+    guard(client, |client| {
+        client.command(Command::Panic);
+        panic!("quayside_inject_panic was called")
+    })
+}
+
+/// `call` gives none for a bad argument.
+fn guard(client: Option<&mut Handle>, call: impl FnOnce(&mut Handle) -> Option<Status>) -> Status {
+    let outcome = catch_unwind(AssertUnwindSafe(|| client.and_then(call)));
+    outcome.map_or(Status::Panicked, |status| status.unwrap_or(Status::BadArgument))
+}
+
+/// Null is empty.
+unsafe fn text<'a>(pointer: *const c_char) -> Option<&'a str> {
+    if pointer.is_null() { Some("") } else { unsafe { CStr::from_ptr(pointer) }.to_str().ok() }
+}
+
+impl Admission {
+    unsafe fn read(&self) -> Option<quayside_client::Admission> {
+        let [gates, certificates, ticket] =
+            unsafe { [text(self.gates)?, text(self.certificates)?, text(self.ticket)?] };
+        let list =
+            |text: &str| Vec::from_iter(text.split([',', ' ']).filter(|it| !it.is_empty()).map(String::from));
+        let hashes: Vec<_> = list(certificates).iter().map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let trust = if hashes.is_empty() { Trust::Authorities } else { Trust::Pinned(hashes) };
+        let admission = quayside_client::Admission { gates: list(gates), trust, ticket: ticket.into() };
+        (!admission.gates.is_empty() && !ticket.is_empty()).then_some(admission)
+    }
+}

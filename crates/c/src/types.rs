@@ -1,0 +1,268 @@
+//! What crosses the boundary. All of it is plain data, which C# can use with no marshalling.
+//! Lengths are in metres: x east, y north, z up. Angles are in radians, anticlockwise from east.
+
+use std::f32::consts::TAU;
+use std::ffi::c_char;
+
+use quayside_world as world;
+
+const STEPS_PER_RADIAN: f32 = 256.0 / TAU;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum Status {
+    Ok,
+    /// There is no event, or the player has not joined yet.
+    NotYet,
+    /// Too much is waiting. Take the events, and try again in a later frame.
+    Busy,
+    /// A null pointer, text that is not UTF-8, or a number out of range.
+    BadArgument,
+    /// The session is over. Its last event says why.
+    Ended,
+    /// The library met a bug of its own. Free the client; a new one can be made.
+    Panicked,
+}
+
+/// What a login service gives a player. Each is UTF-8 that ends in a zero, and is copied.
+#[repr(C)]
+pub struct Admission {
+    /// Each is `host:port`, with commas between them.
+    pub gates: *const c_char,
+    /// The SHA-256 hashes of self-signed certificates, in hex, with commas between them. If it is null or
+    /// empty, this computer's authorities are trusted.
+    pub certificates: *const c_char,
+    pub ticket: *const c_char,
+}
+
+/// What a player wants. It holds until the next, but a jump, shove or emote happens once. All zeros stands still.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct Intent {
+    /// Which way to go.
+    pub heading: f32,
+    /// Which way to look, and so to shove.
+    pub facing: f32,
+    /// Metres a second, up to a sprint of 4. When pressing, the effort from 0 to 1.
+    pub pace: f32,
+    /// 0 walks, 1 presses into whatever is ahead, 2 surfs.
+    pub stance: u8,
+    /// Not 0 to jump.
+    pub jump: u8,
+    /// Not 0 to shove.
+    pub shove: u8,
+    /// From 1 to 15, or 0 for none.
+    pub emote: u8,
+}
+
+impl Intent {
+    pub(crate) fn packed(self) -> Option<world::Intent> {
+        use world::Stance::{Press, Surf, Walk};
+        let stance = *[Walk, Press, Surf].get(usize::from(self.stance))?;
+        let is_sound =
+            [self.heading, self.facing, self.pace].iter().all(|it| it.is_finite()) && self.emote < 16;
+        let steps = |radians: f32| (radians * STEPS_PER_RADIAN).round() as i64 as u8;
+        let scale = if stance == Press { 255.0 } else { world::Intent::PACE_PER_METRE_A_SECOND };
+        let intent = world::Intent::new(stance, steps(self.heading), (self.pace * scale).round() as u8);
+        let intent = if self.jump != 0 { intent.and_jump() } else { intent };
+        let intent = if self.shove != 0 { intent.and_shove() } else { intent };
+        is_sound.then_some(world::Intent { facing: steps(self.facing), ..intent.and_emote(self.emote) })
+    }
+}
+
+pub(crate) fn radians(steps: u8) -> f32 {
+    f32::from(steps) / STEPS_PER_RADIAN
+}
+
+/// What the player wants to be sent. All zeros is what a new client has.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct Viewing {
+    pub camera_x: f32,
+    pub camera_y: f32,
+    /// The most to be sent in any second, from 100 to 300. 0 is 300.
+    pub budget_kbit: u16,
+    /// Not 0 for every body in the venue, and not only the nearest few hundred.
+    pub whole_crowd: u8,
+    /// Not 0 to have the crowd finest around the camera, and not around the player's body.
+    pub has_camera: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Layer {
+    /// The player's own body, as the venue last showed it. It is not predicted.
+    Own,
+    /// One of the nearest, a performer or a friend, as of a moment ago.
+    Near,
+    /// One of the whole crowd, as of about two seconds ago.
+    Far,
+}
+
+/// A body, ready to be drawn. It is 24 bytes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(C)]
+pub struct Body {
+    /// The same for as long as it is in the venue. Its place in the array is not.
+    pub id: u32,
+    pub x: f32,
+    pub y: f32,
+    /// Of its lowest point.
+    pub z: f32,
+    /// Not a number for a far body that has not been seen to walk: turn it to the stage.
+    pub facing: f32,
+    /// 1 is surfing, 2 airborne, 4 shoving, 8 a performer.
+    pub flags: u8,
+    /// From 1 to 15, or 0 for none.
+    pub emote: u8,
+    pub layer: Layer,
+    pub reserved: u8,
+}
+
+impl Body {
+    pub(crate) fn new(id: world::BodyId, [x, y, z]: [f32; 3], facing: f32, pose: u8, layer: Layer) -> Body {
+        let (flags, emote) = (pose & 0xf, pose >> world::Body::EMOTE_SHIFT);
+        Body { id: id.0, x, y, z, facing, flags, emote, layer, reserved: 0 }
+    }
+}
+
+/// Something solid that rises from the ground, such as the stage or a barrier. An operator may move it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(C)]
+pub struct Block {
+    pub west: f32,
+    pub south: f32,
+    pub east: f32,
+    pub north: f32,
+    pub height: f32,
+}
+
+/// All that there is to draw. Its arrays are the library's, and last until the next `quayside_frame` or `quayside_free`.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Frame {
+    /// The clock that all players share, at this moment: ticks, 30 to the second, with their fraction. 0 until it is known.
+    pub tick: f64,
+    /// Each body once. The player's own is first.
+    pub bodies: *const Body,
+    pub blocks: *const Block,
+    pub body_count: u32,
+    pub block_count: u32,
+    /// The venue's north-east corner. Its south-west one is the origin.
+    pub size_x: f32,
+    pub size_y: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum EventKind {
+    /// The player is in, or back, with `body`. A spectator's is 0.
+    Connected,
+    /// A gate has failed. Inputs can still be made.
+    Reconnecting,
+    /// The input `request` is applied at `tick`, or the cue `request` is logged as `number`.
+    Accepted,
+    /// `request` had no effect, and `text` says why.
+    Refused,
+    /// Whether `request` had any effect can no longer be told.
+    Unknown,
+    /// The cue `number` on the topic `name` says `text`. It starts at `tick`, `elapsed` ticks into it, and holds
+    /// for `lasts`. `body` is the performer who gave it, or 0.
+    Cue,
+    /// Answers `request`: `body` is that of the player `number`, called `name`, whose look is `text`.
+    Person,
+    /// The followed player `number` has `body`, or 0 if they are not in the venue.
+    Friend,
+    /// Ask the login service again, and give its answer to `quayside_renew`.
+    Renew,
+    /// The last event: the player has left.
+    Left,
+    /// The last event: the venue is full or closed, as `text` says. Try again in `number` seconds.
+    TurnedAway,
+    /// The last event: no gate could be reached, or the venue ended the session. Show `text`, and do not rejoin unasked.
+    Ended,
+    /// The last event: the library met a bug of its own, which `text` describes.
+    Panicked,
+}
+
+/// Its kind says which fields it uses. The rest are zero. It holds no pointer, so it can be kept.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Event {
+    pub kind: EventKind,
+    pub body: u32,
+    /// What the caller named the call that this answers.
+    pub request: u64,
+    pub tick: u64,
+    pub number: u64,
+    pub lasts: u32,
+    pub elapsed: u32,
+    pub name_length: u32,
+    pub text_length: u32,
+    /// UTF-8, with a zero after it.
+    pub name: [c_char; 56],
+    /// UTF-8, with a zero after it.
+    pub text: [c_char; 408],
+}
+
+const _: () = {
+    use quayside_wire::{MAX_CUE_DATA_BYTES, MAX_NAME_BYTES, MAX_TOPIC_BYTES};
+    let event = Event::new(EventKind::Left);
+    assert!(MAX_NAME_BYTES < event.name.len() && MAX_TOPIC_BYTES < event.name.len());
+    assert!(MAX_CUE_DATA_BYTES < event.text.len() && size_of::<Body>() == 24);
+};
+
+impl Event {
+    pub(crate) const fn new(kind: EventKind) -> Event {
+        let (name, text) = ([0; 56], [0; 408]);
+        let (body, request, tick, number, lasts, elapsed) = (0, 0, 0, 0, 0, 0);
+        Event {
+            kind,
+            body,
+            request,
+            tick,
+            number,
+            lasts,
+            elapsed,
+            name_length: 0,
+            text_length: 0,
+            name,
+            text,
+        }
+    }
+
+    pub(crate) fn named(mut self, name: &str) -> Event {
+        self.name_length = copy(name, &mut self.name);
+        self
+    }
+
+    pub(crate) fn saying(mut self, text: impl ToString) -> Event {
+        self.text_length = copy(&text.to_string(), &mut self.text);
+        self
+    }
+
+    /// Each request gets one of these.
+    pub(crate) fn is_reply(&self) -> bool {
+        matches!(self.kind, EventKind::Accepted | EventKind::Refused | EventKind::Unknown | EventKind::Person)
+    }
+}
+
+/// Copies as many whole characters as leave room for a zero.
+fn copy(text: &str, field: &mut [c_char]) -> u32 {
+    let length = text.floor_char_boundary(field.len() - 1);
+    field.iter_mut().zip(&text.as_bytes()[..length]).for_each(|(to, &from)| *to = from as c_char);
+    length as u32
+}
+
+/// A cue for a performer to give.
+#[repr(C)]
+pub struct Cue {
+    /// When it starts. 0 is two seconds after the venue takes it.
+    pub tick: u64,
+    pub topic: *const c_char,
+    pub data: *const c_char,
+    /// For how many ticks it holds. With 0 it is a mere moment.
+    pub lasts: u32,
+    /// How many ticks of it have gone by when it starts.
+    pub elapsed: u32,
+}

@@ -1,0 +1,250 @@
+//! The thread that owns the [`Client`] and draws its pictures, so that a game's own thread waits for nothing.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use quayside_client::{Admission, Client, Error, Figure, Update};
+use quayside_wire::{Answer, CueDraft, Person, PlayerId, Refusal, Watch};
+use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
+use tokio::sync::{Notify, mpsc::Receiver};
+use tokio::time::{Instant as TimerInstant, sleep_until};
+
+use crate::stage::{Picture, Stage};
+use crate::types::{Event, EventKind, Viewing};
+
+/// A picture is drawn as soon as the last is taken, and also after this long, so that a slow game gets no old one.
+const REDRAW_AFTER: Duration = Duration::from_millis(100);
+/// For the game to answer [`EventKind::Renew`], before it may be asked again.
+const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The first number of a request is the caller's name for it.
+pub enum Command {
+    Act(u64, Intent),
+    Cue(u64, CueDraft),
+    Who(u64, BodyId),
+    Follow(Vec<PlayerId>),
+    View(Viewing),
+    Leave,
+    Panic,
+}
+
+/// When one tick starts, and so when all do.
+#[derive(Clone, Copy)]
+pub struct Clock(Tick, Instant);
+
+impl Clock {
+    pub fn now(self) -> f64 {
+        let now = Instant::now();
+        let seconds = now.duration_since(self.1).as_secs_f64() - self.1.duration_since(now).as_secs_f64();
+        self.0.0 as f64 + seconds * TICKS_PER_SECOND as f64
+    }
+}
+
+/// Three of these go round: the game reads one, the worker draws one, and one waits between them.
+#[derive(Default)]
+pub struct Buffer {
+    pub picture: Picture,
+    pub clock: Option<Clock>,
+    pub is_new: bool,
+}
+
+#[derive(Default)]
+pub struct Shared {
+    pub has_joined: AtomicBool,
+    /// Held only to swap.
+    pub waiting: Mutex<Buffer>,
+    pub was_taken: Notify,
+}
+
+pub struct Worker {
+    events: mpsc::Sender<Event>,
+    shared: Arc<Shared>,
+    stage: Stage,
+    crowd: Vec<Figure>,
+    drawn: Buffer,
+    clock: Option<Clock>,
+    /// The budget, and whether the whole crowd is wanted.
+    wish: Option<(u16, bool)>,
+    replies: FuturesUnordered<LocalBoxFuture<'static, Event>>,
+}
+
+impl Worker {
+    pub fn new(events: mpsc::Sender<Event>, shared: Arc<Shared>) -> Worker {
+        let (stage, crowd, drawn, clock, wish, replies) = Default::default();
+        Worker { events, shared, stage, crowd, drawn, clock, wish, replies }
+    }
+
+    /// Returns the last event.
+    pub fn run(
+        mut self,
+        admission: Admission,
+        renewals: Option<mpsc::Receiver<Admission>>,
+        commands: &mut Receiver<Command>,
+        freed: &Notify,
+    ) -> Event {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+        let outcome = runtime.map_err(Error::from).and_then(|runtime| {
+            runtime.block_on(async {
+                tokio::select! {
+                    outcome = self.play(admission, renewals, commands) => outcome,
+                    () = freed.notified() => Ok(()),
+                }
+            })
+        });
+        while let Some(Some(reply)) = self.replies.next().now_or_never() {
+            self.tell(reply);
+        }
+        match outcome {
+            Ok(()) => Event::new(EventKind::Left),
+            // Nobody asked to leave, so the client's own thread has died.
+            Err(Error::Gone) => Event::new(EventKind::Panicked).saying("the network thread panicked"),
+            Err(error @ Error::TurnedAway { retry_after, .. }) => {
+                let number = retry_after.as_secs_f64().ceil() as u64;
+                Event { number, ..Event::new(EventKind::TurnedAway) }.saying(error)
+            }
+            Err(error) => Event::new(EventKind::Ended).saying(error),
+        }
+    }
+
+    async fn play(
+        &mut self,
+        Admission { gates, trust, ticket }: Admission,
+        renewals: Option<mpsc::Receiver<Admission>>,
+        commands: &mut Receiver<Command>,
+    ) -> Result<(), Error> {
+        let mut client = Client::join(&gates, &trust, &ticket).await?;
+        if let Some(renewals) = renewals {
+            let events = self.events.clone();
+            client.renew_with(move || {
+                events.send(Event::new(EventKind::Renew)).ok()?;
+                let first = renewals.recv_timeout(RENEWAL_PATIENCE).ok()?;
+                renewals.try_iter().last().or(Some(first))
+            })?;
+        }
+        self.shared.has_joined.store(true, Ordering::Release);
+        let mut redraw = TimerInstant::now();
+        loop {
+            tokio::select! {
+                biased;
+                command = commands.recv() => match command {
+                    Some(Command::Leave) => return client.leave().await,
+                    Some(command) => self.obey(&client, command),
+                    None => return Ok(()),
+                },
+                Some(reply) = self.replies.next() => self.tell(reply),
+                update = client.next() => self.hear(&client, update?),
+                () = self.shared.was_taken.notified() => redraw = self.draw(&client),
+                () = sleep_until(redraw) => redraw = self.draw(&client),
+            }
+        }
+    }
+
+    fn obey(&mut self, client: &Client, command: Command) {
+        match command {
+            Command::Act(request, intent) => self.reply(request, client.act(intent), answered),
+            Command::Cue(request, draft) => self.reply(request, client.cue(draft), |number| Event {
+                number: number.0,
+                ..Event::new(EventKind::Accepted)
+            }),
+            Command::Who(request, body) => self.reply(request, client.who(body), move |it| found(body, it)),
+            Command::Follow(friends) => client.follow(&friends).expect("the caller has counted them"),
+            Command::View(viewing) => {
+                let camera = Place::from_metres(viewing.camera_x.into(), viewing.camera_y.into());
+                client.set_camera((viewing.has_camera != 0).then_some(camera));
+                let budget = Some(viewing.budget_kbit).filter(|&kbit| kbit != 0);
+                let wish = (budget.unwrap_or(*Watch::BUDGETS_KBIT.end()), viewing.whole_crowd != 0);
+                // A camera moves in every frame, and rides with other packets. These two are sent at once.
+                if self.wish.replace(wish) != Some(wish) {
+                    client.set_budget(wish.0);
+                    client.watch_crowd(wish.1);
+                }
+            }
+            Command::Panic => panic!("quayside_inject_panic was called"),
+            Command::Leave => unreachable!("it takes the client"),
+        }
+    }
+
+    fn reply<T>(
+        &mut self,
+        request: u64,
+        outcome: impl Future<Output = Result<T, Error>> + 'static,
+        describe: impl FnOnce(T) -> Event + 'static,
+    ) {
+        let event = outcome.map(move |outcome| match outcome {
+            Ok(it) => describe(it),
+            Err(error @ (Error::CannotAct(_) | Error::CueRefused(_) | Error::TooMany)) => {
+                Event::new(EventKind::Refused).saying(error)
+            }
+            Err(error) => Event::new(EventKind::Unknown).saying(error),
+        });
+        self.replies.push(event.map(move |event| Event { request, ..event }).boxed_local());
+    }
+
+    fn hear(&mut self, client: &Client, update: Update) {
+        match update {
+            Update::Connected { body, .. } => {
+                self.stage.own = body;
+                self.tell(Event { body: body.0, ..Event::new(EventKind::Connected) });
+            }
+            Update::Reconnecting => self.tell(Event::new(EventKind::Reconnecting)),
+            Update::Venue(venue) => self.stage.set_venue(venue),
+            Update::Scene { tick, tier, views } => {
+                self.clock = client.start_of(tick).map(|start| Clock(tick, start)).or(self.clock);
+                self.stage.see(self.now(), tick, tier, &views);
+            }
+            Update::Grid { .. } => {}
+            Update::Cue(cue) => {
+                let CueDraft { tick: Tick(tick), lasts, elapsed, topic, data } = cue.says;
+                let (number, body) = (cue.number.0, cue.by.unwrap_or_default().0);
+                let event = Event { number, body, tick, lasts, elapsed, ..Event::new(EventKind::Cue) };
+                self.tell(event.named(&topic).saying(data));
+            }
+            Update::Following(friends) => friends.into_iter().for_each(|(PlayerId(number), body)| {
+                self.tell(Event { number, body: body.unwrap_or_default().0, ..Event::new(EventKind::Friend) })
+            }),
+        }
+    }
+
+    /// Returns when to draw again unasked.
+    fn draw(&mut self, client: &Client) -> TimerInstant {
+        client.crowd(&mut self.crowd);
+        self.stage.draw(self.now(), &self.crowd, &mut self.drawn.picture);
+        (self.drawn.clock, self.drawn.is_new) = (self.clock, true);
+        std::mem::swap(&mut self.drawn, &mut self.shared.waiting.lock().expect("a swap cannot panic"));
+        TimerInstant::now() + REDRAW_AFTER
+    }
+
+    fn now(&self) -> f64 {
+        self.clock.map_or(0.0, Clock::now)
+    }
+
+    /// The game may have freed its client.
+    fn tell(&self, event: Event) {
+        let _ = self.events.send(event);
+    }
+}
+
+fn answered(answer: Answer) -> Event {
+    match answer {
+        Answer::Accepted(Tick(tick)) => Event { tick, ..Event::new(EventKind::Accepted) },
+        Answer::Refused(refusal) => Event::new(EventKind::Refused).saying(match refusal {
+            Refusal::Late => "it came too late for its tick",
+            Refusal::Early => "it was stamped too far ahead",
+            Refusal::Absent => "the body was not in the venue",
+        }),
+        Answer::TooOldToTell => Event::new(EventKind::Unknown).saying("its answer has been forgotten"),
+    }
+}
+
+fn found(body: BodyId, person: Option<Person>) -> Event {
+    let Some(Person { player, profile }) = person else {
+        return Event::new(EventKind::Refused).saying("there is no such body");
+    };
+    Event { body: body.0, number: player.0, ..Event::new(EventKind::Person) }
+        .named(&profile.name)
+        .saying(profile.look)
+}

@@ -1,0 +1,37 @@
+using System;
+using System.Runtime.InteropServices;
+
+namespace Quayside
+{
+    /// <summary>Frees the native client, even if its owner forgets to.</summary>
+    sealed class Handle : SafeHandle
+    {
+        public Handle(IntPtr client) : base(IntPtr.Zero, true) { SetHandle(client); }
+
+        public override bool IsInvalid => handle == IntPtr.Zero;
+
+        protected override bool ReleaseHandle()
+        {
+            Native.quayside_free(handle);
+            return true;
+        }
+    }
+
+    /// <summary>The functions of quayside.h.</summary>
+    static unsafe class Native
+    {
+        const string Library = "quayside_c";
+
+        [DllImport(Library)] public static extern IntPtr quayside_connect(Admission* admission, byte renews);
+        [DllImport(Library)] public static extern void quayside_free(IntPtr client);
+        [DllImport(Library)] public static extern Status quayside_poll(Handle client, Event* next);
+        [DllImport(Library)] public static extern Status quayside_frame(Handle client, Frame* frame);
+        [DllImport(Library)] public static extern Status quayside_act(Handle client, Intent* intent, ulong request);
+        [DllImport(Library)] public static extern Status quayside_view(Handle client, Viewing* viewing);
+        [DllImport(Library)] public static extern Status quayside_who(Handle client, uint body, ulong request);
+        [DllImport(Library)] public static extern Status quayside_follow(Handle client, ulong* players, uint count);
+        [DllImport(Library)] public static extern Status quayside_cue(Handle client, Cue* cue, ulong request);
+        [DllImport(Library)] public static extern Status quayside_renew(Handle client, Admission* admission);
+        [DllImport(Library)] public static extern Status quayside_leave(Handle client);
+    }
+}

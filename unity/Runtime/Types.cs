@@ -1,0 +1,106 @@
+// The types of quayside.h, which describes each field. A test holds these to its layout.
+// Lengths are in metres: X east, Y north, Z up. Angles are in radians, anticlockwise from east.
+using System;
+using System.Text;
+
+#pragma warning disable 0649 // The native library fills these.
+
+namespace Quayside
+{
+    public enum Status : uint { Ok, NotYet, Busy, BadArgument, Ended, Panicked }
+
+    public enum EventKind : uint
+    {
+        Connected, Reconnecting, Accepted, Refused, Unknown, Cue, Person, Friend, Renew,
+        Left, TurnedAway, Ended, Panicked,
+    }
+
+    public enum Layer : byte { Own, Near, Far }
+
+    public enum Stance : byte { Walk, Press, Surf }
+
+    [Flags]
+    public enum BodyFlags : byte { Surfing = 1, Airborne = 2, Shoving = 4, Performer = 8 }
+
+    /// <summary>What a player wants. It holds until the next, but a jump, shove or emote happens once.</summary>
+    public struct Intent
+    {
+        public float Heading, Facing, Pace;
+        public Stance Stance;
+        byte jump, shove;
+        public byte Emote;
+
+        public bool Jump { get { return jump != 0; } set { jump = (byte)(value ? 1 : 0); } }
+        public bool Shove { get { return shove != 0; } set { shove = (byte)(value ? 1 : 0); } }
+    }
+
+    /// <summary>What the player wants to be sent.</summary>
+    public struct Viewing
+    {
+        public float CameraX, CameraY;
+        public ushort BudgetKbit;
+        byte wholeCrowd, hasCamera;
+
+        public bool WholeCrowd { get { return wholeCrowd != 0; } set { wholeCrowd = (byte)(value ? 1 : 0); } }
+        public bool HasCamera { get { return hasCamera != 0; } set { hasCamera = (byte)(value ? 1 : 0); } }
+    }
+
+    /// <summary>A body, ready to be drawn. It is 24 bytes, and can go to a graphics buffer as it is.</summary>
+    public struct Body
+    {
+        public uint Id;
+        public float X, Y, Z;
+        /// <summary>Not a number for a far body that has not been seen to walk.</summary>
+        public float Facing;
+        public BodyFlags Flags;
+        public byte Emote;
+        public Layer Layer;
+        public byte Reserved;
+    }
+
+    public struct Block
+    {
+        public float West, South, East, North, Height;
+    }
+
+    /// <summary>Its kind says which fields it uses. It holds no pointer, so it can be kept.</summary>
+    public unsafe struct Event
+    {
+        public EventKind Kind;
+        public uint Body;
+        public ulong Request, Tick, Number;
+        public uint Lasts, Elapsed, NameLength, TextLength;
+        public fixed byte Name[56];
+        public fixed byte Text[408];
+
+        /// <summary>Whether the session is over.</summary>
+        public bool IsLast => Kind >= EventKind.Left;
+
+        /// <summary>A cue's topic, or a person's name. This allocates a string.</summary>
+        public string GetName() { fixed (byte* name = Name) return Encoding.UTF8.GetString(name, (int)NameLength); }
+
+        /// <summary>A cue's data, a person's look, or a reason. This allocates a string.</summary>
+        public string GetText() { fixed (byte* text = Text) return Encoding.UTF8.GetString(text, (int)TextLength); }
+    }
+
+    unsafe struct Frame
+    {
+        public double Tick;
+        public Body* Bodies;
+        public Block* Blocks;
+        public uint BodyCount, BlockCount;
+        public float SizeX, SizeY;
+    }
+
+    unsafe struct Admission
+    {
+        public byte* Gates, Certificates, Ticket;
+    }
+
+    unsafe struct Cue
+    {
+        public ulong Tick;
+        public byte* Topic, Data;
+        public uint Lasts, Elapsed;
+    }
+}

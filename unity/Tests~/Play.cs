@@ -1,0 +1,75 @@
+// A performer plays among a crowd: mono Play.exe GATE HASH TICKET BODIES
+// It prints what it was told, and then what its frames allocated.
+using System;
+using System.Threading;
+using Quayside;
+
+static class Play
+{
+    static Client client;
+    static readonly Body[] bodies = new Body[50000];
+    static int answers, mostBodies;
+    static object kept;
+
+    static Event Await(EventKind kind)
+    {
+        for (; ; Thread.Sleep(1))
+            while (client.Poll(out var next))
+            {
+                if (next.Kind == kind) return next;
+                if (next.IsLast) throw new Exception(next.GetText());
+            }
+    }
+
+    static void Frame(int number)
+    {
+        while (client.Poll(out var next))
+        {
+            if (next.IsLast) throw new Exception(next.GetText());
+            if (next.Kind == EventKind.Accepted) answers++;
+        }
+        client.Update();
+        mostBodies = Math.Max(mostBodies, client.CopyBodies(bodies));
+        for (var i = 0; i < client.BodyCount; i++)
+            if (client.GetBody(i).Id != bodies[i].Id) throw new Exception("the copy differs");
+        for (var i = 0; i < client.BlockCount; i++) client.GetBlock(i);
+        client.View(new Viewing { WholeCrowd = true, HasCamera = true, CameraX = number % 100, CameraY = 30 });
+        if (number % 8 == 0) client.Act(new Intent { Heading = number, Jump = true });
+        if (number % 64 == 0) client.Who(bodies[0].Id);
+        Thread.Sleep(4);
+    }
+
+    static long Allocated(Action action)
+    {
+        var before = GC.GetAllocatedBytesForCurrentThread();
+        action();
+        return GC.GetAllocatedBytesForCurrentThread() - before;
+    }
+
+    static void Main(string[] args)
+    {
+        string[] gates = { args[0] }, certificates = { args[1] };
+        client = new Client(gates, args[2], certificates, renews: true);
+        var body = Await(EventKind.Connected).Body;
+
+        Console.WriteLine($"renew {client.Renew(gates, args[2], certificates)}");
+        client.Who(body, request: 7);
+        var person = Await(EventKind.Person);
+        Console.WriteLine($"person {person.Request} {person.Number} {person.GetName()} {person.GetText()}");
+        client.Follow(new[] { person.Number + 1 });
+        Console.WriteLine($"friend {Await(EventKind.Friend).Number}");
+        client.GiveCue("solo", "é", lasts: 30);
+        Event cue;
+        do cue = Await(EventKind.Cue); while (cue.Body != body);
+        Console.WriteLine($"cue {cue.GetName()} {cue.GetText()} {cue.Lasts}");
+
+        for (var number = 0; mostBodies < int.Parse(args[3]) || answers == 0; number++) Frame(number);
+        answers = 0;
+        var bytes = Allocated(() => { for (var number = 0; number < 500 || answers == 0; number++) Frame(number); });
+        Console.WriteLine($"frames allocated {bytes} bytes; the counter sees an object: {Allocated(() => kept = new object()) > 0}");
+
+        client.Leave();
+        Await(EventKind.Left);
+        client.Dispose();
+    }
+}

@@ -1,7 +1,10 @@
 /** What an operator's login service gives a player. */
 export interface Admission {
   ticket: string;
-  /** Each as `host:port`. They are tried in turn, from any one. */
+  /**
+   * Each as `host:port`. They are tried in turn, from any one. Unless `certificates` is given, the ticket is shown to
+   * no other host, but an entry such as `*.gates.example.com` allows all under that domain.
+   */
   gates: string[];
   /** For gates with a self-signed certificate: its SHA-256, in hex. */
   certificates?: string[];

@@ -1,6 +1,7 @@
 import { type Admission, Renewal } from "./admission.js";
 import { crowdDelayMs, WholeCrowd } from "./crowd/whole-crowd.js";
 import { CueRefused, QuaysideError, type Setback } from "./errors.js";
+import { gatesToDial, mayDial } from "./hosts.js";
 import { dial } from "./line/dial.js";
 import type { Dial, Transport } from "./line/line.js";
 import { Programme, UNTIL_REPLACED } from "./programme.js";
@@ -73,7 +74,7 @@ export class Client {
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
   constructor(admission: Admission, options: Options = {}) {
-    if (admission.gates.length === 0) throw new RangeError("Name at least one gate.");
+    if (gatesToDial(admission).length === 0) throw new RangeError("Name at least one gate.");
     [this.admission, this.#renew] = [admission, options.renew];
     const session = this.#session;
     session.questions.followsVenue = true;
@@ -274,8 +275,14 @@ export class Client {
   #runErrands(): void {
     const session = this.#session;
     for (let errand; !this.#closedBy && (errand = session.errand(micros()));) {
-      const wasTrying = this.#board.calls.present !== undefined;
-      this.#board.run(errand, this.admission, session.standby.naming.address);
+      const [wasTrying, partner] = [this.#board.calls.present !== undefined, session.standby.naming.address];
+      if (errand === "dialStandby" && partner && !mayDial(this.admission, partner)) {
+        // It is as good as a partner that does not answer. It may be a new gate, which the login service knows by now.
+        session.standby.hangUp();
+        this.#renewal.onUnreachable(performance.now());
+        continue;
+      }
+      this.#board.run(errand, this.admission, partner);
       if (wasTrying && (errand === "dial" || errand === "switch")) this.#publish({ kind: "reconnecting" });
     }
   }
@@ -283,7 +290,7 @@ export class Client {
   /** One that fails, or never replies, is asked again. */
   async #askForAdmission(): Promise<void> {
     const admission = await this.#renew!().catch(() => undefined);
-    if (!admission?.gates.length) return;
+    if (!admission || gatesToDial(admission).length === 0) return;
     this.admission = admission;
     if (this.#renewal.onReply()) this.#rejoinsAt = 0;
   }

@@ -1,4 +1,5 @@
 import type { Admission } from "./admission.js";
+import { gatesToDial, isListed } from "./hosts.js";
 import type { Dial, Line, Route, Transport } from "./line/line.js";
 import type { Errand } from "./session/errands.js";
 
@@ -45,11 +46,8 @@ export class Switchboard {
   ) {}
 
   /** A standby is dialled at `partner`, if the player's gate has named one. */
-  run(
-    errand: Errand,
-    { gates, certificates = [], plainWebSocket = false }: Admission,
-    partner?: string,
-  ): void {
+  run(errand: Errand, admission: Admission, partner?: string): void {
+    const [gates, { certificates = [], plainWebSocket = false }] = [gatesToDial(admission), admission];
     const now = performance.now();
     if (errand === "dial" || errand === "switch") this.#learnFromFailure(now);
     const way = { certificates, plainWebSocket, prefersWebSocket: now < this.#prefersWebSocketUntil };
@@ -57,7 +55,9 @@ export class Switchboard {
     if (errand === "move") this.#recast("present", "old", now);
     if (errand === "move" || errand === "switch") this.#recast("standby", "present", now);
     if (errand === "dial") this.#call("present", { ...way, gate: this.#pick(gates) }, now);
-    if (errand === "dialStandby") this.#call("standby", { ...way, gate: partner ?? this.#pick(gates) }, now);
+    if (errand !== "dialStandby") return;
+    const caution = partner && !isListed(admission, partner) && { mustPin: true, plainWebSocket: false };
+    this.#call("standby", { ...way, ...caution, gate: partner ?? this.#pick(gates) }, now);
   }
 
   /** All of them, unless some are named. */

@@ -23,6 +23,8 @@ export class Gates {
   /** Those that a player has asked for no more frames. */
   readonly hushed = new Set<string>();
   isFull = false;
+  /** The address that each gate names as a partner, with its welcome. */
+  partner: string | undefined;
   refusesTicket = (_ticket: string) => false;
   /** A queue on the way down only, as when somebody in the house is downloading. */
   downQueueMs = 0;
@@ -79,6 +81,8 @@ export class Gates {
       if (kind === 1 && this.refusesTicket(ticket())) reply(CLOSE, [...attempt, BAD_TICKET]);
       else if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
+      if (kind === 1 && this.partner && gate !== this.partner)
+        reply(140, [...attempt, ...unsigned(4, 1), 0, 0, ...new TextEncoder().encode(this.partner)]);
       if (kind === 1) this.close = (reason) => reply(CLOSE, [...attempt, reason]);
       if (kind === 1) this.hellos.add(`${contents.subarray(6, 14)} ${contents[14]}`);
       if (kind === 2)

@@ -7,6 +7,7 @@ use quayside_transport::{ConnectionId, Ending, Hub, Route, Transport, Trust};
 use quayside_wire::Turnaway;
 
 use super::Error;
+use super::hosts::Hosts;
 use crate::Errand;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
@@ -41,6 +42,7 @@ impl Role {
 pub struct Dialler {
     pub hub: Hub,
     gates: Vec<Route>,
+    hosts: Hosts,
     next_gate: usize,
     /// The gate to dial next, if the present one has named it.
     named: Option<Route>,
@@ -50,7 +52,7 @@ pub struct Dialler {
     pub last_failure: String,
     /// Whether a gate has said that it is too busy to shake hands.
     was_refused: bool,
-    /// A call has ended, or been given up, before it opened.
+    /// A call has ended, or been given up, before it opened, or its host is not on the list.
     pub has_missed_a_gate: bool,
     cuts: u32,
     prefers_websocket_until: Duration,
@@ -74,11 +76,12 @@ struct Call {
 
 impl Dialler {
     /// Starts with the gate that `seed` picks, so that players who share a list spread over it.
-    pub fn new(hub: Hub, gates: Vec<Route>, seed: usize) -> Dialler {
+    pub fn new(hub: Hub, gates: Vec<Route>, hosts: Hosts, seed: usize) -> Dialler {
         Dialler {
             hub,
             next_gate: seed % gates.len(),
             gates,
+            hosts,
             named: None,
             calls: Default::default(),
             rests_until: Duration::ZERO,
@@ -91,8 +94,8 @@ impl Dialler {
         }
     }
 
-    pub fn renew(&mut self, gates: Vec<Route>, trust: &Trust) -> io::Result<()> {
-        self.gates = gates;
+    pub fn renew(&mut self, gates: Vec<Route>, hosts: Hosts, trust: &Trust) -> io::Result<()> {
+        (self.gates, self.hosts) = (gates, hosts);
         self.hub.trust(trust)
     }
 
@@ -129,8 +132,13 @@ impl Dialler {
         }
     }
 
-    pub fn name_next(&mut self, gate: Route) {
-        self.named = Some(gate);
+    /// Returns whether this address, which a gate has named, may be dialled and has been found.
+    pub fn name_next(&mut self, address: &str) -> bool {
+        let is_allowed = self.hosts.allow(address);
+        // It may be a new gate, which the login service knows by now.
+        self.has_missed_a_gate |= !is_allowed;
+        self.named = is_allowed.then(|| Route::resolve(address).ok()).flatten();
+        self.named.is_some()
     }
 
     pub fn send(&mut self, role: Role, packet: &[u8]) {

@@ -10,6 +10,7 @@ use quayside_world::{BodyId, InputNumber, Tick};
 use tokio::sync::oneshot;
 
 use super::dialler::{Dialler, Role};
+use super::hosts::Hosts;
 use super::mailbox::Mailbox;
 use super::renewal::Renewal;
 use super::{Admission, Error, Update};
@@ -102,13 +103,12 @@ impl Driver {
             if matches!(errand, Errand::Dial | Errand::Switch) && session.body().is_some() {
                 self.publish(Update::Reconnecting);
             }
-            if let (Errand::DialStandby, Some(address)) = (errand, session.partner_address()) {
-                // A name that cannot be found is as good as a partner that does not answer.
-                let Ok(partner) = Route::resolve(address) else {
-                    session.standby_disconnected();
-                    continue;
-                };
-                self.dialler.name_next(partner);
+            // One that cannot be dialled is as good as a partner that does not answer.
+            if let (Errand::DialStandby, Some(address)) = (errand, session.partner_address())
+                && !self.dialler.name_next(address)
+            {
+                session.standby_disconnected();
+                continue;
             }
             self.dialler.run(now, errand);
         }
@@ -126,9 +126,10 @@ impl Driver {
         if std::mem::take(&mut self.dialler.has_missed_a_gate) {
             self.renewal.on_unreachable(now);
         }
-        for (gates, Admission { trust, ticket, .. }) in login.replies.try_iter().filter(|it| !it.0.is_empty())
+        for (routes, Admission { gates, trust, ticket }) in
+            login.replies.try_iter().filter(|it| !it.0.is_empty())
         {
-            self.dialler.renew(gates, &trust)?;
+            self.dialler.renew(routes, Hosts::new(&gates, &trust), &trust)?;
             let was_refused = self.renewal.on_reply(ticket != session.ticket());
             session.renew_ticket(&ticket);
             if was_refused {

@@ -2,6 +2,7 @@
 
 mod dialler;
 mod driver;
+mod hosts;
 mod mailbox;
 mod renewal;
 
@@ -20,6 +21,7 @@ use tokio::sync::oneshot;
 
 use self::dialler::Dialler;
 use self::driver::{Driver, Login, Shared, lock};
+use self::hosts::{Hosts, is_pattern};
 use self::mailbox::Mailbox;
 pub use self::renewal::Admission;
 use self::renewal::Renewal;
@@ -97,7 +99,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Joins through any of `gates`, each `host:port`, and returns once the player can act.
+    /// Joins through any of `gates`, each `host:port`, and returns once the player can act. With
+    /// [`Trust::Authorities`] the ticket is shown to no other host, but an entry `*.domain` allows all under that domain.
     pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
         let routes = resolve(gates);
         if routes.is_empty() {
@@ -122,7 +125,8 @@ impl Client {
 
         let (updates, seed) = (Arc::<Mailbox>::default(), RandomState::new().hash_one(()));
         let (entered, has_entered) = oneshot::channel();
-        let (dialler, renewal) = (Dialler::new(hub, routes, seed as usize), Renewal::new(seed));
+        let (dialler, renewal) =
+            (Dialler::new(hub, routes, Hosts::new(gates, trust), seed as usize), Renewal::new(seed));
         let driver = Driver { dialler, renewal, updates: updates.clone(), entered: Some(entered) };
         let client = Client { shared: shared.clone(), waker, updates };
         thread::Builder::new().name("quayside-client".into()).spawn(move || driver.run(shared))?;
@@ -285,5 +289,10 @@ fn ending(shared: &Mutex<Shared>) -> Error {
 }
 
 fn resolve(gates: &[impl AsRef<str>]) -> Vec<Route> {
-    gates.iter().filter_map(|gate| Route::resolve(gate.as_ref()).ok()).collect()
+    gates
+        .iter()
+        .map(AsRef::as_ref)
+        .filter(|gate| !is_pattern(gate))
+        .filter_map(|gate| Route::resolve(gate).ok())
+        .collect()
 }

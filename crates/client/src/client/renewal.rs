@@ -17,7 +17,7 @@ const MOST_REFUSALS: u32 = 3;
 /// What an operator's login service gives a player.
 #[derive(Clone, Debug)]
 pub struct Admission {
-    /// Each is `host:port`.
+    /// Each is `host:port`, or a pattern as for [`Client::join`](super::Client::join).
     pub gates: Vec<String>,
     pub trust: Trust,
     pub ticket: String,

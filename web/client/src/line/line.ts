@@ -7,6 +7,8 @@ export interface Route {
   /** SHA-256 hashes in hex, of which a self-signed certificate must have one. Empty for a real one. */
   certificates: string[];
   plainWebSocket: boolean;
+  /** The login service has not listed this host, so nothing but one of `certificates` shows that it is a gate. */
+  mustPin?: boolean;
   /** The network seems to cut UDP flows soon after their handshake. */
   prefersWebSocket?: boolean;
 }

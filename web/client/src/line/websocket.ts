@@ -2,6 +2,10 @@ import { type Dial, sendOrDrop, webSocketUrl } from "./line.js";
 
 /** A browser's. It cannot pin a certificate. */
 export const dialWebSocket: Dial = (route, listener) => {
+  if (route.mustPin) {
+    const refusal = setTimeout(() => listener.closed());
+    return { send() {}, close: () => clearTimeout(refusal) };
+  }
   const socket = new WebSocket(webSocketUrl(route));
   socket.binaryType = "arraybuffer";
   socket.onopen = () => listener.opened("WebSocket");

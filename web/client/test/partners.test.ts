@@ -1,0 +1,57 @@
+// To whom a client shows its ticket (SECURITY.md).
+import { readFileSync } from "node:fs";
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { type Admission, Client, type Dial } from "../src/index.js";
+import { dialWebSocket } from "../src/line/websocket.js";
+import { Gates, pass } from "./gates.js";
+
+const CASES = readFileSync(new URL("../../../crates/client/tests/hosts.txt", import.meta.url), "utf8");
+const [, GIVEN = [], ...VERDICTS] = CASES.trim()
+  .split("\n")
+  .map((line) => line.split(" "));
+const ADMISSION: Admission = { ticket: "t", gates: GIVEN };
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void (vi.useRealTimers(), vi.unstubAllGlobals()));
+
+const naming = (partner?: string) => Object.assign(new Gates(20), { partner });
+
+test.each(VERDICTS)(
+  "with no pinned certificate, is a named partner dialled? %s: %s",
+  async (may, address) => {
+    const gates = naming(address);
+    const client = new Client(ADMISSION, gates);
+    await pass(3_000);
+    expect(client.body).toBe(7);
+    expect(gates.dialled.slice(1).includes(address!)).toBe(may === "yes");
+  },
+);
+
+test("a pattern is never dialled", async () => {
+  const gates = naming();
+  GIVEN.forEach((gate) => gates.dead.add(gate));
+  new Client(ADMISSION, gates);
+  await pass(60_000);
+  expect(new Set(gates.dialled)).toEqual(new Set(GIVEN.filter((gate) => !gate.startsWith("*"))));
+});
+
+test("a partner that is not on the list sends the client to the login service for a newer one", async () => {
+  const renew = vi.fn(async () => ADMISSION);
+  new Client(ADMISSION, { dial: naming("new.example.com:1").dial, renew });
+  await pass(4_000);
+  expect(renew).toHaveBeenCalled();
+});
+
+test("with a pinned certificate any host is dialled, but not by a browser's WebSocket, which cannot pin", async () => {
+  const [gates, urls] = [naming("thief.net:1"), [] as string[]];
+  vi.stubGlobal("WebSocket", function (url: string) {
+    urls.push(url);
+  });
+  const dial: Dial = (route, listener) => {
+    dialWebSocket(route, { opened() {}, received() {}, closed() {} });
+    return gates.dial(route, listener);
+  };
+  new Client({ ticket: "t", gates: ["a:1"], certificates: ["00"], plainWebSocket: true }, { dial });
+  await pass(3_000);
+  expect([gates.dialled, urls]).toEqual([["a:1", "thief.net:1"], ["ws://a:1/play"]]);
+});

@@ -8,7 +8,7 @@ use quayside_wire::{
     Area, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, Tier,
     Time, Turnaway, Up, VERSION, Watch,
 };
-use quayside_world::{BodyId, Place, PlayerRole};
+use quayside_world::{BodyId, InputNumber, Place, PlayerRole};
 
 use crate::audience::{Line, Viewer, watch};
 use crate::crowd::Crowd;
@@ -122,4 +122,38 @@ fn a_spectator_who_is_removed_may_come_back_and_one_who_is_banned_may_not() {
         rig.gate.players() == 0
             && rig.heard(3).any(|(_, it)| matches!(it, Down::Close(it) if it.reason == Reason::Banned))
     );
+}
+
+/// The log, which refuses a banned fan's return, never hears of a spectator's.
+#[test]
+fn a_banned_spectator_is_sent_nothing_more_and_can_neither_resume_nor_stand_by_until_they_are_unbanned() {
+    let mut rig = small_venue();
+    let impose = |rig: &mut Rig, count: u64, player: u32, sanction| {
+        let news =
+            Sanctions { after: Some(count - 1), sanctions: vec![(PlayerId(player.into()), sanction)], count };
+        rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
+        rig.run(ms(1));
+        rig.packets.clear();
+        rig.run(ms(200));
+    };
+    come(&mut rig, 1, 1);
+    let banned = Sanction::Banned(rig.tick());
+    impose(&mut rig, 1, PLAYER + 1, banned);
+    assert!(rig.heard(1).count() > 0 && rig.closes.is_empty(), "another's ban has put them out");
+    impose(&mut rig, 2, PLAYER, banned);
+    assert_eq!(rig.heard(1).count(), 0);
+
+    let (ticket, purpose) = (&ticket(), Purpose::Resume { last_input: InputNumber(0) });
+    let resume = Up::Hello { version: VERSION, attempt: 2, session: SessionId(1), purpose, ticket };
+    for (connection, message) in [(2, resume), (3, Up::StandBy { ticket })] {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        rig.say(connection, Seat(0), message);
+        rig.run(ms(100));
+        assert!(rig.heard(connection).all(|(_, it)| matches!(it, Down::Close(_))));
+    }
+    assert_eq!(rig.closes, [1, 2, 3].map(|nth| (ConnectionId(nth), Reason::Banned)));
+
+    impose(&mut rig, 3, PLAYER, Sanction::Unbanned);
+    come(&mut rig, 4, 2);
+    assert_eq!((rig.gate.players(), rig.closes.len()), (1, 3));
 }

@@ -23,6 +23,7 @@ pub mod placement;
 pub mod sim;
 mod source;
 mod stall;
+mod timeouts;
 mod token_bucket;
 pub mod warm;
 

@@ -6,8 +6,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-/// Orders come every tick, and a log that waits says so nearly as often. This long without either breaks the contact.
-const BLACKOUT: Duration = Duration::from_millis(180);
+use crate::timeouts::BLACKOUT;
 
 #[derive(Default)]
 pub struct Contact {

@@ -11,13 +11,10 @@ use super::casting::Candidate;
 use crate::address::{MachineId, NodeId};
 use crate::control::{Cast, LotId};
 use crate::message::Pulse;
-use crate::sim::{DOZING_PULSE_EVERY, PULSE_EVERY, SPARE_PULSE_EVERY};
+use crate::sim::DOZING_PULSE_EVERY;
 use crate::stall::Trouble;
+use crate::timeouts::{MISSED_PULSES, PULSE_EVERY, SPARE_PULSE_EVERY};
 
-/// Pulses that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
-const MISSED_PULSES: u32 = 4;
-/// The soonest after a link fails that the node at its other end can be taken for dead.
-pub const SHORTEST_FATAL_SILENCE: Duration = PULSE_EVERY.saturating_mul(MISSED_PULSES - 1);
 /// A lane this many ticks behind the last final one is not keeping up.
 const BEHIND_TICKS: u64 = 4;
 /// A node whose orders are this many ticks old is not hearing the log.

@@ -35,17 +35,14 @@ use crate::follower::Follower;
 use crate::message::{Beat, Chase, Report};
 use crate::placement::{Brief, Planner, Sizing};
 use crate::stall::{StallMeter, Trouble};
+use crate::timeouts::{ANNOUNCEMENTS_SENT_FOR, DIRECTOR_BEAT_EVERY, SHORTEST_FATAL_SILENCE, TO_LOOK_AROUND};
 use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
 
 /// How often it looks at its timers, none of which is in a healthy tick's path.
 const ROUND: Duration = Duration::from_millis(10);
-const BEAT_EVERY: Duration = Duration::from_millis(50);
 /// A report that has not come this long after its window closed may have been lost.
 const CHASE_AFTER: Duration = Duration::from_millis(45);
 const CHASE_AGAIN: Duration = Duration::from_millis(30);
-/// Back in contact, a director judges nobody until it has had time to hear from everybody.
-const TO_LOOK_AROUND: Duration = Duration::from_millis(300);
-const SUBSCRIPTION_LASTS: Duration = Duration::from_secs(2);
 /// The most announcements that are sent again for one request.
 const RECAP_TICKS: usize = 64;
 
@@ -214,7 +211,7 @@ impl Director {
             }
             self.keeper.wake(now, tally, &self.control, self.layout, out);
             // Nodes that fall silent together with the log may be well, and this director deaf.
-            let hears = self.contact.silence(now) < health::SHORTEST_FATAL_SILENCE;
+            let hears = self.contact.silence(now) < SHORTEST_FATAL_SILENCE;
             if hears && since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
                 self.placing.wake(now, &mut self.health, &self.control, out);
             }
@@ -222,7 +219,7 @@ impl Director {
         if now < self.next_beat {
             return;
         }
-        self.next_beat = now + BEAT_EVERY;
+        self.next_beat = now + DIRECTOR_BEAT_EVERY;
         let beat = Beat { last_final: self.last_final(), fit };
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
         // One that does not hear the log cannot lead, and must not keep the others from taking over.
@@ -232,7 +229,7 @@ impl Director {
             // leader alone cannot hear this director's plans.
             self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, beat));
         }
-        self.gates.forget_unheard_since(now - SUBSCRIPTION_LASTS);
+        self.gates.forget_unheard_since(now - ANNOUNCEMENTS_SENT_FOR);
 
         let overloaded = self.overload.judge(now);
         if notice.overloaded {

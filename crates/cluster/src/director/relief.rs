@@ -11,6 +11,7 @@ use quayside_wire::Time;
 
 use crate::address::GateId;
 use crate::message::{Load, Movers, Partners, Relief};
+use crate::timeouts::LOAD_FRESH_FOR;
 
 /// In strict pairs a gate would have to stay under 42% busy, to have room to cover for the other. With four, under 68%.
 const PARTNERS: usize = 4;
@@ -23,8 +24,6 @@ const ROOM_UP_TO: u8 = 60;
 const PRESSED_FOR: Duration = Duration::from_secs(1);
 /// A gate that has room only because it has just been relieved must not be given the next one's players.
 const SPARED_FOR: Duration = Duration::from_secs(5);
-/// A gate that has missed two reports is sent nobody.
-const FRESH_FOR: Duration = Duration::from_millis(500);
 /// About what the players of one referral will add, and how much of that each later report already shows.
 const REFERRAL: u8 = 6;
 const SHOWN_BY_A_REPORT: u8 = 2;
@@ -48,7 +47,7 @@ impl Known {
     }
 
     fn has_room(&self, now: Time) -> bool {
-        let is_open = self.load.address.is_some() && now.since(self.heard) < FRESH_FOR;
+        let is_open = self.load.address.is_some() && now.since(self.heard) < LOAD_FRESH_FOR;
         is_open && now >= self.spared_until && self.prospect() <= ROOM_UP_TO
     }
 

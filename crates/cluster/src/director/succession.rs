@@ -9,9 +9,8 @@ use quayside_world::Tick;
 
 use crate::address::DirectorId;
 use crate::message::Beat;
+use crate::timeouts::SUCCEED_AFTER;
 
-/// How long the leader may be silent or unfit. Each later standby waits a little longer than the one before.
-const PATIENCE: Duration = Duration::from_millis(200);
 const STAGGER: Duration = Duration::from_millis(60);
 /// A director that is this many ticks behind is not hearing from the lanes.
 const BEHIND_TICKS: u64 = 15;
@@ -43,6 +42,6 @@ impl Succession {
     ) -> bool {
         let seen =
             if fit { &self.fit } else { &self.working }.get(&leader).map_or(since, |&seen| seen.max(since));
-        now.since(seen) > PATIENCE + STAGGER * me.0.into()
+        now.since(seen) > SUCCEED_AFTER + STAGGER * me.0.into()
     }
 }

@@ -18,9 +18,9 @@ use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::follower::Follower;
 use crate::message::{Load, Subscribe};
+use crate::timeouts::RENEW_ANNOUNCEMENTS_EVERY;
 use crate::{Address, Event, Layout, Message, Part};
 
-const SUBSCRIBE_EVERY: Duration = Duration::from_millis(200);
 /// When an announcement seems to have been lost.
 const SUBSCRIBE_AGAIN: Duration = Duration::from_millis(30);
 const TELL_SERVED_EVERY: Duration = Duration::from_secs(1);
@@ -171,7 +171,7 @@ impl Backend {
     }
 
     fn next_subscribe(&self) -> Time {
-        self.subscribed + if self.crowd.has_gap() { SUBSCRIBE_AGAIN } else { SUBSCRIBE_EVERY }
+        self.subscribed + if self.crowd.has_gap() { SUBSCRIBE_AGAIN } else { RENEW_ANNOUNCEMENTS_EVERY }
     }
 }
 

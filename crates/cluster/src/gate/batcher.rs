@@ -9,13 +9,10 @@ use quayside_wire::{Schedule, Time};
 use super::Out;
 use crate::Address;
 use crate::message::{Submit, Submitted};
+use crate::timeouts::{GATHER_FOR, LAST_CALL};
 
-/// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.
-const GATHER_FOR: Duration = Duration::from_micros(700);
 /// A batch also waits until this long after the last one.
 const BATCH_EVERY: Duration = Duration::from_millis(4);
-/// But not for that, once a window closes within this long.
-const LAST_CALL: Duration = Duration::from_millis(3);
 /// Well within what a gate may send in one message.
 const MOST_INPUTS: usize = 16_384;
 

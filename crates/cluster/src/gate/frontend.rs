@@ -18,12 +18,11 @@ use crate::address::{GateId, Group};
 use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::message::NotLeader;
+use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use crate::{Address, Event, Layout, Message};
 
 /// Six times in a tick.
 const LOOK_EVERY: Duration = Duration::from_micros(5_556);
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
-const ROLL_EVERY_SWEEPS: u64 = 3;
 
 /// One thread's players. Its shell hands over all that has arrived from them and from the backend, calls
 /// [`Frontend::wake`], gives the outbox to the backend, and then empties [`Frontend::poll_transmit`].

@@ -14,29 +14,22 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{FINAL_WITHIN, Schedule, Time};
+use quayside_wire::{Schedule, Time};
 use quayside_world::Tick;
 
 use super::Out;
 use crate::Address;
 use crate::address::GateId;
 use crate::message::{GateHeartbeat, Relief};
+use crate::timeouts::{HEARTBEAT_EVERY, LOST_AFTER, QUIET_FOR, SENT_BY};
 
 /// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a
 /// gate which wakes up later than that is never the first to send the tick (P4).
 const HEARD_WITHIN: Duration = Duration::from_millis(25);
-/// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.
-const SENT_BY: Duration = FINAL_WITHIN.saturating_add(Duration::from_millis(30));
 /// A tick that is announced late is not any gate's fault, and each gets this long to send it.
 const SENT_WITHIN: Duration = Duration::from_millis(70);
-/// Heartbeats come with each tick, and this often while there are none.
-const HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
-/// How long a partner's word that it is not covering holds.
-const QUIET_FOR: Duration = Duration::from_millis(75);
 /// It says that it is covering until it has not for this long.
 const COVERING_FOR: Duration = Duration::from_millis(70);
-/// A partner that is silent for this long is replaced. Sooner, and each stall would cost its players a handshake.
-const LOST_AFTER: Duration = Duration::from_millis(1_200);
 /// Or one that is this far behind with final ticks.
 const MOST_TICKS_BEHIND: u64 = 36;
 /// Players take a while to leave a partner, which meanwhile must not take silence for a stall.

@@ -2,7 +2,6 @@
 //! however many gates there are, and nobody needs to know where a gate's players stand.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use quayside_wire::{Record, Time, View};
 use quayside_world::{Body, Tick};
@@ -11,10 +10,9 @@ use crate::address::GateId;
 use crate::control::{CastId, LotId};
 use crate::delta::{Bodies, Codec, Notes};
 use crate::message::{ExactQuery, ExactReply, Lane, ResendScene, Scene};
+use crate::timeouts::SCENES_SENT_FOR;
 use crate::{Address, Outbox};
 
-/// A gate that has been silent for this long is gone.
-const SUBSCRIPTION_LASTS: Duration = Duration::from_millis(1500);
 /// A body that has gone from a lot's provisional lane is still shown by it, as it was last seen, for this
 /// many ticks: its taker may not have it yet. The gate prefers whichever copy is newer.
 const LINGER_TICKS: u64 = 10;
@@ -55,7 +53,7 @@ impl Publisher {
         bodies: &[Body],
         out: &mut Outbox<Job>,
     ) {
-        self.gates.retain(|_, heard| now < *heard + SUBSCRIPTION_LASTS);
+        self.gates.retain(|_, heard| now < *heard + SCENES_SENT_FOR);
         self.last_shown.retain(|&(_, of), shown| of != lane || tick.since(shown.tick) <= LINGER_TICKS);
         if self.gates.is_empty() {
             return;

@@ -1,7 +1,5 @@
 //! Choosing whom one player sees in one frame.
 
-use std::time::Duration;
-
 use quayside_wire::{FAR_EVERY, FARTHER, NEAREST, Record, STEPS_PER_METRE, Schedule, TICK, Tier, Time};
 use quayside_world::Tick;
 
@@ -10,15 +8,12 @@ use super::overload::Pace;
 use crate::delta::Notes;
 use crate::gate::connections::Player;
 use crate::gate::view::{Edge, FinalView, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
+use crate::timeouts::FINAL_SENT_BY;
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.
 const FAR_SPARE: usize = 10;
 /// And again as soon as the player has moved this share of it: a runner soon has another crowd around them.
 const FAR_HOLDS_FOR: f32 = 0.04;
-/// Announcements jitter against a player's frames. If every frame took all the final ticks that it could,
-/// some would hold none and the next two, which does not fit a packet. So a frame takes one, and more only
-/// of those that would be older than this by the next frame. The guard is 450 ms.
-const FINAL_SENT_BY: Duration = Duration::from_millis(400);
 /// It also takes one more once there has been one to spare for this many frames, as after a hiccup.
 const CATCH_UP_AFTER: u8 = 15;
 const MOST_FINALS: usize = 4;

@@ -1,7 +1,5 @@
 //! Tells the shards whom this gate hears, so that a player's intent holds for as long as any gate does (P6).
 
-use std::time::Duration;
-
 use quayside_wire::Time;
 
 use crate::Layout;
@@ -9,8 +7,8 @@ use crate::address::Group;
 use crate::gate::Out;
 use crate::gate::connections::Players;
 use crate::message::Heard;
+use crate::timeouts::REPORT_HEARD_EVERY;
 
-const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// A packet is told of this often, as a report may be lost.
 const REPORTS: u8 = 3;
 
@@ -43,7 +41,7 @@ impl HeardReports {
         if now < self.next {
             return;
         }
-        self.next = now + REPORT_EVERY;
+        self.next = now + REPORT_HEARD_EVERY;
         let mut reports = vec![Heard::default(); layout.shards.into()];
         for (body, last) in players.last_heard().filter(|(_, last)| !last.is_reported()) {
             last.reports_left -= 1;

@@ -36,8 +36,8 @@ use crate::control::{Cast, CastId, LotId, Notice, Role};
 use crate::delta::{Codec, Decoder};
 use crate::finality::Announcement;
 use crate::message::{Lane, ResendScene, Scene, SubscribeScenes};
+use crate::timeouts::RENEW_SCENES_EVERY;
 
-const SUBSCRIBE_EVERY: Duration = Duration::from_millis(400);
 /// A scene that stands alone is several times as large as the rest, so one has time to come before the next is asked for.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 const GRID_EVERY_TICKS: u64 = 15;
@@ -155,7 +155,7 @@ impl CrowdView {
             return Time::default();
         }
         let provisional = self.provisional.next_wake(notice.schedule, 1 + u64::from(overloaded));
-        provisional.min(self.finals.next_wake()).min(self.subscribed.1 + SUBSCRIBE_EVERY)
+        provisional.min(self.finals.next_wake()).min(self.subscribed.1 + RENEW_SCENES_EVERY)
     }
 
     /// The first final tick that is worth being told of.
@@ -170,7 +170,7 @@ impl CrowdView {
 
     /// Understudies are told too, so that they know the gates when they become owners.
     fn subscribe(&mut self, now: Time, cast: &Cast, out: &mut Out) {
-        if cast.id != self.subscribed.0 || now >= self.subscribed.1 + SUBSCRIBE_EVERY {
+        if cast.id != self.subscribed.0 || now >= self.subscribed.1 + RENEW_SCENES_EVERY {
             self.subscribed = (cast.id, now);
             self.streams.retain(|&(lot, _), _| cast.role(lot).is_some());
             let nodes: BTreeSet<_> = cast.roles.iter().flat_map(Role::nodes).collect();

@@ -14,10 +14,12 @@ use super::{Base, Entry, Job, Settings, Write};
 use crate::address::{Group, ReplicaId};
 use crate::message::{AskOpened, Caucus, NotLeader, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Event, Layout, Outbox};
-use leadership::{BEAT, Callers, Election, HoldOff, LagMeter, QUORUM_PATIENCE, RoundTrips, Tenure};
+use leadership::{Callers, Election, HoldOff, LagMeter, RoundTrips, Tenure};
 pub use safety::Store;
 use safety::{Member, Phase, Role, RollCall, roll_call};
 use space::Space;
+
+use crate::timeouts::{BEAT, QUORUM_PATIENCE};
 
 /// With a megabyte to a fetch, a follower catches up at about 100 MB a second, and leaves its leader
 /// time for the show.

@@ -9,12 +9,11 @@ use quayside_world::{Place, PlayerRole};
 
 use crate::Address;
 use crate::message::{JoinRequest, SessionKey};
+use crate::timeouts::JOIN_BELIEVED_FOR;
 
 const MOST_WAITING: usize = 1 << 16;
 /// Each gate meters a ticket by itself, so one that is shown at all of them could fill the queue.
 const MOST_OF_ONE_PLAYER: usize = 4;
-/// A client repeats its hello several times a second. One that has not for this long wants no body any more.
-const BELIEVED_FOR: Duration = Duration::from_secs(10);
 /// A gate may think that a ticket has begun a moment before the leader does.
 const CLOCKS_DIFFER_BY: Duration = Duration::from_millis(500);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
@@ -51,7 +50,7 @@ pub struct JoinQueue {
 impl JoinQueue {
     pub fn push(&mut self, now: Time, gate: Address, request: JoinRequest, crowded: bool) {
         let JoinRequest { session, ticket, asked, beside } = request;
-        if asked + BELIEVED_FOR < now || !self.has_room_for(session) {
+        if asked + JOIN_BELIEVED_FOR < now || !self.has_room_for(session) {
             return;
         }
         let joiner = self.joiners.entry(session).or_insert_with(|| {
@@ -89,7 +88,7 @@ impl JoinQueue {
         for session in self.unchecked.drain(..self.unchecked.len().min(CHECKS_AT_ONCE)) {
             let joiner = self.joiners.get_mut(&session).expect("whoever is queued is a joiner");
             // It may have expired since its gate read it.
-            match tickets.check_within(&joiner.ticket, now - BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
+            match tickets.check_within(&joiner.ticket, now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
                 Ok(ticket)
                     if ticket.player == session.player && ticket.profile.role != PlayerRole::Spectator =>
                 {
@@ -116,7 +115,7 @@ impl JoinQueue {
     fn expire(&mut self, now: Time) {
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRE_EVERY;
-            self.joiners.retain(|_, joiner| now <= joiner.asked + BELIEVED_FOR);
+            self.joiners.retain(|_, joiner| now <= joiner.asked + JOIN_BELIEVED_FOR);
             for queue in [&mut self.unchecked, &mut self.checked] {
                 queue.retain(|session| self.joiners.contains_key(session));
             }

@@ -3,15 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use quayside_world::{BodyId, TICKS_PER_SECOND};
+use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use super::state::State;
+use crate::timeouts::{GATES_SILENT_TICKS, SHOWN_OUT_TICKS};
 
-/// Longer than answers are kept, so a player who comes back in time for those finds their body too.
-const SHOWN_OUT_AFTER: u64 = 90 * TICKS_PER_SECOND;
-/// When no gate has spoken for this long, it is the venue that is away and not its players.
-const GATES_SILENT_AFTER: u64 = 15 * TICKS_PER_SECOND;
 /// Bodies looked at in each tick. A full house takes five seconds.
 const SWEEP: usize = 256;
 
@@ -54,13 +51,13 @@ impl Presence {
 
     /// Counts one seal, and returns the bodies that are to be shown out.
     pub fn sweep(&mut self, state: &State) -> BTreeSet<BodyId> {
-        if self.clock - self.gate_spoke >= GATES_SILENT_AFTER {
+        if self.clock - self.gate_spoke >= GATES_SILENT_TICKS {
             return BTreeSet::new();
         }
         self.clock += 1;
         let mut bodies = state.members.range(self.sweep_from..).map(|(&body, _)| body);
         let is_absent =
-            |body: &BodyId| self.clock - *self.named.entry(*body).or_insert(self.clock) > SHOWN_OUT_AFTER;
+            |body: &BodyId| self.clock - *self.named.entry(*body).or_insert(self.clock) > SHOWN_OUT_TICKS;
         let staying = bodies.by_ref().take(SWEEP).filter(|body| !state.leaving.contains(body));
         self.missed.extend(staying.filter(is_absent));
         self.sweep_from = bodies.next().unwrap_or_default();

@@ -8,10 +8,8 @@ use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{SessionEnd, SessionKey};
+use crate::timeouts::SESSIONS_KEPT_TICKS;
 
-/// Far longer than a request to join is believed, so no copy of one can begin its session again. Also longer
-/// than answers are kept, so an ended session can still ask for its own.
-const REMEMBERED_TICKS: u64 = 120 * TICKS_PER_SECOND;
 /// For each player. One who begins more sessions than this in that time can confuse only themselves.
 const MOST_REMEMBERED: usize = 16;
 const FORGET_EVERY: u64 = 20 * TICKS_PER_SECOND;
@@ -79,7 +77,7 @@ impl PastSessions {
     /// Called for every tick.
     pub fn forget_old(&mut self, tick: Tick) {
         if tick.0.is_multiple_of(FORGET_EVERY) {
-            self.players.retain(|_, past| tick < past.refilled.max(past.last_end + REMEMBERED_TICKS));
+            self.players.retain(|_, past| tick < past.refilled.max(past.last_end + SESSIONS_KEPT_TICKS));
         }
     }
 }

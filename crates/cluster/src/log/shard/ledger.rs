@@ -6,7 +6,8 @@ use quayside_wire::{Answer, Refusal};
 use quayside_world::{InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{MOST_TICKS_AHEAD, REMEMBERED_TICKS, SUMMARY_EVERY};
+use super::{MOST_TICKS_AHEAD, SUMMARY_EVERY};
+use crate::timeouts::ANSWERS_KEPT_TICKS;
 use crate::warm::warm;
 
 /// Honest players count up, so answers are kept by the page: about two and a half bytes for each.
@@ -21,7 +22,7 @@ const FIRST_TICK_CODE: u16 = 1 + REFUSALS.len() as u16;
 /// An accepted input's tick is kept modulo this. Answers so old that it would be ambiguous are long under
 /// the floor, and are wiped from their page first.
 const TICK_CODES: u64 = (1 << 16) - FIRST_TICK_CODE as u64;
-const _: () = assert!(4 * (REMEMBERED_TICKS + SUMMARY_EVERY + MOST_TICKS_AHEAD) < TICK_CODES);
+const _: () = assert!(4 * (ANSWERS_KEPT_TICKS + SUMMARY_EVERY + MOST_TICKS_AHEAD) < TICK_CODES);
 
 /// The clock by which a shard forgets, in ticks: those that it has sealed, and those that it has waited for. It
 /// is a fact of the log, so every replica forgets alike.
@@ -150,7 +151,7 @@ mod tests {
     #[test]
     fn a_player_who_sends_once_a_minute_for_hours_is_never_told_a_wrong_tick() {
         let mut ledger = Ledger::default();
-        let tick_of = |number: u32| Tick(u64::from(number) * (REMEMBERED_TICKS + SUMMARY_EVERY));
+        let tick_of = |number: u32| Tick(u64::from(number) * (ANSWERS_KEPT_TICKS + SUMMARY_EVERY));
         for number in 1..200 {
             let sealed = |number| tick_of(number) - 5;
             ledger.forget(Age(sealed(number - 1).0), InputNumber(number.saturating_sub(2)));

@@ -9,13 +9,8 @@ use rustc_hash::FxHashMap;
 
 use super::accounts::Accounts;
 use crate::message::Heard;
+use crate::timeouts::{LAPSE_AFTER, LISTEN_FOR, SCAN_EVERY};
 
-/// P6's 2 s, less the time between two scans. The lapse goes into the oldest open tick, which began 0.3 s before.
-const LAPSE_AFTER: Duration = Duration::from_millis(1_900);
-const SCAN_EVERY: Duration = Duration::from_millis(100);
-/// A replica that has not scanned for this long was paused or did not lead, or its clock has jumped. It listens
-/// for as long again before it calls anyone silent.
-const LISTEN_FOR: Duration = Duration::from_millis(500);
 const MISSED_AFTER: Duration = Duration::from_secs(60);
 const FORGET_EVERY: Duration = Duration::from_secs(10);
 /// Far more than one shard can serve. A gate that makes up bodies can fill no more memory than this.

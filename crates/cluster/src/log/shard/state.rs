@@ -6,15 +6,16 @@ use quayside_wire::Answer;
 use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
+use super::SUMMARY_EVERY;
 use super::accounts::{Account, Accounts, Fence, Folio};
 use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
 use super::closed::Closed;
 use super::ledger::Age;
 use super::recent::Recent;
-use super::{REMEMBERED_TICKS, SUMMARY_EVERY};
 use crate::log::bookmarks::Bookmarks;
 use crate::log::{Base, Entry, decode, encode};
 use crate::message::{Epoch, Inputs, LogIndex, PullInputs, Whose};
+use crate::timeouts::ANSWERS_KEPT_TICKS;
 
 /// Inputs stay in memory this long at most, whoever may still need them.
 const MOST_TICKS_IN_MEMORY: u64 = 8 * TICKS_PER_SECOND;
@@ -267,7 +268,7 @@ impl State {
     /// Every replica does this at the same entry, and so has the same floors: a number that one leader
     /// calls too old is not taken by the next.
     fn forget_old_answers(&mut self) {
-        let is_old = |then: Age| self.age.0 - then.0 >= REMEMBERED_TICKS;
+        let is_old = |then: Age| self.age.0 - then.0 >= ANSWERS_KEPT_TICKS;
         while let Some((_, base)) = self.summaries.pop_front_if(|(age, _)| is_old(*age)) {
             let summary: Summary = decode(&base.summary);
             for AccountSummary { body, highest, .. } in summary.accounts {
@@ -281,7 +282,7 @@ impl State {
         // the inputs in memory through their accounts, and those grow no older while the venue waits.
         let is_spent = |it: &Account| {
             it.closed
-                && self.age.0 - it.touched.0 >= REMEMBERED_TICKS + SUMMARY_EVERY
+                && self.age.0 - it.touched.0 >= ANSWERS_KEPT_TICKS + SUMMARY_EVERY
                 && it.reach + MOST_TICKS_IN_MEMORY < self.sealed
         };
         for body in Vec::from_iter(self.accounts.iter().filter(|(_, it)| is_spent(it)).map(|(body, _)| body))

@@ -6,18 +6,14 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::lag::BEAT;
 use super::transfer::Tenure;
 use crate::address::ReplicaId;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::message::Fitness;
+use crate::timeouts::{BEAT, FIRST_STANDS_AFTER, LEASE};
 use crate::{Address, Event, Outbox};
 
-/// A follower that has heard its leader this lately helps nobody to replace it.
-pub const LEASE: Duration = Duration::from_millis(30);
-/// The first in line stands after this much silence, and each of the others one step later.
-const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
 const STEP: Duration = Duration::from_millis(15);
 /// The step in a group that has never had a leader. Its replicas come to be trusted further apart than [`STEP`].
 const FIRST_STEP: Duration = Duration::from_millis(100);

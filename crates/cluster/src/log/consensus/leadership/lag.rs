@@ -6,8 +6,8 @@ use quayside_wire::Time;
 
 use crate::event::Hindrance;
 use crate::stall::Trouble;
+use crate::timeouts::BEAT;
 
-pub const BEAT: Duration = Duration::from_millis(10);
 /// Two of these in a row must be slow before a replica counts as slow.
 const SPELL: Duration = Duration::from_millis(250);
 /// A wait up to this long is usual on a busy machine, and a tick can spare several.

@@ -6,9 +6,8 @@ use quayside_wire::Time;
 
 use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
+use crate::timeouts::QUORUM_PATIENCE;
 
-/// A leader that has not heard a majority for this long stands down.
-pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
 /// Nothing can be proposed during a transfer, so it is soon given up.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(40);
 const BETWEEN_TRANSFERS: Duration = Duration::from_millis(200);

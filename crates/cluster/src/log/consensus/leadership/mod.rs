@@ -13,7 +13,6 @@ mod transfer;
 pub use callers::Callers;
 pub use election::Election;
 pub use hold_off::HoldOff;
-pub use lag::{BEAT, LagMeter};
-pub use leading::QUORUM_PATIENCE;
+pub use lag::LagMeter;
 pub use round_trips::RoundTrips;
 pub use transfer::Tenure;

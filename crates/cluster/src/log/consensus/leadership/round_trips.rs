@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use super::lag::BEAT;
 use crate::address::ReplicaId;
 use crate::message::{Echo, Postmark};
+use crate::timeouts::BEAT;
 
 /// A follower answers each beat, so a leader whose last message from it is older than this is not hearing it.
 const USUALLY_HELD: Duration = BEAT.saturating_mul(2);

@@ -5,10 +5,10 @@ use std::time::Duration;
 use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 
-use super::election::{LEASE, SLOW};
-use super::leading::QUORUM_PATIENCE;
+use super::election::SLOW;
 use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
+use crate::timeouts::{LEASE, QUORUM_PATIENCE};
 
 /// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
 const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);

@@ -1,0 +1,218 @@
+//! The time-outs that depend on each other, most of them in different parts. Each group ends with its relations, and
+//! with what would go wrong without each, so a change that breaks one does not compile.
+//!
+//! A time-out that stands alone stays beside the code that uses it.
+
+use std::time::Duration;
+
+use quayside_wire::{FINAL_WITHIN, INPUT_WINDOW, TICK};
+use quayside_world::TICKS_PER_SECOND;
+
+// A tick's last inputs: from a gate to the seal.
+
+/// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.
+pub const GATHER_FOR: Duration = Duration::from_micros(700);
+/// A batch does not wait for the gap between batches, once a window closes within this long.
+pub const LAST_CALL: Duration = Duration::from_millis(3);
+/// A tick is sealed this long after its window closes, for an input that reached its gate just inside it.
+pub const GRACE: Duration = Duration::from_millis(8);
+
+const _: () = {
+    assert!(
+        2 * micros(GATHER_FOR) < micros(GRACE),
+        "gathering would use up the time that an input has to reach the log"
+    );
+    assert!(micros(GATHER_FOR) < micros(LAST_CALL), "a last call would be gathered until after the window");
+    assert!(
+        micros(INPUT_WINDOW) + micros(GRACE) + micros(TICK) < micros(FINAL_WITHIN),
+        "a sealed tick would have no time to be stepped"
+    );
+};
+
+// Partners (`gate::peers`).
+
+/// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.
+pub const SENT_BY: Duration = FINAL_WITHIN.saturating_add(Duration::from_millis(30));
+/// A gate's heartbeats to its partners come with each tick, and this often while there are none.
+pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
+/// How long a partner's word that it is not covering holds.
+pub const QUIET_FOR: Duration = Duration::from_millis(75);
+/// A partner that is silent for this long is replaced. Sooner, and each stall would cost its players a handshake.
+pub const LOST_AFTER: Duration = Duration::from_millis(1_200);
+/// Announcements jitter against a player's frames. If every frame took all the final ticks that it could,
+/// some would hold none and the next two, which does not fit a packet. So a frame takes one, and more only
+/// of those that would be older than this by the next frame. The guard is 450 ms.
+pub const FINAL_SENT_BY: Duration = Duration::from_millis(400);
+
+const _: () = {
+    assert!(
+        micros(FINAL_SENT_BY) < micros(SENT_BY),
+        "a partner would cover ticks that a sound gate is only holding for the next frame"
+    );
+    assert!(
+        micros(SENT_BY) + micros(TICK) < 500_000,
+        "a covered tick would be older than a player is promised (P4)"
+    );
+    assert!(micros(TICK) < micros(HEARTBEAT_EVERY), "a show that is running would have needless heartbeats");
+    assert!(
+        micros(HEARTBEAT_EVERY) < micros(QUIET_FOR),
+        "a gate would leave room for a quiet partner between two heartbeats"
+    );
+    assert!(
+        outlasts(LOST_AFTER, HEARTBEAT_EVERY, 20),
+        "a short stall would cost a gate's players their partners"
+    );
+};
+
+// Subscriptions, which a gate renews.
+
+/// How often a gate asks the simulation nodes to go on sending it scenes.
+pub const RENEW_SCENES_EVERY: Duration = Duration::from_millis(400);
+/// To a simulation node, a gate that has been silent for this long is gone.
+pub const SCENES_SENT_FOR: Duration = Duration::from_millis(1500);
+/// How often a gate asks the directors to go on announcing ticks to it, and tells them its load.
+pub const RENEW_ANNOUNCEMENTS_EVERY: Duration = Duration::from_millis(200);
+/// To a director, a gate that has been silent for this long is gone.
+pub const ANNOUNCEMENTS_SENT_FOR: Duration = Duration::from_secs(2);
+/// A gate that has missed two reports of its load is sent nobody.
+pub const LOAD_FRESH_FOR: Duration = Duration::from_millis(500);
+
+const _: () = {
+    assert!(outlasts(SCENES_SENT_FOR, RENEW_SCENES_EVERY, 2), "two lost renewals would stop a gate's scenes");
+    assert!(
+        outlasts(ANNOUNCEMENTS_SENT_FOR, RENEW_ANNOUNCEMENTS_EVERY, 2),
+        "two lost renewals would stop a gate's announcements"
+    );
+    assert!(
+        outlasts(LOAD_FRESH_FOR, RENEW_ANNOUNCEMENTS_EVERY, 1),
+        "one lost report would close a gate to referrals"
+    );
+};
+
+// Directors: who is alive, and who leads.
+
+/// How often a node with lanes tells the directors how it is.
+pub const PULSE_EVERY: Duration = Duration::from_millis(50);
+/// Pulses that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
+pub const MISSED_PULSES: u32 = 4;
+/// The soonest after a link fails that the node at its other end can be taken for dead. A director that has not heard
+/// the log for this long may itself be the one that is cut off, and judges nobody.
+pub const SHORTEST_FATAL_SILENCE: Duration = PULSE_EVERY.saturating_mul(MISSED_PULSES - 1);
+/// How often a spare, of which there may be hundreds, tells the directors how it is.
+pub const SPARE_PULSE_EVERY: Duration = Duration::from_millis(200);
+/// How often a leader of the control group that may seal no more tells the directors so.
+pub const WAITING_EVERY: Duration = Duration::from_millis(50);
+/// Orders come every tick, and a log that waits says so nearly as often. This long without either breaks a director's contact.
+pub const BLACKOUT: Duration = Duration::from_millis(180);
+/// Back in contact, a director judges nobody until it has had time to hear from everybody.
+pub const TO_LOOK_AROUND: Duration = Duration::from_millis(300);
+/// How often a director tells the others how it is.
+pub const DIRECTOR_BEAT_EVERY: Duration = Duration::from_millis(50);
+/// How long the leading director may be silent or unfit. Each later standby waits a little longer than the one before.
+pub const SUCCEED_AFTER: Duration = Duration::from_millis(200);
+
+const _: () = {
+    assert!(
+        outlasts(SHORTEST_FATAL_SILENCE, WAITING_EVERY, 1),
+        "while the log waits, one lost message would keep a dead node from being replaced"
+    );
+    assert!(outlasts(BLACKOUT, WAITING_EVERY, 2), "a log that waits would seem to be gone");
+    assert!(
+        outlasts(TO_LOOK_AROUND, SPARE_PULSE_EVERY, 0),
+        "a director would judge spares that it has had no time to hear"
+    );
+    assert!(
+        outlasts(SUCCEED_AFTER, DIRECTOR_BEAT_EVERY, 2),
+        "two lost beats would change the leading director"
+    );
+};
+
+// Raft: heartbeats and elections.
+
+/// How often a leader sends its followers a heartbeat.
+pub const BEAT: Duration = Duration::from_millis(10);
+/// A follower that has heard its leader this lately helps nobody to replace it.
+pub const LEASE: Duration = Duration::from_millis(30);
+/// The first in line stands after this much silence, and each of the others one step later.
+pub const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
+/// A leader that has not heard a majority for this long stands down.
+pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
+
+const _: () = {
+    assert!(outlasts(LEASE, BEAT, 1), "one lost heartbeat would let a follower vote against its leader");
+    assert!(
+        micros(LEASE) + micros(BEAT) <= micros(FIRST_STANDS_AFTER),
+        "the first to stand would be refused by followers who heard one heartbeat more"
+    );
+    assert!(
+        micros(FIRST_STANDS_AFTER) < micros(QUORUM_PATIENCE),
+        "a leader would stand down before anyone had missed it"
+    );
+};
+
+// A player who falls silent (P6).
+
+/// How often a gate tells the shards whom it has heard.
+pub const REPORT_HEARD_EVERY: Duration = Duration::from_millis(200);
+/// An intent lapses after P6's 2 s, less the time between two scans. The lapse goes into the oldest open tick, which began 0.3 s before.
+pub const LAPSE_AFTER: Duration = Duration::from_millis(1_900);
+/// How often a shard's leader looks for silent players.
+pub const SCAN_EVERY: Duration = Duration::from_millis(100);
+/// A replica that has not scanned for this long was paused or did not lead, or its clock has jumped. It listens
+/// for as long again before it calls anyone silent.
+pub const LISTEN_FOR: Duration = Duration::from_millis(500);
+
+const _: () = {
+    assert!(micros(LAPSE_AFTER) + micros(SCAN_EVERY) <= 2_000_000, "an intent would outlast its promise");
+    assert!(
+        outlasts(LISTEN_FOR, REPORT_HEARD_EVERY, 1),
+        "a new leader would take players for silent before their gates had reported"
+    );
+};
+
+// A player who is away.
+
+/// How often a frontend ages its seats. It counts these as seconds.
+pub const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// How often it tells the control group who is there.
+pub const ROLL_EVERY_SWEEPS: u64 = 3;
+/// When no gate has spoken for this long, it is the venue that is away and not its players.
+pub const GATES_SILENT_TICKS: u64 = 15 * TICKS_PER_SECOND;
+/// How long a shard remembers an answer: P2's 60 s, and the most by which seals that are catching up can outrun the clock.
+pub const ANSWERS_KEPT_TICKS: u64 = 65 * TICKS_PER_SECOND;
+/// How long a body stays once no gate has named its player.
+pub const SHOWN_OUT_TICKS: u64 = 90 * TICKS_PER_SECOND;
+/// A client repeats its hello several times a second. One that has not for this long wants no body any more.
+pub const JOIN_BELIEVED_FOR: Duration = Duration::from_secs(10);
+/// How long the control group remembers a session that has ended.
+pub const SESSIONS_KEPT_TICKS: u64 = 120 * TICKS_PER_SECOND;
+
+const _: () = {
+    assert!(micros(SWEEP_EVERY) == 1_000_000, "seats would not be aged in seconds");
+    assert!(
+        3 * ROLL_EVERY_SWEEPS * TICKS_PER_SECOND < GATES_SILENT_TICKS,
+        "two lost rolls would be taken for an outage"
+    );
+    assert!(GATES_SILENT_TICKS < SHOWN_OUT_TICKS, "an outage of the gates would show everybody out");
+    assert!(
+        ANSWERS_KEPT_TICKS < SHOWN_OUT_TICKS,
+        "a player who is back in time for their answers would find no body"
+    );
+    assert!(
+        ANSWERS_KEPT_TICKS < SESSIONS_KEPT_TICKS,
+        "a session that has ended could not ask for its answers"
+    );
+    assert!(
+        2 * micros(JOIN_BELIEVED_FOR) < SESSIONS_KEPT_TICKS * micros(TICK),
+        "a stray copy of a join could begin its session again"
+    );
+};
+
+/// Whether a time-out outlasts so many `lost` messages in a row, of those that are sent `every` so often.
+const fn outlasts(timeout: Duration, every: Duration, lost: u64) -> bool {
+    micros(timeout) > (lost + 1) * micros(every)
+}
+
+const fn micros(duration: Duration) -> u64 {
+    duration.as_micros() as u64
+}

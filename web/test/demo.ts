@@ -1,7 +1,8 @@
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
+import { promisify } from "node:util";
 import type { Admission } from "quayside-client";
 
 /** These tests assert safety, never speed. The only deadline is there so that one that fails also ends. */
@@ -9,6 +10,7 @@ export const PATIENCE_MS = 240_000;
 
 /** Cargo's folder for one profile. */
 export const BUILD = process.env.QUAYSIDE_BUILD ?? join(import.meta.dirname, "../../target/debug");
+export const PROGRAM = join(BUILD, "quayside");
 
 /** A real cluster, as `quayside demo` starts it. */
 export class Demo {
@@ -16,18 +18,22 @@ export class Demo {
     private readonly child: ChildProcess,
     readonly folder: string,
     readonly url: string,
+    /** For others on the network, with `--listen`. */
+    readonly outerUrl: string | undefined,
   ) {}
 
-  static async start(bots: number, nodes = 2, program = join(BUILD, "quayside")): Promise<Demo> {
-    const options = ["demo", "--port", "0", "--nodes", String(nodes), "--players", String(bots)];
+  static async start(bots: number, nodes = 2, program = PROGRAM, ...more: string[]): Promise<Demo> {
+    const options = ["demo", "--port", "0", "--nodes", String(nodes), "--players", String(bots), ...more];
     // With this it cannot outlive the test.
     const env = { ...process.env, QUAYSIDE_PARENT: String(process.pid) };
     const child = spawn(program, options, { env, stdio: ["ignore", "pipe", "pipe"] });
     return new Promise((resolve, reject) => {
       let said = "";
       const hear = (words: Buffer) => {
-        const found = /, in (\S+)\.\s+Open (\S+)\s/.exec((said += words));
-        if (found) resolve(new Demo(child, found[1]!, found[2]!));
+        const found = /, in (\S+)\.\s+Open (\S+)\s+(?:On a phone, open (\S+) |The console)/.exec(
+          (said += words),
+        );
+        if (found) resolve(new Demo(child, found[1]!, found[2]!, found[3]));
       };
       [child.stdout, child.stderr].forEach((stream) => stream.on("data", hear));
       child.on("error", reject).on("close", () => reject(new Error(`the demo ended: ${said}`)));
@@ -40,6 +46,10 @@ export class Demo {
       body: JSON.stringify({ number }),
     });
     return response.json();
+  }
+
+  async operate(...words: string[]): Promise<void> {
+    await promisify(execFile)(PROGRAM, ["operate", "--config", join(this.folder, "cluster.toml"), ...words]);
   }
 
   /** Signals the process of the gate at a public address. The demo starts it again when it ends. */

@@ -1,15 +1,16 @@
 //! Stands in for an operator's login service: it gives anybody a ticket, and tells them the way in.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use quayside_client::transport::Trust;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, gate, keys};
-use quayside_wire::{Area, PlayerId, Ticket, TicketIssuer};
-use quayside_world::{Bounds, Venue};
+use quayside_wire::{Area, PlayerId, Profile, Ticket, TicketIssuer};
+use quayside_world::{Bounds, PlayerRole, Venue};
 use serde::{Deserialize, Serialize};
 
-use super::{Reply, Request, Route};
+use super::{LOOPBACK, Reply, Request, Route};
 
 const TICKET_LASTS: Duration = Duration::from_secs(60 * 60);
 /// Bots have the numbers below this.
@@ -21,14 +22,22 @@ pub struct BoxOffice {
     certificates: Vec<String>,
     venue: Venue,
     landing: Bounds,
+    /// Where performers come in.
+    stage_door: Bounds,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Visitor {
     /// Chosen by the page, which keeps it so as to come back to the same body.
     number: u32,
     /// Where to come in, in metres.
     area: Option<Vec<f64>>,
+    role: Option<String>,
+    name: String,
+    look: String,
+    /// A friend's number as a player.
+    beside: Option<u64>,
 }
 
 /// The `Admission` of the TypeScript client.
@@ -50,16 +59,42 @@ impl BoxOffice {
         };
         let gates = config.gates().map(|(_, address)| address.to_owned()).collect();
         let (issuer, venue) = (keys::ticket_issuer(config)?, config.venue.clone());
-        Ok(BoxOffice { issuer, gates, certificates, venue, landing })
+        let stage_door = venue.zone("stage").unwrap_or(landing);
+        Ok(BoxOffice { issuer, gates, certificates, venue, landing, stage_door })
+    }
+
+    pub fn with_stage_door(self, stage_door: Bounds) -> BoxOffice {
+        BoxOffice { stage_door, ..self }
     }
 
     fn admit(&self, request: &[u8]) -> Result<Reply, String> {
         let visitor: Visitor = serde_json::from_slice(request).map_err(|error| error.to_string())?;
-        let area = visitor.area.map_or(Ok(self.landing), |corners| self.venue.rect(&corners))?;
+        let is_asked = |role: &PlayerRole| role.name() == visitor.role.as_deref().unwrap_or("fan");
+        let role =
+            PlayerRole::ALL.into_iter().find(is_asked).ok_or("a role is fan, performer or spectator")?;
+        let profile = Profile::new(role, &visitor.name, &visitor.look).map_err(|flaw| flaw.to_string())?;
+        let usual = match role {
+            PlayerRole::Performer => self.stage_door,
+            _ if visitor.beside.is_some() => self.venue.bounds(),
+            _ => self.landing,
+        };
+        let area = visitor.area.map_or(Ok(usual), |corners| self.venue.rect(&corners))?;
         let player = PlayerId(FIRST_VISITOR + u64::from(visitor.number));
-        let ticket = Ticket::new(player, Area::Rect(area), wall_time() + TICKET_LASTS);
+        let ticket = Ticket {
+            profile,
+            beside: visitor.beside.map(PlayerId),
+            ..Ticket::new(player, Area::Rect(area), wall_time() + TICKET_LASTS)
+        };
         let (ticket, gates, certificates) = (self.issuer.issue(&ticket), &self.gates, &self.certificates);
-        Ok(Reply::json(&Admission { ticket, gates, certificates, plain_web_socket: true }))
+        let is_local = |gate: &String| {
+            gate.parse().is_ok_and(|gate: SocketAddr| gate.ip() == LOOPBACK || gate.ip().is_unspecified())
+        };
+        Ok(Reply::json(&Admission {
+            ticket,
+            gates,
+            certificates,
+            plain_web_socket: gates.iter().all(is_local),
+        }))
     }
 }
 

@@ -38,8 +38,11 @@ impl Site {
     pub fn bind(interface: IpAddr, port: Option<u16>) -> anyhow::Result<Site> {
         let bind = |port| TcpListener::bind((interface, port));
         let listener = match port {
-            Some(port) => bind(port).with_context(|| misuse!("port {port} is taken; name another"))?,
-            None => bind(USUAL_PORT).or_else(|_| bind(0))?,
+            Some(port) => bind(port)
+                .with_context(|| misuse!("cannot listen at port {port} of {interface}; name another"))?,
+            None => bind(USUAL_PORT)
+                .or_else(|_| bind(0))
+                .with_context(|| misuse!("{interface} is not an address of this computer"))?,
         };
         Ok(Site { listener, tls: None, routes: Vec::new() })
     }

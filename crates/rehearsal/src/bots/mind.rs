@@ -31,6 +31,8 @@ pub struct Mind {
     owed: f64,
     last_input: Duration,
     last_beat: Option<u64>,
+    /// When the stage has called for everybody to jump.
+    called_jump: Option<Duration>,
     held_intent: Intent,
     has_ended: bool,
 }
@@ -52,6 +54,7 @@ impl Mind {
             rng,
             last_input: Duration::ZERO,
             last_beat: None,
+            called_jump: None,
             held_intent: Intent::default(),
             has_ended: false,
         }
@@ -91,13 +94,17 @@ impl Mind {
         self.held_intent
     }
 
+    pub fn jump_at(&mut self, at: Duration) {
+        self.called_jump = Some(at);
+    }
+
     pub fn enter_new_body(&mut self) {
         self.steering.start_afresh();
     }
 
     /// To be called once a tick. `place` is asked only when there is an input to make.
     pub fn decide(&mut self, now: Duration, place: impl FnOnce() -> Option<Place>) -> Option<Intent> {
-        let jumps = self.hears_beat(now);
+        let jumps = self.hears_beat(now) | self.called_jump.take_if(|at| *at <= now).is_some();
         let shoves = self.rng.f64() < self.directions.shoves_per_s * TICK_SECONDS;
         self.owed += self.directions.inputs_per_s.unwrap_or(self.usual_inputs_per_s) * TICK_SECONDS;
         // The threshold is drawn anew each time, so that the mean is exact and the gaps are not.

@@ -39,12 +39,14 @@ impl Role {
         (mix(self.seed ^ self.player.0) % gates as u64) as usize
     }
 
-    /// What its ticket says of it. It is named after its crowd.
+    /// What its ticket says of it. It is named after its crowd, with a number unless it is alone there.
     pub fn profile(&self, scenario: &Scenario) -> Profile {
-        let (crowd, number) = (&scenario.crowds[self.crowd], format!(" {}", self.player.0));
+        let crowd = &scenario.crowds[self.crowd];
+        let number = if crowd.count == 1 { String::new() } else { format!(" {}", self.player.0) };
         let name =
             crowd.name[..crowd.name.floor_char_boundary(MAX_NAME_BYTES - number.len())].to_owned() + &number;
-        Profile::new(crowd.role, &name, "").unwrap_or(Profile { role: crowd.role, ..Profile::default() })
+        Profile::new(crowd.role, &name, &crowd.look)
+            .unwrap_or(Profile { role: crowd.role, ..Profile::default() })
     }
 
     /// Players of its own crowd, spread evenly over their numbers.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use quayside_wire::{MAX_FRIENDS, Watch};
+use quayside_wire::{MAX_FRIENDS, Profile, Watch};
 use quayside_world::{Bounds, PlayerRole, TICKS_PER_SECOND, Venue};
 
 use super::Cue;
@@ -16,6 +16,8 @@ pub const MAX_INPUTS_PER_S: f64 = TICKS_PER_SECOND as f64;
 pub struct Crowd {
     pub name: String,
     pub role: PlayerRole,
+    /// For its players' tickets.
+    pub look: String,
     pub count: u32,
     pub spawn: Bounds,
     /// Joins are spread evenly over this interval.
@@ -56,6 +58,7 @@ impl Crowd {
         table.allow(&[
             "name",
             "role",
+            "look",
             "count",
             "spawn",
             "join_s",
@@ -74,6 +77,7 @@ impl Crowd {
             role: table
                 .read("role", |role| role.one_of(&PlayerRole::ALL.map(|it| (it.name(), it))))?
                 .unwrap_or_default(),
+            look: table.read("look", look)?.unwrap_or_default(),
             count: table.need("count")?.whole(0..=1_000_000)?,
             spawn,
             joins: table.read("join_s", |field| joins(field, duration))?.unwrap_or(AT_ONCE),
@@ -94,6 +98,12 @@ const AT_ONCE: RangeInclusive<Duration> = Duration::ZERO..=Duration::ZERO;
 fn joins(field: Field, duration: Duration) -> Result<RangeInclusive<Duration>> {
     let late = || field.must_be("an interval that starts before duration_s");
     Some(field.interval(1.0)?).filter(|joins| *joins.start() < duration).ok_or_else(late)
+}
+
+fn look(field: Field) -> Result<String> {
+    let look = field.text()?;
+    let fits = Profile::new(PlayerRole::Fan, "", look).map(|_| look.to_owned());
+    fits.map_err(|_| field.must_be("a look that fits a ticket"))
 }
 
 fn budget(field: Field) -> Result<u16> {

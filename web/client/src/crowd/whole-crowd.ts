@@ -43,15 +43,18 @@ export class WholeCrowd {
     this.#showings[showing.tick % SLICES] = [...earlier, showing].slice(-KEPT_SHOWINGS);
   }
 
-  /** Puts everyone where they were at a tick, which need not be whole. Give it the client's `crowdTick()`. */
-  draw(tick: number): void {
+  /**
+   * Puts everyone where they were at a tick, which need not be whole. Give it the client's `crowdTick()`.
+   * The stream says who keeps jumping, but not when. If there is music, give the ticks since its beat, and they jump on that.
+   */
+  draw(tick: number, sinceBeat = tick % (JUMP_TICKS + 1)): void {
     let count = 0;
     for (let slice = 0; slice < SLICES; slice++) count += this.#showingFor(slice, tick)?.body.length ?? 0;
     if (count > this.body.length) this.#grow(Math.ceil(count * 1.25));
     this.count = this.slices = 0;
     for (let slice = 0; slice < SLICES; slice++) {
       const showing = this.#showingFor(slice, tick);
-      if (showing) this.#place(showing, tick);
+      if (showing) this.#place(showing, tick, sinceBeat);
       this.#starts[slice + 1] = this.count;
     }
   }
@@ -84,14 +87,13 @@ export class WholeCrowd {
     ];
   }
 
-  #place(showing: Showing, tick: number): void {
+  #place(showing: Showing, tick: number, beat: number): void {
     const { at, way, walks, facing, turn, pose, earlierPose, onset } = showing;
     const { position, velocity } = this;
     const ticks = tick - showing.tick;
     // One whose next showing is late walks on for a second.
     const walked = Math.max(-3, Math.min(1, ticks / SLICES));
     const swayed = Math.max(-1, Math.min(0, walked));
-    const beat = tick % (JUMP_TICKS + 1);
     this.body.set(showing.body, this.count);
     for (let nth = 0, to = this.count; nth < walks.length; nth++, to++) {
       const periods = walks[nth] ? walked : swayed;

@@ -1,9 +1,13 @@
 import { type Admission, TICKS_PER_SECOND, type Wish } from "quayside-client";
 import { type FromWorker, sharedNow, type Timing, type ToWorker } from "./messages.js";
+import { Refusal } from "./visit.js";
 
 const ASK_AGAIN_AFTER_MS = 2_000;
 
-export type News = Exclude<FromWorker, Timing | { kind: "needsAdmission" }> | { kind: "noTicket" };
+export type News =
+  | Exclude<FromWorker, Timing | { kind: "needsAdmission" }>
+  | { kind: "noTicket" }
+  | { kind: "refused"; why: string };
 
 /** The page's end of the worker that holds the client. */
 export class Link {
@@ -13,8 +17,9 @@ export class Link {
 
   constructor(admit: () => Promise<Admission>, delayMs: number) {
     const ask = async () => {
-      const admission = await admit().catch(() => undefined);
-      if (admission) this.#send({ kind: "admit", admission, delayMs });
+      const admission = await admit().catch((why) => (why instanceof Refusal ? why : undefined));
+      if (admission instanceof Refusal) this.#publish({ kind: "refused", why: admission.message });
+      else if (admission) this.#send({ kind: "admit", admission, delayMs });
       return admission !== undefined;
     };
     this.#worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
@@ -36,9 +41,9 @@ export class Link {
     return this.timing ? ((sharedNow() - this.timing.tickZero) * TICKS_PER_SECOND) / 1000 : 0;
   }
 
-  /** The venue's clock, or this computer's until that is known. */
-  get venueMs(): number {
-    return sharedNow() + (this.timing?.venueOffset ?? 0);
+  /** What `performance.now()` reads when a tick starts. */
+  timeOf(tick: number): number {
+    return (this.timing?.tickZero ?? NaN) - performance.timeOrigin + (tick * 1000) / TICKS_PER_SECOND;
   }
 
   subscribe(subscriber: (news: News) => void): void {
@@ -47,6 +52,24 @@ export class Link {
 
   act(wish: Wish): void {
     this.#send({ kind: "act", wish });
+  }
+
+  /** The answer comes as news. */
+  who(body: number): void {
+    this.#send({ kind: "who", body });
+  }
+
+  follow(players: string[]): void {
+    this.#send({ kind: "follow", players });
+  }
+
+  cue(draft: Extract<ToWorker, { kind: "cue" }>["draft"]): void {
+    this.#send({ kind: "cue", draft });
+  }
+
+  /** The whole crowd is finest around this place. */
+  watchFrom({ x, y }: { x: number; y: number }): void {
+    this.#send({ kind: "camera", place: { x: Math.round(x), y: Math.round(y) } });
   }
 
   leave(): void {
@@ -60,12 +83,4 @@ export class Link {
   #publish(news: News): void {
     this.#subscribers.forEach((subscriber) => subscriber(news));
   }
-}
-
-/** Asks the server of this page. The number is kept for the tab, so that a reload finds the same body. */
-export async function askForAdmission(area: number[] | undefined): Promise<Admission> {
-  const number = Number((sessionStorage.visitor ??= crypto.getRandomValues(new Uint32Array(1))[0]));
-  const response = await fetch("/api/admission", { method: "POST", body: JSON.stringify({ number, area }) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
 }

@@ -1,17 +1,23 @@
-import type { Admission, Update, Wish } from "quayside-client";
+import type { Admission, CueDraft, Update, Wish } from "quayside-client";
 
 export type ToWorker =
-  { kind: "admit"; admission: Admission; delayMs: number } | { kind: "act"; wish: Wish } | { kind: "leave" };
+  | { kind: "admit"; admission: Admission; delayMs: number }
+  | { kind: "act"; wish: Wish }
+  | { kind: "who"; body: number }
+  | { kind: "follow"; players: string[] }
+  | { kind: "cue"; draft: Partial<CueDraft> & { topic: string } }
+  | { kind: "camera"; place: { x: number; y: number } }
+  | { kind: "leave" };
 
 /** Times are on {@link sharedNow}'s clock. */
 export interface Timing {
   kind: "timing";
   tickZero: number;
-  venueOffset: number;
   roundTripMs: number;
 }
 
-export type FromWorker = Update | Timing | { kind: "gaveUp" } | { kind: "needsAdmission" };
+export type FromWorker =
+  Update | Timing | { kind: "gaveUp" } | { kind: "cueRefused"; why: string } | { kind: "needsAdmission" };
 
 /** A page and its worker count `performance.now()` from different moments. This is the same in both. */
 export const sharedNow = (): number => performance.timeOrigin + performance.now();

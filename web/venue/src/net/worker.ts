@@ -1,6 +1,7 @@
 // The client runs here, off the page's thread. A slow picture would otherwise hold up pongs and repeats,
-// which sets the clock wrong and makes inputs late.
-import { type Admission, Client, type Dial, dial, QuaysideError } from "quayside-client";
+// which sets the clock wrong and makes inputs late. The whole crowd is decoded here too.
+import { type Admission, Client, type Dial, dial, Ground, QuaysideError } from "quayside-client";
+import { standOn } from "../play/far-crowd.js";
 import type { FromWorker, ToWorker } from "./messages.js";
 
 const TIMING_EVERY_MS = 250;
@@ -11,15 +12,39 @@ let onRenewal = (_admission: Admission) => {};
 const tell = (message: FromWorker) => postMessage(message);
 
 onmessage = ({ data }: MessageEvent<ToWorker>) => {
-  if (data.kind === "act") client?.act(data.wish).catch(expectSetback);
-  else if (data.kind === "leave") leave();
-  else if (client) onRenewal(data.admission);
-  else if (!hasGivenUp) {
-    client = new Client(data.admission, { renew, dial: data.delayMs > 0 ? delayed(data.delayMs) : dial });
-    client.subscribe((update) => (update.kind === "connected" && tellTiming(), tell(update)));
-    setInterval(tellTiming, TIMING_EVERY_MS);
+  switch (data.kind) {
+    case "admit":
+      return client ? onRenewal(data.admission) : hasGivenUp || enter(data.admission, data.delayMs);
+    case "act":
+      return client?.isSpectator || client?.act(data.wish).catch(expectSetback);
+    case "who":
+      // The client keeps answers, and does not tell them twice. If it cannot ask, the page asks again.
+      return client?.who(data.body).then(
+        (person) => tell({ kind: "person", body: data.body, person }),
+        () => {},
+      );
+    case "follow":
+      return client?.follow(data.players);
+    case "cue":
+      return client?.cue(data.draft).catch((why) => tell({ kind: "cueRefused", why: why.message }));
+    case "camera":
+      return client?.setCamera(data.place);
+    case "leave":
+      return leave();
   }
 };
+
+function enter(admission: Admission, delayMs: number): void {
+  let ground: Ground | undefined;
+  client = new Client(admission, { renew, wholeCrowd: true, dial: delayMs > 0 ? delayed(delayMs) : dial });
+  client.subscribe((update) => {
+    if (update.kind === "connected") tellTiming();
+    if (update.kind === "venue") ground = new Ground(update.venue);
+    if (update.kind === "crowd" && ground) tell({ ...update, showing: standOn(ground, update.showing) });
+    else if (update.kind !== "person") tell(update);
+  });
+  setInterval(tellTiming, TIMING_EVERY_MS);
+}
 
 /** Only the page knows who the player is. */
 function renew(): Promise<Admission> {
@@ -35,10 +60,9 @@ function leave(): void {
 }
 
 function tellTiming(): void {
-  const [zero, venueTime, roundTripMs] = [client?.timeOf(0), client?.venueTime(0), client?.roundTripMs];
-  if (zero === undefined || venueTime === undefined || roundTripMs === undefined) return;
-  const origin = performance.timeOrigin;
-  tell({ kind: "timing", tickZero: origin + zero, venueOffset: venueTime - origin, roundTripMs });
+  const [zero, roundTripMs] = [client?.timeOf(0), client?.roundTripMs];
+  if (zero === undefined || roundTripMs === undefined) return;
+  tell({ kind: "timing", tickZero: performance.timeOrigin + zero, roundTripMs });
 }
 
 /** The page hears of these as updates. */

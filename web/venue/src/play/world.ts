@@ -1,36 +1,70 @@
-import { figureOf, Ground, type Section, type Venue, type Wish } from "quayside-client";
-import { closing, mix } from "../maths.js";
+import {
+  buildOf,
+  crowdDelayMs,
+  figureOf,
+  Ground,
+  type Section,
+  TICKS_PER_SECOND,
+  type Venue,
+  type Wish,
+} from "quayside-client";
+import { clamp, closing, mix } from "../maths.js";
 import type { News } from "../net/link.js";
-import { Census } from "./census.js";
+import type { Directory } from "./directory.js";
+import { FarCrowd } from "./far-crowd.js";
 import { Neighbours } from "./neighbours.js";
-import { Gesture, Person } from "./person.js";
+import { Gesture, People, Pose, Sighting } from "./people.js";
 import { Prediction } from "./prediction.js";
+import { type Moment, Show } from "./show.js";
+import { type StagePlan, stageOf } from "./stage-plan.js";
 
 const SHOVE_TICKS = 9;
 const EMOTE_TICKS = 45;
+/** The far crowd is played this much faster or slower while its delay changes. */
+const SLEW = 0.1;
+/** By a performer's look. */
+const PLAYING = new Map([
+  ["guitar", Gesture.guitar],
+  ["bass", Gesture.guitar],
+  ["drums", Gesture.drums],
+  ["keys", Gesture.drums],
+]);
 
 /** All that the page believes about the venue. */
 export class World {
   venue: Venue | undefined;
   ground: Ground | undefined;
-  census: Census | undefined;
-  me: Person | undefined;
+  stage: StagePlan | undefined;
+  /** The player's own body. A spectator has none. */
+  me: Sighting | undefined;
+  isSpectator = false;
+  readonly show = new Show();
+  readonly people = new People();
   readonly neighbours = new Neighbours();
+  readonly farCrowd = new FarCrowd();
   #body = 0;
   #prediction = new Prediction();
   #pose = { facing: -Math.PI / 2, shovedAt: -Infinity, emote: 0, emotedAt: -Infinity };
+  #crowdDelayTicks: number | undefined;
+
+  constructor(readonly directory: Directory) {}
 
   /** `now` is the present tick. */
   hear(news: News, now: number): void {
+    this.directory.hear(news);
     if (news.kind === "venue") {
-      [this.venue, this.ground, this.census] = [news.venue, new Ground(news.venue), new Census(news.venue)];
+      this.ground = new Ground((this.venue = news.venue));
+      this.stage = stageOf(this.venue, this.ground);
     }
     if (news.kind === "acted") this.#prediction.onInput(news.input, now);
     if (news.kind === "answer" && news.answer !== "Accepted") this.#prediction.onRefusal(news.number);
     if (news.kind === "frame") news.sections.forEach((section) => this.#see(section, now));
-    if (news.kind === "connected" && !news.resumed) {
+    if (news.kind === "crowd") this.farCrowd.add(news.showing);
+    if (news.kind === "cue") this.show.add(news.cue, now);
+    if (news.kind === "connected" && (!news.resumed || news.body !== this.#body)) {
       [this.#body, this.#prediction, this.me] = [news.body, new Prediction(), undefined];
     }
+    if (news.kind === "connected") this.isSpectator = news.body === 0;
   }
 
   /** Turning, shoving and emotes show before they are even sent. */
@@ -40,31 +74,58 @@ export class World {
     if (emote) Object.assign(this.#pose, { emote, emotedAt: now });
   }
 
-  advance(now: number, beat: number, seconds: number): void {
+  /** Puts everybody where they are to be drawn, each from the freshest tier that has them. */
+  advance(now: number, roundTripMs: number, seconds: number): Moment {
+    const [moment, { people, neighbours }] = [this.show.at(now), this];
+    const { song, beat } = moment;
+    const crowdTick = now - this.#crowdDelay(roundTripMs, seconds);
+    people.begin(seconds, beat, song ? 0.15 + 0.45 * neighbours.energy : 0.04);
+    const me = this.#placeMe(now, seconds);
+    if (me) people.place(me);
+    neighbours.show(people, now, crowdTick, seconds, {
+      surfers: me && me.pose & Pose.surfing ? [me] : [],
+      habitOfPerformer: (body) =>
+        song ? (PLAYING.get(this.directory.who(body)?.look ?? "") ?? Gesture.fist) : Gesture.none,
+    });
+    const sinceBeat = song && ((beat % 1) * 60 * TICKS_PER_SECOND) / song.bpm;
+    if (this.stage) this.farCrowd.show(people, crowdTick, sinceBeat, this.stage, seconds);
+    return moment;
+  }
+
+  #crowdDelay(roundTripMs: number, seconds: number): number {
+    const [wanted, most] = [crowdDelayMs(roundTripMs) / 1000, seconds * SLEW].map(
+      (it) => it * TICKS_PER_SECOND,
+    );
+    const delay = this.#crowdDelayTicks ?? wanted!;
+    return (this.#crowdDelayTicks = delay + clamp(wanted! - delay, -most!, most!));
+  }
+
+  #placeMe(now: number, seconds: number): Sighting | undefined {
     const [place, figure] = [this.#prediction.place(now), this.#prediction.figure];
     if (!place || !figure) return;
-    const me = (this.me ??= Object.assign(new Person(this.#body, figure), { presence: 1, floor: figure.z }));
+    const me = (this.me ??= Object.assign(new Sighting(), { body: this.#body, floor: figure.z, pull: 1 }));
     // The prediction knows nothing of walls or stairs.
-    const role = figure.performer ? "performer" : "fan";
-    const { x, y, floor } = this.ground?.walk(figure, [place.x, place.y], me.build.radius, role) ?? {
+    const [role, { radius }] = [figure.performer ? "performer" : "fan", buildOf(me.body)] as const;
+    const { x, y, floor } = this.ground?.walk(figure, [place.x, place.y], radius, role) ?? {
       ...place,
       floor: 0,
     };
     const rise = floor - (this.ground?.floorAt(figure.x, figure.y) ?? floor);
     me.floor = mix(me.floor, floor, closing(seconds, 0.06));
-    me.moveTo(x, y, Math.abs(rise) > 1 ? place.z : place.z + rise + me.floor - floor, seconds);
+    const z = Math.abs(rise) > 1 ? place.z : place.z + rise + me.floor - floor;
     const { facing, shovedAt, emote, emotedAt } = this.#pose;
-    const deeds = { shoving: now < shovedAt + SHOVE_TICKS, emote: now < emotedAt + EMOTE_TICKS ? emote : 0 };
-    me.strike({ facing, surfing: figure.surfing, ...deeds }, Gesture.none, seconds);
-    this.neighbours.advance(now, beat, seconds, me, this.ground);
+    const pose =
+      (figure.surfing ? Pose.surfing : 0) |
+      (now < shovedAt + SHOVE_TICKS ? Pose.shoving : 0) |
+      (now < emotedAt + EMOTE_TICKS ? emote << 4 : 0);
+    return Object.assign(me, { x, y, z, facing, pose, habit: Gesture.none });
   }
 
   #see(section: Section, now: number): void {
-    if (section.section === "Grid") return this.census?.learn(section);
-    if (section.section === "Final") return;
+    if (section.section === "Grid" || section.section === "Final") return;
     const { tick, views } = section;
     const others = views.filter((view) => view.body !== this.#body);
-    this.neighbours.see(tick, others, now);
+    this.neighbours.see(tick, others, now, this.ground);
     const own = views.find((view) => view.body === this.#body);
     if (section.section === "Own" && own) {
       const [figure, neighbours] = [figureOf(own), others.map(figureOf)];

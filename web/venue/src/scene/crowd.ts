@@ -1,115 +1,116 @@
 import {
+  AdditiveBlending,
   type Camera,
   Color,
   ConeGeometry,
   Frustum,
+  GreaterDepth,
   Group,
   Matrix4,
   Mesh,
   MeshBasicMaterial,
-  Sphere,
-  Vector3,
+  PlaneGeometry,
 } from "three";
-import type { Census } from "../play/census.js";
-import { Extras } from "../play/extras.js";
-import type { Person } from "../play/person.js";
-import type { World } from "../play/world.js";
+import { Column, type People } from "../play/people.js";
 import { coarseFigure, fineFigure } from "./figure.js";
 import { Instances } from "./instances.js";
 import type { Lighting } from "./lighting.js";
 
-const COLUMNS = { place: 4, motion: 4, manner: 4, build: 3 };
-const MOST_NEAR = 2_500;
-const MOST_FAR = 45_000;
-/** Metres. Further off, a thinner crowd hardly shows. */
-const THINNED_FROM = 25;
-const RECAST_EVERY_SECONDS = 0.25;
-/** Of each picture's time. */
-const RECAST_SHARE = 0.15;
+const COLUMNS = { place: 4, motion: 4, manner: 4, build: 4 };
+const MOST = { fine: 2_500, coarse: 12_000, sprites: 48_000 };
+/** From a person's middle to the tips of their fingers. */
+const REACH = 1.4;
 
-/** Everybody, in three draw calls. */
+/** Metres from the camera. Beyond both, a person is two triangles. */
+export interface Detail {
+  fineWithin: number;
+  coarseWithin: number;
+}
+
+/** Everybody who is in view, in one draw call for each level of detail; and the player, who shows through all of them. */
 export class Crowd extends Group {
-  /** The share of the far crowd that is drawn. */
-  farShare = 1;
-  /** Metres from the camera. */
-  fineWithin = Infinity;
-  readonly #lighting: Lighting;
-  readonly #fine: Instances;
-  readonly #coarse: Instances;
-  readonly #far: Instances;
+  readonly #levels: Instances[];
+  readonly #own: Instances[];
   readonly #marker = new Mesh(
-    new ConeGeometry(0.055, 0.12, 4).rotateX(-Math.PI / 2),
-    new MeshBasicMaterial({ color: new Color(2.2, 1.4, 0.15), depthTest: false, transparent: true }),
+    new ConeGeometry(0.075, 0.15, 4).rotateX(-Math.PI / 2),
+    new MeshBasicMaterial({ color: new Color(1.6, 0.62, 0), depthTest: false, transparent: true }),
   );
-  readonly #extras = new Extras();
-  #recasting: Generator<void> | undefined;
-  #sinceRecast = Infinity;
 
   constructor(lighting: Lighting) {
     super();
-    const material = (defines = {}) => lighting.material("figure", "figure", { energy: 0 }, { defines });
-    this.#lighting = lighting;
-    this.#fine = new Instances(fineFigure(), material(), MOST_NEAR, COLUMNS);
-    this.#coarse = new Instances(coarseFigure(), material(), MOST_NEAR, COLUMNS);
-    this.#far = new Instances(coarseFigure(), material({ FAR: true }), MOST_FAR, COLUMNS);
-    this.add(this.#fine, this.#coarse, this.#far, this.#marker);
-  }
-
-  advance({ me, neighbours, census }: World, beat: number, seconds: number): void {
-    if (me && census && (this.#sinceRecast += seconds) > RECAST_EVERY_SECONDS) {
-      this.#recasting ??= this.#recast(census, me, neighbours.sight(me, census.total));
-      const until = performance.now() + 1000 * seconds * RECAST_SHARE;
-      while (!this.#recasting.next().done && performance.now() < until);
-    }
-    this.#extras.advance(beat, neighbours.energy, seconds);
-    this.#far.material.uniforms.energy!.value = neighbours.energy;
-  }
-
-  *#recast(census: Census, me: Person, sight: number): Generator<void> {
-    yield* this.#extras.recast(census.extras(), me, sight, this.#lighting.uniforms.stageAt.value);
-    const isDrawn = (it: Person) =>
-      it.seed < this.farShare || Math.hypot(it.x - me.x, it.y - me.y) < THINNED_FROM;
-    this.#far.fill(this.#extras.far.filter(isDrawn), row);
-    [this.#recasting, this.#sinceRecast] = [undefined, 0];
-  }
-
-  pose({ me, neighbours }: World, band: Person[], camera: Camera): void {
-    if (!me) return;
-    const view = new Frustum().setFromProjectionMatrix(
-      new Matrix4().multiplyMatrices(camera.projectionMatrix, camera.matrixWorldInverse),
+    const figure = (shader: string, parameters = {}) =>
+      lighting.material(`looks.glsl ${shader}`, shader, {}, parameters);
+    this.#levels = [
+      new Instances(fineFigure(), figure("figure"), MOST.fine, COLUMNS),
+      new Instances(coarseFigure(), figure("figure"), MOST.coarse, COLUMNS),
+      new Instances(new PlaneGeometry(2, 2), figure("sprite"), MOST.sprites, COLUMNS),
+    ];
+    // The glow is drawn where others hide the player, and before the player, so that one limb does not hide another.
+    const glow = {
+      defines: { OWN: true, HIDDEN: true },
+      depthFunc: GreaterDepth,
+      depthWrite: false,
+      blending: AdditiveBlending,
+    };
+    this.#own = [glow, { defines: { OWN: true } }].map((parameters, nth) =>
+      Object.assign(new Instances(fineFigure(), figure("figure", parameters), 1, COLUMNS), {
+        renderOrder: 2 + nth,
+      }),
     );
-    const reach = new Sphere(new Vector3(), 1.4);
-    const [fine, coarse]: [Person[], Person[]] = [[me, ...band], []];
-    for (const person of [...neighbours.people, ...this.#extras.near]) {
-      reach.center.set(person.x, person.y, person.z + 1);
-      if (person.presence === 0 || !view.intersectsSphere(reach)) continue;
-      (reach.center.distanceTo(camera.position) < this.fineWithin ? fine : coarse).push(person);
-    }
-    this.#fine.fill(fine, (person) => row(person, person === me));
-    this.#coarse.fill(coarse, row);
-    this.#marker.position.set(me.x, me.y, me.z + me.build.height + 0.3 - 1.3 * me.recline);
-    this.#marker.scale.setScalar(Math.max(1, this.#marker.position.distanceTo(camera.position) / 5));
+    this.add(...this.#levels, ...this.#own, this.#marker);
   }
-}
 
-/** The shader knows the player by the sign of the seed. */
-function row(it: Person, isMe = false): number[] {
-  const seed = isMe ? -it.seed : it.seed;
-  return [
-    it.x,
-    it.y,
-    it.z,
-    it.facing,
-    it.stride,
-    it.gait,
-    it.recline,
-    it.shove,
-    seed,
-    it.gesture,
-    it.raise,
-    it.presence,
-    it.build.radius,
-    it.build.height,
-    it.floor,
-  ];
+  /** How many were drawn at each level of detail. */
+  get counts(): number[] {
+    return this.#levels.map((it) => it.geometry.instanceCount);
+  }
+
+  pose(people: People, ownBody: number | undefined, camera: Camera, detail: Detail): void {
+    const own = ownBody === undefined ? undefined : people.rowOf(ownBody);
+    this.#own.forEach((it) => it.fill(own ? [own] : [], (row) => [...row]));
+    this.#marker.visible = own !== undefined;
+    if (own) {
+      const over = own[Column.height]! + 0.3 - 1.3 * own[Column.recline]!;
+      this.#marker.position.set(own[Column.x]!, own[Column.y]!, own[Column.z]! + over);
+      const scale = Math.max(1, this.#marker.position.distanceTo(camera.position) / 3.5);
+      this.#marker.scale.setScalar(scale);
+      this.#marker.position.z += 0.075 * (scale - 1);
+    }
+    // The player is always the first to be placed.
+    this.#sort(people, own ? 1 : 0, camera, detail);
+    this.#levels.forEach((it) => it.send());
+  }
+
+  #sort(
+    { rows, present, count }: People,
+    from: number,
+    camera: Camera,
+    { fineWithin, coarseWithin }: Detail,
+  ): void {
+    const view = new Matrix4().multiplyMatrices(camera.projectionMatrix, camera.matrixWorldInverse);
+    const sides = new Frustum().setFromProjectionMatrix(view).planes.slice(0, 4);
+    const planes = Float64Array.from(
+      sides.flatMap(({ normal, constant }) => [...normal, constant + normal.z + REACH]),
+    );
+    const [fine, coarse, sprites] = this.#levels as [Instances, Instances, Instances];
+    const eye = camera.position;
+    people: for (let nth = from; nth < count; nth++) {
+      const at = present[nth]!;
+      const x = rows[at]!;
+      const y = rows[at + 1]!;
+      const z = rows[at + 2]!;
+      for (let side = 0; side < 16; side += 4) {
+        if (planes[side]! * x + planes[side + 1]! * y + planes[side + 2]! * z + planes[side + 3]! < 0)
+          continue people;
+      }
+      // Each changes level at a distance of their own, so that no line shows. Whoever stands out is finer for longer.
+      const spread = rows[at + Column.recline]! > 0.5 ? 0.1 : 0.7 + 0.6 * rows[at + Column.seed]!;
+      const squared =
+        ((x - eye.x) ** 2 + (y - eye.y) ** 2 + (z + 1 - eye.z) ** 2) *
+        (rows[at + Column.gesture]! > 5 ? 0.05 : spread);
+      if (squared < fineWithin * fineWithin && fine.copyRow(rows, at)) continue;
+      if (squared < coarseWithin * coarseWithin && coarse.copyRow(rows, at)) continue;
+      sprites.copyRow(rows, at);
+    }
+  }
 }

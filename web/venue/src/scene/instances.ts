@@ -11,6 +11,9 @@ import {
 /** Many copies of one shape in one draw call, each with a row of numbers that its shader reads. */
 export class Instances extends Mesh<InstancedBufferGeometry, ShaderMaterial> {
   readonly #rows: InstancedInterleavedBuffer;
+  readonly #array: Float32Array;
+  readonly #width: number;
+  #filled = 0;
 
   /** `columns` names the shader's attributes in the order of a row, each with its size. */
   constructor(
@@ -26,9 +29,8 @@ export class Instances extends Mesh<InstancedBufferGeometry, ShaderMaterial> {
       instanceCount: 0,
     });
     const width = Object.values(columns).reduce((sum, size) => sum + size, 0);
-    this.#rows = new InstancedInterleavedBuffer(new Float32Array(most * width), width).setUsage(
-      DynamicDrawUsage,
-    );
+    [this.#array, this.#width] = [new Float32Array(most * width), width];
+    this.#rows = new InstancedInterleavedBuffer(this.#array, width).setUsage(DynamicDrawUsage);
     let offset = 0;
     for (const [name, size] of Object.entries(columns)) {
       this.geometry.setAttribute(name, new InterleavedBufferAttribute(this.#rows, size, offset));
@@ -39,11 +41,27 @@ export class Instances extends Mesh<InstancedBufferGeometry, ShaderMaterial> {
 
   /** Those past the most that it was made for are left out. */
   fill<Item>(items: Item[], row: (item: Item) => number[]): void {
-    const { array, stride } = this.#rows;
-    const count = (this.geometry.instanceCount = Math.min(items.length, this.#rows.count));
-    for (let nth = 0; nth < count; nth++) array.set(row(items[nth]!), nth * stride);
+    items.forEach((item) => this.copyRow(Float32Array.from(row(item)), 0));
+    this.send();
+  }
+
+  /** Adds the row that starts at an index, for the next {@link Instances.send}. Says whether there was room. */
+  copyRow(from: Float32Array, at: number): boolean {
+    const array = this.#array;
+    const start = this.#filled;
+    const width = this.#width;
+    if (start === array.length) return false;
+    for (let nth = 0; nth < width; nth++) array[start + nth] = from[at + nth]!;
+    this.#filled = start + width;
+    return true;
+  }
+
+  /** Has the rows that were added since the last time drawn. */
+  send(): void {
+    this.geometry.instanceCount = this.#filled / this.#width;
     this.#rows.clearUpdateRanges();
-    this.#rows.addUpdateRange(0, Math.max(1, count) * stride);
+    this.#rows.addUpdateRange(0, Math.max(1, this.#filled));
     this.#rows.needsUpdate = true;
+    this.#filled = 0;
   }
 }

@@ -1,23 +1,15 @@
 import { Color, type IUniform, ShaderMaterial, type ShaderMaterialParameters, Vector3 } from "three";
-import { clamp, range } from "../maths.js";
+import { closing, mix, range } from "../maths.js";
+import type { Moment } from "../play/show.js";
 
 /** This many of the moving lamps also light the crowd. */
 export const SPOTS = 6;
-
-/** The demo's bots keep to the same song: a verse, a chorus in which all jump, and a pause. */
-const SONG_BEATS = 128;
-const CHORUS = [48, 96] as const;
-const PALETTES = [
-  ["#ff3d8b", "#2f9dff"],
-  ["#ff8a2a", "#7a45ff"],
-  ["#ff4545", "#19c8d8"],
-  ["#e04dff", "#3a6bff"],
-].map((pair) => pair.map((hex) => new Color(hex)) as [Color, Color]);
+const FADE_SECONDS = 0.12;
 
 const shaders = import.meta.glob<string>("./shaders/*", { query: "?raw", import: "default", eager: true });
 const wantsCalm = matchMedia("(prefers-reduced-motion: reduce)").matches;
 
-/** The state of the show's light. It follows from the beat alone, so everybody sees the same. */
+/** The state of the show's light. It follows from cues and the tick, so everybody sees the same. */
 export class Lighting {
   readonly uniforms = {
     beat: { value: 0 },
@@ -30,34 +22,39 @@ export class Lighting {
     cool: { value: new Color() },
     stageAt: { value: new Vector3() },
     stageAhead: { value: new Vector3(0, 1, 0) },
+    /** Metres from `stageAt` to its front edge. */
+    stageEdge: { value: 0 },
+    /** In radians. */
+    pixelAngle: { value: 0 },
     spotAt: { value: range(SPOTS).map(() => new Vector3()) },
     spotAim: { value: range(SPOTS).map(() => new Vector3()) },
     spotColour: { value: range(SPOTS).map(() => new Color()) },
   };
 
-  advance(beat: number): void {
+  advance({ song, beat, lights }: Moment, seconds: number): void {
     const { uniforms } = this;
-    const inSong = beat % SONG_BEATS;
+    const [flashes, share] = [song !== undefined && !wantsCalm, closing(seconds, FADE_SECONDS)];
+    const drive = mix(uniforms.drive.value, lights.drive, share);
     uniforms.beat.value = beat;
-    uniforms.pulse.value = wantsCalm ? 0.4 : Math.exp(-3.5 * (beat % 1));
-    uniforms.drive.value = clamp(Math.min(inSong - CHORUS[0] + 1, (CHORUS[1] - inSong) / 4 + 1), 0, 1);
-    uniforms.blinder.value = wantsCalm ? 0 : uniforms.drive.value * Math.exp(-1.2 * (beat % 8));
-
-    const palette = (spell: number) => PALETTES.at(Math.floor(spell) % PALETTES.length)!;
-    const [from, to, share] = [palette(beat / 32 - 1), palette(beat / 32), Math.min(1, beat % 32)];
-    uniforms.warm.value.lerpColors(from[0], to[0], share);
-    uniforms.cool.value.lerpColors(from[1], to[1], share);
+    uniforms.pulse.value = flashes ? Math.exp(-3.5 * (beat % 1)) : 0.4;
+    uniforms.drive.value = drive < 0.01 ? 0 : drive;
+    uniforms.blinder.value = flashes ? drive * Math.exp(-1.2 * (beat % 8)) : 0;
+    uniforms.warm.value.lerp(new Color(lights.colour), share);
+    uniforms.cool.value.lerp(new Color(lights.second), share);
   }
 
-  /** Names two files in `shaders/`. Both can use all of `light.glsl`. */
+  /** Names two files in `shaders/`. Both can use all of `light.glsl`, and any files that are named before them. */
   material(
     vertex: string,
     fragment: string,
     values: Record<string, unknown> = {},
     parameters: ShaderMaterialParameters = {},
   ): ShaderMaterial {
-    const source = (file: string) =>
-      `#define SPOTS ${SPOTS}\n${shaders["./shaders/light.glsl"]}${shaders[`./shaders/${file}`]}`;
+    const source = (files: string) =>
+      `#define SPOTS ${SPOTS}\n${`light.glsl ${files}`
+        .split(" ")
+        .map((it) => shaders[`./shaders/${it}`])
+        .join("")}`;
     const own = Object.entries(values).map(([name, value]): [string, IUniform] => [name, { value }]);
     return new ShaderMaterial({
       vertexShader: source(`${vertex}.vert`),

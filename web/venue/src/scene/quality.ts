@@ -1,9 +1,9 @@
-/** From the least to the most that a computer is asked to draw. */
+/** From the least to the most that a computer is asked to draw. Each draws everybody. */
 const GRADES = [
-  { mostPixels: 0.5e6, samples: 0, fineWithin: 5, farShare: 0.15 },
-  { mostPixels: 1e6, samples: 0, fineWithin: 7, farShare: 0.35 },
-  { mostPixels: 1.6e6, samples: 2, fineWithin: 10, farShare: 0.7 },
-  { mostPixels: 3.7e6, samples: 4, fineWithin: 16, farShare: 1 },
+  { mostPixels: 0.5e6, samples: 0, fineWithin: 4, coarseWithin: 10 },
+  { mostPixels: 1e6, samples: 0, fineWithin: 6, coarseWithin: 16 },
+  { mostPixels: 1.6e6, samples: 2, fineWithin: 8, coarseWithin: 24 },
+  { mostPixels: 3.7e6, samples: 4, fineWithin: 11, coarseWithin: 34 },
 ] as const;
 
 /** Just under 30 pictures a second, at which a laptop that saves power holds them. */

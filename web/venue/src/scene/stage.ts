@@ -1,11 +1,10 @@
-import { Ground, type Venue } from "quayside-client";
 import {
   type BufferGeometry,
   CanvasTexture,
   CatmullRomCurve3,
   Color,
-  CylinderGeometry,
   Group,
+  type Matrix4,
   Mesh,
   PlaneGeometry,
   TubeGeometry,
@@ -14,7 +13,7 @@ import {
 } from "three";
 import { mergeGeometries } from "three/addons/utils/BufferGeometryUtils.js";
 import { across, range } from "../maths.js";
-import { Gesture, Person } from "../play/person.js";
+import type { StagePlan } from "../play/stage-plan.js";
 import type { Lighting } from "./lighting.js";
 import { box, rod, type Triple, truss } from "./shapes.js";
 
@@ -34,17 +33,20 @@ export function onArch({ y, half, rise }: (typeof ARCHES)[number], share: number
   return new Vector3((half - inset) * cos, 0, (rise - inset) * sin).divideScalar(Math.cbrt(fuller)).setY(y);
 }
 
-/**
- * Stands on the zone "stage", or else the largest block, facing the middle; if there is none, outside the south wall. Its own
- * origin is the middle of the front edge of its floor, and +y is toward the crowd.
- */
+/** The rig. Its own origin is the middle of the front edge of the stage's floor, and +y is toward the crowd. */
 export class Stage extends Group {
-  readonly band: Person[];
+  readonly #toLocal: Matrix4;
+  readonly #probe = new Vector3();
 
-  constructor(venue: Venue, lighting: Lighting) {
+  constructor({ x, y, z, facing, width }: StagePlan, lighting: Lighting) {
     super();
-    this.#stand(venue);
+    this.position.set(x, y, z);
+    this.rotation.z = facing - Math.PI / 2;
+    this.scale.setScalar(Math.min(1, width / FULL_WIDTH));
+    this.updateMatrixWorld();
+    this.#toLocal = this.matrixWorld.clone().invert();
     lighting.uniforms.stageAt.value.copy(this.localToWorld(new Vector3(0, -3, 5)));
+    lighting.uniforms.stageEdge.value = 3 * this.scale.y;
     lighting.uniforms.stageAhead.value.set(0, 1, 0).applyQuaternion(this.quaternion);
 
     const solid = (shapes: BufferGeometry[], grey: number) =>
@@ -52,48 +54,33 @@ export class Stage extends Group {
         mergeGeometries(shapes),
         lighting.material("surface", "solid", { albedo: new Color().setScalar(grey) }),
       );
-    this.add(solid(steel(), 0.3), solid([...cabinets(), ...backline()], 0.035), ...screens(lighting));
+    this.add(solid(steel(), 0.3), solid([...cabinets()], 0.035), ...screens(lighting));
     this.add(new Mesh(mergeGeometries(neon()), lighting.material("surface", "neon")));
-    this.band = BAND.map(({ at, gesture }, nth) => {
-      const person = new Person(7 * nth + 3, {
-        ...this.localToWorld(new Vector3(...at)),
-        facing: this.rotation.z + Math.PI / 2,
-      });
-      return Object.assign(person, { gesture, raise: 1, presence: 1 });
-    });
   }
 
-  #stand(venue: Venue): void {
-    const { size, blocks, zones } = venue;
-    const area = ({ rect }: Venue["blocks"][number]) => (rect[2] - rect[0]) * (rect[3] - rect[1]);
-    const fitting = blocks.filter(
-      ({ rect, height }) => Math.min(rect[2] - rect[0], rect[3] - rect[1]) >= 3 && height < 5,
-    );
-    const outside = { rect: [size[0] / 2 - 30, -10, size[0] / 2 + 30, 0], height: 2 } as const;
-    const named = zones.find((zone) => zone.name === "stage")?.rect;
-    const floor = named && new Ground(venue).floorAt((named[0] + named[2]) / 2, (named[1] + named[3]) / 2);
-    const largest = fitting.sort((a, b) => area(b) - area(a))[0] ?? outside;
-    const { rect, height } = named ? { rect: named, height: floor ?? 0 } : largest;
-    const [x, y, width, depth] = [
-      (rect[0] + rect[2]) / 2,
-      (rect[1] + rect[3]) / 2,
-      rect[2] - rect[0],
-      rect[3] - rect[1],
-    ];
-    const [east, north] = width >= depth ? [0, y < size[1] / 2 ? 1 : -1] : [x < size[0] / 2 ? 1 : -1, 0];
-    this.position.set(x + (east * width) / 2, y + (north * depth) / 2, height);
-    this.rotation.z = Math.atan2(north, east) - Math.PI / 2;
-    this.scale.setScalar(Math.min(1, Math.max(width, depth) / FULL_WIDTH));
-    this.updateMatrixWorld();
+  /** How high its screens rise at a place. Bodies do not feel them, but the camera must. */
+  heightAt(x: number, y: number): number {
+    const at = this.#probe.set(x, y, 0).applyMatrix4(this.#toLocal);
+    const covers = ([[width], [across, out]]: [Triple, Triple]) =>
+      Math.abs(at.x - across) < width / 2 && Math.abs(at.y - out) < 0.4;
+    return BACKS.some(covers) ? this.position.z + 11.2 * this.scale.z : 0;
   }
 }
 
-const BAND: { at: Triple; gesture: number }[] = [
-  { at: [0, -1.2, 0], gesture: Gesture.fist },
-  { at: [-4, -2, 0], gesture: Gesture.guitar },
-  { at: [4.2, -2, 0], gesture: Gesture.guitar },
-  { at: [1.8, -5.6, 0.7], gesture: Gesture.drums },
-  { at: [-2.4, -5.4, 0.9], gesture: Gesture.drums },
+/** The size and the middle of each wall that carries a screen. */
+const BACKS: [Triple, Triple][] = [
+  [
+    [25, 0.4, 10.4],
+    [0, -9.6, 5.2],
+  ],
+  [
+    [7.8, 0.3, 10],
+    [-24.75, -2.2, 6.2],
+  ],
+  [
+    [7.8, 0.3, 10],
+    [24.75, -2.2, 6.2],
+  ],
 ];
 
 function steel(): BufferGeometry[] {
@@ -122,32 +109,9 @@ function cabinets(): BufferGeometry[] {
       .rotateX(0.5)
       .translate(9 * x, -0.5, 0.12),
   );
-  const backs = [
-    box([25, 0.4, 10.4], [0, -9.6, 5.2]),
-    ...[-1, 1].map((side) => box([7.8, 0.3, 10], [side * 24.75, -2.2, 6.2])),
-  ];
-  return [...arrays, ...monitors, ...backs];
-}
-
-function backline(): BufferGeometry[] {
-  const drum = (radius: number, at: Triple) => new CylinderGeometry(radius, radius, 0.4, 12).translate(...at);
-  const cymbal = (at: Triple) => [
-    new CylinderGeometry(0.02, 0.3, 0.04, 10).rotateX(1.3).translate(...at),
-    rod(new Vector3(at[0], at[1], 0.9), new Vector3(...at), 0.02),
-  ];
-  const guitar = ([x, y]: Triple) =>
-    [box([0.42, 0.08, 0.3], [0.1, 0, 0]), box([0.75, 0.04, 0.06], [-0.4, 0, 0])].map((it) =>
-      it.rotateY(0.45).translate(x, y + 0.2, 1),
-    );
-  return [
-    box([8, 2.6, 0.9], [0, -5.3, 0.45]),
-    ...[drum(0.36, [1.8, -4.6, 1.26]), drum(0.2, [1.45, -4.8, 1.75]), drum(0.2, [2.15, -4.8, 1.75])],
-    ...[...cymbal([0.9, -4.9, 2.3]), ...cymbal([2.7, -4.9, 2.4])],
-    ...[box([1.6, 0.4, 0.12], [-2.4, -4.9, 1.85]), box([0.08, 0.08, 0.9], [-2.4, -4.9, 1.35])],
-    ...[-8.3, -7, 7, 8.3].map((x) => box([1.2, 0.7, 1.9], [x, -5, 0.95])),
-    ...BAND.filter((it) => it.gesture === Gesture.guitar).flatMap((it) => guitar(it.at)),
-    rod(new Vector3(0, -0.85, 0), new Vector3(0, -0.95, 1.5), 0.018),
-  ];
+  const backs = BACKS.map(([size, middle]) => box(size, middle));
+  const amplifiers = [-8.3, -7, 7, 8.3].map((x) => box([1.2, 0.7, 1.9], [x, -6.5, 0.95]));
+  return [...arrays, ...monitors, ...backs, ...amplifiers];
 }
 
 function neon(): BufferGeometry[] {

@@ -1,5 +1,6 @@
 import { intentOf, type Wish } from "quayside-client";
 import { clamp } from "../maths.js";
+import type { Look } from "../play/eye.js";
 
 const WALK = 1.6;
 const RUN = 4;
@@ -21,13 +22,6 @@ const WAYS: Record<string, [right: number, ahead: number]> = {
   RightMouse: [0, 1],
 };
 
-/** Where the camera is, about the player. Yaw is the way that it looks. */
-export interface Look {
-  yaw: number;
-  pitch: number;
-  distance: number;
-}
-
 /** Turns keys, the mouse and fingers into wishes. A button on the page stands for the key in its `data-key`. */
 export class Controls {
   readonly look: Look = { yaw: -Math.PI / 2, pitch: 0.32, distance: 3.8 };
@@ -41,7 +35,7 @@ export class Controls {
   constructor(surface: HTMLElement, act: (wish: Wish) => void) {
     this.#act = act;
     addEventListener("keydown", (event) => {
-      if (event.ctrlKey || event.metaKey || event.altKey) return;
+      if (event.ctrlKey || event.metaKey || event.altKey || document.querySelector("dialog[open]")) return;
       if (event.code === "Space" || event.code in WAYS) event.preventDefault();
       if (!event.repeat) this.#press(event.code);
     });
@@ -56,9 +50,27 @@ export class Controls {
     }
     surface.onpointerdown = (down) => this.#onPointer(surface, down);
     surface.oncontextmenu = (event) => event.preventDefault();
-    surface.onwheel = ({ deltaY }) =>
-      (this.look.distance = clamp(this.look.distance * 1.001 ** deltaY, 2, 60));
+    surface.onwheel = ({ deltaY }) => this.#zoom(1.001 ** deltaY);
     setInterval(() => this.#send(), STEER_EVERY_MS);
+  }
+
+  /** Right, ahead and up, for a free camera. */
+  get thrust(): number[] {
+    const rise = Number(this.#held.has("Space")) - Number(this.#held.has("KeyQ"));
+    return [...this.#way, rise].map((it) => clamp(it, -1, 1) * (this.#runs ? RUN / WALK : 1));
+  }
+
+  get #way(): [right: number, ahead: number] {
+    const ways = [...this.#held].map((key) => WAYS[key] ?? [0, 0]);
+    return ways.reduce<[number, number]>((sum, way) => [sum[0] + way[0]!, sum[1] + way[1]!], this.#stick);
+  }
+
+  get #runs(): boolean {
+    return this.#held.has("ShiftLeft") || this.#held.has("ShiftRight") || Math.hypot(...this.#stick) > 1.3;
+  }
+
+  turnTo(yaw: number): void {
+    this.#facing = this.look.yaw = yaw;
   }
 
   /** For a new body, which holds nothing of what was last sent. */
@@ -68,6 +80,7 @@ export class Controls {
 
   #press(key: string): void {
     this.#held.add(key);
+    if (key === "KeyZ") this.#zoom(this.look.distance > 20 ? 3.8 / this.look.distance : 2.6);
     if (key === "KeyE") this.#surfs = !this.#surfs;
     const emote = Number(/^Digit([1-5])$/.exec(key)?.[1] ?? 0);
     this.#send({ jump: key === "Space", shove: key === "KeyF", emote });
@@ -82,7 +95,7 @@ export class Controls {
 
   #light(key: string): void {
     const isOn = key === "KeyE" ? this.#surfs : this.#held.has(key);
-    document.querySelector(`[data-key="${key}"]`)?.classList.toggle("on", isOn);
+    document.querySelectorAll(`[data-key="${key}"]`).forEach((it) => it.classList.toggle("on", isOn));
   }
 
   #send(deeds: Pick<Wish, "jump" | "shove" | "emote"> = {}): void {
@@ -93,17 +106,19 @@ export class Controls {
   }
 
   #steer(shoves: boolean): Wish {
-    let [right, ahead] = this.#stick;
-    for (const [dx, dy] of [...this.#held].map((key) => WAYS[key] ?? [0, 0]))
-      [right, ahead] = [right + dx!, ahead + dy!];
+    const [right, ahead] = this.#way;
     const [push, presses] = [Math.min(1, Math.hypot(right, ahead)), this.#held.has("KeyQ")];
     const heading = this.look.yaw - Math.atan2(right, ahead);
     if (push > 0 || presses || shoves || this.#surfs) this.#facing = heading;
-    const runs =
-      this.#held.has("ShiftLeft") || this.#held.has("ShiftRight") || Math.hypot(...this.#stick) > 1.3;
     const way = { heading: this.#facing, facing: this.#facing };
     if (this.#surfs) return { ...way, stance: "surf", pace: push > 0 ? 1 : 0.4 };
-    return presses ? { ...way, stance: "press", pace: 1 } : { ...way, pace: push * (runs ? RUN : WALK) };
+    return presses
+      ? { ...way, stance: "press", pace: 1 }
+      : { ...way, pace: push * (this.#runs ? RUN : WALK) };
+  }
+
+  #zoom(factor: number): void {
+    this.look.distance = clamp(this.look.distance * factor, 2, 60);
   }
 
   #onPointer(surface: HTMLElement, down: PointerEvent): void {

@@ -44,6 +44,10 @@ export class Status {
       case "noTicket":
         if (this.#state === "out") return;
         return enter("joining", "This page cannot get a ticket. Check that the show is still running.");
+      case "refused":
+        return enter("out", news.why);
+      case "cueRefused":
+        return void (this.#refusal = { sentence: news.why, at: now });
       case "turnedAway":
         return enter("joining", `${ADVICE[news.reason]} This page keeps trying.`);
       case "ended":
@@ -78,12 +82,15 @@ export class Status {
 
 export function show({ state, line, notice }: Words, people: number): void {
   document.body.dataset.state = state;
-  // The grid's cells are counted at different moments, so their sum is not exact.
-  const count = people.toLocaleString("en", { maximumSignificantDigits: 2 });
-  const crowd = people > 1 ? `${people < 20 ? "" : "About "}${count} people here` : "";
-  for (const [id, text] of Object.entries({ line, notice, crowd })) {
-    const element = document.getElementById(id)!;
+  write({ line, notice, crowd: people > 1 ? `${people.toLocaleString("en")} people here` : "" });
+}
+
+export const element = (id: string) => document.getElementById(id)!;
+
+/** Gives elements their text, by id. It is never taken for markup. */
+export function write(texts: Record<string, string>): void {
+  for (const [id, text] of Object.entries(texts)) {
     // A screen reader would read an unchanged notice again.
-    if (element.textContent !== text) element.textContent = text;
+    if (element(id).textContent !== text) element(id).textContent = text;
   }
 }

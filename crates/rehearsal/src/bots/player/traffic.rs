@@ -207,6 +207,10 @@ impl Player {
                     }
                 }
                 Event::Cue(cue) => {
+                    if let Some(schedule) = self.session.schedule().filter(|_| &*cue.says.topic == "jump") {
+                        self.mind
+                            .jump_at(schedule.start_of(cue.says.tick).since(backstage.performance.start));
+                    }
                     self.attention.iter_mut().for_each(|it| it.hear(arrived, &cue, &mut backstage.watch))
                 }
                 Event::Following(friends) => {

@@ -6,5 +6,9 @@ void main() {
   // Little light gets down between the bodies of a crowd.
   float shade = mix(0.12 + 0.4 * vShown.y, 1.0, smoothstep(0.5, 1.65, vShown.z));
   vec3 colour = vAlbedo.r < 0.0 ? vLight : lit(vAlbedo, vAt, normalize(vNormal), vLight) * shade;
+#ifdef HIDDEN
+  gl_FragColor = vec4(0.16, 0.1, 0.01, 1);
+#else
   gl_FragColor = vec4(fogged(colour, vAt), 1);
+#endif
 }

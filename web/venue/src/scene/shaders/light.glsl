@@ -7,6 +7,8 @@ uniform vec3 warm;
 uniform vec3 cool;
 uniform vec3 stageAt;
 uniform vec3 stageAhead;
+uniform float stageEdge;
+uniform float pixelAngle;
 uniform vec3 spotAt[SPOTS];
 uniform vec3 spotAim[SPOTS];
 uniform vec3 spotColour[SPOTS];

@@ -1,0 +1,182 @@
+import { buildOf } from "quayside-client";
+import { chance, closing, turnToward } from "../maths.js";
+
+/** What arms do. The first five are also the emotes, and the figure's shader knows them by these numbers. */
+export const Gesture = { none: 0, cheer: 1, wave: 2, clap: 3, fist: 4, light: 5, guitar: 6, drums: 7 };
+const EMOTES = 5;
+
+/** The numbers that are kept of each person, in the order in which the shaders read them. */
+// prettier-ignore
+export const Column = {
+  x: 0, y: 1, z: 2, facing: 3,
+  /** Radians through a pair of steps, and how big the steps are. */
+  stride: 4, gait: 5, recline: 6, shove: 7,
+  /** The seed picks clothes and habits, the same on every screen. */
+  seed: 8, gesture: 9, raise: 10, emoting: 11,
+  radius: 12, height: 13, floor: 14, hasOwnBuild: 15,
+} as const;
+export const ROW = 16;
+const {
+  x: X,
+  y: Y,
+  z: Z,
+  facing: FACING,
+  stride: STRIDE,
+  gait: GAIT,
+  recline: RECLINE,
+  shove: SHOVE,
+} = Column;
+const { seed: SEED, gesture: GESTURE, raise: RAISE, emoting: EMOTING, floor: FLOOR } = Column;
+
+/** Bits of a view's pose. Its emote is above them. */
+export const Pose = { surfing: 1, airborne: 2, shoving: 4 };
+
+const SEATS = 1 << 17;
+const MOST_TRIES = 16;
+/** A build takes a microsecond to work out, so a crowd that comes all at once has the usual one for a moment. */
+const BUILDS_A_PICTURE = 200;
+const STRIDE_METRES = 1.3;
+/** Someone who is drawn in the wrong place hurries to the right one: a walk, and this much more for each metre. */
+const HURRY = { speed: 2.5, perMetre: 1.5 };
+/** Further than anyone runs while the far crowd is late. Only a steward moves somebody so far. */
+const TELEPORTED_METRES = 16;
+
+/** Where the venue says that a body is. One of these is filled in again and again, so that nothing is allocated. */
+export class Sighting {
+  body = 0;
+  x = 0.5;
+  y = 0.5;
+  z = 0.5;
+  floor = 0.5;
+  facing = 0.5;
+  pose = 0;
+  /** What its arms do when it has no emote. Below 0, whatever it feels like. */
+  habit = -1;
+  /** The share of the way there that the drawn person goes in this picture. With 1 it is put there. */
+  pull = 0.5;
+}
+
+/**
+ * Everybody as they are drawn, with the in-betweens that the venue does not send. A body keeps its row whichever tier it
+ * is known from, and only ever walks to where that tier has it. So one who comes near is the same person, and does not jump.
+ */
+export class People {
+  readonly rows = new Float32Array(SEATS * ROW);
+  /** Where the rows of this picture start: the first `count` of them. */
+  readonly present = new Uint32Array(SEATS);
+  count = 0;
+  readonly #body = new Uint32Array(SEATS);
+  readonly #lastPicture = new Int32Array(SEATS).fill(-1);
+  #picture = 0;
+  #buildsLeft = 0;
+  readonly #step = { seconds: 0.5, beat: 0.5, liveliness: 0.5, quick: 0.5, easy: 0.5, slow: 0.5 };
+
+  /** `liveliness` is the share of people who dance with their arms. */
+  begin(seconds: number, beat: number, liveliness: number): void {
+    const [quick, easy, slow] = [0.03, 0.1, 0.18].map((lag) => closing(seconds, lag));
+    Object.assign(this.#step, { seconds, beat, liveliness, quick, easy, slow });
+    [this.#picture, this.count, this.#buildsLeft] = [this.#picture + 1, 0, BUILDS_A_PICTURE];
+  }
+
+  /** Of two sightings of a body in one picture, the first counts. */
+  place(seen: Sighting): void {
+    const seat = this.#seatOf(seen.body);
+    if (seat < 0) return;
+    const last = this.#lastPicture[seat]!;
+    if (last === this.#picture) return;
+    const at = seat * ROW;
+    if (this.#body[seat] !== seen.body || last < this.#picture - 1) this.#enter(at, seen);
+    this.#body[seat] = seen.body;
+    this.#lastPicture[seat] = this.#picture;
+    this.present[this.count++] = at;
+    if (this.#buildsLeft > 0 && this.rows[at + Column.hasOwnBuild] === 0) this.#measure(at, seen.body);
+    this.#move(at, seen);
+    this.#strike(at, seen);
+  }
+
+  /** Its row, if it is in this picture. */
+  rowOf(body: number): Float32Array | undefined {
+    const seat = this.#seatOf(body);
+    if (this.#body[seat] !== body || this.#lastPicture[seat] !== this.#picture) return;
+    return this.rows.subarray(seat * ROW, (seat + 1) * ROW);
+  }
+
+  /** The seat that it has, or else a free one. The whole crowd comes by thirtieths, and these are in that order. */
+  #seatOf(body: number): number {
+    const home = (body % 30) * 4369 + ((body / 30) | 0);
+    let free = -1;
+    for (let nth = 0; nth < MOST_TRIES; nth++) {
+      const seat = (home + nth * 40_507) & (SEATS - 1);
+      if (this.#body[seat] === body) return seat;
+      if (free < 0 && this.#lastPicture[seat]! < this.#picture - 1) free = seat;
+    }
+    return free;
+  }
+
+  #enter(at: number, { body, x, y, z, facing, floor, pose }: Sighting): void {
+    const { rows } = this;
+    rows.fill(0, at, at + ROW);
+    rows[at + X] = x;
+    rows[at + Y] = y;
+    rows[at + Z] = z;
+    rows[at + FACING] = facing;
+    rows[at + FLOOR] = floor;
+    rows[at + RECLINE] = pose & Pose.surfing;
+    rows[at + SEED] = chance(body);
+    rows[at + Column.radius] = 0.173;
+    rows[at + Column.height] = 1.73;
+  }
+
+  #measure(at: number, body: number): void {
+    const { radius, height } = buildOf(body);
+    this.rows.set([radius, height], at + Column.radius);
+    this.rows[at + Column.hasOwnBuild] = 1;
+    this.#buildsLeft--;
+  }
+
+  #move(at: number, seen: Sighting): void {
+    const { rows } = this;
+    const { seconds, quick, easy, slow } = this.#step;
+    const east = seen.x - rows[at + X]!;
+    const north = seen.y - rows[at + Y]!;
+    const gap = Math.sqrt(east * east + north * north);
+    const most = (HURRY.speed + HURRY.perMetre * gap) * seconds;
+    const isPut = seen.pull === 1 || gap > TELEPORTED_METRES;
+    const share = isPut ? 1 : gap * seen.pull > most ? most / gap : seen.pull;
+    const metres = gap * share;
+    rows[at + X]! += east * share;
+    rows[at + Y]! += north * share;
+    rows[at + Z]! += (seen.z - rows[at + Z]!) * (isPut ? 1 : seen.z < seen.floor + 0.3 ? quick : easy);
+    rows[at + FLOOR]! += (seen.floor - rows[at + FLOOR]!) * easy;
+    const stride = rows[at + STRIDE]! + metres * ((2 * Math.PI) / STRIDE_METRES);
+    rows[at + STRIDE] = stride > 2 * Math.PI ? stride - 2 * Math.PI : stride;
+    rows[at + GAIT]! += (Math.min(1.3, metres / (seconds * 1.8)) - rows[at + GAIT]!) * slow;
+    rows[at + FACING] = turnToward(rows[at + FACING]!, seen.facing, easy);
+  }
+
+  #strike(at: number, { body, pose, habit }: Sighting): void {
+    const { rows } = this;
+    const { beat, liveliness, quick, easy, slow } = this.#step;
+    const emote = pose >> 4;
+    let wanted = emote > 0 ? ((emote - 1) % EMOTES) + 1 : habit;
+    if (wanted < 0) {
+      // A habit lasts for a few bars.
+      const whim = chance(((beat / 16 + rows[at + SEED]! * 7) | 0) + (body << 8));
+      wanted =
+        whim < liveliness && rows[at + GAIT]! < 0.5 ? 1 + (((whim * 4096) | 0) % EMOTES) : Gesture.none;
+    }
+    // Arms come down before they do something else.
+    if (rows[at + RAISE]! < 0.3 && wanted !== Gesture.none) rows[at + GESTURE] = wanted;
+    ease(rows, at + RAISE, wanted !== Gesture.none && wanted === rows[at + GESTURE], easy);
+    ease(rows, at + EMOTING, emote > 0, easy);
+    ease(rows, at + RECLINE, (pose & Pose.surfing) > 0, slow);
+    ease(rows, at + SHOVE, (pose & Pose.shoving) > 0, pose & Pose.shoving ? quick : easy);
+  }
+}
+
+/** Toward 1 or 0. It stops short of the tiny numbers with which a processor is slow. */
+function ease(rows: Float32Array, at: number, isOn: boolean, share: number): void {
+  const now = rows[at]!;
+  if (isOn) rows[at] = now + (1 - now) * share;
+  else if (now > 0) rows[at] = now > 1e-3 ? now - now * share : 0;
+}

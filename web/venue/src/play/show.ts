@@ -1,0 +1,99 @@
+import { type Cue, Programme, TICKS_PER_SECOND } from "quayside-client";
+import { clamp } from "../maths.js";
+
+/** Between songs the lights drift at this tempo. */
+const IDLE_BPM = 50;
+/** The lights repeat after this many beats, which keeps the number small enough for a shader. */
+const MOST_BEATS = 1024;
+const COUNT_DOWN_TICKS = 60;
+const CALL_LINGERS_TICKS = 40;
+const HOUSE_LIGHTS: Lights = { colour: "#ff9a4d", second: "#3a6bff", drive: 0 };
+
+export interface Song {
+  /** Of its cue. */
+  number: number;
+  title: string;
+  bpm: number;
+  /** A recording's address, or the number from which the page composes it. */
+  source: string | number;
+  /** The tick of its first beat. It is heard from `from` until `until`. */
+  first: number;
+  from: number;
+  until: number;
+}
+
+export interface Lights {
+  colour: string;
+  second: string;
+  /** From 0 in a verse to 1 in a chorus. */
+  drive: number;
+}
+
+/** The show at one moment. It follows from cues and the tick alone, so it is the same for everybody. */
+export interface Moment {
+  song: Song | undefined;
+  /** With the fraction of it that has passed. */
+  beat: number;
+  lights: Lights;
+}
+
+/** What the page makes of cues. Their data is anybody's text, so each value is checked. */
+export class Show {
+  readonly #programme = new Programme();
+  #jumps: number[] = [];
+
+  add(cue: Cue, now: number): void {
+    this.#programme.add(cue, now);
+    if (cue.topic === "jump") this.#jumps = [...this.#jumps.filter((it) => it > now), cue.tick];
+  }
+
+  at(tick: number): Moment {
+    const song = this.song(tick);
+    const beats = ((tick - (song?.first ?? 0)) * (song?.bpm ?? IDLE_BPM)) / (60 * TICKS_PER_SECOND);
+    const data = dataOf(this.#programme.holding("lights", tick));
+    const colour = (it: unknown) => (typeof it === "string" && /^#[0-9a-f]{6}$/i.test(it) ? it : undefined);
+    const lights = {
+      colour: colour(data.colour) ?? HOUSE_LIGHTS.colour,
+      second: colour(data.second) ?? HOUSE_LIGHTS.second,
+      drive: clamp(Number(data.drive) || 0, 0, 1),
+    };
+    return { song, beat: beats % MOST_BEATS, lights };
+  }
+
+  song(tick: number): Song | undefined {
+    const cue = this.#programme.holding("song", tick);
+    const { title, bpm, url, tune } = dataOf(cue);
+    if (!cue?.data) return;
+    return {
+      number: cue.number,
+      title: typeof title === "string" ? title : "",
+      // Lights flash on the beat, and more than three flashes a second can cause a fit.
+      bpm: clamp(Number(bpm) || 120, 40, 180),
+      // A performer must not be able to make every player fetch an address.
+      source: typeof url === "string" && cue.by === 0 ? url : Math.abs(Number(tune) | 0),
+      first: cue.tick - cue.elapsed,
+      from: cue.tick,
+      until: cue.tick + cue.lasts,
+    };
+  }
+
+  /** Words for the middle of the screen. */
+  banner(tick: number): string {
+    const jump = this.#jumps.find((it) => tick >= it - COUNT_DOWN_TICKS && tick < it + CALL_LINGERS_TICKS);
+    if (jump !== undefined) {
+      return tick < jump ? `Everybody jump in ${Math.ceil((3 * (jump - tick)) / COUNT_DOWN_TICKS)}` : "JUMP!";
+    }
+    const { text } = dataOf(this.#programme.holding("announcement", tick));
+    return typeof text === "string" ? text : "";
+  }
+}
+
+function dataOf(cue: Cue | undefined): Record<string, unknown> {
+  try {
+    const data = JSON.parse(cue?.data ?? "{}");
+    const isPlain = ([, value]: [string, unknown]) => typeof value !== "object";
+    return Object.fromEntries(Object.entries(data).filter(isPlain));
+  } catch {
+    return { text: cue?.data };
+  }
+}

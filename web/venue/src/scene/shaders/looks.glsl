@@ -1,0 +1,46 @@
+// What a person looks like at every level of detail. `people.ts` fills these in.
+attribute vec4 place; // x, y, z, facing
+attribute vec4 motion; // stride, gait, recline, shove
+attribute vec4 manner; // seed, gesture, raise, and 1 during an emote
+attribute vec4 build; // the radius and height of the capsule that the venue steps, and the floor under it
+
+const vec3 SHIRTS[10] = vec3[](
+  vec3(0.02), vec3(0.03, 0.03, 0.04), vec3(0.75), vec3(0.5, 0.04, 0.05), vec3(0.04, 0.12, 0.4),
+  vec3(0.25, 0.1, 0.4), vec3(0.04, 0.25, 0.17), vec3(0.2), vec3(0.55, 0.16, 0.35), vec3(0.1, 0.35, 0.5));
+const vec3 HAIRS[5] = vec3[](
+  vec3(0.012), vec3(0.03, 0.015, 0.008), vec3(0.09, 0.04, 0.015), vec3(0.42, 0.27, 0.08), vec3(0.22, 0.05, 0.015));
+
+// One of this person's traits, from 0 to 1.
+float trait(float nth) {
+  return chance(floor(manner.x * 9973.0) + nth);
+}
+
+vec3 skinColour() {
+  return mix(vec3(0.62, 0.38, 0.27), vec3(0.1, 0.045, 0.025), pow(trait(4.0), 1.3));
+}
+
+vec3 shirtColour() {
+  return SHIRTS[int(trait(5.0) * 10.0)];
+}
+
+vec3 hairColour() {
+  return HAIRS[int(pow(trait(8.0), 1.5) * 5.0)];
+}
+
+// The side of the arm that is used alone.
+float leadingSide() {
+  return trait(2.0) < 0.75 ? 1.0 : -1.0;
+}
+
+// Wristbands light up in waves that run out from the stage. During an emote one is gold, so that it shows from afar.
+vec3 wristband() {
+  float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
+  return mix(mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave), vec3(9.0, 6.5, 2.0), manner.w);
+}
+
+// A spot follows whoever is above the crowd: a surfer, or the band.
+vec3 followSpot() {
+  vec2 fromStage = place.xy - stageAt.xy;
+  float isOnStage = step(dot(fromStage, stageAhead.xy), stageEdge) * step(length(fromStage), 12.0);
+  return vec3(1.0, 0.85, 0.7) * max(0.7 * smoothstep(0.8, 1.6, place.z - build.z), 1.1 * isOnStage);
+}

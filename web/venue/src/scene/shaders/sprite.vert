@@ -1,0 +1,31 @@
+// A far person: a square that faces the camera. `sprite.frag` cuts a figure out of it.
+varying vec2 vPoint; // metres across and up the figure
+varying vec3 vShirt, vHead, vSkin, vBand;
+varying vec4 vHands; // across and up: the leading one, and the other
+varying float vPixel; // in metres
+
+void main() {
+  vec3 middle = place.xyz + vec3(0, 0, 1.1), eye = normalize(cameraPosition - middle);
+  vec3 aside = normalize(vec3(-eye.y, eye.x, 0) + 1e-5), up = cross(eye, aside);
+  vec3 ahead = vec3(cos(place.w), sin(place.w), 0);
+  float time = beat - 0.25 * trait(1.0), thump = cos(2.0 * PI * time), raise = manner.z, recline = motion.z;
+  vPoint = vec2(0.45 * position.x, 1.1 + 1.1 * position.y);
+  // From above, a figure is shortened toward its head. A surfer's is laid along the hands that carry it.
+  float height = 1.6 + (vPoint.y - 1.6) * max(0.4, up.z);
+  vec3 at = place.xyz + vec3(0, 0, 1.6 * build.y / 1.73 - 0.012 * thump) + aside * vPoint.x * build.x / 0.23 + up * (height - 1.6);
+  at = mix(at, place.xyz + vec3(0, 0, 0.3) + aside * (vPoint.y - 1.1) + up * vPoint.x, recline);
+
+  float lead = leadingSide(), both = step(manner.y, 3.5), sway = 0.08 * sin(0.5 * PI * time);
+  vec2 down = vec2(0.25, 0.95), aloft = vec2(0.26, 1.98 + 0.05 * thump);
+  vHands = vec4(mix(down, aloft, raise) * vec2(lead, 1), mix(down, aloft, raise * both) * vec2(-lead, 1));
+  vHands.xz += sway * raise;
+
+  vec3 head = place.xyz + vec3(0, 0, 1.5), normal = normalize(eye + 0.75 * up + aside * (trait(9.0) - 0.5));
+  vec3 spots = spotlight(head) + followSpot();
+  vShirt = fogged(lit(shirtColour(), head, normal, spots), head);
+  vSkin = fogged(lit(skinColour(), head, normal, spots), head);
+  vHead = mix(fogged(lit(hairColour(), head, normal, spots), head), vSkin, 0.7 * smoothstep(0.0, 0.8, dot(ahead, eye)));
+  vBand = fogged(wristband(), head);
+  vPixel = distance(cameraPosition, middle) * pixelAngle;
+  gl_Position = projectionMatrix * viewMatrix * vec4(at, 1);
+}

@@ -1,0 +1,89 @@
+import type { Showing, Venue, View } from "quayside-client";
+import { expect, test } from "vitest";
+import { Directory } from "../src/play/directory.js";
+import { Column, People, Sighting } from "../src/play/people.js";
+import { World } from "../src/play/world.js";
+
+const BODY = 60;
+const PICTURES_A_TICK = 2;
+const HALL: Venue = {
+  size: [200, 100],
+  blocks: [],
+  zones: [],
+  terrain: { tag: 0, scenery: undefined, slabs: [] },
+};
+
+/** Someone who goes east past a spectator's camera at 50 m, and is in its frames while they are within 4 m of it. */
+function passerBy(speed: number, pose = 0): Float32Array[] {
+  const world = new World(new Directory({ who() {}, follow() {} }));
+  const xAt = (tick: number) => 50 + (speed * (tick - 450)) / 30;
+  const [floats, bytes] = [(...all: number[]) => Float32Array.from(all), (it: number) => Uint8Array.of(it)];
+  const showing = (tick: number): Showing => ({
+    ...{ tick, body: Uint32Array.of(BODY), at: floats(xAt(tick), 50, 0), way: floats(speed, 0, 0) },
+    ...{ facing: floats(0), turn: floats(0), pose: bytes(pose), earlierPose: bytes(pose) },
+    ...{ onset: bytes(0), walks: bytes(1) },
+  });
+  const view = (tick: number): View => ({
+    body: BODY,
+    x: xAt(tick) * 128,
+    y: 50 * 128,
+    z: 0,
+    facing: 0,
+    pose,
+  });
+  const rows: Float32Array[] = [];
+  world.hear({ kind: "venue", venue: HALL }, 0);
+  for (let tick = 150; tick < 800; tick++) {
+    if (tick % 30 === 15) world.hear({ kind: "crowd", showing: showing(tick - 15) }, tick);
+    const views = tick % 6 === 0 && Math.abs(xAt(tick) - 50) < 4 ? [view(tick)] : [];
+    world.hear({ kind: "frame", sections: [{ section: "Farther", tick, views }] }, tick);
+    for (let nth = 0; nth < PICTURES_A_TICK; nth++) {
+      world.advance(tick + nth / PICTURES_A_TICK, 100, 1 / 30 / PICTURES_A_TICK);
+      if (tick < 300) continue;
+      expect(world.people.count).toBe(1);
+      rows.push(world.people.rowOf(BODY)!.slice());
+    }
+  }
+  return rows;
+}
+
+test.each([
+  [1.4, 0.13],
+  [4, 0.26],
+])(
+  "one who passes by at %d m/s is one person throughout, who never jumps or goes back",
+  (speed, longestStep) => {
+    const xs = passerBy(speed).map((row) => row[Column.x]!);
+    const steps = xs.slice(1).map((x, nth) => x - xs[nth]!);
+    expect(Math.max(...steps)).toBeLessThan(longestStep);
+    expect(Math.min(...steps)).toBeGreaterThan(-0.01);
+    // They did change tier: far off they were drawn over 1.5 s late, and at the camera, much less.
+    const lateSeconds = (tick: number) =>
+      (50 - xs[(tick - 300) * PICTURES_A_TICK]!) / speed + (tick - 450) / 30;
+    expect([310, 790].map((tick) => lateSeconds(tick) > 1.5)).toEqual([true, true]);
+    expect(lateSeconds(470)).toBeLessThan(0.35);
+  },
+);
+
+test("surfing and an emote show from afar as they do close by", () => {
+  for (const row of passerBy(1.4, 1 | (2 << 4))) {
+    expect(
+      [Column.recline, Column.raise, Column.emoting, Column.gesture].map((it) => Math.round(row[it]!)),
+    ).toEqual([1, 1, 1, 2]);
+  }
+});
+
+test("40,000 whose numbers are scattered over a long night each keep a row of their own", () => {
+  const [people, seen] = [new People(), new Sighting()];
+  const bodyOf = (nth: number) => 1 + (Math.imul(nth, 0x9e37_79b1) >>> 1);
+  for (const first of [0, 20_000, 40_000]) {
+    people.begin(1 / 60, 0, 0);
+    for (let nth = first; nth < first + 40_000; nth++)
+      people.place(Object.assign(seen, { body: bodyOf(nth), x: nth }));
+    expect(people.count).toBe(40_000);
+    expect([first, first + 39_999].map((nth) => people.rowOf(bodyOf(nth))![Column.x])).toEqual([
+      first,
+      first + 39_999,
+    ]);
+  }
+});

@@ -10,7 +10,7 @@ const MARKUP = "<img src=x onerror=alert(1)>";
 
 declare const quayside: Quayside;
 /** Of each song that was handed to the sound card: when its first sample is, or would have been, heard. */
-declare const downbeats: { at: number; isFromTheTop: boolean; loudness: number }[];
+declare const downbeats: { at: number; loudness: number }[];
 
 vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
 const eventually = <T>(look: () => T | Promise<T>) =>
@@ -24,7 +24,6 @@ function noteDownbeats(): void {
     const { contextTime, performanceTime } = (this.context as AudioContext).getOutputTimestamp();
     downbeats.push({
       at: performance.timeOrigin + performanceTime! + 1000 * (when - offset - contextTime!),
-      isFromTheTop: offset < 1e-6 && when > this.context.currentTime,
       loudness: Math.max(...this.buffer!.getChannelData(0).subarray(0, 2_000)),
     });
     start.call(this, when, offset);
@@ -56,11 +55,7 @@ test("two players, 15 and 300 ms away, start a song within 20 ms of each other",
     (await page.evaluate(() => downbeats)).find((it) => it.at > skippedAt);
   for (const page of pages) await eventually(() => started(page)).toBeDefined();
   const [near, far] = await Promise.all(pages.map(started));
-  console.log(
-    `The far player's song starts ${(far!.at - near!.at).toFixed(1)} ms after the near one's.`,
-    near,
-    far,
-  );
+  console.log(`The far player's song starts ${(far!.at - near!.at).toFixed(1)} ms after the near one's.`);
   expect(Math.abs(far!.at - near!.at)).toBeLessThan(20);
   expect(near!.loudness).toBeGreaterThan(0.2);
   expect(far!.loudness).toBe(near!.loudness);

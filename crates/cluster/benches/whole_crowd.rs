@@ -2,6 +2,8 @@
 //!
 //! 40,000 bodies are stepped by the real physics. A real gate sends them to real sessions over simulated lines that lose
 //! 2% of packets, in bursts. Time is virtual, so the figures do not depend on the machine.
+//!
+//! With `QUAYSIDE_FULL_HOUSE=FILE` it only records the show's stream, for `web/test/full-house.timed.ts`.
 
 #[path = "../tests/gate/audience.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
@@ -17,6 +19,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use quayside_wire::{CrowdEncoder, Record, View};
 use quayside_world::scenes::{Movement, Scene};
 use quayside_world::{Body, Bounds, Place, PlayerRole, Tick, Venue, metres};
 
@@ -29,6 +32,9 @@ const MEASURED_SECONDS: usize = 20;
 const KEPT_TICKS: usize = 150;
 
 fn main() {
+    if let Some(file) = std::env::var_os("QUAYSIDE_FULL_HOUSE") {
+        return std::fs::write(file, pieces_of(full_house("show"))).expect("the file can be written");
+    }
     let only = std::env::args().nth(1).filter(|word| !word.starts_with('-'));
     for name in ["show", "walking", "running", "swerving"]
         .into_iter()
@@ -36,6 +42,19 @@ fn main() {
     {
         measure(name, full_house(name));
     }
+}
+
+/// For the page to draw. Each piece is its tick and its length, as little-endian u32, and its bytes.
+fn pieces_of(mut scene: Scene) -> Vec<u8> {
+    let (mut encoder, mut file) = (CrowdEncoder::default(), Vec::new());
+    for tick in 0..30 * 30 {
+        scene.step();
+        let records = Vec::from_iter(scene.bodies.iter().map(|body| Record::new(View::of(body))));
+        let Some(pieces) = encoder.encode(Tick(tick), records.iter()) else { continue };
+        let piece = if pieces.base.is_some() { pieces.delta } else { pieces.key };
+        file.extend([tick as u32, piece.len() as u32].into_iter().flat_map(u32::to_le_bytes).chain(piece));
+    }
+    file
 }
 
 fn full_house(name: &str) -> Scene {

@@ -36,8 +36,8 @@ const MOST_TRIES = 16;
 /** A build takes a microsecond to work out, so a crowd that comes all at once has the usual one for a moment. */
 const BUILDS_A_PICTURE = 200;
 const STRIDE_METRES = 1.3;
-/** Someone who is drawn in the wrong place hurries to the right one: a walk, and this much more for each metre. */
-const HURRY = { speed: 2.5, perMetre: 1.5 };
+/** Someone who is drawn in the wrong place hurries to the right one: faster than they really go by this, and more for each metre. */
+const HURRY = { speed: 2.5, perMetre: 1.2 };
 /** Further than anyone runs while the far crowd is late. Only a steward moves somebody so far. */
 const TELEPORTED_METRES = 16;
 
@@ -49,6 +49,8 @@ export class Sighting {
   z = 0.5;
   floor = 0.5;
   facing = 0.5;
+  /** In metres a second, if it is known. */
+  speed = 0;
   pose = 0;
   /** What its arms do when it has no emote. Below 0, whatever it feels like. */
   habit = -1;
@@ -140,7 +142,7 @@ export class People {
     const east = seen.x - rows[at + X]!;
     const north = seen.y - rows[at + Y]!;
     const gap = Math.sqrt(east * east + north * north);
-    const most = (HURRY.speed + HURRY.perMetre * gap) * seconds;
+    const most = (seen.speed + HURRY.speed + HURRY.perMetre * gap) * seconds;
     const isPut = seen.pull === 1 || gap > TELEPORTED_METRES;
     const share = isPut ? 1 : gap * seen.pull > most ? most / gap : seen.pull;
     const metres = gap * share;

@@ -1,0 +1,135 @@
+// What 40,000 cost the page's thread. docs/page.md says how to record the stream that this plays.
+import { readFileSync } from "node:fs";
+import type { Page } from "playwright-core";
+import type { Showing } from "quayside-client";
+import { expect, onTestFinished, test } from "vitest";
+import { CrowdDecoder } from "../client/src/crowd/decoder.js";
+import type { Quayside } from "../venue/src/main.js";
+import { launchChromium } from "./chromium.js";
+import { Demo, PATIENCE_MS } from "./demo.js";
+
+const { QUAYSIDE_FULL_HOUSE: RECORDING, QUAYSIDE_SCREENSHOTS: SCREENSHOTS } = process.env;
+const MEASURED_MS = 8_000;
+
+declare const quayside: Quayside;
+declare const rig: { pictures: number; rasterises: boolean };
+
+/** Through the client's own decoder, with each array as its type and its bytes. */
+function decoded(file: Buffer): string {
+  const [decoder, showings, began] = [new CrowdDecoder(), [] as Showing[], process.cpuUsage()];
+  for (let at = 0; at < file.length; at += 8 + file.readUInt32LE(at + 4)) {
+    const [tick, bytes] = [file.readUInt32LE(at), file.subarray(at + 8, at + 8 + file.readUInt32LE(at + 4))];
+    const fragment = { tick, piece: bytes[0] ? "Delta" : "Key", offset: 0, isLast: true, bytes } as const;
+    showings.push(...decoder.receive({ attempt: 0, serial: 0, newest: tick, fragments: [fragment] }));
+  }
+  console.log(
+    `Decoding, off the page's thread: ${(process.cpuUsage(began).user / 1000 / showings.length).toFixed(2)} ms a tick.`,
+  );
+  return JSON.stringify(showings, (_, it) =>
+    ArrayBuffer.isView(it) ? [it.constructor.name, Buffer.from(it.buffer).toString("base64")] : it,
+  );
+}
+
+/** Runs in a worker of its own, and posts each showing in its tick, as the page's own worker would. */
+const PLAYER = `onmessage = ({ data: { json, first } }) => {
+  const array = ([type, bytes]) => new self[type](Uint8Array.from(atob(bytes), (it) => it.charCodeAt(0)).buffer);
+  const showings = JSON.parse(json, (_, it) => (typeof it[0] === "string" && it.length === 2 ? array(it) : it));
+  let next = 0;
+  setInterval(() => {
+    const tick = (performance.timeOrigin + performance.now() - first.at) * 0.03;
+    for (; next < tick; next++) postMessage({ ...showings[next % showings.length], tick: first.tick + next });
+  }, 10);
+}`;
+
+/** Runs in the page. Frames, the band and cues stay real. The whole crowd is the recording's. */
+function playInstead([source, json]: string[]): void {
+  const { world, link } = quayside;
+  const [add, worker] = [
+    world.farCrowd.add.bind(world.farCrowd),
+    new Worker(URL.createObjectURL(new Blob([source!]))),
+  ];
+  const tick = Math.ceil(link.tick / 30) * 30;
+  world.farCrowd.add = () => {};
+  worker.onmessage = ({ data }) => add(data);
+  worker.postMessage({ json, first: { tick, at: performance.timeOrigin + link.timeOf(tick + 12) } });
+}
+
+/** Runs in the page. With no graphics card a picture takes a second, so all is done but the rasterising. */
+function skipRasterising(): void {
+  Object.assign(window, { rig: { pictures: 0, rasterises: false } });
+  const context = WebGL2RenderingContext.prototype as unknown as Record<string, (...all: unknown[]) => void>;
+  for (const name of ["drawArrays", "drawElements", "drawElementsInstanced", "clear", "blitFramebuffer"]) {
+    const real = context[name]!;
+    context[name] = function (...all) {
+      if (rig.rasterises) real.apply(this, all);
+    };
+  }
+  const count = () => (rig.pictures++, requestAnimationFrame(count));
+  count();
+}
+
+/** Milliseconds of the thread's own processor time for each picture: all its work, and what of that is scripts. */
+async function costOfAPicture(page: Page): Promise<{ all: number; scripts: number; pictures: number }> {
+  const tools = await page.context().newCDPSession(page);
+  await tools.send("Performance.enable", { timeDomain: "threadTicks" });
+  const read = async () => {
+    const { metrics } = await tools.send("Performance.getMetrics");
+    const ms = (name: string) => 1000 * metrics.find((it) => it.name === name)!.value;
+    return [ms("TaskDuration"), ms("ScriptDuration"), await page.evaluate(() => rig.pictures)];
+  };
+  const before = await read();
+  await page.waitForTimeout(MEASURED_MS);
+  const [all, scripts, pictures] = (await read()).map((it, nth) => it - before[nth]!) as [
+    number,
+    number,
+    number,
+  ];
+  return { all: +(all / pictures).toFixed(2), scripts: +(scripts / pictures).toFixed(2), pictures };
+}
+
+test.skipIf(!RECORDING)(
+  "a full house takes at most 4 ms of the page's thread in a picture",
+  { timeout: 2 * PATIENCE_MS },
+  async () => {
+    const json = decoded(readFileSync(RECORDING!));
+    const [demo, browser] = await Promise.all([Demo.start(300), launchChromium()]);
+    onTestFinished(async () => void (await Promise.all([browser.close(), demo.stop()])), PATIENCE_MS);
+    const views = {
+      pit: ["area=99,44,101,46", {}],
+      stage: ["role=performer", {}],
+      air: ["role=spectator", { x: 100, y: 215, z: 62, pitch: 0.75 }],
+    } as const;
+    for (const [name, [query, eye]] of Object.entries(views)) {
+      const page = await browser.newPage({ viewport: { width: 1280, height: 720 } });
+      await page.addInitScript(skipRasterising);
+      await page.goto(`${demo.url}/venue/?quality=3&${query}`);
+      await page.waitForFunction(() => quayside.picture!.isShowing, undefined, {
+        polling: 100,
+        timeout: PATIENCE_MS,
+      });
+      if ("pitch" in eye)
+        await page.evaluate(
+          ({ pitch, ...at }) => (
+            Object.assign(quayside.picture!.eye, at),
+            (quayside.controls.look.pitch = pitch)
+          ),
+          eye,
+        );
+      const without = await costOfAPicture(page);
+      await page.evaluate(playInstead, [PLAYER, json]);
+      await page.waitForTimeout(MEASURED_MS);
+      const cost = await costOfAPicture(page);
+      const [figures, count] = await page.evaluate(
+        () => [quayside.picture!.figures, quayside.world.people.count] as const,
+      );
+      console.log(name, JSON.stringify({ count, cost, without, ...figures }));
+      expect(count).toBeGreaterThanOrEqual(40_000);
+      expect.soft(cost.all - without.all).toBeLessThan(4);
+      if (SCREENSHOTS) {
+        await page.evaluate(() => (rig.rasterises = true));
+        await page.screenshot({ path: `${SCREENSHOTS}/full-house-${name}.png`, timeout: PATIENCE_MS });
+      }
+      await page.close();
+    }
+  },
+);

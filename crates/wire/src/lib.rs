@@ -32,7 +32,6 @@ pub use down::{
 };
 pub use frame::{
     Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, MOST_VIEWS, NEAREST, Scene, Section, Tier,
-    Views,
 };
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};

@@ -14,6 +14,7 @@ pub struct BitWriter<'a> {
 }
 
 impl<'a> BitWriter<'a> {
+    #[inline(always)]
     pub fn new(bytes: &'a mut Buffer) -> BitWriter<'a> {
         BitWriter { bytes, bits: 0, pending: 0 }
     }
@@ -39,6 +40,7 @@ impl<'a> BitWriter<'a> {
         self.put(((1 << ones) - 1) | u64::from(value & mask(low_bits)) << (ones + 1), ones + 1 + low_bits);
     }
 
+    #[inline(always)]
     pub fn finish(self) -> &'a [u8] {
         &self.bytes[..self.bits.div_ceil(8)]
     }

@@ -16,6 +16,7 @@ pub type Views = ArrayVec<View, MOST_VIEWS>;
 const AIRBORNE: u8 = 2;
 const PLACE_MASK: u32 = 0xff_ffff;
 const TURNS: u32 = super::FAR_EVERY as u32;
+const SLOTS: usize = MOST_VIEWS + 1;
 const GUESSES: usize = 4096;
 
 /// What a list is written against.
@@ -35,7 +36,7 @@ impl Reference<'_> {
 }
 
 /// One view, less what it is written against. The pose is the bits that differ.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Change {
     x: u32,
     y: u32,
@@ -72,7 +73,7 @@ impl Change {
     #[inline(always)]
     fn or(self, other: Change) -> Change {
         let (x, y, z) = (self.x | other.x, self.y | other.y, self.z | other.z);
-        Change { x, y, z, facing: self.facing | other.facing, pose: 0 }
+        Change { x, y, z, facing: self.facing | other.facing, pose: self.pose | other.pose }
     }
 }
 
@@ -84,17 +85,27 @@ struct Widths {
     z: u32,
     facing: u32,
     turn_flag: u32,
+    /// Nobody is off the ground, or has a pose to tell. Only a writer knows.
+    is_calm: bool,
 }
 
 impl Widths {
+    #[inline(always)]
     fn write_for(all: Change, turn_flag: u32, out: &mut BitWriter) -> Widths {
         let (x, y, z, facing) = (width(all.x), width(all.y), width(all.z), width(all.facing));
         out.put((x | y << 5 | z << 10 | facing << 14).into(), 18);
-        Widths { x, y, z, facing, turn_flag }
+        Widths { x, y, z, facing, turn_flag, is_calm: all.z == 0 && all.pose == 0 }
     }
 
     fn read(turn_flag: u32, from: &mut BitReader) -> Widths {
-        Widths { x: from.take(5), y: from.take(5), z: from.take(4), facing: from.take(4), turn_flag }
+        Widths {
+            x: from.take(5),
+            y: from.take(5),
+            z: from.take(4),
+            facing: from.take(4),
+            turn_flag,
+            is_calm: false,
+        }
     }
 
     /// Without branches: who has jumped or turned cannot be foreseen.
@@ -104,6 +115,9 @@ impl Widths {
         let turns = u32::from(change.facing != 0) | (1 - self.turn_flag);
         let (turn, turn_bits) =
             (turns & self.turn_flag | change.facing << self.turn_flag, self.turn_flag + turns * self.facing);
+        if self.is_calm {
+            return out.put(turn.into(), turn_bits + 1);
+        }
         let (acts, poses) =
             (u32::from(change.z | u32::from(change.pose) != 0), u32::from(change.pose & !AIRBORNE != 0));
         let pose =
@@ -129,93 +143,101 @@ impl Widths {
     }
 }
 
-/// Room to work in.
+/// Room to work in. Its loops are plain ones over arrays: chains of iterators took twice as long.
 #[derive(Debug)]
 pub struct Packer {
-    buffer: Box<Buffer>,
+    buffer: Buffer,
     /// For the low bits of a body's number, where in the base it may be. A clash only makes someone a stranger.
-    guesses: Box<[u8; GUESSES]>,
+    guesses: [u8; GUESSES],
+    changes: [Change; SLOTS],
+    /// Each is a body's number and then its index, so that they sort as plain words.
+    strangers: [u64; SLOTS],
 }
 
 impl Default for Packer {
     fn default() -> Packer {
-        Packer { buffer: Box::new([0; _]), guesses: Box::new([0; _]) }
+        Packer { buffer: [0; _], guesses: [0; _], changes: [Change::default(); _], strangers: [0; _] }
     }
 }
 
 impl Packer {
     /// `written` gets the views in the order in which a reader will.
-    pub fn pack(&mut self, views: &[View], reference: Reference, written: &mut Views) -> &[u8] {
+    pub fn pack(&mut self, views: &[View], reference: Reference, written: &mut Vec<View>) -> &[u8] {
         let (base, mut out) = (reference.base, BitWriter::new(&mut self.buffer));
-        let guess = |view: &View| view.body.0 as usize % GUESSES;
-        (0..).zip(base).for_each(|(at, old)| self.guesses[guess(old)] = at);
-        let (mut known, mut kept) = ([0u8; MOST_VIEWS + 1], 0u64);
-        // Each is a body's number and then its index, so that they sort as plain words.
-        let mut strangers = ArrayVec::<u64, MOST_VIEWS>::new();
-        for (index, view) in (0u8..).zip(views) {
-            let at = usize::from(self.guesses[guess(view)]) % known.len();
-            if base.get(at).is_some_and(|old| old.body == view.body) && kept >> at & 1 == 0 {
-                (known[at], kept) = (index, kept | 1 << at);
-            } else {
-                strangers.push(u64::from(view.body.0) << 8 | u64::from(index));
+        for (at, old) in base.iter().enumerate() {
+            self.guesses[old.body.0 as usize % GUESSES] = at as u8;
+        }
+        // Nothing here branches on who is known, which cannot be foreseen. Strangers write to the last slot.
+        let (mut known, mut kept, mut count) = ([0u8; SLOTS], 0u64, 0);
+        for (index, view) in views.iter().enumerate() {
+            let at = usize::from(self.guesses[view.body.0 as usize % GUESSES]) % SLOTS;
+            let is_known = at < base.len() && (base[at].body == view.body) & (kept >> at & 1 == 0);
+            known[if is_known { at } else { SLOTS - 1 }] = index as u8;
+            self.strangers[count % SLOTS] = u64::from(view.body.0) << 8 | index as u64;
+            (kept, count) = (kept | u64::from(is_known) << at, count + usize::from(!is_known));
+        }
+        out.put(kept & 0xffff_ffff, base.len().min(32) as u32);
+        out.put(kept >> 32, base.len().saturating_sub(32) as u32);
+
+        written.resize(views.len(), View::default());
+        let (stayers, strangers) = written.split_at_mut(views.len() - count);
+        let mut all = Change::default();
+        for (view, change) in stayers.iter_mut().zip(&mut self.changes) {
+            let at = kept.trailing_zeros() as usize % SLOTS;
+            *view = views[usize::from(known[at])];
+            *change = Change::between(&base[at], view);
+            (kept, all) = (kept & (kept - 1), all.or(*change));
+        }
+        if !stayers.is_empty() {
+            let widths = Widths::write_for(all, 1, &mut out);
+            for &change in &self.changes[..stayers.len()] {
+                widths.put(change, &mut out);
             }
         }
 
-        let (mut changes, mut all) = (ArrayVec::<Change, MOST_VIEWS>::new(), Change::default());
-        out.put(kept & 0xffff_ffff, base.len().min(32) as u32);
-        out.put(kept >> 32, base.len().saturating_sub(32) as u32);
-        written.clear();
-        while kept != 0 {
-            let at = kept.trailing_zeros() as usize;
-            let view = views[usize::from(known[at])];
-            let change = Change::between(&base[at], &view);
-            (kept, all) = (kept & (kept - 1), all.or(change));
-            changes.push(change);
-            written.push(view);
+        self.strangers[..count].sort_unstable();
+        for (view, &stranger) in strangers.iter_mut().zip(&self.strangers) {
+            *view = views[usize::from(stranger as u8)];
         }
-        if !changes.is_empty() {
-            let widths = Widths::write_for(all, 1, &mut out);
-            changes.iter().for_each(|&change| widths.put(change, &mut out));
+        if count > 0 {
+            put_strangers(strangers, reference, &mut self.changes, &mut out);
         }
-
-        strangers.sort_unstable();
-        written.extend(strangers.iter().map(|&stranger| views[usize::from(stranger as u8)]));
-        put_strangers(&written[changes.len()..], reference, &mut out);
         out.finish()
     }
 }
 
 /// They are in the order of their numbers.
-fn put_strangers(views: &[View], reference: Reference, out: &mut BitWriter) {
-    let (Some(first), Some(last)) = (views.first(), views.last()) else { return };
-    let (place_shift, facing_shift) = reference.shifts();
-    let ground = views.iter().map(|view| u32::from(view.z)).min().unwrap_or(0);
-    let change = |view: &View| {
-        let offset =
-            |at: u32, lead: u32| zigzag((at >> place_shift).wrapping_sub(lead >> place_shift) as i32);
-        Change {
-            x: offset(view.x, reference.lead[0]),
-            y: offset(view.y, reference.lead[1]),
+#[inline(always)]
+fn put_strangers(views: &[View], reference: Reference, changes: &mut [Change; SLOTS], out: &mut BitWriter) {
+    let (first, last, (place_shift, facing_shift)) =
+        (views[0].body.0, views[views.len() - 1].body.0, reference.shifts());
+    // Those whose turn it is have numbers that are all a multiple of `TURNS` apart.
+    let (mut ground, mut is_turn, mut all) = (u32::MAX, true, Change::default());
+    for view in views {
+        (ground, is_turn) =
+            (ground.min(view.z.into()), is_turn & (view.body.0 - first).is_multiple_of(TURNS));
+    }
+    let (east, north) = (reference.lead[0] >> place_shift, reference.lead[1] >> place_shift);
+    for (view, change) in views.iter().zip(changes.iter_mut()) {
+        *change = Change {
+            x: zigzag((view.x >> place_shift).wrapping_sub(east) as i32),
+            y: zigzag((view.y >> place_shift).wrapping_sub(north) as i32),
             z: u32::from(view.z) - ground,
             facing: u32::from(view.facing) >> facing_shift,
             pose: view.pose,
-        }
-    };
-    let widths = Widths::write_for(views.iter().map(change).fold(Change::default(), Change::or), 0, out);
+        };
+        all = all.or(*change);
+    }
+    let widths = Widths::write_for(all, 0, out);
+    let gap = |from: u32, to: u32| if is_turn { (to - from) / TURNS } else { to - from };
+    let (first_bits, gap_bits) = (width(first | 1), (gap(first, last) / views.len() as u32).max(1).ilog2());
     out.put((width(ground) | ground << 4).into(), 4 + width(ground));
-    // Those whose turn it is have numbers that are all a multiple of this apart.
-    let is_turn = views.iter().all(|view| (view.body.0 - first.body.0).is_multiple_of(TURNS));
-    let gap = |from: &View, to: &View| {
-        if is_turn { (to.body.0 - from.body.0) / TURNS } else { to.body.0 - from.body.0 }
-    };
     out.put(is_turn.into(), 1);
-    let (first_bits, gap_bits) =
-        (width(first.body.0 | 1), (gap(first, last) / views.len() as u32).max(1).ilog2());
-    out.put(u64::from(gap_bits | (first_bits - 1) << 5) | u64::from(first.body.0) << 10, 10 + first_bits);
-    widths.put(change(first), out);
-    for pair in views.windows(2) {
-        out.put_rice(gap(&pair[0], &pair[1]), gap_bits);
-        widths.put(change(&pair[1]), out);
+    out.put(u64::from(gap_bits | (first_bits - 1) << 5) | u64::from(first) << 10, 10 + first_bits);
+    widths.put(changes[0], out);
+    for nth in 1..views.len() {
+        out.put_rice(gap(views[nth - 1].body.0, views[nth].body.0), gap_bits);
+        widths.put(changes[nth % SLOTS], out);
     }
 }
 

@@ -7,8 +7,8 @@ mod writer;
 use quayside_world::{BodyId, Digest, InputNumber, Tick};
 
 pub(crate) use self::bits::{unzigzag, zigzag};
-pub use self::list::{MOST_VIEWS, Views};
-use self::list::{Reference, unpack};
+pub use self::list::MOST_VIEWS;
+use self::list::{Reference, Views, unpack};
 pub use self::writer::FrameWriter;
 use crate::bytes::{Reader, Step, fields};
 use crate::{Malformed, View};

@@ -2,7 +2,7 @@
 
 use quayside_world::Tick;
 
-use super::list::{MOST_VIEWS, Packer, Reference, Views};
+use super::list::{MOST_VIEWS, Packer, Reference};
 use super::{Cell, FARTHER_TAG, FINAL, GRID, GridShape, OTHERS, OWN, Tier};
 use crate::bytes::{Field, Step};
 use crate::down::FRAME;
@@ -15,9 +15,9 @@ pub struct FrameWriter {
     /// What the next scene is written against.
     tick: Tick,
     lead: Option<View>,
-    base: Views,
-    written: Views,
-    packer: Packer,
+    base: Vec<View>,
+    written: Vec<View>,
+    packer: Box<Packer>,
 }
 
 impl FrameWriter {
@@ -77,7 +77,7 @@ impl FrameWriter {
         }
         (self.tick, self.lead) = (tick, lead);
         if tier.is_nearest() {
-            self.base.clone_from(&self.written);
+            std::mem::swap(&mut self.base, &mut self.written);
         }
         true
     }

@@ -1,7 +1,9 @@
 //! One player's frame before it is sent: fitting it into a packet, and into the player's traffic.
 
+use std::ops::Range;
+
 use quayside_wire::{
-    FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, Tier, Time, View, Views,
+    FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, Tier, Time, View,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -31,6 +33,7 @@ pub struct FrameBuilder {
     /// The records of the last scene of the nearest, and of the last provisional one.
     records: Vec<Record>,
     provisional: Vec<Record>,
+    views: Vec<View>,
     /// How many bytes the player's traffic allows.
     allowed: usize,
     /// How many it allows if some go on final ticks that are behind.
@@ -143,28 +146,30 @@ impl FrameBuilder {
 
     /// Lots that are at different ticks get a scene each, so that no body is passed off as newer than it is.
     fn write_records(&mut self, tick: Tick, mut tier: Tier) {
-        let (Some(first), mut records) = (self.records.first().copied(), std::mem::take(&mut self.records))
-        else {
-            return;
-        };
-        if records.iter().fold(0, |bits, record| bits | (record.age() ^ first.age())) != 0 {
-            // The sort is stable, and keeps the first body first.
-            records.sort_by_key(|record| (record.age() != first.age(), record.age()));
+        let Some(age) = self.records.first().map(Record::age) else { return };
+        if self.records.iter().fold(0, |bits, record| bits | (record.age() ^ age)) == 0 {
+            return self.write_scene(tick, tier, 0..self.records.len());
         }
-        for run in records.chunk_by(|one, next| one.age() == next.age()) {
-            let views = run.iter().map(Record::view);
-            let views: Views =
-                if tier == Tier::Farther { views.map(View::coarse).collect() } else { views.collect() };
-            self.write_scene(tick - run[0].age().into(), tier, &views);
-            tier = if tier.is_nearest() { Tier::Others } else { tier };
+        // The sort is stable, and keeps the first body first.
+        self.records.sort_by_key(|record| (record.age() != age, record.age()));
+        let mut start = 0;
+        while let Some(age) = self.records.get(start).map(Record::age) {
+            let end = start + self.records[start..].iter().take_while(|record| record.age() == age).count();
+            self.write_scene(tick, tier, start..end);
+            (start, tier) = (end, if tier.is_nearest() { Tier::Others } else { tier });
         }
-        self.records = records;
     }
 
-    fn write_scene(&mut self, tick: Tick, tier: Tier, views: &[View]) {
-        if !self.writer.scene_within(MAX_DATAGRAM - ANSWER_BYTES, tick, tier, views) {
+    fn write_scene(&mut self, tick: Tick, tier: Tier, records: Range<usize>) {
+        let (records, is_coarse) = (&self.records[records], tier == Tier::Farther);
+        self.views.resize(records.len(), View::default());
+        for (view, record) in self.views.iter_mut().zip(records) {
+            *view = if is_coarse { record.view().coarse() } else { record.view() };
+        }
+        let tick = tick - records[0].age().into();
+        if !self.writer.scene_within(MAX_DATAGRAM - ANSWER_BYTES, tick, tier, &self.views) {
             self.writer.finish(self.seat, &mut self.full);
-            self.writer.scene(tick, tier, views);
+            self.writer.scene(tick, tier, &self.views);
         }
     }
 

@@ -58,6 +58,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [The cost of a packet](the-cost-of-a-packet.md): the transports, and congestion control for frames that go stale.
 - [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
 - [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.
+- [The whole crowd](the-whole-crowd.md): 40,000 more in the same 300 kbit/s, lower budgets, thin lines and spectators.
 - [Finding each player's nearest](finding-the-nearest.md): exact neighbours, 2.4 million times a second.
 - [Catching up under overload](catching-up-under-overload.md): provisional state gives way to final ticks.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.

@@ -1,5 +1,7 @@
 # Frames that stand alone, in 300 kbit/s
 
+Frames still stand alone, but the record below has given way to bits, to make room for [the whole crowd](the-whole-crowd.md).
+
 ## The problem
 
 A player is owed their body and its 30 nearest in both lanes at 30 Hz, 200 more at 5 Hz, and the coarse grid:

@@ -36,6 +36,8 @@ const KEPT_FREE: u16 = 150;
 const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 /// A partner may have sent four ticks before this gate hears that it has stepped in.
 const KEPT_FREE_FOR_A_PARTNER: u16 = 1_300;
+/// A budget that yields to a partner's frames must still have room for its welcomes, and its answers to copies of inputs.
+const KEPT_FREE_FOR_A_QUIET_PARTNER: u16 = 800;
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -142,7 +144,7 @@ impl Traffic {
     /// How many bytes may be spent on what is urgent, whatever the pace.
     pub fn headroom(&mut self, now: Time) -> usize {
         let kept_free = usize::from(self.kept_free).saturating_sub(self.lent_to_a_partner());
-        self.room(now).saturating_sub(kept_free.max(KEPT_FREE.into()))
+        self.room(now).saturating_sub(kept_free.max(self.kept_free.min(KEPT_FREE_FOR_A_QUIET_PARTNER).into()))
     }
 
     /// How many bytes may be sent at all.

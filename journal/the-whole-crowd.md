@@ -93,7 +93,10 @@ Through the real relay (`bad_path`; 100 ms round trip, 2% loss, 2,500 bodies, 30
 | 150 | 71 / 147 | 376 / 466 | all |
 | 110 | 92 / 622 | 393 / 960 | 67 to 93% |
 
-So a very thin line is late at times. We think that those are its first seconds, before the gate has found the rate, but did not look. A client that knows its line should name a budget.
+A rehearsal whose bots stalled looked like thin lines to every gate, and the rate then crept back for 40 s. It now climbs ever faster once it has passed the rate at which
+the line failed. The figures above are from before that. A client that stalls again and again is still thinned.
+
+A very thin line is late at times. We think that those are its first seconds, before the gate has found the rate, but did not look. A client that knows its line should name a budget.
 
 ## Spectators
 

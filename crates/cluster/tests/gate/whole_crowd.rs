@@ -127,3 +127,13 @@ fn neither_loss_nor_a_longer_path_is_taken_for_a_thin_line() {
         assert!(kbit(after) / 8 >= kbit(before) * 98 / 100, "{} for {}", kbit(after) / 8, kbit(before));
     }
 }
+
+#[test]
+fn a_line_that_was_thin_for_a_while_soon_gets_everything_again() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, Line { kbit: Some(110), ..line(40) })];
+    watch(&mut rig, &mut viewers, ms(5_000), 1_000);
+    viewers[0].line.kbit = None;
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(14_000), ms(1_000));
+    assert!(seen.most_kbit() >= 200, "{}", seen.most_kbit());
+}

@@ -24,6 +24,8 @@ const SLOW: f32 = 0.7;
 const CUT_TO: f32 = 0.8;
 /// In each window without a queue, in bytes a second.
 const RAISE_BY: usize = 250;
+/// Once the rate is this much more than the line then delivered, the trouble is over, and each raise doubles what it is over by.
+const OVER_AT: f32 = 1.1;
 /// The empty path's round trip is the least of this many windows, or twice as many.
 const BASE_WINDOWS: u8 = 20;
 
@@ -60,6 +62,7 @@ pub struct Congestion {
     cut_at_ms: Option<u32>,
     /// Bytes a second, with overheads.
     limit: Option<usize>,
+    over_at: usize,
 }
 
 fn millis(time: Time) -> u32 {
@@ -126,9 +129,11 @@ impl Congestion {
         }
         if self.slow_windows >= 2 || self.rises.0 >= RISES {
             self.limit = Some((delivered.min(sent) * CUT_TO) as usize);
+            self.over_at = (delivered.min(sent) * OVER_AT) as usize;
             (self.cut_at_ms, self.slow_windows, self.rises.0) = (Some(now_ms), 0, 0);
         } else if queue_ms < EMPTY_MS && !is_slow {
-            self.limit = self.limit.map(|limit| limit + RAISE_BY).filter(|&limit| limit < wanted);
+            let raised = |limit: usize| limit + RAISE_BY.max(limit.saturating_sub(self.over_at));
+            self.limit = self.limit.map(raised).filter(|&limit| limit < wanted);
         }
     }
 

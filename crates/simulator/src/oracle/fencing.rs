@@ -29,8 +29,8 @@ pub struct Fencing {
 struct Known {
     /// The latest that it has been sent.
     cast: Cast,
-    /// A scene has to be decoded to be dyed.
-    scenes: BTreeMap<LotId, Decoder<Tick>>,
+    /// A scene has to be decoded to be dyed. The last that could be stands in for one that has overtaken its base.
+    scenes: BTreeMap<LotId, (Decoder<Tick>, Bodies)>,
 }
 
 impl Fencing {
@@ -44,10 +44,11 @@ impl Fencing {
                 }
             }
             Message::Scene(scene) if scene.lane == Lane::Provisional => {
-                let decoder = scenes.entry(scene.lot).or_default();
+                let (decoder, bodies) = scenes.entry(scene.lot).or_default();
                 let decoded = decoder.hear(&mut self.codec, scene.tick, scene.delta.clone());
                 let deposed = cast.role(scene.lot).is_some_and(|role| Address::Sim(role.owner) != from);
-                if let Some((_, bodies)) = decoded.first().filter(|_| deposed && scene.cast < cast.id) {
+                decoded.into_iter().take(1).for_each(|(_, this)| *bodies = this);
+                if deposed && scene.cast < cast.id {
                     let dyed =
                         bodies.records.iter().map(|record| Record::new(View { z: DYE, ..record.view() }));
                     scene.delta = self.codec.encode(&Bodies::default(), &Bodies::new(dyed.collect()));

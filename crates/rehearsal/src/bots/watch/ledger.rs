@@ -88,9 +88,16 @@ impl Entry {
         })
     }
 
-    /// Before it has arrived. By the schedule that its player knew, no honest stamp is this far ahead.
+    /// As it arrives: it has waited long, and is still so far ahead that a gate may refuse it. By the schedule that
+    /// its player knew, no honest stamp was.
     fn is_from_an_older_schedule(&self, now: Time, watch: &Watch) -> bool {
-        now > self.at + INPUT_WINDOW && watch.start_of(self.stamp) > self.at + TICK * MAX_LEAD_TICKS as u32
+        let may_be_early = watch.start_of(self.stamp) > now + TICK * (MAX_LEAD_TICKS as u32 - 1);
+        now > self.at + INPUT_WINDOW && may_be_early
+    }
+
+    /// After a partner has had its copy.
+    fn reach_own_gate(&mut self, now: Time) {
+        self.own_gate_after = now.since(self.at).as_millis().min((NOT_YET - 1).into()) as u8;
     }
 
     /// What is wrong with getting this answer now, if anything.
@@ -222,11 +229,9 @@ impl Ledger {
                 }
                 Some(entry) if is_new && !entry.arrived => {
                     (entry.at, entry.arrived) = (now, true);
-                    entry.own_gate_after = if to_partner { NOT_YET } else { 0 };
+                    entry.own_gate_after = if to_partner && !entry.was_held_up { NOT_YET } else { 0 };
                 }
-                Some(entry) if entry.own_gate_after == NOT_YET && !to_partner => {
-                    entry.own_gate_after = now.since(entry.at).as_millis().min((NOT_YET - 1).into()) as u8;
-                }
+                Some(entry) if entry.own_gate_after == NOT_YET && !to_partner => entry.reach_own_gate(now),
                 _ => {}
             }
         }
@@ -238,8 +243,12 @@ impl Ledger {
     /// These would have gone onto the socket `at` this time, if the player had had a gate.
     pub fn held_up(&mut self, at: Time, numbers: impl Iterator<Item = InputNumber>, watch: &Watch) {
         for number in numbers {
-            if let Some(entry) = self.entry(number).filter(|entry| !entry.arrived && !entry.was_held_up) {
+            let Some(entry) = self.entry(number) else { continue };
+            if !entry.arrived && !entry.was_held_up {
                 entry.was_held_up = at <= watch.start_of(entry.stamp) + INPUT_WINDOW;
+            } else if entry.own_gate_after == NOT_YET {
+                // From here on the wait is not the link's.
+                entry.reach_own_gate(at);
             }
         }
     }

@@ -133,6 +133,44 @@ fn an_input_from_before_the_schedule_restarted_is_counted_when_it_was_made() {
 }
 
 #[test]
+fn but_not_if_it_then_arrives_in_its_window() {
+    let record = watched(|[(witness, watch), _]| {
+        let input = Stamped { number: InputNumber(1), tick: Tick(180), intent: Intent::default() };
+        witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
+        witness.ledger.sent(at(2500), false, [input.number].into_iter(), watch);
+        witness.ledger.answer(at(2520), input.number, Answer::Refused(Refusal::Late), watch);
+    });
+    let counts = record.total(|from, _| from >= at(2000)).inputs[1];
+    assert_eq!([counts.in_window, counts.in_window_accepted], [1, 0]);
+}
+
+#[test]
+fn an_answer_that_waits_for_want_of_a_gate_is_not_blamed_on_the_link() {
+    for (held_up, copy) in [(90, 100), (100, 90)] {
+        let record = watched(|[(witness, watch), _]| {
+            let input = Stamped { number: InputNumber(1), tick: Tick(100), intent: Intent::default() };
+            witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
+            for millis in [90, 100] {
+                witness.ledger.held_up(
+                    at(millis),
+                    (millis == held_up).then_some(input.number).into_iter(),
+                    watch,
+                );
+                witness.ledger.sent(
+                    at(millis),
+                    true,
+                    (millis == copy).then_some(input.number).into_iter(),
+                    watch,
+                );
+            }
+            witness.ledger.sent(at(190), false, [input.number].into_iter(), watch);
+            witness.ledger.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
+        });
+        assert!(record.total(|_, _| true).ack_extra_ms.max().unwrap() >= 100.0);
+    }
+}
+
+#[test]
 fn a_wrong_answer_is_a_breach() {
     let (accepted, late) = (Answer::Accepted(Tick(100)), Answer::Refused(Refusal::Late));
     let cases = [

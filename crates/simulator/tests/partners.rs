@@ -24,6 +24,13 @@ fn steady(seed: u64, faults: Vec<Fault>) -> Script {
     Script { weather: Weather::Squalls, gates, capacity: u32::MAX, steady: true, faults, ..script }
 }
 
+/// So small a crowd cannot fill 300 kbit. But with more than 230 others to be shown, two gates would send 240.
+fn crowded(script: Script) -> Script {
+    let venue = Venue::hall(Place::from_metres(20.0, 10.0), Vec::new());
+    let sizing = Sizing { usual_lot: 200 };
+    Script { players: 260, gates: 3, venue, sizing, length: ms(8000), budget_kbit: Some(200), ..script }
+}
+
 fn shows(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
     let show = |seed| play(&script(seed)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     (0..seeds).into_par_iter().map(show).collect()
@@ -85,6 +92,46 @@ fn a_gate_is_drained_without_a_lost_tick_or_input() {
     assert!(shows.iter().all(|show| show.refused_in_time == 0));
 }
 
+/// Its players hang up on it, and it wakes and says that it has sent them everything before their hellos reach the partner.
+#[test]
+fn a_gate_that_wakes_just_after_its_players_have_left_costs_no_final_tick() {
+    let shows = shows(4, |seed| steady(seed, vec![strike(seed, Harm::Pause, 1, 5000, 820 + 60 * seed)]));
+    assert_final_state_was_on_time("late waking", &shows);
+}
+
+#[test]
+fn nor_does_one_that_hears_of_final_ticks_and_is_sent_no_scenes_and_its_players_leave_it() {
+    let shows = shows(3, |seed| steady(seed, vec![strike(seed, Harm::LoseSims, 1, 5000, 4000)]));
+    assert_final_state_was_on_time("no scenes", &shows);
+    let returns = Vec::from_iter(shows.iter().map(|show| show.slowest_return));
+    assert!(returns.iter().all(|time| (ms(1)..ms(2000)).contains(time)), "{returns:?}");
+}
+
+#[test]
+fn a_partner_that_has_started_again_is_not_relied_on_for_the_players_that_it_had() {
+    let faults = |seed| vec![strike(seed, Harm::Kill, 1, 5000, 100), strike(seed, Harm::Pause, 0, 8000, 250)];
+    assert_final_state_was_on_time("forgetful partner", &shows(3, |seed| steady(seed, faults(seed))));
+}
+
+#[test]
+fn a_gate_is_relieved_without_a_lost_tick_or_input() {
+    let shows = shows(4, |seed| steady(seed, vec![strike(seed, Harm::Press, 1, 5000, 4000)]));
+    assert_final_state_was_on_time("relief", &shows);
+    assert!(shows.iter().all(|show| show.refused_in_time == 0 && !show.slowest_return.is_zero()));
+}
+
+#[test]
+fn both_of_a_players_gates_are_drained_without_a_lost_tick_or_input_and_under_the_ceiling() {
+    let shows = shows(4, |seed| {
+        let faults = vec![strike(seed, Harm::Drain, 1, 4500, 4000), strike(seed, Harm::Drain, 2, 4900, 4000)];
+        let script = steady(seed, faults);
+        if seed == 0 { crowded(script) } else { Script { gates: script.gates.max(3), ..script } }
+    });
+    assert_final_state_was_on_time("two drains", &shows);
+    assert!(shows.iter().all(|show| show.refused_in_time == 0));
+    assert!(shows[0].received.most_bits_in_a_second <= 200_000, "{:?}", shows[0].received);
+}
+
 #[test]
 fn in_a_calm_show_no_partner_sends_anything() {
     for show in shows(10, |seed| steady(seed, Vec::new())) {
@@ -92,24 +139,13 @@ fn in_a_calm_show_no_partner_sends_anything() {
     }
 }
 
-/// So small a crowd cannot fill 300 kbit. But with more than 230 others to be shown, two gates would send 240.
 #[test]
 fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
     let cases = [(false, false), (true, false), (false, true)];
     let shows = shows(3, |seed| {
         let (hears, is_heard) = cases[seed as usize];
         let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
-        let venue = Venue::hall(Place::from_metres(20.0, 10.0), Vec::new());
-        let sizing = Sizing { usual_lot: 200 };
-        Script {
-            players: 260,
-            gates: 3,
-            venue,
-            sizing,
-            length: ms(8000),
-            budget_kbit: Some(200),
-            ..steady(seed, faults)
-        }
+        crowded(steady(seed, faults))
     });
     assert_final_state_was_on_time("estranged", &shows);
     for show in shows {

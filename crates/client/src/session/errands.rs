@@ -217,6 +217,10 @@ impl Session {
                 (if *is_open { doubt } else { Duration::ZERO }, Errand::Switch)
             }
             (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
+            // A gate that answers and shows nothing is at fault if its partner has something to show.
+            (Line::Seated, _) if self.watch.blind_from() < call.covers_until().min(give_up) => {
+                (self.watch.blind_from(), Errand::Switch)
+            }
             // While its partner covers, a gate that has only stalled is given time to come back.
             (Line::Seated, _) => {
                 (call.covers_until().clamp(give_up, give_up.saturating_add(COVERED_GRACE)), Errand::Switch)

@@ -16,6 +16,7 @@ const UNHEARD: Patience = Patience::millis(0, 1_500);
 const UNWELCOMED: Patience = Patience::millis(500, 1_500);
 /// For the first frame after a welcome, since a new body joins a few ticks later.
 const FIRST_FRAME_WITHIN: Duration = Duration::from_millis(1_500);
+const BLIND_AFTER: Duration = Duration::from_millis(800);
 const MOST_DOUBLINGS: u32 = 2;
 
 struct Patience {
@@ -58,8 +59,9 @@ pub struct Watch {
     /// When it was last heard, if at all. Once playing, only frames and answers count: a gate that is cut
     /// off from the cluster still returns pings.
     heard: Option<Duration>,
-    /// The provisional tick of the last frame to arrive.
+    /// The provisional tick of the last frame to arrive, and when that was.
     shown: Tick,
+    shown_at: Duration,
 }
 
 impl Watch {
@@ -83,12 +85,13 @@ impl Watch {
 
     pub fn on_welcome(&mut self, now: Duration) {
         (self.answered, self.welcomed) = (now, now);
-        self.heard = Some(now + FIRST_FRAME_WITHIN - SILENT.give_up);
+        self.shown_at = now + FIRST_FRAME_WITHIN - SILENT.give_up;
+        self.heard = Some(self.shown_at);
     }
 
     /// Being turned away is an answer too.
     pub fn on_answer(&mut self, now: Duration) {
-        *self = Watch { answered: now, heard: Some(now), shown: self.shown, ..Watch::default() };
+        *self = Watch { tried: 0, answered: now, welcomed: Duration::ZERO, heard: Some(now), ..*self };
     }
 
     /// A frame that others have overtaken is no sign of life: its gate may have died since.
@@ -97,6 +100,7 @@ impl Watch {
             return;
         }
         self.heard = Some(now);
+        self.shown_at = provisional.map_or(self.shown_at, |_| now);
         if all_answered {
             self.tried = 0;
         }
@@ -104,6 +108,11 @@ impl Watch {
 
     pub fn heard(&self) -> Option<Duration> {
         self.heard
+    }
+
+    /// From when the gate seems to have lost sight of the player's body, whatever else it sends.
+    pub fn blind_from(&self) -> Duration {
+        self.shown_at + BLIND_AFTER
     }
 
     pub fn for_welcome(&self, round_trip: Duration) -> Deadlines {

@@ -47,7 +47,7 @@ fn trouble(stage: &mut Stage, dice: &mut fastrand::Rng) {
             stage.terms.version += 1;
             stage.terms.schedule = Schedule { tick: Tick(dice.u64(200..9_000)), starts: stage.venue_time() };
         }
-        _ => {}
+        _ => stage.afflict(Ailment::Blind),
     }
 }
 

@@ -238,7 +238,14 @@ impl Part for Backend {
         }
         let overloaded = self.is_overloaded();
         if let Some(notice) = self.control.notice() {
-            self.crowd.wake(now, notice, overloaded, out, |it| self.updates.push(Update::Snapshot(it)));
+            self.crowd.wake(now, notice, overloaded, out, |snapshot| {
+                if let Snapshot::Final(view) = &snapshot
+                    && !view.complete
+                {
+                    self.peers.note_torn(now, view.tick);
+                }
+                self.updates.push(Update::Snapshot(snapshot));
+            });
         }
     }
 

@@ -36,6 +36,10 @@ const MOST_TICKS_BEHIND: u64 = 36;
 const PARTING: Duration = Duration::from_secs(10);
 /// A gate that has started again knows nothing of its former players. They are covered for this long, by when they have moved.
 const ORPHANS_MOVE_WITHIN: Duration = Duration::from_secs(2);
+/// So are those of one that has sent nothing for this long. They may have hung up on it, and their hellos be on their way.
+const PLAYERS_WAIT_FOR: Duration = Duration::from_millis(500);
+/// After a tick of which a scene is missing, for a partner to notice that it has not been sent.
+const TORN_FOR: Duration = Duration::from_millis(100);
 /// As many as a frontend can still send.
 const RECENT_TICKS: usize = 12;
 
@@ -50,6 +54,8 @@ pub struct PeerState {
     pub address: Option<Arc<str>>,
     /// The director has named it as one of our partners, and not only as a place to send players to.
     pub is_regular: bool,
+    /// It changes when the gate starts again, and so forgets whose partner it was.
+    pub life: Option<Tick>,
     /// Its own players have been sent every final tick up to this one.
     pub sent: Tick,
     /// The ticks that we are to send to its players, and those that it has sent to ours.
@@ -80,7 +86,10 @@ struct Peer {
     fit_until: Time,
     we_cover: Option<RangeInclusive<Tick>>,
     covering_until: Time,
-    /// Until then, what it has heard and sent since it started again does not count.
+    /// The last tick that it said it had sent, and when we first covered for it after that.
+    claimed: Tick,
+    stuck_since: Option<Time>,
+    /// Until then, what it says that it has heard and sent does not count.
     has_orphans_until: Time,
 }
 
@@ -102,6 +111,8 @@ pub struct Peers {
     recent: VecDeque<(Tick, Time)>,
     /// What the last heartbeats said had been heard and sent, and when they left.
     told: (Tick, Tick, Time),
+    /// Players have had only parts of the ticks after this one. Until then, heartbeats tell of no progress.
+    torn: Option<(Tick, Time)>,
     table: PeerTable,
     next_cover: Option<Time>,
 }
@@ -115,10 +126,19 @@ impl Peers {
         }
     }
 
+    /// A lot's scene of this tick has not come, so some players are sent none of it and others too little.
+    pub fn note_torn(&mut self, now: Time, tick: Tick) {
+        self.torn = Some((self.torn.map_or(tick - 1, |(whole, _)| whole), now + TORN_FOR));
+    }
+
     pub fn hear_heartbeat(&mut self, now: Time, from: GateId, mut heartbeat: GateHeartbeat) {
-        let is_in_touch = heartbeat.heard + MOST_TICKS_BEHIND >= self.heard();
+        let is_in_touch = heartbeat.heard.min(heartbeat.sent) + MOST_TICKS_BEHIND >= self.heard();
         let peer = self.peers.entry(from).or_default();
-        if peer.last.first_heard.is_some_and(|first| heartbeat.first_heard != Some(first)) {
+        let has_gone_on = heartbeat.sent > std::mem::replace(&mut peer.claimed, heartbeat.sent);
+        let was_stuck =
+            peer.stuck_since.take_if(|_| has_gone_on).is_some_and(|it| now >= it + PLAYERS_WAIT_FOR);
+        let has_restarted = peer.last.first_heard.is_some_and(|first| heartbeat.first_heard != Some(first));
+        if has_restarted || was_stuck {
             peer.has_orphans_until = now + ORPHANS_MOVE_WITHIN;
         }
         if now < peer.has_orphans_until {
@@ -149,14 +169,16 @@ impl Peers {
     }
 
     /// Returns the frontends' table, if it has changed.
-    pub fn wake(&mut self, now: Time, schedule: Schedule, own: Own, out: &mut Out) -> Option<PeerTable> {
+    pub fn wake(&mut self, now: Time, schedule: Schedule, mut own: Own, out: &mut Out) -> Option<PeerTable> {
+        self.torn.take_if(|(_, until)| now >= *until);
+        own.sent = self.torn.map_or(own.sent, |(whole, _)| own.sent.min(whole));
         self.regulars
             .iter()
             .for_each(|&gate| self.peers.entry(gate).or_default().wanted_until = now + PARTING);
         let is_alive = |peer: &Peer| peer.heard.is_some_and(|heard| now < heard + PARTING);
         self.peers.retain(|_, peer| is_alive(peer) || now < peer.wanted_until + PARTING);
 
-        let (heard, mut stepped_in) = (self.heard(), false);
+        let (heard, mut stepped_in) = (self.torn.map_or(self.heard(), |_| self.told.0), false);
         self.next_cover = None;
         for peer in self.peers.values_mut().filter(|peer| peer.heard.is_some()) {
             let was_covering = now < peer.covering_until;
@@ -215,6 +237,7 @@ impl Peer {
         if let Some(last) = overdue {
             self.we_cover = Some(covered.map_or(done.next(), |run| *run.start())..=last);
             self.covering_until = now + COVERING_FOR;
+            self.stuck_since.get_or_insert(now);
         }
         next
     }
@@ -244,6 +267,7 @@ impl Peer {
             gate,
             address: self.address.clone().filter(|_| now < self.fit_until.min(self.wanted_until)),
             is_regular,
+            life: self.last.first_heard,
             sent: self.last.sent,
             we_cover: self.we_cover.clone(),
             it_covered: self.last.covered.clone(),

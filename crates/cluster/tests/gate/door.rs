@@ -2,9 +2,10 @@ use quayside_cluster::address::{DirectorId, GateId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::{Movers, Relief};
 use quayside_cluster::{Address, Part};
-use quayside_wire::{Down, Reason, Seat, Turnaway, Up, VERSION, read_venue, venue_tag};
+use quayside_wire::{Down, Reason, Seat, Section, Turnaway, Up, VERSION, read_venue, venue_tag};
 use quayside_world::{Block, BodyId, Bounds, InputNumber};
 
+use crate::frames::assert_consecutive;
 use crate::inputs::input;
 use crate::rig::{Rig, hello, ms, ticket};
 use crate::small_venue;
@@ -195,15 +196,21 @@ fn a_gate_that_is_cut_off_or_leaving_is_not_ready_and_a_forger_cannot_stand_by()
 }
 
 #[test]
-fn a_hushed_player_gets_answers_and_no_frames() {
+fn a_hushed_player_gets_answers_and_final_ticks_and_nothing_else() {
     let mut rig = small_venue();
     rig.admit([1, 2]);
     rig.say(1, Seat(0), Up::Hush { attempt: 1 });
     rig.say(2, Seat(0), Up::Hush { attempt: 0 });
     rig.say(1, Seat(0), input(1, 1, rig.tick()));
-    assert!(!gets_frames(&mut rig, 1, Seat(0)));
+    assert!(gets_frames(&mut rig, 1, Seat(0)));
+    let is_final = |section| matches!(section, Section::Scene(scene) if scene.is_final());
+    assert!(rig.heard(1).all(|(_, message)| match message {
+        Down::Frame(frame) => frame.sections().all(is_final),
+        other => matches!(other, Down::Answers(..)),
+    }));
+    assert_consecutive(&Vec::from_iter(rig.scenes(1).map(|(_, scene)| scene.tick)), 6);
     assert!(rig.heard(1).any(|(_, message)| matches!(message, Down::Answers(..))));
-    assert!(gets_frames(&mut rig, 2, Seat(0)));
+    assert!(rig.scenes(2).any(|(_, scene)| !scene.is_final()));
 }
 
 #[test]

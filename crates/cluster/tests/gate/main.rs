@@ -8,6 +8,7 @@ mod frames;
 mod inputs;
 mod memory;
 mod overload;
+mod partners;
 mod rig;
 mod sessions;
 mod show;

@@ -146,6 +146,9 @@ impl Show {
                 Harm::LoseDirectors => {
                     self.part(index, address, |other| matches!(other, Address::Director(_)))
                 }
+                Harm::LoseSims => self.part(index, address, |other| matches!(other, Address::Sim(_))),
+                Harm::LoseLog => self.part(index, address, |other| matches!(other, Address::Log(..))),
+                Harm::Press => host.note_busy(now, 100),
                 Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
             }
             if may_damage {
@@ -231,7 +234,8 @@ impl Show {
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
                 Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
                 Harm::Estrange | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
-                Harm::LosePartners { .. } => {}
+                Harm::LosePartners { .. } | Harm::LoseSims | Harm::LoseLog => {}
+                Harm::Press => host.note_busy(self.agenda.now, 0),
             }
             self.schedule(address, self.agenda.now);
         }

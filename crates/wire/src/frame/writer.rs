@@ -102,10 +102,16 @@ impl FrameWriter {
         self.clear();
     }
 
-    /// Appends a frame that names a tick and shows nobody, for those who need only to know that a frame has come.
-    pub fn write_blank(seat: Seat, tick: Tick, out: &mut Vec<u8>) {
+    /// Appends a frame that names a tick and shows nobody, for those who need only to know that a frame has come,
+    /// and whether it began with the player's own provisional state.
+    pub fn write_blank(seat: Seat, tick: Tick, is_own: bool, out: &mut Vec<u8>) {
         packet::enclose(FRAME, seat, out, |out| {
-            OTHERS.put(out);
+            if is_own {
+                OWN.put(out);
+                Step(0).put(out);
+            } else {
+                OTHERS.put(out);
+            }
             Step(tick.0 as i64).put(out);
             out.extend([0, 0]);
         });

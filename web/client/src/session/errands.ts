@@ -32,6 +32,7 @@ export interface Standing extends Deadlines {
   /** When the present gate was last heard, and when it first asked the player to move. */
   heard: number | undefined;
   askedToMove: number | undefined;
+  blindFrom: number;
   roundTrip: number;
 }
 
@@ -60,11 +61,14 @@ export function dueErrand(now: number, standing: Standing, handshakeTrips: numbe
   return line.is === "seated" && now < heard + STILL_HEARD_FOR && standby.takesCopies ? "move" : "switch";
 }
 
-function change({ line, standby, heard, askedToMove = NEVER, doubt, giveUp }: Standing): [number, Errand] {
+function change(standing: Standing): [number, Errand] {
+  const { line, standby, heard, askedToMove = NEVER, blindFrom, doubt, giveUp } = standing;
   const { ready, isOpen, coversUntil } = standby.call!;
   if (line.is === "seated") {
     // A gate that is leaving still serves, so there is time to hear that the other is sound.
     if (ready !== undefined && ready > askedToMove) return [0, "move"];
+    // A gate that answers and shows nothing is at fault if its partner has something to show.
+    if (blindFrom < Math.min(coversUntil, giveUp)) return [blindFrom, "switch"];
     // While its partner covers, a gate that has only stalled is given time to come back.
     return [clamp(coversUntil, giveUp, giveUp + COVERED_GRACE), "switch"];
   }

@@ -260,7 +260,8 @@ export class Session {
 
   get #standing(): Standing {
     const [line, askedToMove, { standby, roundTrip }] = [this.#line, this.#askedToMove, this];
-    return { ...this.#deadlines, line, standby, heard: this.#watch.heard, askedToMove, roundTrip };
+    const { heard, blindFrom } = this.#watch;
+    return { ...this.#deadlines, line, standby, heard, blindFrom, askedToMove, roundTrip };
   }
 
   get #deadlines(): Deadlines {

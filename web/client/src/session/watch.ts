@@ -17,6 +17,7 @@ const UNHEARD = { doubt: 0, giveUp: 1500 * MS };
 const UNWELCOMED = { doubt: 500 * MS, giveUp: 1500 * MS };
 /** A new body joins a few ticks after its welcome. */
 const FIRST_FRAME_WITHIN = 1500 * MS;
+const BLIND_AFTER = 800 * MS;
 const MOST_DOUBLINGS = 2;
 
 /** Decides that a gate is of no more use. A dead, a paused and a cut-off gate all say nothing about it. */
@@ -29,12 +30,13 @@ export class Watch {
   #welcomed = 0;
   /** In play only frames and answers count: a gate that is cut off from the cluster still returns pings. */
   heard: number | undefined;
-  /** The provisional tick of the last frame to arrive. */
+  /** The provisional tick of the last frame to arrive, and when that was. */
   #shown = 0;
+  #shownAt = 0;
 
   onNewGate(wordDue: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
-    this.#shown = 0;
+    [this.#shown, this.#shownAt] = [0, 0];
   }
 
   /** However long the handshake took, nothing could be said before it was over. */
@@ -48,7 +50,8 @@ export class Watch {
   }
 
   onWelcome(now: number): void {
-    [this.#answered, this.#welcomed, this.heard] = [now, now, now + FIRST_FRAME_WITHIN - SILENT.giveUp];
+    this.#shownAt = now + FIRST_FRAME_WITHIN - SILENT.giveUp;
+    [this.#answered, this.#welcomed, this.heard] = [now, now, this.#shownAt];
   }
 
   /** Being turned away is an answer too. */
@@ -62,7 +65,13 @@ export class Watch {
     this.#shown = provisional ?? before;
     if (this.#shown < before) return;
     this.heard = now;
+    if (provisional !== undefined) this.#shownAt = now;
     if (allAnswered) this.#tried = 0;
+  }
+
+  /** From when the gate seems to have lost sight of the player's body, whatever else it sends. */
+  get blindFrom(): number {
+    return this.#shownAt + BLIND_AFTER;
   }
 
   forWelcome(roundTrip: number): Deadlines {

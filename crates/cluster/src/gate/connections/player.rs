@@ -145,7 +145,7 @@ impl Player {
     /// The player is moving to another gate, and wants no more frames from this one.
     pub fn hush(&mut self) {
         match &self.duty {
-            Duty::Serve(partnership) => self.duty = Duty::Hushed { sends_finals: partnership.is_ready() },
+            Duty::Serve(_) => self.duty = Duty::Hushed { sends_finals: true },
             Duty::Spectate => self.duty = Duty::Hushed { sends_finals: false },
             Duty::Hushed { .. } | Duty::Cover(_) => {}
         }

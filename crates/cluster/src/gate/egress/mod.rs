@@ -75,7 +75,8 @@ struct Round {
     last_slice: Time,
     slots: usize,
     next_slot: usize,
-    /// The first final tick that one of its players so far is still to be sent.
+    /// The last final tick that had been sent before it, and the first that one of its players so far is still to be sent.
+    sent: Tick,
     unsent: Tick,
     /// How many more players may be given a new partner.
     namings: usize,
@@ -188,6 +189,7 @@ impl Egress {
             last_slice: now,
             slots: players.order().len(),
             next_slot: 0,
+            sent: self.sent,
             unsent: self.snapshots.finals_from(None).next().map_or(self.sent, |newest| newest.tick).next(),
             namings: players.served().div_ceil(NAMED_WITHIN_ROUNDS),
         });
@@ -221,15 +223,12 @@ impl Round {
                     let (is_ready, may_be_covered) =
                         (partnership.is_ready(), partnership.may_be_covered(now, &partners.peers));
                     player.tell_partner(now, partners, sender.outgoing);
-                    sender.send_frame(player, may_be_covered);
-                    // A partner could do nothing for the others.
-                    self.unsent = player
-                        .sight
-                        .next_final
-                        .filter(|_| is_ready)
-                        .map_or(self.unsent, |it| it.min(self.unsent));
+                    let had_room = sender.send_frame(player, may_be_covered);
+                    // Partners step in for everyone, and could do nothing for one whom their own traffic has held back.
+                    let unsent = player.sight.next_final.filter(|&it| is_ready && had_room && it > self.sent);
+                    self.unsent = unsent.map_or(self.unsent, |it| it.min(self.unsent));
                 }
-                Duty::Spectate => sender.send_frame(player, false),
+                Duty::Spectate => _ = sender.send_frame(player, false),
                 Duty::Hushed { sends_finals: true } => _ = sender.send_finals(player, Tick(u64::MAX)),
                 _ => {}
             }
@@ -249,8 +248,9 @@ struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    /// If the player `may_be_covered`, what their partner would send is taken to have been sent.
-    fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) {
+    /// If the player `may_be_covered`, what their partner would send is taken to have been sent. Returns whether their
+    /// traffic had room for the frame.
+    fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) -> bool {
         let Show { now, pace, .. } = self.show;
         self.offer_cues(player);
         let ticks = pace.period().div_duration_f32(TICK).round() as usize;
@@ -261,7 +261,12 @@ impl Sender<'_> {
         }
         let is_narrow = player.traffic.is_narrow() && !pace.is_thin();
         if is_narrow && self.show.may_wait(&player.sight) {
-            return;
+            return true;
+        }
+        // The partner may not be sending after all, so provisional state must not take the room of the next final ticks.
+        let is_tight = |player: &mut Player| player.traffic.room(now) < 3 * FrameBuilder::cover_bytes(player);
+        if may_be_covered && !is_narrow && is_tight(player) {
+            return self.send_finals(player, Tick(u64::MAX));
         }
         let next_final = player.sight.next_final;
         self.frame.begin(now, player, pace);
@@ -274,9 +279,11 @@ impl Sender<'_> {
             self.show.choose(player, self.frame, self.found);
             ticks
         };
+        let chosen = player.sight.next_final;
         if let Some(in_packet) = self.finish(player, next_final) {
             viewer::fill_packet(player, now, ticks, in_packet, &self.show.snapshots.pieces, self.outgoing);
         }
+        player.sight.next_final == chosen
     }
 
     /// Sends the final ticks up to `last`, and nothing else. Returns whether there were any.

@@ -210,8 +210,9 @@ impl Sessions {
         let player = player.filter(|player| player.session.id == hello.session && self.drain.is_none());
         let (Some(player), Purpose::Resume { last_input }) = (player, hello.purpose) else { return false };
         let Duty::Cover(former) = player.duty else { return false };
-        // It goes on where the former gate is known to have got to.
-        let unsent = self.partners.peers.get(former).map(|peer| peer.sent.next());
+        // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
+        let unsent =
+            self.partners.peers.get(former).map(|peer| peer.sent.min(context.announcements.latest()).next());
         player.sight.next_final = player.sight.next_final.max(unsent).filter(|_| unsent.is_some());
         player.traffic.take_over(context.now);
         player.answers.resume_at(last_input);
@@ -323,7 +324,8 @@ impl Sessions {
         }
         let duty = match purpose {
             Purpose::Partner { gate } => Duty::Cover(GateId(gate)),
-            _ => Duty::Serve(Partnership::default()),
+            Purpose::Resume { .. } => Duty::Serve(Partnership::resuming(context.now)),
+            Purpose::Join => Duty::Serve(Partnership::default()),
         };
         let Some(player) = connections.seat(Player::new(context.now, admitted, caller, duty)) else { return };
         if let Purpose::Resume { last_input } = purpose {

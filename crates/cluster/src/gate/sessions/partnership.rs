@@ -1,5 +1,7 @@
 //! What a gate is to one player: their own gate, which names their partner, or that partner.
 
+use std::time::Duration;
+
 use quayside_wire::{Down, Partner, PartnerState, Time};
 use quayside_world::Tick;
 
@@ -10,11 +12,13 @@ use crate::gate::peers::{PeerState, PeerTable};
 /// nothing of partners never confirms, and one that does asks again with each ping.
 const TELLINGS: u8 = 4;
 const ROUNDS_BETWEEN_TELLINGS: u8 = 10;
+/// After the new gate's welcome: the longest round trip, by when the old one has been hung up on.
+const OLD_GATE_SENDS_FOR: Duration = Duration::from_millis(700);
 
 #[derive(Debug)]
 pub enum Duty {
     Serve(Partnership),
-    /// The player is moving to another gate, and gets its frames from there. One who moves to their partner is
+    /// The player is moving to another gate, and gets its frames from there. One who has a body is
     /// sent final ticks until they hang up, so that none falls between the two gates.
     Hushed {
         sends_finals: bool,
@@ -29,6 +33,8 @@ pub enum Duty {
 #[derive(Debug, Default)]
 pub struct Partnership {
     gate: Option<GateId>,
+    /// Which of that gate's lives, once that is known.
+    life: Option<Tick>,
     /// Counts the names that the player has been given.
     serial: u32,
     /// What the player has said of the latest.
@@ -37,6 +43,8 @@ pub struct Partnership {
     ready_from: Tick,
     /// The player may still be connected to a former gate or partner, of whose doings we are not told.
     has_another: bool,
+    /// The same, for one who may know nothing of partners and so never say that they no longer are.
+    has_another_until: Time,
     /// Counts down the rounds in which the name is told.
     telling: u8,
 }
@@ -47,20 +55,25 @@ impl Partnership {
         Partnership { has_another: true, ..Partnership::default() }
     }
 
+    /// The same, for one whose partner this gate was not.
+    pub fn resuming(now: Time) -> Partnership {
+        Partnership { has_another_until: now + OLD_GATE_SENDS_FOR, ..Partnership::default() }
+    }
+
     pub fn is_ready(&self) -> bool {
         self.state == Some(PartnerState::Ready)
     }
 
-    /// Whether the partner is missing, or is one that the player or this gate has lost touch with.
+    /// Whether the partner is missing, has forgotten the player, or is one that they or this gate has lost touch with.
     pub fn wants_another(&self, peers: &PeerTable) -> bool {
-        let is_fit = self.peer(peers).is_some_and(|peer| peer.address.is_some());
-        !is_fit || self.state == Some(PartnerState::Unreachable)
+        !self.peer(peers).is_some_and(|peer| peer.address.is_some() && self.holds_with(peer))
     }
 
-    pub fn name(&mut self, gate: Option<GateId>) {
-        if gate != self.gate || self.state == Some(PartnerState::Unreachable) {
+    pub fn name(&mut self, peer: Option<&PeerState>) {
+        if !peer.is_some_and(|peer| self.holds_with(peer)) {
             self.has_another |= self.is_in_use();
-            (self.gate, self.serial, self.state) = (gate, self.serial + 1, None);
+            (self.gate, self.life) = (peer.map(|it| it.gate), peer.and_then(|it| it.life));
+            (self.serial, self.state) = (self.serial + 1, None);
         }
         self.telling =
             if self.state.is_none() && self.serial > 0 { TELLINGS * ROUNDS_BETWEEN_TELLINGS } else { 0 };
@@ -96,7 +109,10 @@ impl Partnership {
     /// Whether another gate may be sending the player final ticks, for which their traffic must have room.
     #[inline]
     pub fn may_be_covered(&self, now: Time, peers: &PeerTable) -> bool {
-        self.has_another || (self.is_in_use() && self.peer(peers).is_none_or(|peer| now >= peer.quiet_until))
+        let may_step_in = || self.peer(peers).is_none_or(|peer| now >= peer.quiet_until);
+        // The player's word that they are dialling it may have been lost.
+        let is_named = self.gate.is_some() && self.state != Some(PartnerState::Unreachable);
+        self.has_another || now < self.has_another_until || (is_named && may_step_in())
     }
 
     /// Whether the partner has sent the player this tick.
@@ -104,6 +120,11 @@ impl Partnership {
     pub fn has_covered(&self, tick: Tick, peers: &PeerTable) -> bool {
         let covered = || self.peer(peers)?.it_covered.as_ref().filter(|run| run.contains(&tick));
         self.is_ready() && tick >= self.ready_from && covered().is_some()
+    }
+
+    fn holds_with(&self, peer: &PeerState) -> bool {
+        let is_same = self.gate == Some(peer.gate) && (self.life.is_none() || self.life == peer.life);
+        is_same && self.state != Some(PartnerState::Unreachable)
     }
 
     fn is_in_use(&self) -> bool {
@@ -131,12 +152,12 @@ impl Matchmaker {
     /// Gives the player a partner if they need one, and if it can be helped not the same again. Returns whether it did.
     #[inline]
     pub fn review(&mut self, partnership: &mut Partnership) -> bool {
+        partnership.life = partnership.life.or_else(|| partnership.peer(&self.peers)?.life);
         if !partnership.wants_another(&self.peers) {
             return false;
         }
-        let fit =
-            self.peers.iter().filter(|peer| peer.is_regular && peer.address.is_some()).map(|peer| peer.gate);
-        let others = fit.clone().filter(|&gate| Some(gate) != partnership.gate);
+        let fit = self.peers.iter().filter(|peer| peer.is_regular && peer.address.is_some());
+        let others = fit.clone().filter(|peer| Some(peer.gate) != partnership.gate);
         self.dealt += 1;
         let gate = others.clone().nth(self.dealt % others.count().max(1)).or(fit.clone().next());
         let is_news = gate.is_some() || partnership.gate.is_some();

@@ -77,8 +77,8 @@ fn send_on(
     outgoing: &mut Outgoing,
 ) -> bool {
     let Duty::Serve(partnership) = &mut player.duty else { return false };
-    if partners.peers.get(relief.gate).is_some_and(|peer| peer.address.is_some()) {
-        partnership.name(Some(relief.gate));
+    if let Some(peer) = partners.peers.get(relief.gate).filter(|peer| peer.address.is_some()) {
+        partnership.name(Some(peer));
     }
     player.tell_partner(now, partners, outgoing);
     player.traffic.expect_a_move(now);

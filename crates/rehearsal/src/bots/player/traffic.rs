@@ -3,7 +3,7 @@
 use quayside_client::transport::Transport;
 use quayside_client::{Event, Session};
 use quayside_wire::{
-    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Seat, Time, Up, envelopes,
+    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Seat, Tier, Time, Up, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, StateSum};
 
@@ -26,7 +26,7 @@ fn overhead_bytes(transport: Transport) -> usize {
 
 fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
     if let Some(scene) = frame.scenes().next() {
-        FrameWriter::write_blank(seat, scene.tick, out);
+        FrameWriter::write_blank(seat, scene.tick, matches!(scene.tier, Tier::Own { .. }), out);
     }
 }
 

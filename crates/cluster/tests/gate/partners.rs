@@ -1,0 +1,55 @@
+//! What a gate tells its partners, and believes of them. The simulator has them at work.
+
+use quayside_cluster::Address;
+use quayside_cluster::address::GateId;
+use quayside_cluster::gate::{Carrier, ConnectionId};
+use quayside_cluster::message::GateHeartbeat;
+use quayside_wire::{PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
+use quayside_world::{InputNumber, Tick};
+
+use crate::rig::{ms, ticket};
+use crate::small_venue;
+
+/// Partners step in for all of a gate's players at once, which doubles their final frames and thins all else.
+#[test]
+fn a_player_who_wastes_their_own_traffic_does_not_make_the_gate_seem_stalled() {
+    for pings_in_ten_steps in [1, 4, 7, 9] {
+        let mut rig = small_venue();
+        rig.admit([1, 2]);
+        for player in [1, 2] {
+            rig.say(player, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Ready });
+        }
+        let (camera, receipt, holdings) = Default::default();
+        let watch = Watch { attempt: 1, budget_kbit: 100, wants_crowd: false, camera, receipt, holdings };
+        rig.say(2, Seat(0), Up::Watch(watch));
+        for step in 0..800 {
+            if step % 10 < pings_in_ten_steps {
+                rig.say(2, Seat(0), Up::Ping { echo: u64::MAX });
+            }
+            rig.run(ms(5));
+            let unsent = rig.gate.frontends[0].status().sent.next();
+            let age = rig.now.since(rig.notice.schedule.start_of(unsent));
+            assert!(age < ms(430), "{pings_in_ten_steps} in ten, at step {step}: {age:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gate_that_claims_to_have_sent_the_future_does_not_starve_the_players_who_leave_it() {
+    let (mut rig, ticket) = (small_venue(), ticket(1));
+    let hello = |attempt, purpose| Up::Hello {
+        version: VERSION,
+        attempt,
+        session: SessionId(0),
+        purpose,
+        ticket: &ticket,
+    };
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    rig.say(1, Seat(0), hello(1, Purpose::Partner { gate: 1 }));
+    let lie = GateHeartbeat { heard: Tick(u64::MAX), sent: Tick(u64::MAX), ..GateHeartbeat::default() };
+    rig.tell(Address::Gate(GateId(1)), lie.into());
+    rig.run(ms(500));
+    rig.say(1, Seat(0), hello(2, Purpose::Resume { last_input: InputNumber(0) }));
+    rig.run(ms(1000));
+    assert!(rig.scenes(1).filter(|(_, scene)| scene.is_final()).count() >= 29);
+}

@@ -7,17 +7,29 @@ use std::hint::black_box;
 use std::sync::LazyLock;
 
 use quayside_client::WholeCrowd;
-use quayside_wire::{CrowdEncoder, CrowdWriter, Down, Fragment, PieceKind, Record, Seat, Slice, View, envelopes};
+use quayside_wire::{
+    CrowdEncoder, CrowdWriter, Down, Fragment, PieceKind, Record, Seat, Slice, View, envelopes,
+};
 use quayside_world::{BodyId, Tick};
 
 /// Four showings of one slice, each with its key, its delta and its fine layer, and each showing's checksum.
 static SOUND: LazyLock<(Vec<u8>, Vec<u32>)> = LazyLock::new(|| {
     let (mut encoder, mut packet, mut checksums) = (CrowdEncoder::default(), Vec::new(), Vec::new());
-    for tick in (10..=120).step_by(10) {
-        let view = |nth| View { body: BodyId(30 * nth), x: 900 + nth * tick, y: 70 * nth, pose: (nth * tick) as u8, ..View::default() };
+    for tick in (10..=120u32).step_by(10) {
+        let view = |nth: u32| View {
+            body: BodyId(30 * nth),
+            x: 900 + nth * tick,
+            y: 70 * nth,
+            pose: (nth * tick) as u8,
+            ..View::default()
+        };
         let everyone = Vec::from_iter((1..20).map(view).map(Record::new));
-        let Some(pieces) = encoder.encode(Tick(tick.into()), everyone.iter()).filter(|_| tick % 30 == 0) else { continue };
-        let (tick, mut writer) = (pieces.tick, CrowdWriter::new(Seat(0), 0, 0, pieces.tick, 1_100, &mut packet));
+        let Some(pieces) = encoder.encode(Tick(tick.into()), everyone.iter()).filter(|_| tick % 30 == 0)
+        else {
+            continue;
+        };
+        let (tick, mut writer) =
+            (pieces.tick, CrowdWriter::new(Seat(0), 0, 0, pieces.tick, 1_100, &mut packet));
         for (kind, bytes) in [(PieceKind::Delta, &pieces.delta), (PieceKind::Key, &pieces.key)] {
             writer.fragment(Fragment { tick, kind, offset: 0, is_last: true, bytes });
         }

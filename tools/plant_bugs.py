@@ -36,7 +36,7 @@ BUGS = {
     ],
     # Every lane agrees on a halo that is half as deep as a tick can reach.
     "thin-halo": [
-        ("sim/crowd.rs", "all.grown(REACH)", "all.grown(REACH / 2)"),
+        ("sim/crowd.rs", "Surroundings::of(&bodies, REACH)", "Surroundings::of(&bodies, REACH / 2)"),
     ],
     # Gates show provisional state from whoever sends it.
     "no-fencing": [

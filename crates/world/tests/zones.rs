@@ -63,6 +63,36 @@ fn those_on_whom_a_zone_is_closed_are_eased_out_and_performers_stay() {
     assert!(scene.bodies.iter().all(|body| body.elevation() == 0));
 }
 
+/// Where a fan at (5, 5) gets to, who walks toward `to` once these zones have been closed.
+fn walk_among(zones: &[([f64; 4], &[PlayerRole])], to: [f64; 2]) -> [f64; 2] {
+    let mut scene = Scene::new(Venue::hall(Place::from_metres(20.0, 10.0), Vec::new()), 1);
+    scene.add(Place::from_metres(5.0, 5.0), Movement::Walk { to: Place::from_metres(to[0], to[1]) }.into());
+    for (nth, &(rect, admits)) in zones.iter().enumerate() {
+        let zone = Zone { admits: admits.iter().copied().collect(), ..Zone::open(Bounds::from_metres(rect)) };
+        scene.rebuild(|venue| _ = venue.zones.insert(nth.to_string(), zone));
+    }
+    scene.run(12.0);
+    [scene.bodies[0].place().x, scene.bodies[0].place().y].map(metres)
+}
+
+#[test]
+fn a_fan_who_has_to_walk_out_of_a_zone_can_and_gets_into_no_other() {
+    const BAND: &[PlayerRole] = &[PlayerRole::Performer];
+    // The stage is across the only straight way out.
+    let (wing, stage) = ([0.0, 0.0, 10.0, 10.0], [10.0, 4.0, 20.0, 10.0]);
+    for admits in [BAND, &[]] {
+        let zones = [(wing, admits), (stage, BAND)];
+        assert!(walk_among(&zones, [15.0, 8.0])[0] < 10.0, "they are on the stage");
+        assert!(walk_among(&zones, [11.0, 0.5])[0] > 10.0, "they are stuck");
+    }
+}
+
+#[test]
+fn a_fan_who_is_caught_between_two_zones_can_walk_out_along_them() {
+    let zones = [([0.0, 0.0, 8.0, 4.9], &[][..]), ([0.0, 5.1, 8.0, 10.0], &[])];
+    assert!(walk_among(&zones, [15.0, 5.5])[0] > 9.0);
+}
+
 #[test]
 fn in_a_calm_zone_nobody_shoves_or_surfs() {
     let deeds = |calm| {

@@ -28,12 +28,39 @@ pub struct Ground {
     terrain: Terrain,
     /// Whether that has no slabs.
     is_bare: bool,
-    /// The blocks, and the zones that are closed to some. They can change in any tick, so their index is one that is
-    /// quick to build.
-    movables: Vec<Solid>,
+    /// The blocks, and the zones that are closed to some.
+    movables: Rectangles,
+    calm: Rectangles,
+}
+
+/// Solids that can change in any tick, so their index is one that is quick to build.
+#[derive(Clone, Debug)]
+struct Rectangles {
+    solids: Vec<Solid>,
     columns: Strips,
     rows: Strips,
-    calm: Vec<Solid>,
+}
+
+impl Rectangles {
+    fn new(size: Place, solids: Vec<Solid>) -> Rectangles {
+        let near = || solids.iter().map(|solid| solid.bounds.grown(MARGIN));
+        Rectangles {
+            columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
+            rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
+            solids,
+        }
+    }
+
+    /// All within [`MARGIN`], and some others.
+    #[inline(always)]
+    fn near(&self, place: Place) -> impl Iterator<Item = &Solid> {
+        in_both(self.columns.at(place.x), self.rows.at(place.y)).map(|nth| &self.solids[nth])
+    }
+
+    #[inline(always)]
+    fn none_near(&self, place: Place) -> bool {
+        self.columns.at(place.x).iter().zip(self.rows.at(place.y)).all(|(one, other)| one & other == 0)
+    }
 }
 
 /// What walls see of a body: a disc, and all that is above it.
@@ -45,6 +72,8 @@ pub(crate) struct Disc {
     /// As in a [`Body`].
     pub barred: u8,
     pub role: PlayerRole,
+    /// The zones that hold this place are no walls to it, as it is on its way out of them.
+    pub leaving: Option<Place>,
 }
 
 impl Disc {
@@ -55,11 +84,12 @@ impl Disc {
             radius: body.radius(),
             barred: body.barred,
             role: body.role(),
+            leaving: None,
         }
     }
 
     fn broadest(centre: Place, z: i32, role: PlayerRole) -> Disc {
-        Disc { centre, z, radius: MAX_RADIUS, barred: 0, role }
+        Disc { centre, z, radius: MAX_RADIUS, barred: 0, role, leaving: None }
     }
 
     pub fn moved(self, [x, y]: [i32; 2]) -> Disc {
@@ -88,17 +118,13 @@ impl Ground {
         let zones =
             |wanted: fn(&Zone) -> bool| venue.zones.values().filter(move |it| wanted(it)).map(Solid::zone);
         let closed = zones(|zone| zone.admits.len() < PlayerRole::ALL.len());
-        let movables = Vec::from_iter(venue.blocks.iter().map(Solid::block).chain(closed));
-        let near = || movables.iter().map(|solid| solid.bounds.grown(MARGIN));
         terrain.index();
         Ground {
             size,
             terrain: terrain.clone(),
             is_bare: terrain.slabs().is_empty(),
-            columns: Strips::new(size.x, near().map(|near| near.min.x..=near.max.x)),
-            rows: Strips::new(size.y, near().map(|near| near.min.y..=near.max.y)),
-            movables,
-            calm: zones(|zone| zone.calm).collect(),
+            movables: Rectangles::new(size, venue.blocks.iter().map(Solid::block).chain(closed).collect()),
+            calm: Rectangles::new(size, zones(|zone| zone.calm).collect()),
         }
     }
 
@@ -122,7 +148,7 @@ impl Ground {
 
     #[inline(always)]
     pub fn is_calm(&self, place: Place) -> bool {
-        self.calm.iter().any(|zone| zone.contains(place))
+        !self.calm.solids.is_empty() && self.calm.near(place).any(|zone| zone.contains(place))
     }
 
     /// How far a body is inside a wall, a block, the floor or a zone that is closed to it, in units.
@@ -146,7 +172,7 @@ impl Ground {
         (self.bounds().contains(from) && !self.bounds().contains(to))
             || match Bounds::at(from).grown(MARGIN / 2).contains(to) {
                 true => self.near(from, role).any(crosses),
-                false => self.movables.iter().chain(self.terrain.index().all()).any(crosses),
+                false => self.movables.solids.iter().chain(self.terrain.index().all()).any(crosses),
             }
     }
 
@@ -161,8 +187,7 @@ impl Ground {
             return None;
         }
         // This is all that a body in the middle of a plain floor costs.
-        let (column, row) = (self.columns.at(place.x), self.rows.at(place.y));
-        if self.is_bare && column.iter().zip(row).all(|(one, other)| one & other == 0) {
+        if self.is_bare && self.movables.none_near(place) {
             return Some(0);
         }
         self.level_among_solids(place, reach, role)
@@ -200,7 +225,7 @@ impl Ground {
     /// As [`Ground::floor`], if there is no wall within `clearance`. It looks at each solid once, for the usual move.
     fn floor_if_clear(&self, body: Disc, clearance: i32) -> Option<i32> {
         let (radius, mut floor, mut is_clear) = (body.radius.max(Body::MIN_RADIUS), 0, true);
-        self.near(body.centre, body.role).for_each(|solid| {
+        self.met_by(body, body.centre).for_each(|solid| {
             if solid.highest > floor
                 && let Some(it) = solid.intrusion(body.centre, clearance)
             {
@@ -217,25 +242,31 @@ impl Ground {
 
     /// What the disc is in that is too high to step onto.
     fn walls(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        let high =
-            self.near(disc.centre, disc.role).filter(move |it| it.highest > disc.z.saturating_add(STEP));
+        let high = self.met_by(disc, disc.centre).filter(move |it| it.highest > disc.z.saturating_add(STEP));
         high.filter_map(move |it| it.intrusion(disc.centre, disc.radius)).filter(move |it| it.bars(disc.z))
     }
 
     fn touched(&self, disc: Disc) -> impl Iterator<Item = Intrusion> {
-        self.near(disc.centre, disc.role).filter_map(move |solid| solid.intrusion(disc.centre, disc.radius))
+        self.met_by(disc, disc.centre).filter_map(move |solid| solid.intrusion(disc.centre, disc.radius))
     }
 
     fn outer_walls(&self, disc: Disc) -> [Intrusion; 4] {
         Intrusion::exits(disc.centre, disc.radius, Bounds { min: self.size, max: Place::default() })
     }
 
+    #[inline(always)]
+    fn met_by(&self, disc: Disc, place: Place) -> impl Iterator<Item = &Solid> {
+        let is_left = move |solid: &Solid| disc.leaving.is_some_and(|at| solid.is_zone && solid.contains(at));
+        self.near(place, disc.role).filter(move |solid| !is_left(solid))
+    }
+
     /// All within [`MARGIN`] that are solid to this role, and some others, always in the same order.
     #[inline(always)]
     fn near(&self, place: Place, role: PlayerRole) -> impl Iterator<Item = &Solid> {
-        let movables =
-            in_both(self.columns.at(place.x), self.rows.at(place.y)).map(|nth| &self.movables[nth]);
-        movables.filter(move |solid| !solid.admits(role)).chain(self.terrain.index().near(place))
+        self.movables
+            .near(place)
+            .filter(move |solid| !solid.admits(role))
+            .chain(self.terrain.index().near(place))
     }
 }
 

@@ -15,6 +15,7 @@ pub(super) struct Solid {
     /// The most that its top reaches.
     pub highest: i32,
     pub footing: Footing,
+    pub is_zone: bool,
     /// A bit for each role that it lets through.
     admits: u8,
     /// None if it is all of its bounds.
@@ -95,14 +96,32 @@ impl Solid {
     pub fn block(&Block { rect, height }: &Block) -> Solid {
         let height = height.min(crate::body::FURTHEST);
         let footing = if height <= STEP { Footing::Floor } else { Footing::Perch };
-        Solid { bounds: rect, highest: height, footing, admits: 0, edges: Vec::new(), height, slope: [0, 0] }
+        Solid {
+            bounds: rect,
+            highest: height,
+            footing,
+            is_zone: false,
+            admits: 0,
+            edges: Vec::new(),
+            height,
+            slope: [0, 0],
+        }
     }
 
     pub fn slab(slab: &Slab) -> Solid {
         let (height, slope) =
             if slab.footing == Footing::Wall { (SKY, [0, 0]) } else { (slab.height, slab.slope) };
         let (bounds, edges) = (slab.bounds(), Edge::all(&slab.corners));
-        let solid = Solid { bounds, highest: height, footing: slab.footing, admits: 0, edges, height, slope };
+        let solid = Solid {
+            bounds,
+            highest: height,
+            footing: slab.footing,
+            is_zone: false,
+            admits: 0,
+            edges,
+            height,
+            slope,
+        };
         Solid {
             highest: slab.corners.iter().map(|&corner| solid.top(corner)).fold(height, i32::max),
             ..solid
@@ -112,7 +131,16 @@ impl Solid {
     pub fn zone(zone: &Zone) -> Solid {
         let admits = zone.admits.iter().fold(0, |bits, &role| bits | bit(role));
         let (bounds, edges) = (zone.rect, Edge::all(&zone.outline));
-        Solid { bounds, highest: SKY, footing: Footing::Wall, admits, edges, height: SKY, slope: [0, 0] }
+        Solid {
+            bounds,
+            highest: SKY,
+            footing: Footing::Wall,
+            is_zone: true,
+            admits,
+            edges,
+            height: SKY,
+            slope: [0, 0],
+        }
     }
 
     pub fn admits(&self, role: PlayerRole) -> bool {

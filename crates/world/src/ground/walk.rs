@@ -73,22 +73,35 @@ impl Ground {
 
     /// Out by a side, or if there is no room at any, by the top. Neither gives it any speed.
     fn dig_out(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
-        let step = if self.around(disc).next().is_some() {
+        let is_inside = self.around(disc).next().is_some();
+        let step = if is_inside {
             self.side_exit(disc).map(|out| out.map(|share| share * EASE))
         } else {
             let step = self.slide(disc, wanted, (self.depth(disc) - EASE).max(0), most);
             step.filter(|&step| self.is_clear(disc, disc.moved(step).centre))
         };
         // A zone has no top. Whoever it was closed on, with no straight way out, has to walk out.
-        let mut roles =
-            PlayerRole::ALL.into_iter().filter(|_| step.is_none() && self.around(disc).next().is_some());
-        if let Some(role) = roles.find(|&role| self.around(Disc { role, ..disc }).next().is_none()) {
-            return self.walk(Disc { role, ..body }, disc.radius, wanted, most);
+        if step.is_none() && is_inside && self.around(disc).all(|solid| solid.is_zone) {
+            return self.walk(Disc { leaving: Some(body.centre), ..body }, disc.radius, wanted, most);
+        }
+        let wedged = step.unwrap_or([0, 0]) == [0, 0]
+            && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
+        if step.is_none() && !is_inside && !wedged {
+            return self.squeeze_along(body, disc, wanted, most);
         }
         let step = step.unwrap_or([0, 0]);
-        let wedged = step == [0, 0] && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
         let floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
         Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor, buried: true }
+    }
+
+    /// Whoever is caught between two walls that have no top can still go along them. The depth that they are allowed
+    /// goes by notches, so that rounding cannot add up and take them through.
+    fn squeeze_along(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
+        const NOTCH: i32 = 4 * SLOP;
+        let allowed = (self.depth(disc) - SLOP + NOTCH - 1) / NOTCH * NOTCH;
+        let step = self.slide(disc, wanted, allowed, most);
+        let step = step.filter(|&step| self.is_clear(disc, disc.moved(step).centre)).unwrap_or([0, 0]);
+        Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: true }
     }
 
     /// For a disc whose centre is inside solids: the direction of the shortest straight way out of them all that
@@ -124,7 +137,7 @@ impl Ground {
         });
         let is_high =
             |solid: &Solid, at: Place| solid.top(at).min(solid.highest) > disc.z.saturating_add(STEP);
-        let mut walls = along.flat_map(|at| self.near(at, disc.role).filter(move |solid| is_high(solid, at)));
+        let mut walls = along.flat_map(|at| self.met_by(disc, at).filter(move |solid| is_high(solid, at)));
         walls.all(|wall| !wall.meets(disc.centre, to) || wall.contains(disc.centre))
     }
 
@@ -143,7 +156,7 @@ impl Ground {
 
     /// The solids that a disc's centre is in, and too deep to step out of.
     fn around(&self, disc: Disc) -> impl Iterator<Item = &Solid> {
-        let over = self.near(disc.centre, disc.role).filter(move |solid| solid.contains(disc.centre));
+        let over = self.met_by(disc, disc.centre).filter(move |solid| solid.contains(disc.centre));
         over.filter(move |solid| solid.top(disc.centre) > disc.z.saturating_add(STEP))
     }
 

@@ -54,7 +54,12 @@ impl Lattice {
     /// However few have been dealt, they are spread evenly. Once all have been, the lattice is dealt again
     /// a little to one side, and the solver eases the newcomers in.
     pub fn deal(&self, cursor: &mut u64) -> Option<Place> {
-        (0..MOST_TRIES).find_map(|_| {
+        self.deal_within(MOST_TRIES, cursor)
+    }
+
+    /// The same, if one of the next `tries` places has ground. Each takes about a tenth of a microsecond.
+    pub fn deal_within(&self, tries: u32, cursor: &mut u64) -> Option<Place> {
+        (0..tries).find_map(|_| {
             let place = self.place(*cursor);
             *cursor = cursor.wrapping_add(1);
             place

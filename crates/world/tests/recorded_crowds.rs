@@ -127,7 +127,7 @@ fn a_gate_does_not_jam_for_good_when_everyone_presses() {
     let to = Place::from_metres(GATE_LINE[0], GATE_LINE[1] - 0.15);
     scene.roles.fill(Movement::Enter { to, stance: Stance::Press }.into());
     let passage = Passage::of(scene);
-    assert_within("keen flow", passage.flow(), [1.0, 1.4]);
+    assert_within("keen flow", passage.flow(), [1.0, 1.3]);
     assert_within("keen density", passage.density(), [7.0, 8.5]);
 }
 

@@ -38,7 +38,7 @@ fn bodies_take_up_as_much_ground_as_discs_of_17_cm() {
 
 #[test]
 fn density_follows_effort_and_falls_away_from_the_barrier() {
-    let [fifth, half, full] = std::thread::scope(|scope| {
+    let [(fifth, densest), (half, _), (full, _)] = std::thread::scope(|scope| {
         let settle = |effort| {
             let mut scene = pit(Movement::Lean { to: place(STAGE), effort });
             scene.run(60.0);
@@ -47,13 +47,14 @@ fn density_follows_effort_and_falls_away_from_the_barrier() {
                 scene.run(1.0);
                 profile(&scene)
             });
-            std::array::from_fn::<_, 8, _>(|band| mean(profiles.map(|profile| profile[band])))
+            let densest = quantile(profiles.into_iter().flatten(), 1.0);
+            (std::array::from_fn::<_, 8, _>(|band| mean(profiles.map(|profile| profile[band]))), densest)
         };
         [51, 128, 255].map(|effort| scope.spawn(move || settle(effort))).map(|thread| thread.join().unwrap())
     });
     let row = |band: usize| [2.0 + 3.0 * band as f64, fifth[band], half[band], full[band]];
     plot("effort", "out,fifth,half,full", (0..8).map(row));
-    assert_within("densest at a fifth of the effort", quantile(fifth, 1.0), ..7.5);
+    assert_within("densest at a fifth of the effort", densest, ..7.5);
     assert_within("front at half the effort", half[0], fifth[0] + 0.5..full[0] - 0.5);
     assert_within("front at full effort", full[0], 9.0..11.0);
     assert_within("20 m out at full effort", full[6], ..full[0] - 1.0);
@@ -70,7 +71,9 @@ fn a_pit_that_eases_off_makes_room_within_30_seconds() {
             rows.push([f64::from(movement == Movement::Idle), second.into(), density(&scene, FRONT)]);
             scene.run(1.0);
         }
-        assert_within("front 30 s after easing off", density(&scene, FRONT), ..7.5);
+        // It rebounds, so one moment would prove little.
+        let later = [(); 20].map(|()| (density(&scene, FRONT), scene.run(1.0)).0);
+        assert_within("front from 30 to 50 s after easing off", quantile(later, 1.0), ..7.5);
     }
     plot("easing", "idle,second,density", rows);
 }

@@ -1,5 +1,6 @@
 //! Surfers lie down, and come down.
 
+use quayside_world::Stance;
 use quayside_world::scenes::Role;
 
 use super::*;
@@ -18,6 +19,8 @@ fn surf(name: &str, area: [f64; 4], count: usize, to: impl Fn(Point) -> Point) -
         .for_each(|&i| scene.roles[i] = Movement::Surf { to: place(to(at(&scene.bodies[i]))) }.into());
     let (mut on_heads, mut changes, mut rows) = (vec![0; PIT], vec![0; PIT], vec![]);
     let (mut longest, mut down_after, mut carried) = (0, 0.0, 0);
+    // The same, of those who are not asking to be lifted.
+    let (mut standing, mut longest_standing) = (vec![0; PIT], 0);
     for tick in 0..18 * 30 {
         if tick == 10 * 30 {
             carried = scene.bodies.iter().filter(|body| lies(body) && body.elevation() > units(1.4)).count();
@@ -28,6 +31,9 @@ fn surf(name: &str, area: [f64; 4], count: usize, to: impl Fn(Point) -> Point) -
         for (index, body) in scene.bodies.iter().enumerate() {
             on_heads[index] =
                 if !lies(body) && body.elevation() > units(1.3) { on_heads[index] + 1 } else { 0 };
+            let stands = on_heads[index] > 0 && body.intent().stance() != Stance::Surf;
+            standing[index] = if stands { standing[index] + 1 } else { 0 };
+            longest_standing = longest_standing.max(standing[index]);
             changes[index] += u32::from(lies(body) != lies(&before[index]));
             longest = longest.max(on_heads[index]);
         }
@@ -40,6 +46,7 @@ fn surf(name: &str, area: [f64; 4], count: usize, to: impl Fn(Point) -> Point) -
     plot(name, "second,elevation,lean", rows);
     assert_within(&format!("{name}: seconds until all are on their feet"), down_after, ..5.0);
     assert_within(&format!("{name}: longest upright at head height"), f64::from(longest) / 30.0, ..3.0);
+    assert_within(&format!("{name}: ... without climbing"), f64::from(longest_standing) / 30.0, ..1.5);
     assert_within(
         &format!("{name}: most changes of pose"),
         changes.into_iter().max().unwrap().into(),

@@ -21,7 +21,9 @@ const HARMLESS: [&str; 6] =
 const INSTANCING: &str = "EXT_mesh_gpu_instancing";
 const COMPRESSIONS: [&str; 3] =
     ["KHR_draco_mesh_compression", "EXT_meshopt_compression", "KHR_meshopt_compression"];
+/// Those of zones count too.
 const MOST_FACES: usize = 1 << 23;
+const MOST_INSTANCES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Scene {
@@ -30,6 +32,7 @@ pub struct Scene {
     pub zones: Vec<ZoneNode>,
     /// Of each node, for messages.
     pub names: Vec<String>,
+    triangles: usize,
 }
 
 /// What a node is for. Its name says so, for it and all under it.
@@ -129,9 +132,10 @@ impl Scene {
                 );
                 if !posed.as_flattened().iter().all(|corner| corner.is_finite()) {
                     return Err("it has a place that is not a number".to_owned());
-                } else if self.faces.len() + posed.len() > MOST_FACES {
+                } else if self.triangles + posed.len() > MOST_FACES {
                     return Err(format!("the scene has over {MOST_FACES} triangles"));
                 }
+                self.triangles += posed.len();
                 match purpose {
                     Purpose::Solid => {
                         self.faces.extend(posed.into_iter().map(|corners| Face { corners, node: index }))
@@ -166,7 +170,10 @@ impl Node {
         let one = |nth| {
             transform(scales.get(nth).copied(), rotations.get(nth).copied(), translations.get(nth).copied())
         };
-        Ok((0..scales.len().max(rotations.len()).max(translations.len()).max(1)).map(one).collect())
+        match scales.len().max(rotations.len()).max(translations.len()).max(1) {
+            count @ ..=MOST_INSTANCES => Ok((0..count).map(one).collect()),
+            _ => Err(format!("it has over {MOST_INSTANCES} instances")),
+        }
     }
 }
 

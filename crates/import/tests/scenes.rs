@@ -267,6 +267,12 @@ fn extensions_and_broken_parts_are_named() {
     tells("not a number", |json| json["nodes"][1]["rotation"] = json!([0, 0, 0, 0]));
     tells("gone.bin", |json| json["buffers"][0]["uri"] = json!("gone.bin"));
     tells("in metres", |json| json["nodes"][0]["scale"] = json!([1000, 1000, 1000]));
+    tells("instances", |json| {
+        let accessors = json["accessors"].as_array_mut().unwrap();
+        accessors.push(json!({ "componentType": 5126, "type": "VEC3", "count": 1 << 21 }));
+        let attributes = json!({ "attributes": { "TRANSLATION": accessors.len() - 1 } });
+        json["nodes"][1]["extensions"] = json!({ "EXT_mesh_gpu_instancing": attributes });
+    });
     tells("moves", |json| json["animations"] = json!([{ "channels": [{ "target": { "node": 1 } }] }]));
 }
 

@@ -12,6 +12,8 @@ use crate::calls::{
 /// In one answer.
 const MOST_PLAYERS: usize = 50;
 const MOST_CALLS: usize = 1000;
+/// For a move, on the thread that seals. An entry full of moves to where nobody can stand must not make a tick late.
+const MOST_PLACES_TRIED: u32 = 1024;
 
 impl State {
     /// None for an action that has yet to be logged.
@@ -71,7 +73,7 @@ impl State {
                 // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
                 let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, self.role_of(body)));
                 let place = lattice.and_then(|lattice| {
-                    let place = lattice.deal(&mut body.0.into())?;
+                    let place = lattice.deal_within(MOST_PLACES_TRIED, &mut body.0.into())?;
                     Some((place, lattice.elevation(place)?))
                 });
                 self.agenda.relocations.insert(body, place.ok_or(CallError::NoGround)?);

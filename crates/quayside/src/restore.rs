@@ -49,7 +49,7 @@ impl Options {
             keys::make_missing(&config)?;
         }
 
-        let Restored { lineage, whole_through, flaw, last_stored, opens_after, bodies } = restored;
+        let Restored { lineage, whole_through, flaw, last_stored, opens_after, bodies, .. } = restored;
         println!(
             "The history is whole up to tick {whole_through}. Whatever was acknowledged after that is lost."
         );
@@ -59,6 +59,16 @@ impl Options {
         println!("{name} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.");
         if !had_keys {
             println!("It has new keys. To keep your tickets, put your own keys/ there in their place.");
+        }
+        if restored.had_rotated {
+            let advice = match had_keys {
+                true => "Those still hold, in place of keys/tickets.pub",
+                false => "Those no longer hold, so bring back no keys/tickets.pub that they replaced",
+            };
+            println!("Its ticket keys had been set by `operate ticket-keys`. {advice}.");
+        }
+        if restored.doors_closed {
+            println!("Its doors are closed, as they were. `quayside operate open-doors` lets newcomers in.");
         }
         println!(
             "Start it with `quayside up --data {name}`, or take each folder in {name}/parts to its machine."

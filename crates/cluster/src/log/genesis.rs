@@ -50,6 +50,8 @@ pub struct Remains {
     /// Both have at least every tick after `kept` and after `archived`.
     pub orders: BTreeMap<Tick, Arc<Orders>>,
     pub inputs: BTreeMap<Tick, Vec<Input>>,
+    /// Calls are answered before the tick that holds them is sealed. These are its orders, if there were any such.
+    pub unsealed: Option<Orders>,
     /// The last tick that each shard has sealed.
     pub seals: BTreeMap<Group, Tick>,
 }
@@ -83,6 +85,8 @@ impl Remains {
         let Some(notice) = &state.notice else { return };
         (self.rules, self.kept, self.archived) =
             (notice.rules, notice.kept.tick, (notice.archived, notice.link));
+        self.unsealed = Some(Orders { rosters: state.rosters.clone(), ..state.answered_calls() })
+            .filter(|orders| !orders.calls.is_empty() || !orders.cues.is_empty());
         let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
         self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
         (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);

@@ -15,7 +15,7 @@ use crate::generations::{run, succeed};
 use crate::operator::operate;
 use crate::players::with_venue;
 use crate::up::{Up, act, final_state};
-use crate::worlds::archived;
+use crate::worlds::{archived, copy};
 use crate::{quayside, take_turn, wait_until};
 
 /// A folder with what a steward is given: the cluster's file, the authority's certificate, and a token.
@@ -156,6 +156,33 @@ fn ticket_keys_are_rotated_while_players_play() {
         assert!(!is_refused(&new, 5).await);
         act(&seated).await;
     });
+}
+
+#[test]
+fn a_restore_brings_back_no_ticket_key_or_steward_that_was_put_away_and_opens_no_door() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (up, again) = (Up::start(top.path(), 2), top.path().join("again"));
+    let (stolen, new) = (keys::ticket_issuer(&up.config).unwrap(), TicketIssuer::from_secret([9; 32]));
+    fs::write(up.config.beside("new.pub"), new.checker().to_pem()).unwrap();
+    for call in ["appoint ada", "appoint eve", "dismiss eve", "ticket-keys new.pub", "close-doors"] {
+        operate(&up.config, call).unwrap();
+    }
+    let calls = operate(&up.config, "calls").unwrap();
+    let last = calls.lines().filter_map(|line| line.split(' ').nth(1)?.parse().ok()).max().unwrap();
+    wait_until("they are in history", || archived(&up.config) > Tick(last));
+    up.stop(Signal::KILL);
+
+    // The second has only the first's opening to go by.
+    copy(&top.path().join("show/keys"), &top.path().join("first/keys"));
+    succeed(top.path(), "restore --store show/history --data first");
+    copy(&top.path().join("show/keys"), &again.join("show/keys"));
+    succeed(top.path(), "restore --store first/history --data again/show");
+    let up = Up::start(&again, 2);
+    assert_eq!(operate(&up.config, "stewards").unwrap().trim(), "ada");
+    let refusal = |issuer| run(join(&up, issuer, 1, "")).err();
+    assert_eq!(refusal(&stolen).and_then(reason), Some(Reason::BadTicket));
+    assert!(refusal(&new).is_some_and(|it| it.to_string().contains("closed")));
+    up.stop(Signal::INT);
 }
 
 #[test]

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use quayside_cluster::archive::{Link, SEGMENT_TICKS, Snapshot};
-use quayside_cluster::calls::CallRecord;
+use quayside_cluster::calls::{CallRecord, TokenHash};
 use quayside_cluster::control::Cast;
 use quayside_cluster::lineage::{Lineage, WorldId};
-use quayside_wire::{PlayerId, Profile, Schedule};
+use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION, Tick};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,10 @@ pub struct Opening {
     pub profiles: BTreeMap<BodyId, Profile>,
     pub last_body: BodyId,
     pub banned: Vec<(PlayerId, CallRecord)>,
+    pub doors_closed: bool,
+    pub stewards: BTreeMap<String, TokenHash>,
+    /// Empty unless a call has set them.
+    pub ticket_keys: Vec<TicketKey>,
     /// If it stands for deleted history, in the middle of a generation.
     pub pruned: Option<Cut>,
 }

@@ -315,7 +315,7 @@ fn venue((size, zones, blocks): &frozen::Venue) -> Venue {
     let bounds = |(min, max)| Bounds { min: place(min), max: place(max) };
     let zones = zones.iter().map(|(name, &rect)| (name.clone(), Zone::open(bounds(rect)))).collect();
     let blocks = blocks.iter().map(|&(rect, height)| Block { rect: bounds(rect), height }).collect();
-    Venue { zones, ..Venue::hall(place(*size), blocks) }.with_stage_kept()
+    Venue { zones, ..Venue::hall(place(*size), blocks) }
 }
 
 fn place((x, y): frozen::Place) -> Place {

@@ -62,7 +62,9 @@ impl Generation {
             Vec::from_iter(bodies.iter().filter(|body| residents.players.contains_key(&body.id)).map(at_rest))
         });
         let lots = lots.filter(|bodies| !bodies.is_empty()).collect();
-        let snapshot = Genesis::snapshot(tick, world.digest(), world.venue().clone(), lots);
+        // The first rules let fans on the stage. They open where they stood, and are then eased off it.
+        let venue = world.venue().clone().with_stage_kept();
+        let snapshot = Genesis::snapshot(tick, world.digest(), venue, lots);
 
         let lineage =
             Lineage::of_generation(earlier.world, earlier.generation + 1, StartId(getrandom::u64()?));
@@ -77,6 +79,9 @@ impl Generation {
             profiles: residents.profiles.clone(),
             last_body,
             banned: Vec::from_iter(residents.banned.clone()),
+            doors_closed: residents.doors_closed,
+            stewards: residents.stewards.clone(),
+            ticket_keys: residents.ticket_keys.clone(),
             pruned: None,
         };
         let (opening, link) = StoredFile::opening(&header, &opening);

@@ -80,6 +80,9 @@ fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Openin
         profiles: residents.profiles,
         last_body: residents.last_body,
         banned: residents.banned.into_iter().collect(),
+        doors_closed: residents.doors_closed,
+        stewards: residents.stewards,
+        ticket_keys: residents.ticket_keys,
         pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), cast }),
     })
 }

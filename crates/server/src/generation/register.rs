@@ -22,6 +22,9 @@ impl Register {
             profiles: opening.profiles,
             last_body: opening.last_body,
             banned: opening.banned.into_iter().collect(),
+            doors_closed: opening.doors_closed,
+            stewards: opening.stewards,
+            ticket_keys: opening.ticket_keys,
             ..Residents::default()
         };
         let (schedule, cast) = opening.pruned.map(|cut| (cut.schedule, cut.cast)).unzip();
@@ -43,6 +46,10 @@ impl Register {
             match call.action {
                 Action::Ban { player, .. } => _ = residents.banned.insert(player, call.clone()),
                 Action::Unban { player } => _ = residents.banned.remove(&player),
+                Action::Doors { closed } => residents.doors_closed = closed,
+                Action::Appoint { ref name, token } => _ = residents.stewards.insert(name.clone(), token),
+                Action::Dismiss { ref name } => _ = residents.stewards.remove(name),
+                Action::TicketKeys(ref keys) => residents.ticket_keys.clone_from(keys),
                 _ => {}
             }
         }

@@ -31,10 +31,13 @@ pub struct Restored {
     pub last_stored: Tick,
     pub opens_after: Tick,
     pub bodies: usize,
+    pub doors_closed: bool,
+    /// A call had set ticket keys in place of those in the cluster's files.
+    pub had_rotated: bool,
 }
 
 /// Prepares the disks of `config`'s parts in `home`, and its store. Unless that is `place`, which is then
-/// taken over, `place` is only read.
+/// taken over, `place` is only read. A folder without keys is to get new ones, so no rotated ticket keys hold in it.
 pub fn restore(
     place: &StorePlace,
     take_over: bool,
@@ -52,7 +55,12 @@ pub fn restore(
         )
         .into());
     }
-    let (ending, flaw) = read(&source, &stretch).map_err(unusable)?;
+    let (mut ending, flaw) = read(&source, &stretch).map_err(unusable)?;
+    let (doors_closed, had_rotated) =
+        (ending.residents.doors_closed, !ending.residents.ticket_keys.is_empty());
+    if !config.keys_folder().exists() {
+        ending.residents.ticket_keys.clear();
+    }
     let whole_through = ending.replayer.world().tick();
     let generation = Generation::after(ending, build)?;
     let lineage = generation.genesis.lineage;
@@ -72,7 +80,16 @@ pub fn restore(
     Files::real().rename(&draft, &home.disks())?;
 
     let (opens_after, bodies) = (generation.tick(), generation.genesis.residents.players.len());
-    Ok(Restored { lineage, whole_through, flaw, last_stored: stretch.last, opens_after, bodies })
+    Ok(Restored {
+        lineage,
+        whole_through,
+        flaw,
+        last_stored: stretch.last,
+        opens_after,
+        bodies,
+        doors_closed,
+        had_rotated,
+    })
 }
 
 /// Follows a stretch for as long as it is whole, and says what ended it early.

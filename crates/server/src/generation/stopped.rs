@@ -82,8 +82,11 @@ impl Stopped {
             )
             .into());
         }
-        // Inputs may have been accepted for ticks whose orders were never sealed. In those nothing else happens.
-        let last = remains.inputs.keys().next_back().map_or(sealed, |&tick| tick.max(sealed));
+        // Calls and inputs may have been accepted for ticks whose orders were never sealed. In those nothing else happens.
+        let called = remains.unsealed.take().map(|orders| (orders.tick, Arc::new(orders)));
+        remains.orders.extend(called);
+        let last =
+            remains.inputs.keys().chain(remains.orders.keys()).fold(sealed, |last, &tick| last.max(tick));
         remains.inputs.values_mut().for_each(|inputs| inputs.sort_unstable());
 
         let stored = store.segments()?.last().map_or(Tick::OPENING, |&(tick, _)| tick);

@@ -73,25 +73,33 @@ impl Chair {
     }
 
     fn next_orders(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> Orders {
-        let (tick, notice, agenda) = (state.sealed.next(), state.open_notice(), &state.agenda);
-        let gone = self.door.dismiss(state, minutes);
+        let (notice, gone) = (state.open_notice(), self.door.dismiss(state, minutes));
         let mut orders = Orders {
-            tick,
-            plan: state.plan,
             handoffs: handoffs(state, &gone),
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
-            relocations: relocations(state),
-            cast: agenda.recast.then(|| notice.cast.clone()),
-            venue: agenda.rebuilt.then(|| notice.venue.without_terrain()),
-            cues: state.cues.unrecorded().to_vec(),
-            announced: agenda.announced.clone(),
-            calls: agenda.calls.clone(),
-            ..Orders::default()
+            cast: state.agenda.recast.then(|| notice.cast.clone()),
+            announced: state.agenda.announced.clone(),
+            ..state.answered_calls()
         };
         self.door.admit(state, capacity, minutes, &mut orders);
         orders.players = minutes.sessions.iter().map(|session| session.player).collect();
         orders.rosters = rosters_after(&orders, state.rosters.clone(), notice.cast.roles.len());
         orders
+    }
+}
+
+impl State {
+    /// The next tick's orders, as far as they follow from calls and cues that have been answered already.
+    pub fn answered_calls(&self) -> Orders {
+        Orders {
+            tick: self.sealed.next(),
+            plan: self.plan,
+            relocations: relocations(self),
+            venue: self.agenda.rebuilt.then(|| self.open_notice().venue.without_terrain()),
+            cues: self.cues.unrecorded().to_vec(),
+            calls: self.agenda.calls.clone(),
+            ..Orders::default()
+        }
     }
 }
 

@@ -15,6 +15,8 @@ looks up a partner gate's name, which can take seconds. That was found by readin
 | **A worker draws the next picture when the last is taken** | Swaps a buffer | One frame old |
 
 Only the last was built. Three buffers go round, and the game only ever *tries* the lock on the middle one.
+Merging 40,000 made-up far bodies with 240 near ones took the worker 1.4 ms (the median of 200, on a busy machine). That leaves out
+the time to interpolate them, and the library has not been in a real crowd of more than 400.
 
 A test of "never blocks" that times calls would fail on a busy machine. Ours replaces `getaddrinfo` with one that never returns,
 waits until the worker is inside it, and then makes calls until the queue is full.

@@ -18,7 +18,7 @@ const WALKED = /^a second later I am at \D?\d/;
 
 vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
 const work = mkdtempSync(join(tmpdir(), "quayside-packages-"));
-let demo: Demo;
+let demo: Demo, rustBuild: Promise<string>;
 
 /** Starts a script in a project's folder. What it runs last takes its place, so that a time-out ends that. */
 function start(project: string, script: string, ...words: string[]) {
@@ -31,6 +31,19 @@ const wordsOf = (it: Admission) => [it.gates.join(), it.certificates![0]!, it.ti
 const key = () => readFileSync(join(demo.folder, "keys/tickets.key"), "utf8");
 
 beforeAll(async () => {
+  // It is slow, so it goes on beside the other tests. The last one awaits it.
+  // With the release's own lock file, so that the test needs no network, and no new version of a library can fail it.
+  rustBuild = run(
+    "rust",
+    `
+    mkdir quayside && tar xf "$DIST"/quayside-rust-*.tar.gz -C quayside --strip-components 1
+    cargo new --quiet --vcs none game && cd game
+    cp ../quayside/Cargo.lock . && cp ../quayside/crates/client/examples/walk.rs src/main.rs
+    cargo add --quiet --offline --path ../quayside/crates/client
+    cargo add --quiet --offline tokio@1 --features macros,rt
+    CARGO_PROFILE_DEV_DEBUG=false exec nice cargo build --quiet --offline --target-dir target`,
+  );
+  rustBuild.catch(() => {});
   await run(
     "program",
     `(cd "$DIST"; sha256sum -c SHA256SUMS); tar xf "$DIST"/quayside-[0-9]*.tar.gz --strip-components 1`,
@@ -57,7 +70,7 @@ beforeAll(async () => {
   // A cluster that has only just started is no fault of a package's.
   await (await Client.join(await demo.admit(100))).leave();
 });
-afterAll(() => Promise.resolve(demo?.stop()).finally(() => rmSync(work, { recursive: true })));
+afterAll(() => Promise.allSettled([demo?.stop(), rustBuild]).then(() => rmSync(work, { recursive: true })));
 
 test.concurrent("the npm package joins from an empty project", async () => {
   const script = `
@@ -69,23 +82,6 @@ test.concurrent("the npm package joins from an empty project", async () => {
   expect(await run("npm", script, ...wordsOf({ ...admission, gates: [admission.gates[0]!] }))).toMatch(
     WALKED,
   );
-});
-
-test.concurrent("the Rust package joins from an empty project", { timeout: 4 * PATIENCE_MS }, async () => {
-  // With the release's own lock file, so that the test needs no network, and no new version of a library can fail it.
-  await run(
-    "rust",
-    `
-    mkdir quayside && tar xf "$DIST"/quayside-rust-*.tar.gz -C quayside --strip-components 1
-    cargo new --quiet --vcs none game && cd game
-    cp ../quayside/Cargo.lock . && cp ../quayside/crates/client/examples/walk.rs src/main.rs
-    cargo add --quiet --offline --path ../quayside/crates/client
-    cargo add --quiet --offline tokio@1 --features macros,rt
-    CARGO_PROFILE_DEV_DEBUG=false exec cargo build --quiet --offline --target-dir target`,
-  );
-  const admission = await demo.admit(2);
-  const words = wordsOf({ ...admission, gates: [admission.gates[0]!] });
-  expect(await run("rust", `exec game/target/debug/game "$@"`, ...words)).toMatch(WALKED);
 });
 
 test.concurrent.for([
@@ -164,4 +160,14 @@ test("in C, every input is answered once while all gates are killed, after the f
   await expect(Client.join({ ...admission, ticket: first })).rejects.toThrow("Sign in again");
   for (const gate of admission.gates) demo.signalGate(gate, "SIGKILL");
   expect((await playing).stdout).toBe("everyone is here\n");
+});
+
+test("the Rust package joins from an empty project", { timeout: 4 * PATIENCE_MS }, async () => {
+  await rustBuild;
+  const all = await demo.admit(2);
+  const admission = { ...all, gates: [all.gates[0]!] };
+  // The example gives up on a gate that is still starting again.
+  const scout = new Client({ ...admission, ticket: (await demo.admit(101)).ticket });
+  await scout.next("connected").finally(() => scout.close());
+  expect(await run("rust", `exec game/target/debug/game "$@"`, ...wordsOf(admission))).toMatch(WALKED);
 });

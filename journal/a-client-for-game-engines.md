@@ -44,3 +44,7 @@ the same program as the archive, with the four libraries that `ldd` lists.
 
 Playwright's own Firefox is a patched download. The system's can be driven over WebDriver BiDi, but from 1.65 Playwright starts every
 context with `emulation.setMediaFeaturesOverride`, which Firefox 153 ESR does not know. So it is held at 1.64.
+
+Only the test of two players runs in both browsers. The tests of home lines steer Chromium by its own options. The console's six tests
+were tried in Firefox three times on a busy machine, and are not kept there. One always fails, because Playwright's screenshot adds a
+style sheet that the page's content security policy forbids. Another failed once, and which one was not recorded.

@@ -48,6 +48,8 @@ export class Gates {
 
   readonly dial: Dial = ({ gate }, listener) => {
     let isOpen = true;
+    /** As a real gate, it sends no frames to one who only stands by, or whose partner it is. */
+    let isServing = false;
     const carry = (arrive: () => void, afterMs = 0) => {
       const isLost = ++this.#packets % this.losesEvery === 0 || this.dead.has(gate);
       if (!isLost) setTimeout(() => isOpen && arrive(), afterMs + this.delayMs + ((this.#packets * 7) % 15));
@@ -58,19 +60,25 @@ export class Gates {
         2 * this.turnMs + this.downQueueMs,
       );
     const frames = setInterval(() => {
-      reply(134, []);
+      if (isServing) reply(134, []);
       if (this.draining.has(gate)) reply(138, []);
     }, 33);
     this.dialled.push(gate);
     setTimeout(() => isOpen && listener.opened("WebSocket"), 2 * this.delayMs * this.handshakeTrips);
     return {
       send: (packet) =>
-        packet.length <= this.mostBytesUp && carry(() => this.#hear(gate, new Reader(packet), reply)),
+        packet.length <= this.mostBytesUp &&
+        carry(() => this.#hear(gate, new Reader(packet), reply, () => (isServing = true))),
       close: () => ((isOpen = false), clearInterval(frames)),
     };
   };
 
-  #hear(gate: string, packet: Reader, reply: (kind: number, contents: number[]) => void): void {
+  #hear(
+    gate: string,
+    packet: Reader,
+    reply: (kind: number, contents: number[]) => void,
+    serve: () => void,
+  ): void {
     const now = performance.now() + AHEAD_MS;
     this.heard.packets += 1;
     while (packet.left > 0) {
@@ -81,7 +89,9 @@ export class Gates {
       if (kind === 1 && this.refusesTicket(ticket())) reply(CLOSE, [...attempt, BAD_TICKET]);
       else if (kind === 1 && this.isFull) reply(130, [...attempt, 1, ...unsigned(4, 5000)]);
       else if (kind === 1) reply(129, [...attempt, ...unsigned(8, 1), ...BODY, ...unsigned(12, 0), ...TERMS]);
-      if (kind === 1 && this.partner && gate !== this.partner)
+      const isOwnGate = kind === 1 && contents[14] !== 2;
+      if (isOwnGate) serve();
+      if (isOwnGate && this.partner)
         reply(140, [...attempt, ...unsigned(4, 1), 0, 0, ...new TextEncoder().encode(this.partner)]);
       if (kind === 1) this.close = (reason) => reply(CLOSE, [...attempt, reason]);
       if (kind === 1) this.hellos.add(`${contents.subarray(6, 14)} ${contents[14]}`);

@@ -49,7 +49,7 @@ impl Size {
     pub fn for_this_computer(nodes: u16, players: u32) -> Size {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u16);
         let machines = nodes.clamp(3, 6).max(nodes / NODES_PER_MACHINE);
-        let threads = gates_for(players, LOCAL_PLAYERS_PER_THREAD, cores * 3 / 8);
+        let threads = gates_for(players, LOCAL_PLAYERS_PER_THREAD, cores * 5 / 8);
         let gates = threads.min(machines).min(MOST_LOCAL_GATES);
         let shards = shards_for(players, (cores / 8).clamp(2, MOST_SHARDS));
         Size { nodes, gates, gate_threads: Some(threads), shards, machines }

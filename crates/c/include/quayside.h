@@ -55,7 +55,7 @@ enum QuaysideEventKind
   QUAYSIDE_EVENT_KIND_FRIEND,
   // Ask the login service again, and give its answer to `quayside_renew`.
   QUAYSIDE_EVENT_KIND_RENEW,
-  // The last event: the player has left. `request`s that are still open get no answer.
+  // The last event: the player has left.
   QUAYSIDE_EVENT_KIND_LEFT,
   // The last event: the venue is full or closed, as `text` says. Try again in `number` seconds.
   QUAYSIDE_EVENT_KIND_TURNED_AWAY,

@@ -27,6 +27,9 @@ And two in which one party could harm others:
   reports the last tick that *all* its players were sent, so it seemed stalled. A player whom their own traffic holds back is now left out.
 - A gate that claimed to have sent ticks of the far future starved the players who left it. The partner believes only ticks that it knows to be final.
 
+On real processes (240 players, stalls of 250, 600 and 900 ms) no tick was then late or skipped, but the coarse grid's gap was 2,176 ms: its cycle of 1.6 s and the stall.
+The grid now makes up for frames that were never written.
+
 ## Choices, and a wrong guess
 
 The late waking could be mended in the clients, by keeping the silent gate's connection until the partner has welcomed. But then a client could not tell a move from a

@@ -159,6 +159,22 @@ fn the_whole_coarse_grid_comes_within_two_seconds_in_a_venue_of_any_size() {
 }
 
 #[test]
+fn the_coarse_grid_makes_up_for_a_stall_of_the_gate() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let runs_after = |rig: &mut Rig, stall| {
+        rig.packets.clear();
+        rig.now = rig.now + stall;
+        rig.run(ms(1200) - stall);
+        let frames =
+            rig.heard(1).filter_map(|(_, it)| if let Down::Frame(frame) = it { Some(frame) } else { None });
+        frames.flat_map(|frame| frame.sections()).filter(|it| matches!(it, Section::Grid(_))).count()
+    };
+    let [calm, stalled] = [0, 600].map(|stall| runs_after(&mut rig, ms(stall)));
+    assert!(calm >= 7 && stalled + 1 >= calm, "{calm} and {stalled}");
+}
+
+#[test]
 fn a_gate_is_sent_the_whole_crowd_in_under_two_bytes_a_body() {
     let mut rig = Rig::new(Crowd::scattered(6, 1, &[(20_000, [2.0, 2.0, 200.0, 100.0])]), 4);
     rig.admit([1, 2]);

@@ -48,20 +48,21 @@ async def as_a_standby(venue, stranger, victim_player, victim):
     return await asyncio.gather(with_a_ticket_that_runs_out(venue, stranger), *(standing_by(venue, *a) for a in attempts))
 
 
-def frames_for(body, heard):
-    scenes = (scene for kind, contents in heard if kind == wire.FRAME for scene in wire.read_frame(contents))
-    own = (scene for scene in scenes if scene.section in (wire.OWN, wire.FINAL) and scene.count)
-    return sum(scene.lead.body == body for scene in own)
+def frames_for(body, heard, final):
+    """How many of a body's frames hold final state, or else provisional state, which is what `Hush` stops."""
+    frames = (wire.read_frame(contents) for kind, contents in heard if kind == wire.FRAME)
+    own = (f for f in frames if any(s.section in (wire.OWN, wire.FINAL) and s.count and s.lead.body == body for s in f))
+    return sum(any((scene.section == wire.FINAL) == final for scene in frame) for frame in own)
 
 
-async def frames_after(caller, body, packet, seconds):
+async def frames_after(caller, body, packet, seconds, final=False):
     """Says the packet for a second, and then counts a body's frames until there are enough or the time is up."""
     await caller.repeat(packet, set(), 1)
     caller.heard.clear()
     deadline = time.monotonic() + seconds
-    while time.monotonic() < deadline and not caller.link.closed and frames_for(body, caller.heard) < ENOUGH_FRAMES:
+    while time.monotonic() < deadline and not caller.link.closed and frames_for(body, caller.heard, final) < ENOUGH_FRAMES:
         await caller.repeat(packet, set(), 0.1)
-    return frames_for(body, caller.heard)
+    return frames_for(body, caller.heard, final)
 
 
 async def sit(caller, player, seat):
@@ -85,11 +86,13 @@ async def hushing(venue, victim_player, accomplice, stranger):
         for _ in range(30):
             if not (own := await frames_after(victim, neighbour, wire.hush(1, seat=1), 1)):
                 break
+        finals = await frames_after(victim, neighbour, wire.hush(1, seat=1), PATIENCE_S, final=True)
     await go_out(venue, accomplice)
     return [
         ("another player's, a standby's and a stranger's, on other connections", False, elsewhere),
         ("those of other seats of its connection, and its own for another attempt", False, beside),
         ("a player's own", True, own),
+        ("a player's own, which must leave it its final ticks", False, finals),
     ]
 
 

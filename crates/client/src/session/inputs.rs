@@ -16,7 +16,9 @@ use super::holding::Holding;
 const REPEAT_GAP: Duration = Duration::from_millis(5);
 /// For the client's own loop, between a packet being due and leaving.
 const SLOTH: Duration = Duration::from_millis(3);
-/// A copy rides in one more of the partner's packets, in case the first is lost.
+/// A copy leaves for the partner this long before the last moment at which it could, for the sake of a clock that is a little off.
+const COPY_AHEAD: Duration = Duration::from_millis(20);
+/// It rides in one more of the partner's packets, in case the first is lost.
 const MOST_COPIES: u8 = 2;
 /// For this long after an overdue answer, that packet is sent even if no other input needs one: the line loses packets or
 /// the gate stalls, and a far player learns of a stall too late to act on it.
@@ -57,6 +59,8 @@ struct Unanswered {
     acted: Duration,
     /// When it may next be sent. Zero until the present gate has been sent it.
     again: Duration,
+    /// The last moment at which it could leave and still be in time.
+    last_chance: Duration,
     /// How often the partner has been sent it.
     copies: u8,
 }
@@ -161,7 +165,13 @@ impl Inputs {
         (self.last, self.last_acted) = (Stamped { number, tick, intent }, now);
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + SLOTH);
         let (input, last_chance) = (self.last, now + spare);
-        self.unanswered.push_back(Unanswered { input, acted: now, again: Duration::ZERO, copies: 0 });
+        self.unanswered.push_back(Unanswered {
+            input,
+            acted: now,
+            again: Duration::ZERO,
+            last_chance,
+            copies: 0,
+        });
         self.last_chance = self.last_chance.min(last_chance);
         self.patience = path.round_trip + OVERDUE_AFTER;
         self.due = now;
@@ -261,13 +271,14 @@ impl Inputs {
         }
     }
 
-    /// When the partner is to be sent the inputs that it has not been: at once, like the gate.
+    /// When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since most are
+    /// answered before then, but at once while any answer is overdue.
     pub fn copies_due(&self) -> Duration {
         let Some(first) = self.unanswered.iter().rev().take_while(|it| it.copies == 0).last() else {
             let has_one_copy = self.unanswered.back().is_some_and(|it| it.copies < MOST_COPIES);
             return if has_one_copy { self.copy_again_at } else { NEVER };
         };
-        first.acted
+        first.last_chance.saturating_sub(COPY_AHEAD).min(self.overdue())
     }
 
     pub fn write_copies(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {

@@ -13,7 +13,8 @@ use crate::address::GateId;
 use crate::message::{Load, Movers, Partners, Relief};
 use crate::timeouts::LOAD_FRESH_FOR;
 
-const PARTNERS: usize = 1;
+/// In strict pairs a gate would have to stay under 42% busy, to have room to cover for the other. With four, under 68%.
+const PARTNERS: usize = 4;
 /// Players a thread beyond nine eighths of the mean. Clients that pick their first gate at random stay within it.
 const UNEVEN_BY: u32 = 40;
 /// The gap between the two keeps players from being sent back and forth.
@@ -77,7 +78,8 @@ impl Gates {
         self.0.retain(|_, known| known.heard > then);
     }
 
-    /// The next one, round a ring, that is on another machine.
+    /// The two before it and the two after it, round a ring, that are on other machines. So each gate is the partner of about
+    /// a quarter of four others' players, and a gate that comes or goes changes only its neighbours' partners.
     pub fn partners_of(&self, gate: GateId) -> Partners {
         let machine = self.0.get(&gate).map(|known| known.load.machine);
         let ring = self.0.range((Excluded(gate), Unbounded)).chain(self.0.range(..gate));
@@ -87,7 +89,9 @@ impl Gates {
         if gates.is_empty() {
             gates.extend(open.map(|(&gate, _)| gate));
         }
-        gates.truncate(PARTNERS);
+        if gates.len() > PARTNERS {
+            gates.drain(PARTNERS / 2..gates.len() - PARTNERS / 2);
+        }
         Partners { gates }
     }
 
@@ -163,14 +167,14 @@ mod tests {
     }
 
     #[test]
-    fn a_gate_has_one_partner_on_another_machine_if_there_is_one() {
+    fn a_gate_has_four_partners_on_other_machines_or_as_many_as_there_are() {
         let partners = |gates: usize, of| {
             Vec::from_iter(
                 with_players(&vec![0; gates]).partners_of(GateId(of)).gates.iter().map(|gate| gate.0),
             )
         };
-        assert_eq!(partners(10, 0), [2]);
-        assert_eq!(partners(10, 5), [6]);
+        assert_eq!(partners(10, 0), [2, 3, 8, 9]);
+        assert_eq!(partners(10, 5), [6, 7, 2, 3]);
         assert_eq!([partners(3, 0), partners(2, 0), partners(1, 0)], [vec![2], vec![1], vec![]]);
     }
 

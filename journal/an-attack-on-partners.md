@@ -28,7 +28,7 @@ And two in which one party could harm others:
 - A gate that claimed to have sent ticks of the far future starved the players who left it. The partner believes only ticks that it knows to be final.
 
 On real processes (240 players, stalls of 250, 600 and 900 ms) no tick was then late or skipped, but the coarse grid's gap was 2,176 ms: its cycle of 1.6 s and the stall.
-The grid now makes up for frames that were never written.
+The grid now makes up for rounds that never came. A first try gave the credit to the next frame, and changed nothing on real processes, probably because that frame is often empty after a stall.
 
 ## Choices, and a wrong guess
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use quayside_wire::{
-    FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, TICK, Tier, Time, View,
+    FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, Tier, Time, View,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -47,10 +47,7 @@ impl FrameBuilder {
         self.writer.clear();
         self.full.clear();
         self.seat = player.seat;
-        // The grid makes up for frames that were never written, as in a stall.
-        let missed = (now.since(player.next_frame).div_duration_f32(TICK) as usize).min(MOST_CELLS_DUE);
-        self.cells =
-            CELLS_PER_FRAME * (missed + 1 + usize::from(pace.is_thin() || player.traffic.is_narrow()));
+        self.cells = CELLS_PER_FRAME * (1 + usize::from(pace.is_thin() || player.traffic.is_narrow()));
         self.allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
         // A thinned frame is full with the final ticks since the last, so any more must come from above
         // the pace. Otherwise a delay, once built up, would stay for as long as the overload.
@@ -69,6 +66,12 @@ impl FrameBuilder {
             self.allowed =
                 self.allowed.min(MAX_DATAGRAM - ANSWER_BYTES - FrameWriter::grid_bytes(CELLS_IN_A_RUN));
         }
+    }
+
+    /// The grid makes up for rounds that never came, as in a stall.
+    pub fn owe_grid_for(player: &mut Player, ticks: u64) {
+        let due = cells_due(player).saturating_add(CELLS_PER_FRAME.saturating_mul(ticks as usize));
+        player.sight.cells_due = Some(due.min(MOST_CELLS_DUE) as u8);
     }
 
     /// For a frame of nothing but final ticks.

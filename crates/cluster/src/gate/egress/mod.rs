@@ -78,6 +78,8 @@ struct Round {
     /// The last final tick that had been sent before it, and the first that one of its players so far is still to be sent.
     sent: Tick,
     unsent: Tick,
+    /// How many ticks just before it had no round, beyond the rest that an overloaded gate takes.
+    missed: u64,
     /// How many more players may be given a new partner.
     namings: usize,
 }
@@ -183,6 +185,7 @@ impl Egress {
         if self.count.is_multiple_of(SORT_PLAYERS_EVERY) {
             players.sort();
         }
+        let missed = tick.since(self.earliest_next());
         (self.tick, self.count) = (tick, self.count + 1);
         self.under_way = Some(Round {
             started: now,
@@ -190,6 +193,7 @@ impl Egress {
             slots: players.order().len(),
             next_slot: 0,
             sent: self.sent,
+            missed,
             unsent: self.snapshots.finals_from(None).next().map_or(self.sent, |newest| newest.tick).next(),
             namings: players.served().div_ceil(NAMED_WITHIN_ROUNDS),
         });
@@ -213,6 +217,9 @@ impl Round {
             soon.inspect(|&&soon| players.warm(soon, size_of::<Player>()));
             let Some(player) = players.at(slot).filter(|player| !player.is_covered_only()) else { continue };
             frames += 1;
+            if self.missed > 0 {
+                FrameBuilder::owe_grid_for(player, self.missed);
+            }
             player.over_pace = player.traffic.spare(now) == 0;
             match &mut player.duty {
                 Duty::Serve(partnership) => {

@@ -114,7 +114,7 @@ test("a spectator sees the band and a visiting singer on the stage, and hears th
     "Oskar",
     "Theo",
   ]);
-  await eventually(() => spectator.evaluate(() => quayside.world.people.count)).toBeGreaterThan(BOTS);
+  await eventually(() => spectator.evaluate(() => quayside.world.drawn)).toBeGreaterThan(BOTS);
 
   const called = spectator.evaluate(
     () =>

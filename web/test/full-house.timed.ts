@@ -1,15 +1,16 @@
 // What 40,000 cost the page's thread. docs/page.md says how to record the stream that this plays.
 import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import type { Page } from "playwright-core";
 import type { Showing } from "quayside-client";
 import { expect, onTestFinished, test } from "vitest";
 import { CrowdDecoder } from "../client/src/crowd/decoder.js";
 import type { Quayside } from "../venue/src/main.js";
 import { launchChromium } from "./chromium.js";
-import { Demo, PATIENCE_MS } from "./demo.js";
+import { Demo, PATIENCE_MS, PROGRAM } from "./demo.js";
 
 const { QUAYSIDE_FULL_HOUSE: RECORDING, QUAYSIDE_SCREENSHOTS: SCREENSHOTS } = process.env;
-const MEASURED_MS = 8_000;
+const MEASURED_MS = 5_000;
 
 declare const quayside: Quayside;
 declare const rig: { pictures: number; rasterises: boolean };
@@ -92,7 +93,10 @@ test.skipIf(!RECORDING)(
   { timeout: 2 * PATIENCE_MS },
   async () => {
     const json = decoded(readFileSync(RECORDING!));
-    const [demo, browser] = await Promise.all([Demo.start(300), launchChromium()]);
+    const [demo, browser] = await Promise.all([
+      Demo.start(300, 2, PROGRAM, "--pages", join(import.meta.dirname, "../dist/pages")),
+      launchChromium(),
+    ]);
     onTestFinished(async () => void (await Promise.all([browser.close(), demo.stop()])), PATIENCE_MS);
     const views = {
       pit: ["area=99,44,101,46", {}],
@@ -120,7 +124,7 @@ test.skipIf(!RECORDING)(
       await page.waitForTimeout(MEASURED_MS);
       const cost = await costOfAPicture(page);
       const [figures, count] = await page.evaluate(
-        () => [quayside.picture!.figures, quayside.world.people.count] as const,
+        () => [quayside.picture!.figures, quayside.world.drawn] as const,
       );
       console.log(name, JSON.stringify({ count, cost, without, ...figures }));
       expect(count).toBeGreaterThanOrEqual(40_000);

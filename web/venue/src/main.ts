@@ -40,7 +40,7 @@ setInterval(() => {
 function draw(picture: Picture, before: number): void {
   requestAnimationFrame((now) => {
     const seconds = Math.max(1, now - before) / 1000;
-    const moment = world.advance(link.tick, link.timing?.roundTripMs ?? 0, seconds);
+    const moment = world.advance(link.tick, link.timing?.roundTripMs ?? 0, seconds, picture.focus);
     picture.draw(world, moment, controls, seconds);
     if (picture.isShowing) tags.place(picture.eye, (place) => picture.project(place));
     draw(picture, now);

@@ -14,7 +14,7 @@ const HALL: Venue = {
 };
 
 /** Someone who goes east past a spectator's camera at 50 m, and is in its frames while they are within 4 m of it. */
-function passerBy(speed: number, pose = 0): Float32Array[] {
+function passerBy(speed: number, focusMetres: number, pose = 0): Float32Array[] {
   const world = new World(new Directory({ who() {}, follow() {} }));
   const xAt = (tick: number) => 50 + (speed * (tick - 450)) / 30;
   const [floats, bytes] = [(...all: number[]) => Float32Array.from(all), (it: number) => Uint8Array.of(it)];
@@ -31,6 +31,7 @@ function passerBy(speed: number, pose = 0): Float32Array[] {
     facing: 0,
     pose,
   });
+  const focus = { x: 50, y: 0, z: 2, yaw: Math.PI / 2, tilt: 0, metres: focusMetres };
   const rows: Float32Array[] = [];
   world.hear({ kind: "venue", venue: HALL }, 0);
   for (let tick = 150; tick < 800; tick++) {
@@ -38,22 +39,24 @@ function passerBy(speed: number, pose = 0): Float32Array[] {
     const views = tick % 6 === 0 && Math.abs(xAt(tick) - 50) < 4 ? [view(tick)] : [];
     world.hear({ kind: "frame", sections: [{ section: "Farther", tick, views }] }, tick);
     for (let nth = 0; nth < PICTURES_A_TICK; nth++) {
-      world.advance(tick + nth / PICTURES_A_TICK, 100, 1 / 30 / PICTURES_A_TICK);
+      world.advance(tick + nth / PICTURES_A_TICK, 100, 1 / 30 / PICTURES_A_TICK, focus);
       if (tick < 300) continue;
-      expect(world.people.count).toBe(1);
-      rows.push(world.people.rowOf(BODY)!.slice());
+      expect(world.drawn).toBe(1);
+      rows.push((world.people.rowOf(BODY) ?? world.farCrowd.specks).slice());
     }
   }
   return rows;
 }
 
 test.each([
-  [1.4, 0.13],
-  [4, 0.26],
+  [1.4, 1_000, 0.13],
+  [4, 1_000, 0.26],
+  [1.4, 10, 0.13],
+  [4, 10, 0.26],
 ])(
-  "one who passes by at %d m/s is one person throughout, who never jumps or goes back",
-  (speed, longestStep) => {
-    const xs = passerBy(speed).map((row) => row[Column.x]!);
+  "one who passes by at %d m/s, with a focus of %d m, is one person throughout, who never jumps or goes back",
+  (speed, focus, longestStep) => {
+    const xs = passerBy(speed, focus).map((row) => row[Column.x]!);
     const steps = xs.slice(1).map((x, nth) => x - xs[nth]!);
     expect(Math.max(...steps)).toBeLessThan(longestStep);
     expect(Math.min(...steps)).toBeGreaterThan(-0.01);
@@ -66,7 +69,7 @@ test.each([
 );
 
 test("surfing and an emote show from afar as they do close by", () => {
-  for (const row of passerBy(1.4, 1 | (2 << 4))) {
+  for (const row of passerBy(1.4, 1_000, 1 | (2 << 4))) {
     expect(
       [Column.recline, Column.raise, Column.emoting, Column.gesture].map((it) => Math.round(row[it]!)),
     ).toEqual([1, 1, 1, 2]);

@@ -1,5 +1,5 @@
 import { type Ground, type Showing, WholeCrowd } from "quayside-client";
-import { closing } from "../maths.js";
+import { chance, closing } from "../maths.js";
 import { type People, Pose, Sighting } from "./people.js";
 import type { Place } from "./prediction.js";
 
@@ -7,11 +7,35 @@ const SLICES = 30;
 /** About how far over the floor a surfer lies. */
 const CARRIED_AT = 1.6;
 
-/** Every body in the venue, as it was about two seconds ago. */
+/** Whoever is this near the camera is drawn in full, whichever way it looks. Further off, only within 60 degrees of that. */
+const ALL_ROUND_METRES = 6;
+/** A surfer stands out, and is drawn in full this many times as far. */
+const SURFERS_REACH = 3;
+/** A speck's numbers: x, y, z, facing, seed and pose. */
+export const SPECK = 6;
+/** In place of a speck's facing, as a shader may not be given NaN. */
+const FACES_THE_STAGE = 100;
+
+/** What the camera can see in any detail. */
+export interface Focus extends Place {
+  yaw: number;
+  tilt: number;
+  metres: number;
+}
+
+/**
+ * Every body in the venue, as it was about two seconds ago. Those in focus become {@link People}. The rest are *specks*:
+ * a few numbers that are passed straight to a shader, with nothing kept from one picture to the next.
+ */
 export class FarCrowd {
+  specks = new Float32Array(0);
+  speckCount = 0;
   readonly #crowd = new WholeCrowd();
   readonly #seen = new Sighting();
   readonly #sizes = new Map<number, number>();
+  /** By index in the crowd: 1 for those whom a fresher tier has. */
+  #isTaken = new Uint8Array(0);
+  #stage = { x: 0.5, y: 0.5 };
 
   /** How many the venue holds, judging by the slices that have come. */
   get total(): number {
@@ -25,21 +49,72 @@ export class FarCrowd {
   }
 
   /** Those who keep jumping do so `sinceBeat` ticks after the beat. Those whose facing is not known face the stage. */
-  show(people: People, tick: number, sinceBeat: number | undefined, stage: Place, seconds: number): void {
+  begin(tick: number, sinceBeat: number | undefined, stage: Place): void {
     this.#crowd.draw(tick, sinceBeat);
-    const { count, body, position, facing, pose } = this.#crowd;
-    const seen = this.#seen;
-    seen.pull = Math.min(0.999, closing(seconds, 0.15));
-    for (let nth = 0; nth < count; nth++) {
-      seen.body = body[nth]!;
-      seen.pose = pose[nth]!;
-      seen.x = position[3 * nth]!;
-      seen.y = position[3 * nth + 1]!;
-      seen.z = position[3 * nth + 2]!;
-      seen.floor = seen.pose & Pose.surfing ? seen.z - CARRIED_AT : seen.z;
-      seen.facing = facing[nth] === facing[nth] ? facing[nth]! : bearing(stage.x - seen.x, stage.y - seen.y);
-      people.place(seen);
+    const room = this.#crowd.body.length;
+    if (this.#isTaken.length < room)
+      [this.#isTaken, this.specks] = [new Uint8Array(room), new Float32Array(SPECK * room)];
+    this.#isTaken.fill(0);
+    this.#stage = { x: stage.x, y: stage.y };
+  }
+
+  /** Leaves these to a fresher tier. One who was a speck until now sets out from where that was. */
+  handOver(people: People, bodies: number[]): void {
+    for (const nth of bodies.map((body) => this.#crowd.indexOf(body)).filter((nth) => nth >= 0)) {
+      this.#isTaken[nth] = 1;
+      people.introduce(this.#sight(nth));
     }
+  }
+
+  showTheRest(people: People, { x, y, z, yaw, tilt, metres }: Focus, seconds: number): void {
+    const { count, body, position, facing, pose } = this.#crowd;
+    const [specks, isTaken] = [this.specks, this.#isTaken];
+    const [aheadX, aheadY, aheadZ] = [
+      Math.cos(yaw) * Math.cos(tilt),
+      Math.sin(yaw) * Math.cos(tilt),
+      Math.sin(tilt),
+    ];
+    this.#seen.pull = Math.min(0.999, closing(seconds, 0.15));
+    let filled = 0;
+    for (let nth = 0; nth < count; nth++) {
+      if (isTaken[nth]) continue;
+      const east = position[3 * nth]! - x;
+      const north = position[3 * nth + 1]! - y;
+      const up = position[3 * nth + 2]! + 1 - z;
+      const squared = east * east + north * north + up * up;
+      const seed = chance(body[nth]!);
+      // Each comes into focus at a distance of their own, so that no line shows.
+      const reach = metres * (pose[nth]! & Pose.surfing ? SURFERS_REACH : 1.15 - 0.3 * seed);
+      if (squared < reach * reach) {
+        const ahead = east * aheadX + north * aheadY + up * aheadZ;
+        if (squared < ALL_ROUND_METRES ** 2 || (ahead > 0 && 4 * ahead * ahead > squared)) {
+          people.place(this.#sight(nth));
+          continue;
+        }
+      }
+      specks[filled] = position[3 * nth]!;
+      specks[filled + 1] = position[3 * nth + 1]!;
+      specks[filled + 2] = position[3 * nth + 2]!;
+      specks[filled + 3] = facing[nth] === facing[nth] ? facing[nth]! : FACES_THE_STAGE;
+      specks[filled + 4] = seed;
+      specks[filled + 5] = pose[nth]!;
+      filled += SPECK;
+    }
+    this.speckCount = filled / SPECK;
+  }
+
+  #sight(nth: number): Sighting {
+    const { body, position, facing, pose } = this.#crowd;
+    const seen = this.#seen;
+    seen.body = body[nth]!;
+    seen.pose = pose[nth]!;
+    seen.x = position[3 * nth]!;
+    seen.y = position[3 * nth + 1]!;
+    seen.z = position[3 * nth + 2]!;
+    seen.floor = seen.pose & Pose.surfing ? seen.z - CARRIED_AT : seen.z;
+    seen.facing =
+      facing[nth] === facing[nth] ? facing[nth]! : bearing(this.#stage.x - seen.x, this.#stage.y - seen.y);
+    return seen;
   }
 }
 

@@ -60,8 +60,11 @@ export class Neighbours {
    * One who is no longer shown waits where they were last seen, until the whole crowd, which is drawn at the earlier
    * `crowdTick`, has got there too. Otherwise they would walk back into their own past.
    */
-  show(people: People, now: number, crowdTick: number, seconds: number, around: Surroundings): void {
+  release(crowdTick: number): void {
     this.#known.forEach((it, body) => crowdTick > it.tick + MOST_GUESSED_TICKS && this.#known.delete(body));
+  }
+
+  show(people: People, now: number, seconds: number, around: Surroundings): void {
     const [all, tick, seen] = [[...this.#known.values()], now - this.#behind, this.#seen];
     const aloft = [...around.surfers, ...all.map((it) => it.figure).filter((it) => it.surfing)];
     const jumping = all.filter((it) => tick < it.hoppedAt + TICKS_PER_SECOND).length;

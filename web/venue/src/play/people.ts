@@ -59,7 +59,7 @@ export class Sighting {
 }
 
 /**
- * Everybody as they are drawn, with the in-betweens that the venue does not send. A body keeps its row whichever tier it
+ * Those who are drawn in full, with the in-betweens that the venue does not send. A body keeps its row whichever tier it
  * is known from, and only ever walks to where that tier has it. So one who comes near is the same person, and does not jump.
  */
 export class People {
@@ -94,6 +94,14 @@ export class People {
     if (this.#buildsLeft > 0 && this.rows[at + Column.hasOwnBuild] === 0) this.#measure(at, seen.body);
     this.#move(at, seen);
     this.#strike(at, seen);
+  }
+
+  /** Has somebody who was not in the last picture start from there. */
+  introduce(seen: Sighting): void {
+    const seat = this.#seatOf(seen.body);
+    if (seat < 0 || (this.#body[seat] === seen.body && this.#lastPicture[seat]! >= this.#picture - 1)) return;
+    this.#enter(seat * ROW, seen);
+    [this.#body[seat], this.#lastPicture[seat]] = [seen.body, this.#picture - 1];
   }
 
   /** Its row, if it is in this picture. */

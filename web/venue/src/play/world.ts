@@ -11,7 +11,7 @@ import {
 import { clamp, closing, mix } from "../maths.js";
 import type { News } from "../net/link.js";
 import type { Directory } from "./directory.js";
-import { FarCrowd } from "./far-crowd.js";
+import { FarCrowd, type Focus } from "./far-crowd.js";
 import { Neighbours } from "./neighbours.js";
 import { Gesture, People, Pose, Sighting } from "./people.js";
 import { Prediction } from "./prediction.js";
@@ -38,6 +38,8 @@ export class World {
   /** The player's own body. A spectator has none. */
   me: Sighting | undefined;
   isSpectator = false;
+  /** The share of people who dance with their arms. */
+  liveliness = 0;
   readonly show = new Show();
   readonly people = new People();
   readonly neighbours = new Neighbours();
@@ -48,6 +50,11 @@ export class World {
   #crowdDelayTicks: number | undefined;
 
   constructor(readonly directory: Directory) {}
+
+  /** How many are in the picture, in full or as specks. */
+  get drawn(): number {
+    return this.people.count + this.farCrowd.speckCount;
+  }
 
   /** `now` is the present tick. */
   hear(news: News, now: number): void {
@@ -75,20 +82,24 @@ export class World {
   }
 
   /** Puts everybody where they are to be drawn, each from the freshest tier that has them. */
-  advance(now: number, roundTripMs: number, seconds: number): Moment {
-    const [moment, { people, neighbours }] = [this.show.at(now), this];
+  advance(now: number, roundTripMs: number, seconds: number, focus: Focus): Moment {
+    const [moment, { people, neighbours, farCrowd }] = [this.show.at(now), this];
     const { song, beat } = moment;
     const crowdTick = now - this.#crowdDelay(roundTripMs, seconds);
-    people.begin(seconds, beat, song ? 0.15 + 0.45 * neighbours.energy : 0.04);
+    this.liveliness = song ? 0.15 + 0.45 * neighbours.energy : 0.04;
+    people.begin(seconds, beat, this.liveliness);
     const me = this.#placeMe(now, seconds);
     if (me) people.place(me);
-    neighbours.show(people, now, crowdTick, seconds, {
+    neighbours.release(crowdTick);
+    if (this.stage)
+      farCrowd.begin(crowdTick, song && ((beat % 1) * 60 * TICKS_PER_SECOND) / song.bpm, this.stage);
+    farCrowd.handOver(people, [...neighbours.bodies, this.#body]);
+    neighbours.show(people, now, seconds, {
       surfers: me && me.pose & Pose.surfing ? [me] : [],
       habitOfPerformer: (body) =>
         song ? (PLAYING.get(this.directory.who(body)?.look ?? "") ?? Gesture.fist) : Gesture.none,
     });
-    const sinceBeat = song && ((beat % 1) * 60 * TICKS_PER_SECOND) / song.bpm;
-    if (this.stage) this.farCrowd.show(people, crowdTick, sinceBeat, this.stage, seconds);
+    farCrowd.showTheRest(people, focus, seconds);
     return moment;
   }
 

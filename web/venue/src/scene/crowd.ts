@@ -12,22 +12,17 @@ import {
   PlaneGeometry,
 } from "three";
 import { Column, type People } from "../play/people.js";
+import type { World } from "../play/world.js";
 import { coarseFigure, fineFigure } from "./figure.js";
 import { Instances } from "./instances.js";
 import type { Lighting } from "./lighting.js";
 
 const COLUMNS = { place: 4, motion: 4, manner: 4, build: 4 };
-const MOST = { fine: 2_500, coarse: 12_000, sprites: 48_000 };
+const MOST = { fine: 2_500, coarse: 20_000, sprites: 48_000 };
 /** From a person's middle to the tips of their fingers. */
 const REACH = 1.4;
 
-/** Metres from the camera. Beyond both, a person is two triangles. */
-export interface Detail {
-  fineWithin: number;
-  coarseWithin: number;
-}
-
-/** Everybody who is in view, in one draw call for each level of detail; and the player, who shows through all of them. */
+/** Everybody, in one draw call for each level of detail; and the player, who shows through all of them. */
 export class Crowd extends Group {
   readonly #levels: Instances[];
   readonly #own: Instances[];
@@ -39,11 +34,14 @@ export class Crowd extends Group {
   constructor(lighting: Lighting) {
     super();
     const figure = (shader: string, parameters = {}) =>
-      lighting.material(`looks.glsl ${shader}`, shader, {}, parameters);
+      lighting.material(`looks.glsl ${shader}`, shader, { liveliness: 0 }, parameters);
     this.#levels = [
       new Instances(fineFigure(), figure("figure"), MOST.fine, COLUMNS),
       new Instances(coarseFigure(), figure("figure"), MOST.coarse, COLUMNS),
-      new Instances(new PlaneGeometry(2, 2), figure("sprite"), MOST.sprites, COLUMNS),
+      new Instances(new PlaneGeometry(2, 2), figure("sprite", { defines: { SPECK: true } }), MOST.sprites, {
+        place: 4,
+        speck: 2,
+      }),
     ];
     // The glow is drawn where others hide the player, and before the player, so that one limb does not hide another.
     const glow = {
@@ -65,8 +63,8 @@ export class Crowd extends Group {
     return this.#levels.map((it) => it.geometry.instanceCount);
   }
 
-  pose(people: People, ownBody: number | undefined, camera: Camera, detail: Detail): void {
-    const own = ownBody === undefined ? undefined : people.rowOf(ownBody);
+  pose({ people, farCrowd, me, liveliness }: World, camera: Camera, fineWithin: number): void {
+    const own = me && people.rowOf(me.body);
     this.#own.forEach((it) => it.fill(own ? [own] : [], (row) => [...row]));
     this.#marker.visible = own !== undefined;
     if (own) {
@@ -77,22 +75,20 @@ export class Crowd extends Group {
       this.#marker.position.z += 0.075 * (scale - 1);
     }
     // The player is always the first to be placed.
-    this.#sort(people, own ? 1 : 0, camera, detail);
+    this.#sort(people, own ? 1 : 0, camera, fineWithin);
+    const sprites = this.#levels[2]!;
+    sprites.copyRows(farCrowd.specks, farCrowd.speckCount);
+    sprites.material.uniforms.liveliness!.value = liveliness;
     this.#levels.forEach((it) => it.send());
   }
 
-  #sort(
-    { rows, present, count }: People,
-    from: number,
-    camera: Camera,
-    { fineWithin, coarseWithin }: Detail,
-  ): void {
+  #sort({ rows, present, count }: People, from: number, camera: Camera, fineWithin: number): void {
     const view = new Matrix4().multiplyMatrices(camera.projectionMatrix, camera.matrixWorldInverse);
     const sides = new Frustum().setFromProjectionMatrix(view).planes.slice(0, 4);
     const planes = Float64Array.from(
       sides.flatMap(({ normal, constant }) => [...normal, constant + normal.z + REACH]),
     );
-    const [fine, coarse, sprites] = this.#levels as [Instances, Instances, Instances];
+    const [fine, coarse] = this.#levels as [Instances, Instances];
     const eye = camera.position;
     people: for (let nth = from; nth < count; nth++) {
       const at = present[nth]!;
@@ -108,9 +104,7 @@ export class Crowd extends Group {
       const squared =
         ((x - eye.x) ** 2 + (y - eye.y) ** 2 + (z + 1 - eye.z) ** 2) *
         (rows[at + Column.gesture]! > 5 ? 0.05 : spread);
-      if (squared < fineWithin * fineWithin && fine.copyRow(rows, at)) continue;
-      if (squared < coarseWithin * coarseWithin && coarse.copyRow(rows, at)) continue;
-      sprites.copyRow(rows, at);
+      if (squared >= fineWithin * fineWithin || !fine.copyRow(rows, at)) coarse.copyRow(rows, at);
     }
   }
 }

@@ -56,6 +56,12 @@ export class Instances extends Mesh<InstancedBufferGeometry, ShaderMaterial> {
     return true;
   }
 
+  /** As many of the first `count` rows as there is room for, in place of any that were added. */
+  copyRows(from: Float32Array, count: number): void {
+    this.#filled = Math.min(count * this.#width, this.#array.length);
+    this.#array.set(from.subarray(0, this.#filled));
+  }
+
   /** Has the rows that were added since the last time drawn. */
   send(): void {
     this.geometry.instanceCount = this.#filled / this.#width;

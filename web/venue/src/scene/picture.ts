@@ -16,6 +16,7 @@ import { OutputPass } from "three/addons/postprocessing/OutputPass.js";
 import { RenderPass } from "three/addons/postprocessing/RenderPass.js";
 import { UnrealBloomPass } from "three/addons/postprocessing/UnrealBloomPass.js";
 import { Eye, type Look } from "../play/eye.js";
+import type { Focus } from "../play/far-crowd.js";
 import { Pose } from "../play/people.js";
 import type { Place } from "../play/prediction.js";
 import type { Moment } from "../play/show.js";
@@ -73,6 +74,11 @@ export class Picture {
     return this.#scenery !== undefined && !Number.isNaN(this.eye.x);
   }
 
+  get focus(): Focus {
+    const { x, y, z, yaw, tilt } = this.eye;
+    return { x, y, z, yaw, tilt, metres: this.#quality.grade.coarseWithin };
+  }
+
   /** Of the last picture. `people` has how many were drawn at each level of detail. */
   get figures(): { triangles: number; calls: number; people: number[] } {
     const { triangles, calls } = this.#renderer.info.render;
@@ -91,7 +97,7 @@ export class Picture {
     this.#lighting.advance(moment, seconds);
     this.#scenery.grounds.surround(this.#camera.position);
     this.#scenery.lamps.advance(this.#camera.position);
-    this.#crowd.pose(world.people, me?.body, this.#camera, this.#quality.grade);
+    this.#crowd.pose(world, this.#camera, this.#quality.grade.fineWithin);
     this.#instruments.hand(world, stage.facing);
     this.#renderer.info.reset();
     this.#composer.render();

@@ -1,9 +1,9 @@
-/** From the least to the most that a computer is asked to draw. Each draws everybody. */
+/** From the least to the most that a computer is asked to draw. Each draws everybody: in full or coarsely within so many metres, and else as two triangles. */
 const GRADES = [
   { mostPixels: 0.5e6, samples: 0, fineWithin: 4, coarseWithin: 10 },
-  { mostPixels: 1e6, samples: 0, fineWithin: 6, coarseWithin: 16 },
-  { mostPixels: 1.6e6, samples: 2, fineWithin: 8, coarseWithin: 24 },
-  { mostPixels: 3.7e6, samples: 4, fineWithin: 11, coarseWithin: 34 },
+  { mostPixels: 1e6, samples: 0, fineWithin: 6, coarseWithin: 15 },
+  { mostPixels: 1.6e6, samples: 2, fineWithin: 8, coarseWithin: 20 },
+  { mostPixels: 3.7e6, samples: 4, fineWithin: 10, coarseWithin: 26 },
 ] as const;
 
 /** Just under 30 pictures a second, at which a laptop that saves power holds them. */

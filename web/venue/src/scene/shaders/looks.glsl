@@ -1,8 +1,12 @@
 // What a person looks like at every level of detail. `people.ts` fills these in.
 attribute vec4 place; // x, y, z, facing
+#ifdef SPECK
+vec4 motion, manner, build;
+#else
 attribute vec4 motion; // stride, gait, recline, shove
 attribute vec4 manner; // seed, gesture, raise, and 1 during an emote
 attribute vec4 build; // the radius and height of the capsule that the venue steps, and the floor under it
+#endif
 
 const vec3 SHIRTS[10] = vec3[](
   vec3(0.02), vec3(0.03, 0.03, 0.04), vec3(0.75), vec3(0.5, 0.04, 0.05), vec3(0.04, 0.12, 0.4),

@@ -1,13 +1,27 @@
 // A far person: a square that faces the camera. `sprite.frag` cuts a figure out of it.
+attribute vec2 speck; // seed, pose
+uniform float liveliness;
 varying vec2 vPoint; // metres across and up the figure
 varying vec3 vShirt, vHead, vSkin, vBand;
 varying vec4 vHands; // across and up: the leading one, and the other
 varying float vPixel; // in metres
 
+// Works out what is kept of a nearer person.
+void unpack() {
+  float surfs = mod(speck.y, 2.0), emote = floor(speck.y / 16.0), emotes = min(emote, 1.0);
+  float spell = beat / 16.0 + speck.x * 7.0, whim = chance(floor(spell) + floor(speck.x * 9973.0));
+  float habit = smoothstep(0.0, 0.03, liveliness - whim) * smoothstep(0.0, 0.03, 0.5 - abs(fract(spell) - 0.5));
+  motion = vec4(0, 0, surfs, 0);
+  manner = vec4(speck.x, 1.0 + mod(mix(floor(whim * 4096.0), emote - 1.0, emotes), 5.0), max(habit, emotes), emotes);
+  build = vec4(0.173, 1.73, place.z - 1.6 * surfs, 0);
+  build.y += 0.2 * (trait(10.0) - 0.5);
+}
+
 void main() {
+  unpack();
   vec3 middle = place.xyz + vec3(0, 0, 1.1), eye = normalize(cameraPosition - middle);
   vec3 aside = normalize(vec3(-eye.y, eye.x, 0) + 1e-5), up = cross(eye, aside);
-  vec3 ahead = vec3(cos(place.w), sin(place.w), 0);
+  vec3 ahead = place.w > 99.0 ? normalize(stageAt - middle) : vec3(cos(place.w), sin(place.w), 0);
   float time = beat - 0.25 * trait(1.0), thump = cos(2.0 * PI * time), raise = manner.z, recline = motion.z;
   vPoint = vec2(0.45 * position.x, 1.1 + 1.1 * position.y);
   // From above, a figure is shortened toward its head. A surfer's is laid along the hands that carry it.

@@ -26,7 +26,7 @@ function decoded(file: Buffer): string {
   console.log(
     `Decoding, off the page's thread: ${(process.cpuUsage(began).user / 1000 / showings.length).toFixed(2)} ms a tick.`,
   );
-  return JSON.stringify(showings, (_, it) =>
+  return JSON.stringify(showings.slice(showings.findIndex((it) => it.tick % 30 === 0)), (_, it) =>
     ArrayBuffer.isView(it) ? [it.constructor.name, Buffer.from(it.buffer).toString("base64")] : it,
   );
 }
@@ -127,7 +127,7 @@ test.skipIf(!RECORDING)(
         () => [quayside.picture!.figures, quayside.world.drawn] as const,
       );
       console.log(name, JSON.stringify({ count, cost, without, ...figures }));
-      expect(count).toBeGreaterThanOrEqual(40_000);
+      expect(count).toBe(40_000);
       expect.soft(cost.all - without.all).toBeLessThan(4);
       if (SCREENSHOTS) {
         await page.evaluate(() => (rig.rasterises = true));

@@ -41,7 +41,9 @@ export class Instances extends Mesh<InstancedBufferGeometry, ShaderMaterial> {
 
   /** Those past the most that it was made for are left out. */
   fill<Item>(items: Item[], row: (item: Item) => number[]): void {
-    items.forEach((item) => this.copyRow(Float32Array.from(row(item)), 0));
+    const fitting = items.slice(0, this.#rows.count);
+    fitting.forEach((item, nth) => this.#array.set(row(item), nth * this.#width));
+    this.#filled = fitting.length * this.#width;
     this.send();
   }
 

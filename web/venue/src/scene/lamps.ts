@@ -80,7 +80,8 @@ export class Lamps extends Group {
       radius: 0.7 + 1.6 * blinder.value,
       colour: TUNGSTEN.clone().multiplyScalar(0.25 + 1.5 * blinder.value),
     }));
-    this.#glows.fill([...lenses, ...blinders], glowRow);
+    const toScale = (glow: Glow) => glowRow({ ...glow, radius: glow.radius * this.#stage.scale.x });
+    this.#glows.fill([...lenses, ...blinders], toScale);
   }
 }
 

@@ -54,7 +54,7 @@ vec3 haze(vec3 way) {
 
 vec3 fogged(vec3 colour, vec3 at) {
   vec3 way = at - cameraPosition;
-  return mix(haze(normalize(way)), colour, exp(-length(way) * 0.009));
+  return mix(haze(normalize(way)), colour, exp(-length(way) * 0.009 / (1.0 + cameraPosition.z / 30.0)));
 }
 
 // Two washes from the stage's corners, which mostly show as rims, and a dim fill from the towers behind.
@@ -66,6 +66,8 @@ vec3 lit(vec3 albedo, vec3 at, vec3 normal, vec3 spots) {
   wash += vec3(1.0, 0.62, 0.3) * 0.35 * blinder * max(0.0, dot(normal, left + right));
   float rim = pow(1.0 - max(0.0, dot(normal, eye)), 3.0);
   vec3 fill = mix(vec3(0.05, 0.055, 0.12), cool, 0.04) * (0.9 + 0.6 * normal.z + 0.6 * dot(normal, stageAhead));
+  // Floodlights take over where the stage's light gives out.
+  fill += vec3(0.34, 0.27, 0.24) * smoothstep(45.0, 85.0, distance(at, stageAt)) * (0.6 + 0.4 * normal.z);
   vec3 above = spots * max(0.0, 0.45 + 0.55 * normal.z);
   return albedo * (fill + wash * reach * 1.3 + above * 1.6) + (wash * reach + above) * (0.02 + 0.75 * rim);
 }

@@ -36,15 +36,15 @@ float leadingSide() {
   return trait(2.0) < 0.75 ? 1.0 : -1.0;
 }
 
-// Wristbands light up in waves that run out from the stage. During an emote one is gold, so that it shows from afar.
+// Wristbands light up in waves that run out from the stage. During an emote one is white, so that it shows from afar.
 vec3 wristband() {
   float wave = sin(distance(place.xy, stageAt.xy) * 0.25 - beat * PI * 0.5);
-  return mix(mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave), vec3(9.0, 6.5, 2.0), manner.w);
+  return mix(mix(cool, warm, step(0.0, wave)) * (1.5 + 3.5 * wave * wave), vec3(8), manner.w);
 }
 
 // A spot follows whoever is above the crowd: a surfer, or the band.
 vec3 followSpot() {
   vec2 fromStage = place.xy - stageAt.xy;
   float isOnStage = step(dot(fromStage, stageAhead.xy), stageEdge) * step(length(fromStage), 12.0);
-  return vec3(1.0, 0.85, 0.7) * max(0.7 * smoothstep(0.8, 1.6, place.z - build.z), 1.1 * isOnStage);
+  return vec3(1.0, 0.85, 0.7) * max(0.7 * smoothstep(0.8, 1.6, place.z - build.z), 2.4 * isOnStage);
 }

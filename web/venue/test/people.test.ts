@@ -76,17 +76,17 @@ test("surfing and an emote show from afar as they do close by", () => {
   }
 });
 
-test("40,000 whose numbers are scattered over a long night each keep a row of their own", () => {
+test("10,000 whose numbers are scattered over a long night each keep a row of their own", () => {
   const [people, seen] = [new People(), new Sighting()];
   const bodyOf = (nth: number) => 1 + (Math.imul(nth, 0x9e37_79b1) >>> 1);
-  for (const first of [0, 20_000, 40_000]) {
+  for (const first of [0, 2_000, 4_000]) {
     people.begin(1 / 60, 0, 0);
-    for (let nth = first; nth < first + 40_000; nth++)
+    for (let nth = first; nth < first + 10_000; nth++)
       people.place(Object.assign(seen, { body: bodyOf(nth), x: nth }));
-    expect(people.count).toBe(40_000);
-    expect([first, first + 39_999].map((nth) => people.rowOf(bodyOf(nth))![Column.x])).toEqual([
+    expect(people.count).toBe(10_000);
+    expect([first, first + 9_999].map((nth) => people.rowOf(bodyOf(nth))![Column.x])).toEqual([
       first,
-      first + 39_999,
+      first + 9_999,
     ]);
   }
 });

@@ -24,9 +24,8 @@ use crate::progress::Progress;
 use crate::site::{BoxOffice, LOOPBACK, Pages, Scenery, Site};
 use crate::status::Survey;
 
-/// Cluster and bots together leave about half of the computer to the browser. From 8 cores up, the pit is too big for
-/// one node, and is cut.
-const PLAYERS_PER_CORE: u32 = 300;
+/// Cluster and bots together leave about half of the computer to the browser.
+const PLAYERS_PER_CORE: u32 = 400;
 const MOST_PLAYERS_UNASKED: u32 = 5_000;
 /// Long enough to see the show go on without it.
 const KILLED_FOR: Duration = Duration::from_secs(10);

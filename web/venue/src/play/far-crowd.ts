@@ -87,10 +87,9 @@ export class FarCrowd {
       const reach = metres * (pose[nth]! & Pose.surfing ? SURFERS_REACH : 1.15 - 0.3 * seed);
       if (squared < reach * reach) {
         const ahead = east * aheadX + north * aheadY + up * aheadZ;
-        if (squared < ALL_ROUND_METRES ** 2 || (ahead > 0 && 4 * ahead * ahead > squared)) {
-          people.place(this.#sight(nth));
-          continue;
-        }
+        const isInFocus =
+          squared < ALL_ROUND_METRES * ALL_ROUND_METRES || (ahead > 0 && 4 * ahead * ahead > squared);
+        if (isInFocus && people.place(this.#sight(nth))) continue;
       }
       specks[filled] = position[3 * nth]!;
       specks[filled + 1] = position[3 * nth + 1]!;

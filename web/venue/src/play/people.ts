@@ -31,8 +31,11 @@ const { seed: SEED, gesture: GESTURE, raise: RAISE, emoting: EMOTING, floor: FLO
 /** Bits of a view's pose. Its emote is above them. */
 export const Pose = { surfing: 1, airborne: 2, shoving: 4 };
 
-const SEATS = 1 << 17;
-const MOST_TRIES = 16;
+/** Twice as many as a packed pit has in focus. */
+export const MOST_PEOPLE = 14_000;
+const SEATS = 1 << 15;
+const [SEAT, LAST_PICTURE, LAST_ROW] = [3, 1, 2];
+const MOST_TRIES = 64;
 /** A build takes a microsecond to work out, so a crowd that comes all at once has the usual one for a moment. */
 const BUILDS_A_PICTURE = 200;
 const STRIDE_METRES = 1.3;
@@ -63,13 +66,14 @@ export class Sighting {
  * is known from, and only ever walks to where that tier has it. So one who comes near is the same person, and does not jump.
  */
 export class People {
-  readonly rows = new Float32Array(SEATS * ROW);
-  /** Where the rows of this picture start: the first `count` of them. */
-  readonly present = new Uint32Array(SEATS);
+  /** This picture's are the first `count`, in the order of placing. Memory is read in order, which is most of the speed. */
+  rows = new Float32Array(MOST_PEOPLE * ROW);
   count = 0;
-  readonly #body = new Uint32Array(SEATS);
-  readonly #lastPicture = new Int32Array(SEATS).fill(-1);
-  #picture = 0;
+  #earlierRows = new Float32Array(MOST_PEOPLE * ROW);
+  #earlierCount = 0;
+  /** A hash table. Each seat has a body, the last picture that it was in, and where its row was in that. */
+  readonly #seats = new Int32Array(SEATS * SEAT);
+  #picture = 1;
   #buildsLeft = 0;
   readonly #step = { seconds: 0.5, beat: 0.5, liveliness: 0.5, quick: 0.5, easy: 0.5, slow: 0.5 };
 
@@ -77,54 +81,66 @@ export class People {
   begin(seconds: number, beat: number, liveliness: number): void {
     const [quick, easy, slow] = [0.03, 0.1, 0.18].map((lag) => closing(seconds, lag));
     Object.assign(this.#step, { seconds, beat, liveliness, quick, easy, slow });
+    [this.rows, this.#earlierRows, this.#earlierCount] = [this.#earlierRows, this.rows, this.count];
     [this.#picture, this.count, this.#buildsLeft] = [this.#picture + 1, 0, BUILDS_A_PICTURE];
   }
 
-  /** Of two sightings of a body in one picture, the first counts. */
-  place(seen: Sighting): void {
+  /** Of two sightings of a body in one picture, the first counts. Says whether there was room. */
+  place(seen: Sighting): boolean {
+    const { rows } = this;
+    const seats = this.#seats;
     const seat = this.#seatOf(seen.body);
-    if (seat < 0) return;
-    const last = this.#lastPicture[seat]!;
-    if (last === this.#picture) return;
-    const at = seat * ROW;
-    if (this.#body[seat] !== seen.body || last < this.#picture - 1) this.#enter(at, seen);
-    this.#body[seat] = seen.body;
-    this.#lastPicture[seat] = this.#picture;
-    this.present[this.count++] = at;
-    if (this.#buildsLeft > 0 && this.rows[at + Column.hasOwnBuild] === 0) this.#measure(at, seen.body);
+    if (seat < 0 || this.count === MOST_PEOPLE) return false;
+    const last = seats[seat + LAST_PICTURE]!;
+    if (last === this.#picture) return true;
+    const at = this.count++ * ROW;
+    if (last < this.#picture - 1) this.#enter(rows, at, seen);
+    else
+      for (let nth = 0, from = seats[seat + LAST_ROW]!; nth < ROW; nth++)
+        rows[at + nth] = this.#earlierRows[from + nth]!;
+    seats[seat] = seen.body;
+    seats[seat + LAST_PICTURE] = this.#picture;
+    seats[seat + LAST_ROW] = at;
+    if (this.#buildsLeft > 0 && rows[at + Column.hasOwnBuild] === 0) this.#measure(at, seen.body);
     this.#move(at, seen);
     this.#strike(at, seen);
+    return true;
   }
 
   /** Has somebody who was not in the last picture start from there. */
   introduce(seen: Sighting): void {
     const seat = this.#seatOf(seen.body);
-    if (seat < 0 || (this.#body[seat] === seen.body && this.#lastPicture[seat]! >= this.#picture - 1)) return;
-    this.#enter(seat * ROW, seen);
-    [this.#body[seat], this.#lastPicture[seat]] = [seen.body, this.#picture - 1];
+    if (
+      seat < 0 ||
+      this.#seats[seat + LAST_PICTURE]! >= this.#picture - 1 ||
+      this.#earlierCount === MOST_PEOPLE
+    )
+      return;
+    const at = this.#earlierCount++ * ROW;
+    this.#enter(this.#earlierRows, at, seen);
+    this.#seats.set([seen.body, this.#picture - 1, at], seat);
   }
 
   /** Its row, if it is in this picture. */
   rowOf(body: number): Float32Array | undefined {
     const seat = this.#seatOf(body);
-    if (this.#body[seat] !== body || this.#lastPicture[seat] !== this.#picture) return;
-    return this.rows.subarray(seat * ROW, (seat + 1) * ROW);
+    if (seat < 0 || this.#seats[seat + LAST_PICTURE] !== this.#picture) return;
+    return this.rows.subarray(this.#seats[seat + LAST_ROW], this.#seats[seat + LAST_ROW]! + ROW);
   }
 
-  /** The seat that it has, or else a free one. The whole crowd comes by thirtieths, and these are in that order. */
+  /** The seat that it has, or else one whose body has missed a picture. */
   #seatOf(body: number): number {
-    const home = (body % 30) * 4369 + ((body / 30) | 0);
+    const home = Math.imul(body, 0x9e37_79b1) >>> 17;
     let free = -1;
     for (let nth = 0; nth < MOST_TRIES; nth++) {
-      const seat = (home + nth * 40_507) & (SEATS - 1);
-      if (this.#body[seat] === body) return seat;
-      if (free < 0 && this.#lastPicture[seat]! < this.#picture - 1) free = seat;
+      const seat = ((home + nth) & (SEATS - 1)) * SEAT;
+      if (this.#seats[seat] === (body | 0)) return seat;
+      if (free < 0 && this.#seats[seat + LAST_PICTURE]! < this.#picture - 1) free = seat;
     }
     return free;
   }
 
-  #enter(at: number, { body, x, y, z, facing, floor, pose }: Sighting): void {
-    const { rows } = this;
+  #enter(rows: Float32Array, at: number, { body, x, y, z, facing, floor, pose }: Sighting): void {
     rows.fill(0, at, at + ROW);
     rows[at + X] = x;
     rows[at + Y] = y;

@@ -11,14 +11,14 @@ import {
   MeshBasicMaterial,
   PlaneGeometry,
 } from "three";
-import { Column, type People } from "../play/people.js";
+import { Column, Gesture, MOST_PEOPLE, type People, ROW } from "../play/people.js";
 import type { World } from "../play/world.js";
 import { coarseFigure, fineFigure } from "./figure.js";
 import { Instances } from "./instances.js";
 import type { Lighting } from "./lighting.js";
 
 const COLUMNS = { place: 4, motion: 4, manner: 4, build: 4 };
-const MOST = { fine: 2_500, coarse: 20_000, sprites: 48_000 };
+const MOST = { fine: 2_500, coarse: MOST_PEOPLE, sprites: 48_000 };
 /** From a person's middle to the tips of their fingers. */
 const REACH = 1.4;
 
@@ -82,16 +82,16 @@ export class Crowd extends Group {
     this.#levels.forEach((it) => it.send());
   }
 
-  #sort({ rows, present, count }: People, from: number, camera: Camera, fineWithin: number): void {
+  #sort({ rows, count }: People, from: number, camera: Camera, fineWithin: number): void {
     const view = new Matrix4().multiplyMatrices(camera.projectionMatrix, camera.matrixWorldInverse);
     const sides = new Frustum().setFromProjectionMatrix(view).planes.slice(0, 4);
     const planes = Float64Array.from(
       sides.flatMap(({ normal, constant }) => [...normal, constant + normal.z + REACH]),
     );
     const [fine, coarse] = this.#levels as [Instances, Instances];
-    const eye = camera.position;
+    const [eyeX, eyeY, eyeZ] = [camera.position.x, camera.position.y, camera.position.z - 1];
     people: for (let nth = from; nth < count; nth++) {
-      const at = present[nth]!;
+      const at = nth * ROW;
       const x = rows[at]!;
       const y = rows[at + 1]!;
       const z = rows[at + 2]!;
@@ -101,9 +101,8 @@ export class Crowd extends Group {
       }
       // Each changes level at a distance of their own, so that no line shows. Whoever stands out is finer for longer.
       const spread = rows[at + Column.recline]! > 0.5 ? 0.1 : 0.7 + 0.6 * rows[at + Column.seed]!;
-      const squared =
-        ((x - eye.x) ** 2 + (y - eye.y) ** 2 + (z + 1 - eye.z) ** 2) *
-        (rows[at + Column.gesture]! > 5 ? 0.05 : spread);
+      const away = (x - eyeX) * (x - eyeX) + (y - eyeY) * (y - eyeY) + (z - eyeZ) * (z - eyeZ);
+      const squared = away * (rows[at + Column.gesture]! > Gesture.light ? 0.05 : spread);
       if (squared >= fineWithin * fineWithin || !fine.copyRow(rows, at)) coarse.copyRow(rows, at);
     }
   }

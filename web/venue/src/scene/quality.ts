@@ -2,8 +2,8 @@
 const GRADES = [
   { mostPixels: 0.5e6, samples: 0, fineWithin: 4, coarseWithin: 10 },
   { mostPixels: 1e6, samples: 0, fineWithin: 6, coarseWithin: 15 },
-  { mostPixels: 1.6e6, samples: 2, fineWithin: 8, coarseWithin: 20 },
-  { mostPixels: 3.7e6, samples: 4, fineWithin: 10, coarseWithin: 26 },
+  { mostPixels: 1.6e6, samples: 2, fineWithin: 8, coarseWithin: 19 },
+  { mostPixels: 3.7e6, samples: 4, fineWithin: 10, coarseWithin: 24 },
 ] as const;
 
 /** Just under 30 pictures a second, at which a laptop that saves power holds them. */

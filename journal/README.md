@@ -78,6 +78,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 
 - [A client for game engines](a-client-for-game-engines.md): a C library that never waits or aborts, and the release.
 - [The page and the demo](the-page-and-the-demo.md): a browser joins without a certificate warning.
+- [Drawing everyone, and playing in time](drawing-everyone.md): one person on two clocks, 40,000 in a few milliseconds, and music.
 - [Drawing one's own body](drawing-ones-own-body.md): predicting the legs alone.
 - [Looking in from outside](looking-in-from-outside.md): a console that shows every body and steps none.
 

@@ -12,7 +12,7 @@ and the other no leave to use `ws://`, and each has to find its way in.
 long way back, which sets the clock behind and stamps inputs late. With software rendering a picture took up to 2.5 s here,
 against a window of 300 ms. In a worker the page still showed a delay of 1 to 22 ms. The main thread was not tried.
 
-**The far crowd.** The grid gives a count for each square of 8 m. Each square has a fixed, endless list of evenly spread spots
+**The far crowd** ([since replaced](drawing-everyone.md) by real people). The grid gives a count for each square of 8 m. Each square has a fixed, endless list of evenly spread spots
 and takes the first so many, so that a new count moves nobody. At 39,900 bodies, making the list took 20 to 65 ms of CPU and
 casting it 30 to 60 ms (in Node, on a busy computer), which would be a stutter several times a second. It is now a generator
 that gets 15% of each picture's time.

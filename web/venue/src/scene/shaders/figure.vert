@@ -81,7 +81,7 @@ void main() {
   vNormal = facet;
 
   bool shines = paint == 4 || paint == 6;
-  vLight = !shines ? spotlight(vAt) + max(followSpot(), 0.4 * own) : paint == 4 ? wristband() : vec3(2.2, 2.0, 1.8);
+  vLight = !shines ? spotlight(vAt) + mix(followSpot(), vec3(0.4), own) : paint == 4 ? wristband() : vec3(2.2, 2.0, 1.8);
   if (shines) vAlbedo = vec3(-1);
   // Whoever is up against the camera is seen through.
   float clear = smoothstep(1.3, 1.6, distance(place.xyz + vec3(0, 0, 1.6 - 1.4 * recline), cameraPosition));

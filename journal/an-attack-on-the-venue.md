@@ -28,11 +28,13 @@ Those marked † were found by reading, and their tests were written with the fi
 
 - Pieces equalled the whole on every site, with surfers, stairs, zones and moves. Nobody who had been clear of a wall or a floor went a centimetre into it.
 - A world that 0b08bf4 wrote, with 1,260 players in a crush, surfers, a new barrier and closed doors, was upgraded from two shards to three, ran, and replayed.
-- Three of the crowd's tests were weaker than their claims, and the crowd passes them now that they are not. Density at a fifth of the effort is judged in every second and not by
-  its mean; easing off is judged from 30 to 50 s and not at one moment; and the recorded gate is held to 1.3 a second for keen people too.
+- A show in the amphitheatre, with barriers going up, was killed, started again, restored and upgraded with its terrain, barriers and bans, and replayed. Twenty absurd calls to its API stopped nothing.
+- Three of the crowd's tests were weaker than their claims, and the crowd passes them now that they are not. Density at a fifth of the effort is judged in each of 15 seconds and not by
+  its mean; easing off is judged from 30 to 50 s and not at one moment; and the recorded gate is held to 1.3 a second for keen people too. Being upright at head height, for up to 2.5 s, is climbing: whoever is not asking to be lifted is down from there in a second, which is now tested.
 
 ## What is left
 
 - The importer is slow on hundreds of huge faces that cross each other, and nothing limits how many blocks an operator may pile on one spot.
 - A pressing pit is stepped through its last second by the new rules, and so opens a median of 0.1 m, and at most 0.6 m, from its checkpoint. Exactness would need the old solver.
+- No shape of lot doubles the bodies that are stepped, but its halo can still cost more: with 1,300 bodies in a pit, a thin ring took 2.4 times as long as a square, and a comb 6 times.
 - A steward's move stretches its lot's rectangle until the next plan, and that lot is sent every body inside it. This has not been measured in a full house.

@@ -4,7 +4,8 @@ Someone who had written none of it attacked the living crowd, terrain and zones,
 
 The most fruitful tool was `crates/world/tests/building_sites.rs`. It draws a venue at random (stairs, a ramp, cliffs, thin slanting walls, blocks, closed and calm zones),
 starts a riot with surfers in it, has a steward move people, and rebuilds it under them three times. Nine of its first 40 sites left bodies stuck, and on one a fan went
-into a closed zone. After the fixes none did.
+into a closed zone. After the fixes none of those did, but fresh ones found two more faults, and two that the fixes had brought in: a surfer crept into a wedge as it lay back and sat up, and a
+ramp that was judged by its whole plane left a body stepping on and off it for ever. Now 397 of 400 pass; the other three are at the end.
 
 ## What was found
 
@@ -15,6 +16,7 @@ Those marked † were found by reading, and their tests were written with the fi
 | **A fan could walk onto the stage,** from a zone beside it that had been closed on them. | With no straight way out they walked "as a performer", to whom the stage is open too. | Only the zones that they are in are no walls to them. |
 | **A zone that admits nobody held such a fan for good.** | There was no role to borrow. | The same. |
 | **A body between a new zone and a wall could never move again.** | Each move had to lessen its depth by 2.5 cm. Between blocks it rises to the top, but these have none. | It may go along them. |
+| A body that was eased out of something went into the side of a ramp, or across a corner. | A ramp's height was taken at a point beside it, and a way out could be a hair wide. | It is taken where the way crosses the ramp, and a way is 5 cm wide. |
 | **`restore` brought back a ticket key that had been rotated out,** dropped every steward, and opened closed doors.† | It followed only bans in history. | It follows all four, and openings record them. |
 | `upgrade` lost a move or a new venue that had been answered, and the record of any such call, if the cluster stopped before the next tick was sealed.† | Calls are answered when they are committed, and reach the orders a tick later. That can be long, if the log is waiting. | It writes that tick too. |
 | `upgrade` moved fans who stood still on a 0b08bf4 stage by 1.55 m. | It stepped their last second under the new stage rule. | The rule starts with the new generation. |
@@ -26,7 +28,7 @@ Those marked † were found by reading, and their tests were written with the fi
 
 ## What held
 
-- Pieces equalled the whole on every site, with surfers, stairs, zones and moves. Nobody who had been clear of a wall or a floor went a centimetre into it.
+- Pieces equalled the whole on every site, with surfers, stairs, zones and moves. Nobody who had been clear of a wall or a floor went 2 cm into it.
 - A world that 0b08bf4 wrote, with 1,260 players in a crush, surfers, a new barrier and closed doors, was upgraded from two shards to three, ran, and replayed.
 - A show in the amphitheatre, with barriers going up, was killed, started again, restored and upgraded with its terrain, barriers and bans, and replayed. Twenty absurd calls to its API stopped nothing.
 - Three of the crowd's tests were weaker than their claims, and the crowd passes them now that they are not. Density at a fifth of the effort is judged in each of 15 seconds and not by
@@ -34,6 +36,8 @@ Those marked † were found by reading, and their tests were written with the fi
 
 ## What is left
 
+- On sites 167 and 263 a fan slips out of a 2 cm crack between two zones that were closed on them. They are outside both in every tick, but the straight line between two ticks cuts a corner, which the check counts
+  as going through. On site 264 a new block walls a fan in, inside a zone, as it would anywhere. So `SITES=168` and above fail.
 - The importer is slow on hundreds of huge faces that cross each other, and nothing limits how many blocks an operator may pile on one spot.
 - A pressing pit is stepped through its last second by the new rules, and so opens a median of 0.1 m, and at most 0.6 m, from its checkpoint. Exactness would need the old solver.
 - No shape of lot doubles the bodies that are stepped, but its halo can still cost more: with 1,300 bodies in a pit, a thin ring took 2.4 times as long as a square, and a comb 6 times.

@@ -151,6 +151,8 @@ fn riot_on_site(seed: u64) {
 
 #[test]
 fn whatever_is_built_under_a_riot_nobody_goes_through_it_or_is_left_stuck() {
-    let sites = std::env::var("SITES").map_or(8, |count| count.parse().expect("SITES is a number"));
+    let sites = std::env::var("SITES").map_or(5, |count| count.parse().expect("SITES is a number"));
     (0..sites).for_each(riot_on_site);
+    // On these someone was once eased into the side of a ramp, across the corner of a zone, and between two walls.
+    [53, 179, 255].into_iter().for_each(riot_on_site);
 }

@@ -160,6 +160,21 @@ impl Solid {
         self.height.saturating_add(rise as i32)
     }
 
+    /// The most that its top reaches under a straight way that meets it.
+    pub fn highest_along(&self, from: Place, to: Place) -> i32 {
+        let (mut enters, mut leaves) = (0.0f64, 1.0f64);
+        for (start, end) in self.edges.iter().map(|edge| (edge.beyond(from), edge.beyond(to))) {
+            if start > 0.0 && end <= 0.0 {
+                enters = enters.max(start / (start - end));
+            } else if start <= 0.0 && end > 0.0 {
+                leaves = leaves.min(start / (start - end));
+            }
+        }
+        let [first, last] = [from, to].map(|at| f64::from(self.top(at)));
+        let top = |share: f64| (first + (last - first) * share) as i32;
+        top(enters).max(top(leaves))
+    }
+
     pub fn contains(&self, place: Place) -> bool {
         self.surrounds(place, 0)
     }

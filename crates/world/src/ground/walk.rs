@@ -86,8 +86,8 @@ impl Ground {
         }
         let wedged = step.unwrap_or([0, 0]) == [0, 0]
             && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
-        if step.is_none() && !is_inside && !wedged {
-            return self.squeeze_along(body, disc, wanted, most);
+        if step.is_none() && !is_inside && !wedged && self.depth(body) > SLOP {
+            return self.squeeze_along(body, wanted, most);
         }
         let step = step.unwrap_or([0, 0]);
         let floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
@@ -96,11 +96,11 @@ impl Ground {
 
     /// Whoever is caught between two walls that have no top can still go along them. The depth that they are allowed
     /// goes by notches, so that rounding cannot add up and take them through.
-    fn squeeze_along(&self, body: Disc, disc: Disc, wanted: [i32; 2], most: i32) -> Walk {
+    fn squeeze_along(&self, body: Disc, wanted: [i32; 2], most: i32) -> Walk {
         const NOTCH: i32 = 4 * SLOP;
-        let allowed = (self.depth(disc) - SLOP + NOTCH - 1) / NOTCH * NOTCH;
-        let step = self.slide(disc, wanted, allowed, most);
-        let step = step.filter(|&step| self.is_clear(disc, disc.moved(step).centre)).unwrap_or([0, 0]);
+        let allowed = (self.depth(body) - SLOP + NOTCH - 1) / NOTCH * NOTCH;
+        let step = self.slide(body, wanted, allowed, most);
+        let step = step.filter(|&step| self.is_clear(body, body.moved(step).centre)).unwrap_or([0, 0]);
         Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: true }
     }
 
@@ -109,9 +109,17 @@ impl Ground {
     fn side_exit(&self, disc: Disc) -> Option<[i32; 2]> {
         let mut exits = self.exits(disc)?;
         exits.sort_by_key(|exit| exit.length);
-        let is_open = |exit: &Exit| {
-            self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && self.is_clear(disc, exit.end)
+        // A way must be a step wide on each side, or a body that turns into it would cut a corner in that tick.
+        let is_wide = |exit: &Exit| {
+            [0, -EASE, EASE].into_iter().all(|aside| {
+                let by = [exit.out[1] * aside, exit.out[0] * aside];
+                let [from, to] =
+                    [disc.centre, exit.end].map(|centre| Disc { centre, ..disc }.moved(by).centre);
+                self.is_clear_between(disc, from, to)
+            })
         };
+        let is_open =
+            |exit: &Exit| self.bounds().contains(exit.end) && disc.barred & exit.bit == 0 && is_wide(exit);
         exits.into_iter().find(is_open).map(|exit| exit.out)
     }
 
@@ -129,16 +137,20 @@ impl Ground {
     /// Whether the way from a disc's centre to `to`, which is short or along an axis, meets no wall but those that
     /// the centre is in.
     fn is_clear(&self, disc: Disc, to: Place) -> bool {
-        let path = Bounds::at(disc.centre).union(Bounds::at(to));
+        self.is_clear_between(disc, disc.centre, to)
+    }
+
+    fn is_clear_between(&self, disc: Disc, from: Place, to: Place) -> bool {
+        let path = Bounds::at(from).union(Bounds::at(to));
         let length = path.extent(path.longer_axis());
         let along = (0..=length.saturating_add(MARGIN as u32)).step_by(2 * MARGIN as usize).map(|by| Place {
             x: path.min.x.saturating_add_unsigned(by).min(path.max.x),
             y: path.min.y.saturating_add_unsigned(by).min(path.max.y),
         });
-        let is_high =
-            |solid: &Solid, at: Place| solid.top(at).min(solid.highest) > disc.z.saturating_add(STEP);
-        let mut walls = along.flat_map(|at| self.met_by(disc, at).filter(move |solid| is_high(solid, at)));
-        walls.all(|wall| !wall.meets(disc.centre, to) || wall.contains(disc.centre))
+        let is_wall = |solid: &Solid| {
+            solid.meets(from, to) && solid.highest_along(from, to) > disc.z.saturating_add(STEP)
+        };
+        along.flat_map(|at| self.met_by(disc, at)).all(|solid| !is_wall(solid) || solid.contains(disc.centre))
     }
 
     /// The move nearest to `step` that ends no more than `allowed` inside any wall, if one is found.

@@ -36,7 +36,7 @@ fn main() {
         return std::fs::write(file, pieces_of(full_house("show"))).expect("the file can be written");
     }
     let only = std::env::args().nth(1).filter(|word| !word.starts_with('-'));
-    for name in ["show", "walking", "running", "swerving"]
+    for name in ["show", "peak", "walking", "running", "swerving"]
         .into_iter()
         .filter(|name| only.as_ref().is_none_or(|only| only == name))
     {
@@ -68,7 +68,7 @@ fn full_house(name: &str) -> Scene {
     let mut scene = Scene::new(Venue::plaza(), 1);
     match name {
         // The pit presses, jumps and shoves, and has a mosh pit and surfers. All of the plaza walks about. Five perform.
-        "show" => {
+        "show" | "peak" => {
             let stage = Place::from_metres(100.0, 10.0);
             scene.fill(pit, 20_000, Movement::Press { to: stage }.into());
             scene.cue(0.7, 1, |role| role.jumps_a_minute = 128);
@@ -79,6 +79,13 @@ fn full_house(name: &str) -> Scene {
             moshers.for_each(|(role, _)| role.movement = Movement::Mosh { area: mosh });
             scene.fill(plaza, 20_000, Movement::Wander { area: plaza }.into());
             scene.bodies[100..105].iter_mut().for_each(|body| *body = body.in_role(PlayerRole::Performer));
+            let (centre, ring) =
+                (Place::from_metres(115.0, 40.0), Bounds::from_metres([105.0, 30.0, 125.0, 50.0]));
+            for (role, body) in scene.roles.iter_mut().zip(&scene.bodies) {
+                if name == "peak" && ring.contains(body.place()) {
+                    role.movement = Movement::Circle { centre, radius: 8.0 };
+                }
+            }
         }
         "walking" => scene.fill(field, 40_000, Movement::Wander { area: field }.into()),
         // With room to run: round and round a field, or each second in a new direction.
@@ -98,7 +105,8 @@ fn full_house(name: &str) -> Scene {
     scene
 }
 
-fn recorded(scene: Scene) -> Crowd {
+/// At the peak, half of the plaza begins to jump, and a tenth of it goes out and comes back all at once.
+fn recorded(scene: Scene, is_peak: bool) -> Crowd {
     let (venue, homes) =
         (scene.venue.clone(), scene.bodies.iter().map(|body| (body.id, body.place())).collect());
     let playing = RefCell::new((scene, SCHEDULE.tick - 100, VecDeque::<Vec<Body>>::new()));
@@ -107,7 +115,13 @@ fn recorded(scene: Scene) -> Crowd {
         while *last < tick {
             scene.step();
             *last = last.next();
+            let second = last.0.saturating_sub(SCHEDULE.tick.0) / 30;
+            if is_peak && second == 21 {
+                scene.roles[20_000..].iter_mut().step_by(2).for_each(|role| role.jumps_a_minute = 128);
+            }
+            let is_out = |body: &Body| body.id.0 > 20_010 && body.id.0 / 30 % 10 == 3;
             past.push_front(scene.bodies.clone());
+            past[0].retain(|body| !(is_peak && (26..33).contains(&second) && is_out(body)));
             past.truncate(KEPT_TICKS);
         }
         past[last.since(tick) as usize].clone()
@@ -116,7 +130,7 @@ fn recorded(scene: Scene) -> Crowd {
 }
 
 fn measure(name: &str, scene: Scene) {
-    let mut rig = Rig::new(recorded(scene), 4);
+    let mut rig = Rig::new(recorded(scene, name == "peak"), 4);
     rig.run(ms(5000));
     let line =
         |delay| Line { delay: ms(delay), jitter: ms(15), loss: 0.02, burstiness: 0.5, ..Line::default() };
@@ -135,7 +149,15 @@ fn measure(name: &str, scene: Scene) {
     let joins = viewers
         .each_mut()
         .map(|viewer| std::mem::take(&mut viewer.seen).frames.iter().position(|it| it.0 >= 0.99));
-    watch(&mut rig, &mut viewers, ms(1000 * MEASURED_SECONDS as u64), 7);
+    for second in 0..MEASURED_SECONDS {
+        // At the peak, players are as busy as can be, paths get longer for a while, and the gate stalls.
+        for (viewer, (player, delay, _)) in viewers.iter_mut().zip(seats).filter(|_| name == "peak") {
+            let lags = (3..11).contains(&second) && (delay < 300 && player != 20_001);
+            (viewer.is_busy, viewer.line.delay) = (true, ms(delay + if lags { 150 } else { 0 }));
+            rig.paused_until = rig.now + ms(if second == 9 { 150 } else { 0 });
+        }
+        watch(&mut rig, &mut viewers, ms(1000), 7);
+    }
 
     println!(
         "{name}\nbody   ms asked |  most frames  keys deltas  fine packets | whole after  shown  age p50, p99 | cm p50, p99, worst frame, within 20 m"

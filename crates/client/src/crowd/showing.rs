@@ -10,7 +10,7 @@ const JUMP_METRES: f32 = 0.23;
 const MOST_GUESSED: f32 = 1.0;
 /// A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the cell's
 /// middle. Otherwise one that sways across an edge would slide a whole cell to and fro.
-const PULL: f32 = 0.5;
+const PULL: f32 = 0.75;
 
 /// A far body, ready to be drawn.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,6 +42,8 @@ pub struct Showing {
     /// One for each member.
     tracks: Vec<Track>,
     fines: Vec<(usize, Fine)>,
+    /// The tick of the showing before, and those of its members who have gone since. Nothing says when they went.
+    leavers: (Tick, Vec<(FarView, Track)>),
 }
 
 impl Showing {
@@ -80,7 +82,17 @@ impl Showing {
             }
             track
         };
-        Showing { tracks: slice.members.iter().map(track).collect(), slice, fines: Vec::new() }
+        let leavers = last.map_or_else(Default::default, |last| {
+            let has_gone = |(view, _): &(FarView, Track)| {
+                slice.members.binary_search_by_key(&view.body, |member| member.view.body).is_err()
+            };
+            (last.tick(), last.members().filter(has_gone).collect())
+        });
+        Showing { tracks: slice.members.iter().map(track).collect(), slice, fines: Vec::new(), leavers }
+    }
+
+    fn members(&self) -> impl Iterator<Item = (FarView, Track)> {
+        self.slice.members.iter().map(|member| member.view).zip(self.tracks.iter().copied())
     }
 
     pub fn tick(&self) -> Tick {
@@ -102,24 +114,32 @@ impl Showing {
         self.fines = fines.to_vec();
     }
 
+    /// Those who left in the period before it go on as they were going, until it is over.
     pub fn at(&self, tick: f64) -> impl Iterator<Item = Figure> {
-        let ticks = (tick - self.tick().0 as f64) as f32;
+        let (earlier, leavers) = &self.leavers;
+        let may_be_here = (0.0..SLICES as f64).contains(&(tick - earlier.0 as f64));
+        let leavers = leavers.iter().take_while(move |_| may_be_here);
+        (self.members().map(move |(view, track)| track.figure(view, self.tick(), tick)))
+            .chain(leavers.map(move |(view, track)| track.figure(*view, *earlier, tick)))
+    }
+}
+
+impl Track {
+    fn figure(&self, view: FarView, shown: Tick, tick: f64) -> Figure {
+        let ticks = (tick - shown.0 as f64) as f32;
         let periods = (ticks / SLICES as f32).clamp(-3.0, MOST_GUESSED);
-        self.slice.members.iter().zip(&self.tracks).map(move |(&Member { view, .. }, track)| {
-            let periods = if track.walks { periods } else { periods.clamp(-1.0, 0.0) };
-            let mut metres =
-                [0, 1, 2].map(|axis| track.at[axis] + (track.at[axis] - track.from[axis]) * periods);
-            // Its jump or emote began in the third of the period that its onset names.
-            let since_onset = ticks + SLICES as f32 - f32::from(view.onset) * SAMPLE_EVERY as f32;
-            let mut pose = if since_onset >= 0.0 { view.pose } else { track.earlier_pose } & !AIRBORNE;
-            let jumps_on = view.pose & track.earlier_pose & AIRBORNE != 0;
-            let jump =
-                if jumps_on { (tick % f64::from(JUMP_TICKS + 1.0)) as f32 } else { since_onset } / JUMP_TICKS;
-            if view.pose & AIRBORNE != 0 && (0.0..1.0).contains(&jump) {
-                pose |= AIRBORNE;
-                metres[2] += if pose & 1 == 0 { 4.0 * JUMP_METRES * jump * (1.0 - jump) } else { 0.0 };
-            }
-            Figure { body: view.body, metres, facing: track.facing, pose, shown: self.tick() }
-        })
+        let periods = if self.walks { periods } else { periods.clamp(-1.0, 0.0) };
+        let mut metres = [0, 1, 2].map(|axis| self.at[axis] + (self.at[axis] - self.from[axis]) * periods);
+        // Its jump or emote began in the third of the period that its onset names.
+        let since_onset = ticks + SLICES as f32 - f32::from(view.onset) * SAMPLE_EVERY as f32;
+        let mut pose = if since_onset >= 0.0 { view.pose } else { self.earlier_pose } & !AIRBORNE;
+        let jumps_on = view.pose & self.earlier_pose & AIRBORNE != 0;
+        let jump =
+            if jumps_on { (tick % f64::from(JUMP_TICKS + 1.0)) as f32 } else { since_onset } / JUMP_TICKS;
+        if view.pose & AIRBORNE != 0 && (0.0..1.0).contains(&jump) {
+            pose |= AIRBORNE;
+            metres[2] += if pose & 1 == 0 { 4.0 * JUMP_METRES * jump * (1.0 - jump) } else { 0.0 };
+        }
+        Figure { body: view.body, metres, facing: self.facing, pose, shown }
     }
 }

@@ -50,6 +50,8 @@ pub struct Viewer {
     pub session: Session,
     pub line: Line,
     pub seen: Seen,
+    /// Whether it sends an input in every tick, and not about ten a second.
+    pub is_busy: bool,
     /// By when they arrive, and whether at the gate.
     in_flight: Vec<(Time, bool, Vec<u8>)>,
     lost_last: [bool; 2],
@@ -96,6 +98,7 @@ impl Viewer {
             session,
             line,
             seen,
+            is_busy: false,
             in_flight,
             lost_last,
             line_free,
@@ -173,7 +176,7 @@ impl Viewer {
             });
         }
         if now >= self.next_input {
-            self.next_input = now + ms(self.random.u64(34..166));
+            self.next_input = now + if self.is_busy { TICK } else { ms(self.random.u64(34..166)) };
             let _ = self.session.act(uptime(now), Intent::default());
         }
         let mut packet = Vec::new();

@@ -175,6 +175,26 @@ fn the_coarse_grid_makes_up_for_a_stall_of_the_gate() {
 }
 
 #[test]
+fn the_coarse_grid_comes_within_two_seconds_though_the_gate_stalls_and_a_run_is_lost() {
+    let mut rig = Rig::new(Crowd::scattered(5, 1, &[(300, [2.0, 2.0, 198.0, 158.0])]), 1);
+    rig.admit([1]);
+    rig.packets.clear();
+    for _ in 0..4 {
+        rig.paused_until = rig.now + ms(600);
+        rig.run(ms(3000));
+    }
+    let mut runs = Vec::new();
+    for (at, message) in rig.heard(1) {
+        let Down::Frame(frame) = message else { continue };
+        let grids =
+            frame.sections().filter_map(|it| if let Section::Grid(it) = it { Some(it) } else { None });
+        runs.extend(grids.map(|grid| (at, grid.shape.cells().div_ceil(24))));
+    }
+    let longest = runs.windows(runs[0].1 + 2).map(|runs| runs[runs.len() - 1].0.since(runs[0].0)).max();
+    assert!(longest.unwrap() <= ms(2000), "{longest:?}");
+}
+
+#[test]
 fn a_gate_is_sent_the_whole_crowd_in_under_two_bytes_a_body() {
     let mut rig = Rig::new(Crowd::scattered(6, 1, &[(20_000, [2.0, 2.0, 200.0, 100.0])]), 4);
     rig.admit([1, 2]);

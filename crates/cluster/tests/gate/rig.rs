@@ -58,6 +58,8 @@ pub struct Rig {
     pub lose: Loss,
     /// How long the gate's shell takes over each packet.
     pub packet_cost: Duration,
+    /// The gate is not woken until then.
+    pub paused_until: Time,
     /// After each tick's start.
     pub announce_after: fn(Tick) -> Duration,
 
@@ -112,6 +114,7 @@ impl Rig {
             leader: ReplicaId(0),
             lose: Box::new(|_, _| false),
             packet_cost: Duration::ZERO,
+            paused_until: Time::default(),
             announce_after: |_| ms(320),
             packets: Vec::new(),
             keep_packets: true,
@@ -166,6 +169,10 @@ impl Rig {
         let end = self.now + span;
         while self.now < end {
             self.play_cluster();
+            if self.now < self.paused_until {
+                self.now = self.now + ms(1);
+                continue;
+            }
             self.wake_gate();
             self.now = self.gate.next_wake().clamp(self.now + Duration::from_micros(1), self.now + ms(1));
         }

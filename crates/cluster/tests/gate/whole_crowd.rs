@@ -1,6 +1,7 @@
 //! The whole crowd, budgets and thin lines, from the gate to real sessions.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use quayside_cluster::Message;
@@ -10,7 +11,7 @@ use quayside_world::Tick;
 use crate::audience::{Line, Seen, Viewer, quantile, watch};
 use crate::crowd::Crowd;
 use crate::frames::assert_consecutive;
-use crate::rig::{Rig, ms};
+use crate::rig::{Rig, SCHEDULE, ms};
 
 /// Enough that their keys take seconds.
 fn venue() -> Rig {
@@ -83,6 +84,20 @@ fn a_player_who_changes_connection_goes_on_from_what_they_hold() {
     let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(4_000));
     assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
     assert_eq!(seen.bytes[1], 0, "no key was needed");
+}
+
+#[test]
+fn those_who_leave_are_drawn_for_as_long_as_they_were_there() {
+    let stays = Crowd::scattered(1, 1, &[(1_500, [2.0, 2.0, 50.0, 40.0])]);
+    let (all, exodus) = (stays.clone(), SCHEDULE.tick + 200);
+    let motion =
+        move |tick| Vec::from_iter(all.at(tick).into_iter().take(if tick < exodus { 1_500 } else { 600 }));
+    let mut rig = Rig::new(Crowd { motion: Some(Rc::new(motion)), ..stays }, 2);
+    let mut viewers = [Viewer::new(&mut rig, 1, line(60))];
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(6_000), ms(4_000));
+    assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
+    let session = &viewers[0].session;
+    assert_eq!(session.crowd().unwrap().at((exodus + 30).0 as f64).count(), 600);
 }
 
 #[test]

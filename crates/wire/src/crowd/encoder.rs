@@ -12,8 +12,10 @@ const LONGEST_GAP: u64 = 4 * SLICES;
 /// A player's line has room for about 560 bytes a tick, and needs some of that for repairs.
 const MOST_DELTA_BYTES: usize = 510;
 /// Of that. Under it, a step back to finer cells will not pass it again.
-const ROOMY_PERCENT: usize = 82;
-const LEVEL_STEP: u8 = 16;
+const ROOMY_PERCENT: usize = 88;
+/// A crowd that begins to jump makes one delta large, so cells grow only after two. Over this, one is enough, for two steps.
+const WILD_PERCENT: usize = 130;
+const LEVEL_STEP: u8 = 8;
 const COARSEST: Level = Level(128);
 
 /// All that is made of one tick.
@@ -41,8 +43,8 @@ type Poses = Vec<(BodyId, u8)>;
 #[derive(Debug, Default)]
 struct Chain {
     last: Option<Slice>,
-    /// Unless it says nothing of how large the next will be.
-    last_delta_bytes: Option<usize>,
+    /// Of the last delta and the one before, unless they say nothing of how large the next will be.
+    delta_bytes: [Option<usize>; 2],
     /// 20 and 10 ticks before its next showing: the tick, and those who were jumping or had an emote, by number.
     earlier: [(Option<Tick>, Poses); 2],
 }
@@ -93,9 +95,8 @@ impl Chain {
             return None;
         }
         let base = self.last.take().filter(|last| last.tick < tick && tick.since(last.tick) <= LONGEST_GAP);
-        let level = base
-            .as_ref()
-            .map_or(Level::USUAL, |base| next_level(base.level, self.last_delta_bytes, most_bytes));
+        let level =
+            base.as_ref().map_or(Level::USUAL, |base| next_level(base.level, self.delta_bytes, most_bytes));
         let mut earlier = [0, 1].map(|nth| self.earlier[nth].1.iter().peekable());
         let far_view = |view: &View| {
             let poses = earlier.each_mut().map(|poses| {
@@ -116,17 +117,22 @@ impl Chain {
                 && (base.level, base.tick + SLICES) == (level, tick)
                 && slice.members.len() <= base.members.len() * 101 / 100
         });
-        self.last_delta_bytes = is_telling.then_some(delta.len());
+        self.delta_bytes = [is_telling.then_some(delta.len()), self.delta_bytes[0]];
         let (key, fine) = (slice.encode_key(), FineLayer::new(&slice, views));
         self.last = Some(slice);
         Some(Pieces { tick, base: base.map(|base| base.tick), delta, key, fine })
     }
 }
 
-fn next_level(Level(side): Level, last_delta_bytes: Option<usize>, most_bytes: usize) -> Level {
-    match last_delta_bytes {
-        Some(bytes) if bytes > most_bytes => Level(side + LEVEL_STEP).min(COARSEST),
-        Some(bytes) if bytes < most_bytes * ROOMY_PERCENT / 100 => Level(side - LEVEL_STEP).max(Level::USUAL),
+fn next_level(Level(side): Level, delta_bytes: [Option<usize>; 2], most_bytes: usize) -> Level {
+    match delta_bytes {
+        [Some(last), _] if last > most_bytes * WILD_PERCENT / 100 => {
+            Level(side + 2 * LEVEL_STEP).min(COARSEST)
+        }
+        [Some(last), Some(before)] if last.min(before) > most_bytes => Level(side + LEVEL_STEP).min(COARSEST),
+        [Some(last), _] if last < most_bytes * ROOMY_PERCENT / 100 => {
+            Level(side - LEVEL_STEP).max(Level::USUAL)
+        }
         _ => Level(side),
     }
 }

@@ -1,7 +1,7 @@
 import { gridOffset, type Slice, SLICES } from "./slice.js";
 
 /** A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the middle. */
-const PULL = 0.5;
+const PULL = 0.75;
 /** One who is this many metres a period from where their moves lead back to has not come on foot. */
 const TELEPORTED = 8;
 
@@ -80,6 +80,30 @@ export function showingOf({ tick, side, members }: Slice, last?: Showing): Showi
     earlierPose[nth] = last.pose[old]!;
   });
   return { tick, body, at, way, facing, turn, pose, earlierPose, onset, walks };
+}
+
+/** Those of one showing who are not in the next. Nothing says when in between they went. */
+export function leaversOf(last: Showing, next: Showing): Showing | undefined {
+  const gone: number[] = [];
+  for (let nth = 0, at = 0; nth < last.body.length; nth++) {
+    while (next.body[at]! < last.body[nth]!) at++;
+    if (next.body[at] !== last.body[nth]) gone.push(nth);
+  }
+  if (gone.length === 0) return undefined;
+  const pick = (all: ArrayLike<number>, each = 1) =>
+    gone.flatMap((nth) => Array.from({ length: each }, (_, axis) => all[each * nth + axis]!));
+  return {
+    tick: last.tick,
+    body: Uint32Array.from(pick(last.body)),
+    at: Float32Array.from(pick(last.at, 3)),
+    way: Float32Array.from(pick(last.way, 3)),
+    facing: Float32Array.from(pick(last.facing)),
+    turn: Float32Array.from(pick(last.turn)),
+    pose: Uint8Array.from(pick(last.pose)),
+    earlierPose: Uint8Array.from(pick(last.earlierPose)),
+    onset: Uint8Array.from(pick(last.onset)),
+    walks: Uint8Array.from(pick(last.walks)),
+  };
 }
 
 /** Puts in what the fine layer says of some of its bodies: the quarter of their cell, and their facing. */

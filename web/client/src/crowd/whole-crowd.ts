@@ -1,4 +1,4 @@
-import type { Showing } from "./showing.js";
+import { leaversOf, type Showing } from "./showing.js";
 import { SLICES } from "./slice.js";
 
 /** Enough for the longest delay, with the newest a second after the tick that is drawn. */
@@ -34,12 +34,16 @@ export class WholeCrowd {
   pose = new Uint8Array(0);
   /** By slice, oldest first. */
   readonly #showings = Array.from({ length: SLICES }, (): Showing[] => []);
-  /** Where each slice starts in the arrays, and then where the last one ends. */
-  readonly #starts = new Uint32Array(SLICES + 1);
+  /** Those who were in the showing before each. They go on as they were going, until its period is over. */
+  readonly #leavers = new WeakMap<Showing, Showing>();
+  /** Where each slice starts in the arrays, then where its leavers do, and at last where they all end. */
+  readonly #starts = new Uint32Array(2 * SLICES + 1);
 
   /** Takes what a client's `crowd` update holds. */
   add(showing: Showing): void {
     const earlier = this.#showings[showing.tick % SLICES]!.filter((it) => it.tick < showing.tick);
+    const leavers = earlier.length > 0 && leaversOf(earlier.at(-1)!, showing);
+    if (leavers) this.#leavers.set(showing, leavers);
     this.#showings[showing.tick % SLICES] = [...earlier, showing].slice(-KEPT_SHOWINGS);
   }
 
@@ -49,20 +53,37 @@ export class WholeCrowd {
    */
   draw(tick: number, sinceBeat = tick % (JUMP_TICKS + 1)): void {
     let count = 0;
-    for (let slice = 0; slice < SLICES; slice++) count += this.#showingFor(slice, tick)?.body.length ?? 0;
+    for (let slice = 0; slice < SLICES; slice++) {
+      const showing = this.#showingFor(slice, tick);
+      if (showing) count += showing.body.length + (this.#leaversAt(showing, tick)?.body.length ?? 0);
+    }
     if (count > this.body.length) this.#grow(Math.ceil(count * 1.25));
     this.count = this.slices = 0;
     for (let slice = 0; slice < SLICES; slice++) {
       const showing = this.#showingFor(slice, tick);
       if (showing) this.#place(showing, tick, sinceBeat);
-      this.#starts[slice + 1] = this.count;
+      if (showing) this.slices++;
+      this.#starts[2 * slice + 1] = this.count;
+      const leavers = showing && this.#leaversAt(showing, tick);
+      if (leavers) this.#place(leavers, tick, sinceBeat);
+      this.#starts[2 * slice + 2] = this.count;
     }
   }
 
   /** Where a body is in the arrays, or -1 if it was not drawn. */
   indexOf(body: number): number {
-    let low = this.#starts[body % SLICES]!;
-    for (let high = this.#starts[(body % SLICES) + 1]!; low < high;) {
+    const index = this.#search(2 * (body % SLICES), body);
+    return index >= 0 ? index : this.#search(2 * (body % SLICES) + 1, body);
+  }
+
+  #leaversAt(showing: Showing, tick: number): Showing | undefined {
+    const leavers = this.#leavers.get(showing);
+    return leavers && tick >= leavers.tick && tick < leavers.tick + SLICES ? leavers : undefined;
+  }
+
+  #search(run: number, body: number): number {
+    let low = this.#starts[run]!;
+    for (let high = this.#starts[run + 1]!; low < high;) {
       const middle = (low + high) >> 1;
       if (this.body[middle] === body) return middle;
       if (this.body[middle]! < body) low = middle + 1;
@@ -112,6 +133,5 @@ export class WholeCrowd {
       this.pose[to] = drawn;
     }
     this.count += walks.length;
-    this.slices++;
   }
 }

@@ -14,12 +14,17 @@ const MOST_UNRECEIPTED: usize = 128;
 /// Delay beyond the empty path's: under the first there is no queue, and over the second there may be one.
 const EMPTY_MS: u32 = 35;
 const QUEUED_MS: u32 = 70;
-/// It takes this many rises, each of this much, to tell a queue from a path that has become longer.
-const RISES: u8 = 3;
+/// It takes this many rises, each of this much, to tell a queue from a path that has become longer. That is two rises,
+/// as the way up and the way down show it at different times, and jitter can add one.
+const RISES: u8 = 5;
 const RISE_MS: u32 = 25;
-/// Shares of what was sent that arrived in the same time. A window may look slow by chance, but not two in a row.
+/// Delay that has not risen for this many windows, with nothing lost, is the path's.
+const SETTLED_AFTER: u8 = 4;
+/// Shares of what was sent that arrived in the same time. A window may look slow by chance, and two in a row do when
+/// a path grows longer. So it takes two that lose packets, or twice as many that do not.
 const SLOW_WITH_A_QUEUE: f32 = 0.85;
 const SLOW: f32 = 0.7;
+const SLOW_WINDOWS: u8 = 4;
 /// Of what the line has delivered. The rest drains the queue.
 const CUT_TO: f32 = 0.8;
 /// In each window without a queue, in bytes a second.
@@ -57,6 +62,7 @@ pub struct Congestion {
     base_windows: u8,
     /// How often the queue has risen since it was last empty, and to what.
     rises: (u8, u32),
+    level_windows: u8,
     slow_windows: u8,
     /// What was sent before the last cut says nothing of the rate after it.
     cut_at_ms: Option<u32>,
@@ -120,14 +126,19 @@ impl Congestion {
         let (sent, delivered) =
             (rate(window.sent_bytes, sending_ms), rate(window.arrived_bytes, arriving_ms));
         let is_slow = delivered < sent * if queue_ms > QUEUED_MS { SLOW_WITH_A_QUEUE } else { SLOW };
-        self.slow_windows = if is_slow { self.slow_windows + 1 } else { 0 };
+        let has_lost = window.arrived_bytes < window.sent_bytes;
+        let is_lossy = (window.arrived_bytes as f32) < window.sent_bytes as f32 * SLOW_WITH_A_QUEUE;
+        self.slow_windows = if is_slow { self.slow_windows + 1 + u8::from(is_lossy) } else { 0 };
+        self.level_windows = if has_lost { 0 } else { self.level_windows.saturating_add(1) };
         if queue_ms < EMPTY_MS {
             // A line that is known to be thin needs no second look.
             self.rises = (if self.limit.is_some() { RISES - 1 } else { 0 }, EMPTY_MS);
         } else if queue_ms >= self.rises.1.saturating_add(RISE_MS) {
-            self.rises = (self.rises.0 + 1, queue_ms);
+            (self.rises, self.level_windows) = ((self.rises.0 + 1, queue_ms), 0);
+        } else if self.level_windows >= SETTLED_AFTER && self.limit.is_none() {
+            self.rises.0 = 0;
         }
-        if self.slow_windows >= 2 || self.rises.0 >= RISES {
+        if self.slow_windows >= SLOW_WINDOWS || self.rises.0 >= RISES {
             self.limit = Some((delivered.min(sent) * CUT_TO) as usize);
             self.over_at = (delivered.min(sent) * OVER_AT) as usize;
             (self.cut_at_ms, self.slow_windows, self.rises.0) = (Some(now_ms), 0, 0);
@@ -144,5 +155,44 @@ impl Congestion {
         }
         self.bases_ms[0] = Some(self.bases_ms[0].unwrap_or(trip_ms).min(trip_ms));
         trip_ms - self.bases_ms.into_iter().flatten().min().unwrap_or(trip_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a line that carries everything is ever taken for a thin one. Its delay each way is a function of the time.
+    fn is_cut(seed: u64, delay_ms: impl Fn(u64) -> u64) -> bool {
+        let (mut random, mut congestion) = (fastrand::Rng::with_seed(seed), Congestion::default());
+        let (mut down, mut up, mut latest, mut next_receipt) = (Vec::new(), Vec::new(), None, 0);
+        for now in 0..9_000 {
+            if now % 33 == 0 {
+                congestion.note_sent(Time(now * 1_000), (now / 33) as u16, 1_170);
+                down.push((now + delay_ms(now) + random.u64(..30), (now / 33) as u16));
+            }
+            latest = down.extract_if(.., |it| it.0 <= now).map(|it| (it.1, now)).chain(latest).max();
+            if let Some((serial, came)) = latest.filter(|_| now >= next_receipt) {
+                let receipt = Receipt { serial, waited_ms: (now - came) as u16, heard: u64::MAX };
+                up.push((now + delay_ms(now) + random.u64(..30), receipt));
+                next_receipt = now + random.u64(200..300);
+            }
+            for (_, receipt) in up.extract_if(.., |it| it.0 <= now) {
+                congestion.hear(Time(now * 1_000), receipt, 37_500);
+            }
+            if congestion.limit().is_some() {
+                return true;
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn a_path_that_grows_longer_both_ways_is_never_taken_for_a_thin_line() {
+        let cuts = (0..600).filter(|&seed| {
+            let (usual, from) = (15 + seed * 7 % 285, 2_000 + seed * 13 % 1_000);
+            is_cut(seed, |now| usual + if now >= from { 150 } else { 0 })
+        });
+        assert_eq!(cuts.count(), 0);
     }
 }

@@ -21,7 +21,7 @@ const SCENE_HEAD_BYTES: usize = 24;
 const NEAREST_BYTES: usize = SCENE_HEAD_BYTES + NEAREST * NEAR_VIEW_BYTES;
 /// Each run of the coarse grid has a heading, so its cells are saved up until there are this many.
 const CELLS_IN_A_RUN: usize = 24;
-/// Half of the grid. A player who is new to this gate is due so many at once, as they may have had none for a while.
+/// Most of the grid. A player who is new to this gate is due so many at once, as they may have had none for a while.
 const MOST_CELLS_DUE: usize = 5 * CELLS_IN_A_RUN;
 
 #[derive(Debug, Default)]

@@ -5,9 +5,9 @@ use quayside_world::Place;
 
 use super::finals::FinalView;
 
-/// At this many to a frame, the whole grid takes at most 48 frames of the 60 that it may.
+/// At this many to a frame, the whole grid takes 34 frames of the 60 that it may. The rest is for a gate that stalls, and a lost run.
 pub const CELLS_PER_FRAME: usize = 5;
-const MOST_CELLS: usize = 48 * CELLS_PER_FRAME;
+const MOST_CELLS: usize = 168;
 
 #[derive(Debug, Default)]
 pub struct CoarseGrid {

@@ -98,6 +98,18 @@ the line failed. The figures above are from before that. A client that stalls ag
 
 A very thin line is late at times. We think that those are its first seconds, before the gate has found the rate, but did not look. A client that knows its line should name a budget.
 
+## What full houses on real machines found
+
+| Seen | Cause | Now |
+|---|---|---|
+| A player's crowd 6 m out, during or after 150 ms of lag | A longer path shows twice, on the way up and on the way down. That was two slow windows, or two rises and jitter's third: 121 of 600 such paths were cut, and stayed cut until the old round trip was forgotten | It takes five rises with no long level stretch between, or four slow windows (two that lose packets). None of the 600 is cut |
+| Error p99 45 to 48 cm | When half the crowd began to jump, one large delta made cells a fifth larger, for up to ten seconds. And a swaying body was drawn too far from its cell's middle | Cells grow after two large deltas, by a tenth: 46 to 44 cm in the benchmark's `peak`. Pulling three quarters of the way and not half: 40 to 41 |
+| 86% shown after a drain | Not the drain, as we first thought. A body that was missing from the next showing was not drawn at all, though it had up to a second still to go; and 40% left at once | It is drawn going on as it was, until that showing |
+| The coarse grid 2.2 s apart after a stall of 0.6 | A round of it took 1.6 s, so a stall just before its end was too long however fast it caught up | 168 cells and not 240: 1.1 s |
+| 305 to 312 kbit in a second | **Not found.** As it is sent, traffic holds through stalls and slow rounds. Full packets are 290, so 70 ms of bunching on the way would do it, and QUIC shows a hold-up only when it is longer than the 150 ms that an acknowledgement may wait | Not mended. A client could report bunches in its `Watch` |
+
+Smoothing a walker's place by its last move gained nothing, and neither did taking on slices when the line is fuller.
+
 ## Spectators
 
 A spectator could have been a session in the log with no body. But nothing that they do lasts, so any gate lets one in on their ticket alone, and the control group does no work for

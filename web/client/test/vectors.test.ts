@@ -1,6 +1,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { CrowdDecoder } from "../src/crowd/decoder.js";
+import { showingOf } from "../src/crowd/showing.js";
 import { decodeFine, decodeSlice, type Slice } from "../src/crowd/slice.js";
 import { type Build, buildOf, decode, encode, Malformed, type Up, viewOf, WholeCrowd } from "../src/index.js";
 import { readVenue, venueTag } from "../src/wire/venue.js";
@@ -109,6 +110,18 @@ test("a piece of the whole crowd with any bit changed is refused, or means the s
     }
     held = truth;
   }
+});
+
+test("draws one who has left until the showing that lacks them", () => {
+  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
+  const [crowd, first, [leaver, ...rest]] = [new WholeCrowd(), showingOf(slice), slice.members];
+  crowd.add(first);
+  crowd.add(showingOf({ ...slice, tick: slice.tick + 30, members: rest }, first));
+  crowd.draw(slice.tick + 29);
+  expect([crowd.count, crowd.slices]).toEqual([slice.members.length, 1]);
+  for (const { body } of slice.members) expect(crowd.body[crowd.indexOf(body)]).toBe(body);
+  crowd.draw(slice.tick + 30);
+  expect([crowd.count, crowd.indexOf(leaver!.body)]).toEqual([rest.length, -1]);
 });
 
 test("draws the whole crowd in its cells, from fragments that come in any order", () => {

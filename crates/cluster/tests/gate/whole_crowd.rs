@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use quayside_cluster::Message;
 use quayside_cluster::message::Lane;
+use quayside_wire::{Holdings, Receipt, Seat, Up, Watch};
 use quayside_world::Tick;
 
 use crate::audience::{Line, Seen, Viewer, quantile, watch};
@@ -98,6 +99,48 @@ fn those_who_leave_are_drawn_for_as_long_as_they_were_there() {
     assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
     let session = &viewers[0].session;
     assert_eq!(session.crowd().unwrap().at((exodus + 30).0 as f64).count(), 600);
+}
+
+/// A newcomer's keys fill every packet.
+#[test]
+fn full_packets_keep_under_the_ceiling_though_the_gate_stalls_and_is_slow_to_send() {
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(24_000, [2.0, 2.0, 90.0, 60.0])]), 2);
+    rig.run(ms(2000));
+    let mut viewers = [1, 2].map(|player| Viewer::new(&mut rig, player, line(40)));
+    viewers[0].is_busy = true;
+    for (nth, stall_ms) in [0, 0, 0, 40, 70, 100, 150, 200].into_iter().enumerate() {
+        (rig.paused_until, rig.packet_cost) = (rig.now + ms(stall_ms), ms(nth as u64 % 2 * 45));
+        watch(&mut rig, &mut viewers, ms(stall_ms + 40), 1_000);
+        rig.packet_cost = Duration::ZERO;
+        watch(&mut rig, &mut viewers, ms(1_050), 1_000);
+    }
+    for Viewer { seen, .. } in &viewers {
+        assert!((280..=300).contains(&seen.most_kbit()), "{}", seen.most_kbit());
+    }
+}
+
+#[test]
+fn a_player_who_lies_in_every_watch_keeps_under_the_ceiling_and_costs_others_nothing() {
+    let mut rig = venue();
+    let mut viewers = [1, 2].map(|player| Viewer::new(&mut rig, player, line(15)));
+    let mut random = fastrand::Rng::with_seed(1);
+    for sent in 0..200u16 {
+        watch(&mut rig, &mut viewers, ms(33), 1_000);
+        let newest = [Tick(0), Tick(u64::MAX), rig.tick() - random.u64(..150)][random.usize(..3)];
+        let serial = [sent.wrapping_sub(random.u16(..70)), random.u16(..)][random.usize(..2)];
+        let lie = Watch {
+            attempt: 1,
+            budget_kbit: [0, u16::MAX, u16::MAX][random.usize(..3)],
+            wants_crowd: random.u8(..) > 20,
+            camera: Some([(); 2].map(|()| random.u32(..) >> random.u32(..32))),
+            receipt: Some(Receipt { serial, waited_ms: random.u16(..), heard: random.u64(..) }),
+            holdings: Some(Holdings { newest, ages: [(); 4].map(|()| random.u32(..)) }),
+        };
+        rig.say(1, Seat(0), Up::Watch(lie));
+    }
+    assert!(viewers[0].seen.most_kbit() <= 300);
+    let [_, honest] = seen_after(&mut rig, &mut viewers, ms(0), ms(1_000));
+    assert!(honest.shown_share() == 1.0, "{:?}", honest.frames);
 }
 
 #[test]

@@ -122,9 +122,8 @@ pub fn guards(
     let most_kbit = evidence.record.total(|_, _| true).kbit.max();
     judge.always("traffic to one player in any second, at most", "kbit", AtMost(300.0), most_kbit);
     judge.say_when(None, |period| period.bots.kbit.max());
-    judge.about(Subject::Other, "traffic against a lower budget, at most", "%", AtMost(100.0), |it| {
-        it.bots.budget_percent.max()
-    });
+    let most_percent = evidence.record.total(|_, _| true).budget_percent.max();
+    judge.always("traffic against a lower budget, at most", "%", AtMost(100.0), most_percent);
     judge.shown(&walk.sightings.neighbours);
     judge.concert(evidence, walk);
     judge.whole_crowd(&walk.whole_crowd.frames);
@@ -227,11 +226,9 @@ impl Judge<'_> {
     /// The crowd is drawn in the past, so a frame is waived if it is drawn while a waiver holds, or shows a tick of then.
     fn whole_crowd(&mut self, frames: &[DrawnFrame]) {
         let of = |period: &Period| {
-            let is_waived = |frame: &DrawnFrame| {
-                frame.times.iter().any(|&at| period.without.cover(&(at..Time(at.0 + 1))))
-            };
+            let is_waived = |frame: &DrawnFrame| period.without.cover(&(frame.at..Time(frame.at.0 + 1)));
             Vec::from_iter(
-                frames.iter().filter(|frame| period.measured.contains(&frame.times[0]) && !is_waived(frame)),
+                frames.iter().filter(|frame| period.measured.contains(&frame.at) && !is_waived(frame)),
             )
         };
         self.about(Subject::Other, "the whole crowd shown", "%", AtLeast(99.0), |it| {

@@ -37,8 +37,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let stages_ms = finality::stage_spreads(measured);
     let overloads = troubles.overloads.iter().filter(|span| overlap(span, &evidence.script()));
     let (guards, guards_judged_s) = guards::guards(evidence, &walk, measured, &troubles, &rollback);
-    let drawn =
-        walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.times[0]));
+    let drawn = walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.at));
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),

@@ -29,8 +29,8 @@ pub struct CrowdAudit<'a> {
 }
 
 pub struct DrawnFrame {
-    /// When it was drawn, and when its tick started.
-    pub times: [Time; 2],
+    /// When it was drawn.
+    pub at: Time,
     pub age_ms: u32,
     /// How many of the bodies that the player is owed are drawn from fresh state, and how many there are.
     pub shown: [u64; 2],
@@ -116,7 +116,7 @@ impl DrawnFrame {
             (own.is_some() && distance(body) < NEARBY_METRES).then(|| nearby.record(error));
         }
         DrawnFrame {
-            times: [drawing.at, frame.starts],
+            at: drawing.at,
             age_ms: drawing.age_ms,
             shown: [fresh as u64, owed.len() as u64],
             most_are_running: 2 * sample.clone().filter(|body| speed(body) > RUNNING).count()

@@ -195,4 +195,13 @@ mod tests {
         });
         assert_eq!(cuts.count(), 0);
     }
+
+    #[test]
+    fn nor_is_a_client_that_stalls_now_and_then_on_such_a_path() {
+        let cuts = (0..600).filter(|&seed| {
+            let (usual, every, stall) = (15 + seed * 7 % 285, 1_500 + seed * 11 % 1_500, 100 + seed % 101);
+            is_cut(seed, |now| usual + stall.saturating_sub(now % every) + if now >= 3_000 { 150 } else { 0 })
+        });
+        assert_eq!(cuts.count(), 0);
+    }
 }

@@ -17,7 +17,7 @@ use crate::scenario::Abuse;
 const SECOND: Duration = Duration::from_secs(1);
 /// The guard's. The record has only how much, so the log says who and when.
 const WHOLE_BUDGET_KBIT: u16 = 300;
-/// A lower budget cannot hold the nearest twice, and yields while two gates send them.
+/// A lower budget cannot hold the nearest twice, and rises to this while two gates send them.
 const FOR_TWO_GATES_KBIT: u16 = 200;
 /// A grid that has not come for this long is counted as a gap without waiting for it.
 const GRID_OVERDUE: Duration = Duration::from_secs(4);
@@ -120,10 +120,9 @@ impl Witness {
             watch.samplers.kbit.record(f64::from(bytes) * 0.008);
             // It is told of up to a second after the second that it is about.
             let had_two_gates = by.since(self.last_gate.1) < 2 * SECOND;
-            if self.budget_kbit < WHOLE_BUDGET_KBIT
-                && !(had_two_gates && self.budget_kbit < FOR_TWO_GATES_KBIT)
-            {
-                watch.samplers.budget_percent.record(f64::from(bytes) * 0.8 / f64::from(self.budget_kbit));
+            let budget_kbit = self.budget_kbit.max(if had_two_gates { FOR_TWO_GATES_KBIT } else { 0 });
+            if budget_kbit < WHOLE_BUDGET_KBIT {
+                watch.samplers.budget_percent.record(f64::from(bytes) * 0.8 / f64::from(budget_kbit));
             }
             if bytes > 125 * u32::from(WHOLE_BUDGET_KBIT) {
                 let (body, second) = (self.body().0, watch.second_at(by));

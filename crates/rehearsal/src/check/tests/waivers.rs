@@ -37,6 +37,16 @@ fn a_fault_waives_from_400_ms_before_its_onset_to_2_s_after_and_its_undoing_waiv
 }
 
 #[test]
+fn no_fault_waives_a_lower_budget() {
+    for (percent, is_kept) in [(99.0, true), (101.0, false)] {
+        let mut show = Show::flawless();
+        show.figures_at(5.0).budget_percent = Samples::from_iter([percent]);
+        show.strike(Harm::Kill, &[SIMS[0]], 5.0, 9.0);
+        assert_eq!(passes(&show), is_kept);
+    }
+}
+
+#[test]
 fn a_drain_waives_nothing_and_a_slow_gate_no_more_than_its_onset() {
     for (harm, victim, at_s) in [(Harm::Drain, SIMS[0], 5.0), (Harm::Slow, GATES[0], 8.0)] {
         let mut show = missing(at_s, SLOW_ANSWERS);

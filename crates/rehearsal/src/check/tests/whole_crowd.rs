@@ -4,9 +4,10 @@ use quayside_wire::{FarView, Fine, Level, Slice, View};
 use quayside_world::{Events, Tick, Venue, World};
 
 use super::assert_breaks;
-use super::show::{Show, time};
+use super::show::{SIMS, Show, time};
 use crate::record::{DecodedSlice, Drawing, DrawnFigure};
 use crate::report::Verdict;
+use crate::scenario::Harm;
 
 /// Nobody jumps or waves in this show, so a far view needs only its own tick.
 fn drawn() -> Show {
@@ -45,6 +46,20 @@ fn a_crowd_that_is_drawn_where_it_was_passes() {
     assert_breaks(&drawn(), &[]);
     let figures = drawn().check().whole_crowd.unwrap();
     assert!(figures.shown_share == 1.0 && figures.error_cm.max < Some(1.0), "{figures:?}");
+}
+
+/// Its tick is 2 s older than the frame, and so within the waiver of both faults.
+#[test]
+fn a_frame_is_waived_by_when_it_is_drawn_and_not_by_the_tick_that_it_shows() {
+    for (onset_s, is_waived) in [(6.7, true), (6.0, false)] {
+        let mut show = drawn();
+        show.evidence.record.drawings[3].age_ms = 2_501;
+        show.strike(Harm::Kill, &[SIMS[0]], onset_s, 9.0);
+        let is_missed = |guard: &crate::report::Guard| {
+            guard.verdict == Some(Verdict::Fail) && guard.name.contains("the whole crowd")
+        };
+        assert_eq!(show.check().guards.iter().any(is_missed), !is_waived, "at {onset_s} s");
+    }
 }
 
 #[test]

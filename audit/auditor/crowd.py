@@ -6,6 +6,7 @@ import multiprocessing
 import struct
 
 from .links import WebSocket, WebTransport
+from .partnered import Partnered
 from .player import Phase, Player, Standing
 from .switcher import Switcher
 from .wire import now
@@ -36,16 +37,18 @@ class Crowd:
         self.venue, self.players, self.area, self.seed = venue, players, area, seed
         self.first = first
         everyone = self.first_switcher = players + latecomers
+        self.first_partnered = everyone + switchers
         self.phase = multiprocessing.RawValue("i", Phase.ARRIVE)
-        self.standings, self.waiting, self.bodies = (multiprocessing.RawArray("q", everyone + switchers) for _ in range(3))
-        self.sitters = multiprocessing.RawArray("q", len(venue.gates))
+        self.standings, self.waiting, self.bodies = (multiprocessing.RawArray("q", everyone + 2 * switchers) for _ in range(3))
+        self.sitters, self.partnered = (multiprocessing.RawArray("q", len(venue.gates)) for _ in range(2))
         count = -(-players // PLAYERS_A_PROCESS)
         self.processes = [
             multiprocessing.Process(target=self.work, args=(folder / f"{n}.tape", range(n, everyone, count)), daemon=True)
             for n in range(count)
         ]
-        last = folder / "switchers.tape", range(everyone, everyone + switchers)
-        self.processes.append(multiprocessing.Process(target=self.work, args=last, daemon=True))
+        for name, start in ("switchers", self.first_switcher), ("partnered", self.first_partnered):
+            tape, indices = folder / f"{name}.tape", range(start, start + switchers)
+            self.processes.append(multiprocessing.Process(target=self.work, args=(tape, indices), daemon=True))
         for process in self.processes:
             process.start()
 
@@ -65,8 +68,10 @@ class Crowd:
             common = self.first + index, self.venue, self.area, transport, tape, self.seed
             if index < self.first_switcher:
                 players[index] = Player(*common, leaves, latecomer)
-            else:
+            elif index < self.first_partnered:
                 players[index] = Switcher(*common, home=n // 2 % len(self.venue.gates) if n % 2 else None)
+            else:
+                players[index] = Partnered(*common)
         playing = asyncio.gather(*(player.play(lambda: self.phase.value) for player in players.values()))
         while not playing.done():
             for index, player in players.items():
@@ -75,6 +80,9 @@ class Crowd:
             if indices[0] == self.first_switcher:
                 homes = [player.home for player in players.values() if player.at_home()]
                 self.sitters[:] = [homes.count(gate) for gate in range(len(self.sitters))]
+            if indices[0] == self.first_partnered:
+                gates = [player.gate for player in players.values() if player.is_partnered()]
+                self.partnered[:] = [gates.count(gate) for gate in range(len(self.partnered))]
             await asyncio.sleep(0.1)
         await playing
 

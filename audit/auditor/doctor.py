@@ -1,6 +1,6 @@
 """Ways to doctor a record, each named for what it makes up, with the check that must then find more breaches."""
 
-from . import changing, deadlines, safety, strength, waiting, wire
+from . import changing, covering, cues, deadlines, safety, sessions, strength, waiting, wire
 from .record import VIEW, Fault
 from .wire import MS, SECOND
 
@@ -269,6 +269,125 @@ def everything_refused_or_slow(record):
     for entry in record.inputs.values():
         entry.answers[:] = [a._replace(heard=a.heard + 50 * MS, answer=wire.LATE) for a in entry.answers]
     record.traffic = {key: 37_501 for key in record.traffic}
+
+
+def spoil_a_covered_tick(record, heard):
+    """One that came in time to a player whose own gate had failed. `heard` gives the times at which it comes instead."""
+    victims = covering.victims(record)
+    _, player, tick, _ = middle(s for s in covering.sightings(record) if s[:2] in victims and (s[3] or SECOND) < 500 * MS)
+    kept = [pair for pair in deadlines.pairs(record.finals[player]) if pair[1] != tick]
+    record.finals[player] = [n for pair in sorted(kept + [(at, tick) for at in heard(record.start(tick))]) for n in pair]
+
+
+@caught_by(covering.a_failed_gate_costs_no_final_tick)
+def a_tick_that_no_partner_sent(record):
+    spoil_a_covered_tick(record, lambda _: [])
+
+
+@caught_by(covering.a_failed_gate_costs_no_final_tick)
+def a_partner_late_by_a_millisecond(record):
+    spoil_a_covered_tick(record, lambda start: [start + 501 * MS])
+
+
+@caught_by(covering.a_failed_gate_costs_no_input)
+def one_copy_in_500_refused(record):
+    for _, _, entry in [judged for judged in covering.in_window(record) if safety.accepted(judged[2])][::500]:
+        answer_with(entry, wire.LATE, None)
+
+
+@caught_by(safety.answers_are_stable)
+def another_answer_from_the_partner(record):
+    entries = (record.inputs[key] for key, gates in record.sendings.items() if len(gates) > 1)
+    answers = middle(entry for entry in entries if safety.accepted(entry)).answers
+    answers.append(answers[-1]._replace(answer=wire.LATE, tick=None))
+
+
+@caught_by(sessions.guests_inputs_get_one_answer_and_act_once)
+def a_guests_refused_input_applied(record):
+    answer_with(an_input(record.guests)[1], wire.LATE, None)
+
+
+@caught_by(sessions.an_ended_session_does_nothing)
+def a_banned_player_who_acts(record):
+    ended = (s for s in record.sessions["banned"] if sessions.told(s, wire.BANNED))
+    entry = next(e for s in ended for e in s.inputs.values() if e.sent > sessions.told(s, wire.BANNED))
+    answer_with(entry, wire.ACCEPTED, entry.tick)
+
+
+@caught_by(sessions.one_ticket_plays_in_one_place)
+def two_sessions_with_one_number(record):
+    *_, older, newer = (session for session in sessions.twins(record) if session.inputs)
+    newer.inputs.update([middle(older.inputs.items())])
+
+
+@caught_by(sessions.one_ticket_plays_in_one_place)
+def an_older_session_left_playing(record):
+    sessions.twins(record)[0].closes.clear()
+
+
+@caught_by(sessions.a_ban_holds)
+def a_banned_player_who_joins(record):
+    record.knocks.append((record.bans[-1][0], 0, "join", record.ended, record.ended, True, False))
+
+
+@caught_by(sessions.a_ban_holds)
+def a_gate_that_forgets_a_ban(record):
+    player, gate, way, *_ = next(knock for knock in record.knocks if knock[2] == "spectator" and knock[6])
+    record.knocks.append((player, gate, way, record.ended, record.ended, True, False))
+
+
+@caught_by(sessions.a_ban_takes_at_most_a_second)
+def a_ban_late_by_a_millisecond(record):
+    player, wait = next(ban for ban in sessions.calm_bans(record) if ban[1] <= SECOND)
+    finals = next(s for s in record.sessions["banned"] if player in s.finals).finals[player]
+    finals[-2] = next(asked for banned, asked, _ in record.bans if banned == player) + 1001 * MS
+
+
+def alter_intents(record, change):
+    for n, exact in enumerate(record.guests.exacts):
+        if exact.state:
+            record.guests.exacts[n] = exact._replace(state=exact.state[:24] + change(exact.state[24:28]) + exact.state[28:])
+
+
+@caught_by(sessions.a_lapse_only_stops_the_body)
+def a_lapse_that_turns_the_body(record):
+    """It makes up a silence too, as a busy computer may have let none run its course."""
+    exact = middle(e for e in safety.found(record.guests) if (e.body, wire.read_state(e.state).last_input) in record.guests.inputs)
+    record.silences.append((exact.body, wire.read_state(exact.state).last_input, record.began, exact.tick))
+    alter_intents(record, lambda intent: bytes([intent[0], intent[1] ^ 1, 0, 0]))
+
+
+@caught_by(sessions.an_intent_lapses_in_time)
+def an_intent_that_never_lapses(record):
+    alter_intents(record, lambda intent: intent[:2] + bytes([60, 1]))
+
+
+@caught_by(sessions.an_intent_lapses_in_time)
+def an_intent_that_lapses_while_its_player_is_heard(record):
+    alter_intents(record, sessions.lapsed)
+
+
+@caught_by(cues.a_cue_is_logged_once)
+def a_cue_logged_twice(record):
+    heard, player, cue = middle(record.cues)
+    record.cues.append((heard, player, cue._replace(number=2**40)))
+
+
+@caught_by(cues.a_cue_is_logged_once)
+def a_refused_cue_sent(record):
+    record.guests.verdicts.append((middle(key for key, number in record.guests.verdicts if number), 0))
+
+
+@caught_by(cues.everyone_gets_every_cue)
+def a_cue_skipped(record):
+    given, came = cues.confirmed(record), cues.audience(record)
+    record.cues.remove(middle(c for c in record.cues if came.get(c[1], 2**63) < given.get(c[2].data, 0)))
+
+
+@caught_by(cues.cues_come_before_their_tick)
+def a_cue_late_by_a_millisecond(record):
+    _, player, cue = record.cues[n := middle(cues.calm_cues(record))]
+    record.cues[n] = record.start(cue.tick) + MS, player, cue
 
 
 @caught_by(waiting.the_venue_waits_for_finality)

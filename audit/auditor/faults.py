@@ -43,6 +43,20 @@ class Saboteur:
     def pause(self, parts, **options):
         self.freeze("pause", parts, parts, **options)
 
+    def stall(self, parts):
+        """A pause that ends just as clients give up on a gate."""
+
+        def begin():
+            self.cluster.signal(parts, SIGSTOP)
+            time.sleep(0.9)
+            self.cluster.signal(parts, SIGCONT)
+
+        self.strike("stall", parts, begin, lambda: None, seconds=0)
+
+    def restart(self, parts):
+        """A kill with a supervisor that starts the part again at once."""
+        self.strike("restart", parts, lambda: (self.cluster.kill(parts), self.cluster.start(parts)), lambda: None, seconds=0)
+
     def cut(self, machine):
         """Players still reach the machine's gate, which can do nothing for them."""
         self.freeze("cut", self.cluster.venue.on_machine(machine), self.cluster.relays(machine), seconds=3.5)
@@ -104,6 +118,9 @@ class Saboteur:
         self.drain(self.cluster.venue.gates[1])
         if thorough:
             self.slow(self.cluster.venue.gates[2])
+        for fault in (self.pause, self.kill, self.stall, self.restart) if thorough else (self.pause, self.kill):
+            wait_for(lambda: sum(crowd.partnered) >= len(self.cluster.venue.gates), STUCK_S)
+            fault([max(zip(crowd.partnered, self.cluster.venue.gates))[1]])
 
     def stop_finality(self):
         """With no director no tick becomes final, though every group of the log has its majority."""

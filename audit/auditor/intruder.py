@@ -29,15 +29,15 @@ FOR_PLAYERS_ONLY = {wire.WELCOME, wire.FRAME, wire.ANSWERS, wire.EXACT, wire.LEF
 class Caller:
     """A connection that keeps all that it hears."""
 
-    def __init__(self, venue, transport=WebSocket):
-        self.venue, self.transport, self.heard = venue, transport, []
+    def __init__(self, venue, transport=WebSocket, gate=0, patience_s=10):
+        self.venue, self.transport, self.gate, self.patience_s, self.heard = venue, transport, gate, patience_s, []
 
     async def __aenter__(self):
         # A gate may turn away a handshake that a busy computer made slow.
         for tries_left in reversed(range(5)):
             try:
-                opening = self.transport.open(*self.venue.public(0), lambda packet: self.heard.extend(wire.split(packet)))
-                self.link = await asyncio.wait_for(opening, 10)
+                opening = self.transport.open(*self.venue.public(self.gate), lambda packet: self.heard.extend(wire.split(packet)))
+                self.link = await asyncio.wait_for(opening, self.patience_s)
                 return self
             except FAILURES:
                 if not tries_left:

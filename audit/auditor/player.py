@@ -43,7 +43,7 @@ class Player:
         self.terms, self.trips, self.sights = None, deque(maxlen=8), deque(maxlen=100)
         self.attempt, self.welcomed, self.refused, self.due = 0, False, False, {}
         self.place = self.goal = (0, 0)
-        self.rebuffs = 0
+        self.rebuffs, self.cues_heard, self.owes_receipt = 0, 0, False
         self.take(None, 0)
 
     def take(self, body, last_input):
@@ -110,6 +110,9 @@ class Player:
                 resume_at = None if self.body is None else self.last_input
                 await self.send(wire.hello(self.attempt, self.ticket, session=self.session, resume_at=resume_at))
             return
+        if self.owes_receipt:
+            self.owes_receipt = False
+            await self.send(wire.cues_heard(self.cues_heard))
         if not self.trips:
             return
         self.leaving |= self.leaves and phase == Phase.PLAY and now() > self.leave_at
@@ -188,6 +191,8 @@ class Player:
         elif kind == wire.ANSWERS:
             body, entries = wire.read_answers(contents)
             self.answered += [n for n, _, _ in entries if body == self.body and self.unanswered.pop(n, None)]
+        elif kind == wire.CUES:
+            self.cues_heard, self.owes_receipt = wire.take_cues(contents, self.cues_heard)[1], True
         elif kind == wire.PONG:
             trip, ahead, terms = wire.read_pong(contents, now())
             self.trips.append((trip, ahead))

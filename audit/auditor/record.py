@@ -12,6 +12,7 @@ from . import history, wire
 from .crowd import read_tape
 from .wire import SECOND
 
+PLOTS = "twin", "banned", "silent", "performer"
 VIEW = struct.Struct("<IiiHBB")
 Answer = namedtuple("Answer", "heard gate answer tick")
 # `asked` is when the player first asked that, so the gate answered no sooner.
@@ -26,13 +27,13 @@ def numbers():
 
 
 class Record:
-    LISTS = "welcomes turned_away closes pongs exacts bad_scenes strays hushes moves".split()
-    BY_PLAYER = "inputs leaves lefts finals provisionals traffic least_trips".split()
+    LISTS = "welcomes turned_away closes pongs exacts bad_scenes strays hushes moves partnerings cues verdicts".split()
+    BY_PLAYER = "inputs leaves lefts finals provisionals traffic least_trips sendings".split()
 
     def __init__(self):
         self.__dict__ |= {name: [] for name in self.LISTS} | {name: {} for name in self.BY_PLAYER}
         self.terms, self.digests, self.views = set(), defaultdict(set), {}
-        self.attached = False
+        self.attached, self.began = False, None
 
     def final_views(self, tick):
         return map(wire.View._make, VIEW.iter_unpack(self.views.get(tick, b"")))
@@ -57,7 +58,7 @@ class TapeReader:
     def __init__(self):
         self.record, self.bodies, self.asked, self.seen = Record(), {}, {}, defaultdict(set)
         self.record.finals, self.record.provisionals = defaultdict(numbers), defaultdict(numbers)
-        self.record.traffic = Counter()
+        self.record.traffic, self.cues_heard, self.partnered = Counter(), Counter(), set()
 
     def sent(self, time, player, gate, kind, contents):
         record, body = self.record, int.from_bytes(contents[:4], "little")
@@ -66,6 +67,13 @@ class TapeReader:
                 first = record.inputs.setdefault((body, number), Input(player, time, tick, intent, [], None))
                 if first.intent != intent:
                     record.inputs[body, number] = first._replace(resent=time)
+                elif player in self.partnered:
+                    record.sendings.setdefault((body, number), {}).setdefault(gate, time)
+        elif kind == wire.HELLO:
+            record.began = record.began or time
+        elif kind == wire.PARTNERED:
+            self.partnered.add(player)
+            record.partnerings.append((time, player, gate, contents[4]))
         elif kind == wire.LEAVE:
             record.leaves.setdefault(body, time)
         elif kind == wire.HUSH:
@@ -99,6 +107,11 @@ class TapeReader:
             record.welcomes.append((time, player, welcome))
             record.terms.add(welcome.terms)
             self.bodies.setdefault(player, set()).add(welcome.body)
+        elif kind == wire.CUES:
+            cues, self.cues_heard[player] = wire.take_cues(contents, self.cues_heard[player])
+            record.cues += [(time, player, cue) for cue in cues]
+        elif kind == wire.CUE_VERDICT:
+            record.verdicts.append(struct.unpack_from("<QQ", contents))
         elif kind == wire.MOVE:
             record.moves.append((time, player, gate, contents.decode()))
         elif kind == wire.LEFT:
@@ -146,16 +159,12 @@ def declared(path, machines):
         yield Fault(fault["do"], parts, int(fault["struck"]), int(fault["undone"]), fault.get("majority_lost", False))
 
 
-def load(folder, faults, program, store):
+def merged(tapes):
     record = Record()
-    record.__dict__ |= json.loads((folder / "notes.json").read_text())
-    record.faults = [Fault(**fault) for fault in record.faults] + list(declared(faults, record.machines) if faults else [])
-    with multiprocessing.Pool(min(multiprocessing.cpu_count(), 12)) as pool:
-        tapes = pool.map(read, sorted(folder.glob("*.tape")))
     for tape in tapes:
         for name in Record.LISTS:
             getattr(record, name).extend(getattr(tape, name))
-        for name in ("leaves", "lefts", "finals", "provisionals", "traffic", "least_trips", "terms"):
+        for name in ("leaves", "lefts", "finals", "provisionals", "traffic", "least_trips", "sendings", "terms"):
             getattr(record, name).update(getattr(tape, name))
         record.inputs.update(tape.inputs)
         for tick, digests in tape.digests.items():
@@ -164,6 +173,16 @@ def load(folder, faults, program, store):
         views = {view for tape in tapes for (view,) in struct.iter_unpack(f"{VIEW.size}s", tape.views.get(tick, b""))}
         record.views[tick] = b"".join(views)
     record.welcomes.sort()
+    return record
+
+
+def load(folder, faults, program, store):
+    with multiprocessing.Pool(min(multiprocessing.cpu_count(), 12)) as pool:
+        record = merged(pool.map(read, sorted(folder.glob("*.tape"))))
+        record.sessions = {plot: pool.map(read, sorted(folder.glob(f"guests/{plot}-*.tape"))) for plot in PLOTS}
+    record.guests = merged([session for sessions in record.sessions.values() for session in sessions])
+    record.__dict__ |= json.loads((folder / "notes.json").read_text())
+    record.faults = [Fault(**fault) for fault in record.faults] + list(declared(faults, record.machines) if faults else [])
     record.set_clock()
     record.replays = history.replays(program, store, min(record.digests, default=0), max(record.digests, default=0))
     record.checkpoints = history.checkpoints(store)

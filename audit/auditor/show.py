@@ -7,6 +7,7 @@ import time
 from .cluster import Cluster
 from .crowd import Crowd
 from .faults import STUCK_S, Saboteur
+from .guests import PLACES, Guests
 from .intruder import come_in, intrude
 from .lurker import lurk
 from .player import Phase
@@ -14,7 +15,7 @@ from .venue import Venue
 from .watch import Watch, wait_for
 from .wire import now
 
-SPARE_PLACES, TOO_MANY = 3, 3
+SPARE_PLACES, TOO_MANY = 3 + PLACES, 3
 
 
 def must(condition, what, seconds=STUCK_S):
@@ -24,9 +25,9 @@ def must(condition, what, seconds=STUCK_S):
 
 def play(venue, watch, options, others, trouble):
     """Returns the notes of a show in which `trouble` is called once everyone is in."""
-    room = (venue.capacity or 0) - others - options.players - options.switchers
+    room = (venue.capacity or 0) - others - options.players - 2 * options.switchers
     latecomers = room + TOO_MANY if 0 <= room <= 100 and not options.others_vary else 0
-    notes = {"gates": venue.gates, "players": options.players + options.switchers, "timed": not options.safety, "stuck": [], "intrusions": []}
+    notes = {"gates": venue.gates, "players": options.players + 2 * options.switchers, "timed": not options.safety, "stuck": [], "intrusions": []}
     notes |= {"others": None if options.others_vary else others, "capacity": venue.capacity if latecomers else None}
     notes |= {"machines": {name: part["machine"] for name, part in venue.parts.items()}, "began": now()}
     notes |= {"switchers": options.switchers, "publics": venue.publics(), "standbys": [], "silencings": []}
@@ -34,6 +35,7 @@ def play(venue, watch, options, others, trouble):
     intruder = 2**62 + now()
     accomplice = intruder - 1
     crowd = Crowd(venue, options.out, options.players, latecomers, options.switchers, options.area, options.seed, intruder + 1)
+    guests = Guests(venue, options, crowd.phase, intruder + 2**32)
     try:
         # The intruder takes its body early, as a busy venue may rightly refuse newcomers, and for a long time.
         asyncio.run(come_in(venue, intruder))
@@ -49,6 +51,7 @@ def play(venue, watch, options, others, trouble):
         crowd.phase.value = Phase.STAY
         time.sleep(1)
         must(crowd.nobody_leaving, "the last leave")
+        must(guests.gone, "the guests to be answered, replaced, banned or let out")
         watch.advances(60, STUCK_S)
         crowd.phase.value = Phase.DOORS
         must(crowd.decided, "latecomers to be let in or turned away")
@@ -61,7 +64,9 @@ def play(venue, watch, options, others, trouble):
         notes["stuck"].append(str(error))
     finally:
         notes |= {"ended": now(), "census": watch.bodies()}
-        notes["clients_ended_well"] = crowd.stop()
+        players_ended_well = crowd.stop()
+        guests_notes, guests_ended_well = guests.stop()
+        notes |= guests_notes | {"clients_ended_well": players_ended_well and guests_ended_well}
     # The archive is a few seconds behind.
     watch.advances(150, 20)
     watch.stop()
@@ -69,7 +74,7 @@ def play(venue, watch, options, others, trouble):
 
 
 def local(options):
-    capacity = options.bots + options.players + options.switchers + SPARE_PLACES
+    capacity = options.bots + options.players + 2 * options.switchers + SPARE_PLACES
     cluster = Cluster(options.program, options.out / "cluster", capacity, small=options.safety)
     try:
         cluster.open()

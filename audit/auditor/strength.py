@@ -1,6 +1,6 @@
 """Whether the run was hard enough to mean anything."""
 
-from . import wire
+from . import covering, cues, sessions, wire
 from .changing import across_a_change
 from .safety import accepted, found
 from .wire import SECOND
@@ -17,8 +17,11 @@ def counts(record):
     restarts = [fault for fault in record.faults if fault.do == "power"]
     verdicts = [entry.answers[0].answer for entry in entries if entry.answers]
     across = sum(any(e.answers[0].heard < f.struck and f.undone < e.resent for f in restarts) for e in again)
+    ages, refusals = [age for *_, age in covering.sightings(record)], [knock for knock in record.knocks if knock[6]]
+    first_ban = record.bans[0][0] if record.bans else None
+    after_restart = {gate for player, gate, _, sent, *_ in refusals if player == first_ban and any(f.undone < sent for f in restarts)}
     return {
-        "players": (len(record.finals), (200 if record.timed else 20) + record.switchers),
+        "players": (len(record.finals), (200 if record.timed else 20) + 2 * record.switchers),
         "accepted inputs": (sum(map(accepted, entries)), players * (5 * seconds if record.timed else 50)),
         "inputs refused as late": (verdicts.count(wire.LATE), players),
         "inputs refused as early": (verdicts.count(wire.EARLY), players // 4),
@@ -28,6 +31,18 @@ def counts(record):
         "of those, after a `Move`": (sum(1 for _ in across_a_change(record, moved=True)), sum(f.do == "drain" for f in record.faults)),
         "`Move`s to a named gate": (sum(bool(address) for *_, address in record.moves), 0),
         "attempts by standby and by `Hush`": (len(record.standbys) + len(record.silencings), 27),
+        "inputs answered by both a gate and its partner": (covering.answered_by_both(record), record.switchers),
+        "partnered players whose own gate failed": (len(covering.victims(record)), 0 if record.attached else 1),
+        "final ticks owed to partnered players while a gate failed": (len(ages), 0),
+        "of those, never sent": (ages.count(None), 0),
+        "of those, the oldest on arrival, ms": (max(filter(None, ages), default=0) // 1000, 0),
+        "sessions of one ticket": (len(sessions.twins(record)), 3),
+        "bans": (len(record.bans), 2),
+        "fresh tickets refused as banned": (len(refusals), 3 * len(record.gates)),
+        "gates that refused the first ban after a power cut": (len(after_restart), 1 if restarts else 0),
+        "intents seen to hold and then lapse": (sessions.lapses(record), 1 if record.timed else 0),
+        "cues": (len(cues.confirmed(record)), 10),
+        "cues taken by players": (len(record.cues), 10 * players),
         "final ticks": (len(record.views), 20 * seconds if record.timed else 300),
         "final scenes": (sum(map(len, record.finals.values())) // 2, players * (15 * seconds if record.timed else 200)),
         "exact states": (sum(1 for _ in found(record)), players * 10),
@@ -63,6 +78,10 @@ def every_fault_struck(record):
             stalled |= len(ticks) > 1 and ticks[0] is not None and ticks[0] == ticks[-1]
         if not record.began - 2 * SECOND < fault.struck < record.ended:
             yield f"{fault} was outside the show"
+        elif fault.do == "stall":
+            gate = record.gates.index(fault.parts[0])
+            if any(e.gate == gate and fault.struck + SECOND // 10 < e.asked and e.heard < fault.struck + SECOND * 8 // 10 for e in record.exacts):
+                yield f"the gate answered during {fault}"
         elif fault.do == "slow":
             if not any(to and record.gates[gate] in fault.parts and fault.struck < at for at, _, gate, to in record.moves):
                 yield f"nobody was sent to a named gate after {fault}"

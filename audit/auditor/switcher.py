@@ -32,10 +32,7 @@ class Line:
     def receive(self, packet):
         self.player.tape.write(self.player.number, self.gate, False, packet)
         for kind, contents in wire.split(packet):
-            if kind == wire.READY:
-                self.ready, self.heard = True, now()
-            elif self is self.player.line or kind == wire.ANSWERS:
-                self.player.hear(kind, contents)
+            self.player.hear_on(self, kind, contents)
 
     def abort(self):
         self.dialling.cancel()
@@ -112,6 +109,12 @@ class Switcher(Player):
 
     async def send(self, packet):
         await self.line.send(packet)
+
+    def hear_on(self, line, kind, contents):
+        if kind == wire.READY:
+            line.ready, line.heard = True, now()
+        elif line is self.line or kind == wire.ANSWERS:
+            self.hear(kind, contents)
 
     def hear(self, kind, contents):
         super().hear(kind, contents)

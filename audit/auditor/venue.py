@@ -26,7 +26,7 @@ def token(claims, sign, algorithm="EdDSA"):
 class Venue:
     def __init__(self, config):
         settings = tomllib.loads(Path(config).read_text())
-        self.parts = settings["parts"]
+        self.config, self.parts = config, settings["parts"]
         self.capacity = settings.get("capacity")
         self.keys = Path(config).parent / settings["keys"]
         self.gates = [name for name, part in self.parts.items() if "public" in part]
@@ -44,6 +44,6 @@ class Venue:
     def sign(self, data):
         return load_pem_private_key((self.keys / "tickets.key").read_bytes(), None).sign(data)
 
-    def ticket(self, player, area=None, valid_s=86_400):
+    def ticket(self, player, area=None, valid_s=86_400, role=None):
         claims = {"sub": str(player), "exp": int(time.time()) + valid_s}
-        return token(claims | ({"area": area} if area else {}), self.sign)
+        return token(claims | ({"area": area} if area else {}) | ({"role": role} if role else {}), self.sign)

@@ -3,7 +3,7 @@
 import json
 import multiprocessing
 
-from . import changing, deadlines, safety, strength, waiting
+from . import changing, covering, cues, deadlines, safety, sessions, strength, waiting
 from .doctor import DOCTORS
 
 UNTIMED = {
@@ -23,6 +23,13 @@ UNTIMED = {
     changing.a_standby_gets_nothing: "P11",
     changing.hush_silences_only_its_own_seat: "P11",
     changing.a_move_names_another_gate: "P9",
+    sessions.guests_inputs_get_one_answer_and_act_once: "P2 P3",
+    sessions.an_ended_session_does_nothing: "P2 P11",
+    sessions.one_ticket_plays_in_one_place: "P2 P6",
+    sessions.a_ban_holds: "bans",
+    sessions.a_lapse_only_stops_the_body: "P6",
+    cues.a_cue_is_logged_once: "cues",
+    cues.everyone_gets_every_cue: "cues",
     strength.the_load_was_heavy_enough: "run",
     strength.every_fault_struck: "run",
 }
@@ -31,6 +38,11 @@ TIMED = {
     deadlines.the_schedule_is_kept: "P4",
     deadlines.players_are_served_again_in_time: "P7",
     deadlines.guards_hold: "guards",
+    covering.a_failed_gate_costs_no_final_tick: "P4",
+    covering.a_failed_gate_costs_no_input: "P3",
+    sessions.a_ban_takes_at_most_a_second: "bans",
+    sessions.an_intent_lapses_in_time: "P6",
+    cues.cues_come_before_their_tick: "cues",
 }
 AFTER_AN_OUTAGE = {waiting.the_venue_waits_for_finality: "P10"}
 # Each job gets a copy of this by forking, and so may spoil it.

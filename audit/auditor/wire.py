@@ -5,12 +5,15 @@ import struct
 import time
 from collections import namedtuple
 
-HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH = range(1, 10)
+HELLO, PING, INPUTS, LEAVE, ASK_EXACT, ASK_VENUE, BYE, STAND_BY, HUSH, PARTNERED = range(1, 11)
+CUES_HEARD, GIVE_CUE, PARTNER, CUES, CUE_VERDICT = 32, 33, 140, 160, 161
 CLOSE, WELCOME, TURNED_AWAY, PONG, ANSWERS, SLOW_DOWN, FRAME, LEFT, EXACT, VENUE_PART, MOVE, READY = range(128, 140)
 ACCEPTED, LATE, EARLY, NO_BODY, TOO_OLD = range(5)
 FOUND, ABSENT, NOT_FINAL_YET, NO_LONGER_KEPT, TRY_AGAIN = range(5)
 OWN, OTHERS, FINAL, GRID, FARTHER = range(1, 6)
 FULL, OVERLOADED = 1, 2
+REPLACED, BANNED = 5, 12
+DIALLING, WELCOMED, GIVEN_UP = range(3)
 MS, SECOND = 1_000, 1_000_000
 
 INPUT = struct.Struct("<IQ4s")
@@ -19,6 +22,7 @@ Welcome = namedtuple("Welcome", "attempt player body since last_input terms")
 View = namedtuple("View", "body x y z facing pose")
 # `note` is the last input of an Own section, and the digest of a Final one. `base` is the scene that its list is written against.
 Scene = namedtuple("Scene", "section note tick count lead list base")
+Cue = namedtuple("Cue", "number by tick lasts elapsed topic data")
 State = namedtuple("State", "view intent last_input trail age")
 
 
@@ -43,10 +47,11 @@ def new_session():
     return secrets.randbits(64)
 
 
-def hello(attempt, ticket, version=2, seat=0, session=None, resume_at=None):
+def hello(attempt, ticket, version=2, seat=0, session=None, resume_at=None, partner_of=None):
     """With no `session`, it begins a new one. `resume_at` is the last input of one that only resumes."""
     session = new_session() if session is None else session
     purpose = b"\0" if resume_at is None else struct.pack("<BI", 1, resume_at)
+    purpose = purpose if partner_of is None else struct.pack("<BH", 2, partner_of)
     return message(HELLO, struct.pack("<HIQ", version, attempt, session) + purpose + ticket.encode(), seat)
 
 
@@ -56,6 +61,20 @@ def stand_by(ticket):
 
 def hush(attempt, seat=0):
     return message(HUSH, struct.pack("<I", attempt), seat)
+
+
+def partnered(serial, state):
+    return message(PARTNERED, struct.pack("<IB", serial, state))
+
+
+def cues_heard(through):
+    return message(CUES_HEARD, struct.pack("<Q", through))
+
+
+def give_cue(body, key, topic, data):
+    """For two seconds from now, and to last a second."""
+    strings = b"".join(struct.pack("<H", len(text)) + text.encode() for text in (topic, data))
+    return message(GIVE_CUE, struct.pack("<IQQII", body, key, 0, 30, 0) + strings)
 
 
 def ping(echo):
@@ -94,6 +113,18 @@ def read_pong(contents, arrived):
     """The round trip, how far the venue's clock is ahead, and the terms."""
     echo, received, sent, *terms = struct.unpack("<QQQQQQI", contents)
     return arrived - echo - (sent - received), (received - echo + sent - arrived) // 2, Terms(*terms)
+
+
+def take_cues(contents, heard):
+    """The cues that are new to a client, and how far it has heard then."""
+    (after, through), at, cues = struct.unpack_from("<QQ", contents), 16, []
+    while at < len(contents):
+        fields, at = list(struct.unpack_from("<QIQII", contents, at)), at + 28
+        for _ in ("topic", "data"):
+            end = at + 2 + struct.unpack_from("<H", contents, at)[0]
+            fields, at = [*fields, contents[at + 2 : end].decode()], end
+        cues.append(Cue(*fields))
+    return ([cue for cue in cues if cue.number > heard], max(heard, through)) if after <= heard else ([], heard)
 
 
 def _step(contents, at):

@@ -40,13 +40,18 @@ def answered_by_both(record):
     return sum(len({a.gate for a in entry.answers} & record.sendings.get(key, {}).keys()) > 1 for key, entry in record.inputs.items())
 
 
+def sound(record, gate, moment):
+    """Whether it lasted long enough to pass on an input that it was sent then."""
+    return not any(record.gates[gate] in f.parts and f.struck - 50 * MS < moment < f.undone for f in record.faults)
+
+
 def in_window(record):
     """Inputs that a partnered player sent to a sound gate in time, while another was under a fault."""
     for fault in gate_faults(record):
         players, ticks = owed(record, fault), set(during(record, fault))
         for key, gates in record.sendings.items():
             if (entry := record.inputs[key]).player in players and entry.tick in ticks:
-                ages = [sent - record.start(entry.tick) for gate, sent in gates.items() if record.gates[gate] not in fault.parts]
+                ages = [sent - record.start(entry.tick) for gate, sent in gates.items() if sound(record, gate, sent)]
                 if any(-900 * MS < age < 290 * MS for age in ages):
                     yield fault, key, entry
 

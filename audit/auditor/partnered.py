@@ -13,7 +13,7 @@ from .wire import MS, SECOND, now
 class Partnered(Player):
     def __init__(self, *arguments):
         super().__init__(*arguments, leaves=False, latecomer=False)
-        self.line = self.old = self.partner = None
+        self.line = self.old = self.partner = self.earlier_partner = self.sent_to = None
         self.attempts, self.serial, self.state, self.copied = itertools.count(1), 0, wire.DIALLING, set()
         self.heard, self.until, self.failures, self.served = 0, 0, 0, True
 
@@ -30,22 +30,24 @@ class Partnered(Player):
             if self.welcomed and self.partner:
                 await self.keep_the_partner()
             await asyncio.sleep(1 / 30)
-        for line in filter(None, (self.line, self.old, self.partner)):
+        for line in filter(None, (self.line, self.old, self.partner, self.earlier_partner)):
             line.abort()
 
     def is_partnered(self):
         return self.welcomed and self.served and self.state == wire.WELCOMED
 
     async def change_gate(self):
-        """It resumes on the partner's connection if it can."""
+        """It goes where a `Move` says, and otherwise resumes on the partner's connection if it can."""
         self.failures = 0 if self.served else self.failures + 1
         self.patience, self.served = PATIENCE * min(1 + self.failures // 2, 8), False
         if self.welcomed:
             await self.send(wire.hush(self.attempt))
-        promoted = self.state == wire.WELCOMED and not self.partner.ended()
-        for line in filter(None, (self.old, None if promoted else self.partner)):
+        promoted = self.state == wire.WELCOMED and not self.partner.ended() and self.sent_to in (None, self.partner.gate)
+        gate = (self.gate + 1) % len(self.venue.gates) if self.sent_to is None else self.sent_to
+        for line in filter(None, (self.old, self.earlier_partner)):
             line.abort()
-        self.old, self.line = self.line, self.partner if promoted else Line(self, (self.gate + 1) % len(self.venue.gates))
+        self.old, self.line = self.line, self.partner if promoted else Line(self, gate)
+        self.earlier_partner, self.sent_to = None if promoted else self.partner, None
         self.gate, self.partner, self.serial, self.state = self.line.gate, None, 0, wire.DIALLING
         self.attempt, self.welcomed, self.heard, self.until, self.due = next(self.attempts), False, now(), 2**63, {}
 
@@ -81,6 +83,8 @@ class Partnered(Player):
     def hear_on(self, line, kind, contents):
         if line is self.line and kind == wire.PARTNER:
             self.be_given(*struct.unpack_from("<IIH", contents), contents[10:].decode())
+        elif line is self.line and kind == wire.MOVE:
+            self.sent_to, self.until = self.venue.publics().index(contents.decode()) if contents else None, 0
         elif line is self.line or kind in (wire.ANSWERS, wire.CUES):
             self.hear(kind, contents)
         elif line is self.partner and self.state != wire.GIVEN_UP:
@@ -90,8 +94,9 @@ class Partnered(Player):
 
     def be_given(self, attempt, serial, named, address):
         if attempt == self.attempt and serial > self.serial:
-            if self.partner:
-                self.partner.abort()
+            for line in filter(None, (self.partner, self.earlier_partner)):
+                line.abort()
+            self.earlier_partner = None
             self.serial, self.named, self.partner_attempt, self.state = serial, named, next(self.attempts), wire.DIALLING
             self.partner = Line(self, self.venue.publics().index(address)) if address else None
             self.due["report"] = self.due["greet"] = 0

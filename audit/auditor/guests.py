@@ -41,7 +41,8 @@ class Guest(Player):
             await self.send(wire.inputs(self.body, [entry for entry, _ in self.unanswered.values()]))
 
     def hear(self, kind, contents):
-        if kind == wire.LEFT:
+        # A busy venue may rightly refuse newcomers for longer than the show lasts.
+        if kind == wire.LEFT or (kind == wire.TURNED_AWAY and self.phase() > Phase.PLAY):
             self.finish()
         elif kind == wire.CLOSE and contents[4] in (wire.REPLACED, wire.BANNED):
             if self.body and self.trips and not self.ended:
@@ -123,7 +124,7 @@ class Guests:
 
     async def work(self):
         await until(lambda: self.phase.value >= Phase.PLAY)
-        plots = asyncio.gather(self.twins(), self.stewards(), self.silences(), self.band(), self.operator())
+        plots = asyncio.gather(self.twins(), self.stewards(), self.first_banned(), self.silences(), self.band(), self.operator())
         await until(lambda: plots.done() or self.phase.value == Phase.STOP)
         for tape in self.tapes:
             tape.file.flush()
@@ -162,21 +163,31 @@ class Guests:
             await self.see_out(guest)
 
     async def stewards(self):
-        """Bans one player after another. The first and the latest then try every gate with fresh tickets."""
-        banned = []
+        """Bans one player after another. A second later each tries every gate with fresh tickets."""
         while self.playing():
             guest = self.enter("banned", next(self.numbers))
             await self.let_in(guest)
+            if guest.task.done():
+                return
             await asyncio.sleep(1)
             asked = now()
             while not await self.operate("ban", guest.number):
                 await asyncio.sleep(0.3)
             self.notes["bans"].append((guest.number, asked, now()))
-            banned.append(guest.number)
             await asyncio.sleep(1)
-            ways = itertools.product({banned[0], banned[-1]}, range(len(self.venue.gates)), ("join", "standby", "spectator"))
-            await asyncio.gather(guest.task, *(self.knock(*way) for way in ways))
+            await asyncio.gather(guest.task, self.knock_everywhere(guest.number))
             await asyncio.sleep(1)
+
+    async def first_banned(self):
+        """It goes on trying, through every fault."""
+        while self.playing():
+            await asyncio.sleep(3)
+            for player, _, _ in self.notes["bans"][:1]:
+                await self.knock_everywhere(player)
+
+    async def knock_everywhere(self, player):
+        ways = itertools.product(range(len(self.venue.gates)), ("join", "standby", "spectator"))
+        await asyncio.gather(*(self.knock(player, *way) for way in ways))
 
     async def knock(self, player, gate, way):
         ticket = self.venue.ticket(player, role="spectator" if way == "spectator" else None)

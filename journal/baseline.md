@@ -18,3 +18,18 @@ on one computer, each once, on 32 shared cores:
 Rollback was one pass a frame in each. Ten minutes earlier, on c579b34, the crush was void twice, once with a connection for each player and once
 shared: its bots fell behind. Other work was running then, and a bot's thread had 2,000 players where it now has 1,000; we changed both at once
 and do not know which mattered. The crush is the touchiest scenario that we have, since all its players sit within 100 ms of the window's edge.
+
+## The second baseline
+
+The rebuilt gate is measured against **e44e145**: the old gate, with a measure that is true to the player. Bots choose their gates at random and acknowledge
+packets as browsers do, and a tick is timed to the players that it is sent to.
+
+| `peak.toml`, 400 nodes | 56 gates, on a quick set of machines | 60 gates, on a slow set |
+|---|---|---|
+| Server cores (gates) | 38.7 (30.0) | 59.4 (46.2), overloaded |
+| Between machines, MB a second | 2,420 | 2,600 |
+| Late ticks of 1,800, at the players | 160 | 648 |
+| The same, timed to the last gate as before | 0 | 0 |
+
+The last two rows are why the measure had to change. With 10,000 players at 30 inputs a second on one 32-core computer it held 764 to 829 players for each server core, in three runs that
+were all void.

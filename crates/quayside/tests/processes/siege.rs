@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll};
 use quayside_cluster::address::Group;
 use quayside_cluster::calls::{Action, Call};
+use quayside_server::keys;
 use quayside_server::mesh::Mesh;
 use quayside_server::operator::Operator;
 use serde_json::Value;
@@ -56,8 +57,13 @@ fn everyone_gets_in_and_no_answer_is_wrong_or_missing_during_a_siege() {
 fn a_gates_key_does_not_close_the_doors_and_the_attempt_is_counted() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let up = Up::start(folder.path(), 3);
-    let (me, mut config) = ("gate-1".parse().unwrap(), up.config.clone());
-    config.parts.get_mut(&me).unwrap().inner = "127.0.0.1:0".into();
+    // The key is of a gate that is not running. A second process of one that is would be refused before it could speak.
+    let (me, mut config) = ("gate-9".parse().unwrap(), up.config.clone());
+    let mut post = config.parts[&"gate-1".parse().unwrap()].clone();
+    (post.inner, post.public, post.monitor) = ("127.0.0.1:0".into(), Some("127.0.0.1:1".into()), None);
+    config.parts.insert(me, post);
+    config.save().unwrap();
+    keys::make_missing(&config).unwrap();
     let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(64));
     let mut thief = Mesh::open(&config, me, poll.registry()).unwrap();
 

@@ -9,6 +9,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [A tick in two halves](a-tick-in-two-halves.md): doing a tick's physics while its window is still open.
 - [A full house](a-full-house.md): 40,000 players on a hundred machines.
 - [From the seal to the gates](from-the-seal-to-the-gates.md): what leaves first, and followers that commit without their leader.
+- [A full house with partners](a-full-house-with-partners.md): the same, timed at the players, and what it now costs.
 - [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
 - [The baseline](baseline.md): what Quayside is measured against.
 
@@ -55,6 +56,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 
 ## Gates and players
 
+- [A gate for each machine](a-gate-for-each-machine.md): the whole crowd at every gate, and a thread for each core.
 - [The cost of a packet](the-cost-of-a-packet.md): the transports, and congestion control for frames that go stale.
 - [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
 - [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.

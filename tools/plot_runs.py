@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws benchmarks/scaling.png and benchmarks/long-night.png from the kept runs. Needs matplotlib."""
+"""Draws scaling.png, growth.png and long-night.png in benchmarks/ from the kept runs. Needs matplotlib."""
 
 import csv
 import json
@@ -46,6 +46,17 @@ def scaling():
     figure.savefig(BENCHMARKS / "scaling.png", dpi=80)
 
 
+def growth():
+    paths = sorted(BENCHMARKS.glob("runs/with-partners/growth/*.json"))
+    sixty = [path for path in paths if "60-gates" in path.name]
+    in_proportion = [path for path in paths if path not in sixty] + sixty[-1:]
+    figure, rows = plt.subplots(2, 3, figsize=(13, 7), layout="constrained")
+    for row, paths, label in zip(rows, (sixty, in_proportion), ("60 gates", "a gate for 667")):
+        reports = [json.loads(path.read_text()) for path in paths]
+        sweep(row, reports, lambda it: it["players"]["wanted"], f"players, with {label}")
+    figure.savefig(BENCHMARKS / "growth.png", dpi=80)
+
+
 def long_night():
     most = {column: defaultdict(lambda: defaultdict(int)) for column in ("memory_bytes", "disk_bytes")}
     for row in csv.DictReader(open(BENCHMARKS / "long-night.csv")):
@@ -64,4 +75,5 @@ def long_night():
 
 
 scaling()
+growth()
 long_night()

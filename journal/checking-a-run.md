@@ -68,4 +68,4 @@ Two later changes were read in the same way:
 Those process tests still fail on a computer that is starved. With 20 busy loops on their 4 cores for the first 10 s, 24 of 120 players were neither let in nor
 turned away before their clients gave up, at 10 s. Their joins [waited in the gate's socket](a-starved-gate.md). On quiet cores the slowest join took 0.43 s.
 
-[docs/checking.md](../docs/checking.md#where-the-check-is-softer-than-the-promises) has the same review of the check's readings.
+[docs/checking.md](../docs/checking.md) has the same review of the check's readings.

@@ -42,7 +42,8 @@ def answered_by_both(record):
 
 def sound(record, gate, moment):
     """Whether it lasted long enough to pass on an input that it was sent then."""
-    return not any(record.gates[gate] in f.parts and f.struck - 50 * MS < moment < f.undone for f in record.faults)
+    failures = (f for f in record.faults if f.do != "drain")
+    return not any(record.gates[gate] in f.parts and f.struck - 50 * MS < moment < f.undone for f in failures)
 
 
 def in_window(record):

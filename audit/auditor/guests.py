@@ -42,7 +42,7 @@ class Guest(Player):
 
     def hear(self, kind, contents):
         # A busy venue may rightly refuse newcomers for longer than the show lasts.
-        if kind == wire.LEFT or (kind == wire.TURNED_AWAY and self.phase() > Phase.PLAY):
+        if kind == wire.LEFT or (kind == wire.TURNED_AWAY and self.body is None and self.phase() > Phase.PLAY):
             self.finish()
         elif kind == wire.CLOSE and contents[4] in (wire.REPLACED, wire.BANNED):
             if self.body and self.trips and not self.ended:

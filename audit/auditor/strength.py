@@ -37,7 +37,7 @@ def counts(record):
         "of those, never sent": (ages.count(None), 0),
         "of those, the oldest on arrival, ms": (max(filter(None, ages), default=0) // 1000, 0),
         "sessions of one ticket": (len(sessions.twins(record)), 3),
-        "bans": (len(record.bans), 10 if record.timed else 1),
+        "bans": (len(record.bans), 10 if record.timed else 2),
         "fresh tickets refused as banned": (len(refusals), 3 * len(record.gates)),
         "standbys and spectators let in by a gate that had not heard of their ban": (sum(knock[5] for knock in record.knocks), 0),
         "gates that refused the first ban after a power cut": (len(after_restart), 1 if restarts else 0),

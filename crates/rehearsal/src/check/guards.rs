@@ -223,7 +223,7 @@ impl Judge<'_> {
         });
     }
 
-    /// The crowd is drawn in the past, so a frame is waived if it is drawn while a waiver holds, or shows a tick of then.
+    /// A frame is waived only if it is drawn while a waiver holds, whichever tick it shows.
     fn whole_crowd(&mut self, frames: &[DrawnFrame]) {
         let of = |period: &Period| {
             let is_waived = |frame: &DrawnFrame| period.without.cover(&(frame.at..Time(frame.at.0 + 1)));

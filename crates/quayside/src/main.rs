@@ -1,5 +1,6 @@
 //! The command line. Each command has a file of its own, with its options and a `run`.
 
+mod admission;
 mod bench;
 mod bots;
 mod check;

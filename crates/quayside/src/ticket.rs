@@ -8,6 +8,8 @@ use quayside_server::{Config, keys, misuse};
 use quayside_wire::{Area, PlayerId, Profile, Ticket};
 use quayside_world::PlayerRole;
 
+use crate::admission::WayIn;
+
 /// Prints a ticket, or several, one a line.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside ticket --config show/cluster.toml --player 7 --zone pit")]
@@ -39,11 +41,16 @@ pub struct Options {
     /// How long it can be used to come in
     #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
     valid_s: u32,
+    /// Print JSON that also has the gates' addresses and certificate: all that a client needs to join
+    #[arg(long)]
+    admission: bool,
 }
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let issuer = keys::ticket_issuer(&Config::load(&self.config)?)?;
+        let config = Config::load(&self.config)?;
+        let issuer = keys::ticket_issuer(&config)?;
+        let way_in = self.admission.then(|| WayIn::of(&config)).transpose()?;
         let area = self.zone.map_or(Area::Anywhere, Area::Zone);
         let expires = wall_time() + Duration::from_secs(self.valid_s.into());
         let profile = Profile::new(self.role, &self.name.unwrap_or_default(), &self.look.unwrap_or_default())
@@ -51,7 +58,11 @@ impl Options {
         let (beside, plain) = (self.beside.map(PlayerId), Ticket::new(PlayerId(0), area, expires));
         let ticket = Ticket { profile, beside, ..plain };
         for player in (self.player..=u64::MAX).take(self.count).map(PlayerId) {
-            writeln!(stdout(), "{}", issuer.issue(&Ticket { player, ..ticket.clone() }))?;
+            let signed = issuer.issue(&Ticket { player, ..ticket.clone() });
+            match &way_in {
+                Some(way_in) => writeln!(stdout(), "{}", serde_json::to_string(&way_in.admit(signed))?)?,
+                None => writeln!(stdout(), "{signed}")?,
+            }
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -19,7 +19,7 @@ use quayside_server::{Config, Misuse, Operator, gate};
 
 pub use self::live::Live;
 pub use self::recording::Recording;
-use crate::site::{LOOPBACK, Pages, Reply, Route, Site};
+use crate::site::{BoxOffice, LOOPBACK, Pages, Reply, Route, Site};
 
 const BOARD: &str = "/api/console/board";
 const OVERVIEW: &str = "/api/console/overview";
@@ -37,6 +37,9 @@ pub struct Options {
     /// Serve it at this address, for stewards elsewhere: over HTTPS, with the gates' certificate [default: loopback]
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
+    /// Also serve the venue's page, and give a ticket to anyone on this computer who opens it. It needs keys/tickets.key
+    #[arg(long, conflicts_with = "listen")]
+    box_office: bool,
     #[command(flatten)]
     page: Page,
 }
@@ -54,12 +57,16 @@ pub struct Page {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let operator = Operator::new(Config::load(&self.config)?)?;
-        let site = match self.listen {
+        let mut site = match self.listen {
             Some(interface) => {
                 Site::bind(interface, self.page.port)?.secured(gate::web_tls(&operator.config)?)
             }
             None => self.page.bind()?,
         };
+        if self.box_office {
+            site = site.with(BoxOffice::new(&operator.config, operator.config.venue.bounds())?);
+            println!("Play at {}/venue/", site.url()?);
+        }
         self.page.serve(site, Live::new(operator.clone(), None), Some(&operator.token))
     }
 }

@@ -1,16 +1,15 @@
 //! Stands in for an operator's login service: it gives anybody a ticket, and tells them the way in.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use quayside_client::transport::Trust;
 use quayside_server::recorder::wall_time;
-use quayside_server::{Config, gate, keys};
+use quayside_server::{Config, keys};
 use quayside_wire::{Area, PlayerId, Profile, Ticket, TicketIssuer};
 use quayside_world::{Bounds, PlayerRole, Venue};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-use super::{LOOPBACK, Reply, Request, Route};
+use super::{Reply, Request, Route};
+use crate::admission::WayIn;
 
 const TICKET_LASTS: Duration = Duration::from_secs(60 * 60);
 /// Bots have the numbers below this.
@@ -18,8 +17,7 @@ const FIRST_VISITOR: u64 = 1 << 32;
 
 pub struct BoxOffice {
     issuer: TicketIssuer,
-    gates: Vec<String>,
-    certificates: Vec<String>,
+    way_in: WayIn,
     venue: Venue,
     landing: Bounds,
     /// Where performers come in.
@@ -40,27 +38,11 @@ struct Visitor {
     beside: Option<u64>,
 }
 
-/// The `Admission` of the TypeScript client.
-#[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-struct Admission<'a> {
-    ticket: String,
-    gates: &'a [String],
-    certificates: &'a [String],
-    /// A browser can pin a certificate only for WebTransport. Gates take `ws://` from their own computer.
-    plain_web_socket: bool,
-}
-
 impl BoxOffice {
     pub fn new(config: &Config, landing: Bounds) -> anyhow::Result<BoxOffice> {
-        let certificates = match gate::trust(config)? {
-            Trust::Pinned(hashes) => hashes.iter().map(ToString::to_string).collect(),
-            Trust::Authorities => Vec::new(),
-        };
-        let gates = config.gates().map(|(_, address)| address.to_owned()).collect();
         let (issuer, venue) = (keys::ticket_issuer(config)?, config.venue.clone());
         let stage_door = venue.zone("stage").unwrap_or(landing);
-        Ok(BoxOffice { issuer, gates, certificates, venue, landing, stage_door })
+        Ok(BoxOffice { issuer, way_in: WayIn::of(config)?, venue, landing, stage_door })
     }
 
     pub fn with_stage_door(self, stage_door: Bounds) -> BoxOffice {
@@ -85,16 +67,7 @@ impl BoxOffice {
             beside: visitor.beside.map(PlayerId),
             ..Ticket::new(player, Area::Rect(area), wall_time() + TICKET_LASTS)
         };
-        let (ticket, gates, certificates) = (self.issuer.issue(&ticket), &self.gates, &self.certificates);
-        let is_local = |gate: &String| {
-            gate.parse().is_ok_and(|gate: SocketAddr| gate.ip() == LOOPBACK || gate.ip().is_unspecified())
-        };
-        Ok(Reply::json(&Admission {
-            ticket,
-            gates,
-            certificates,
-            plain_web_socket: gates.iter().all(is_local),
-        }))
+        Ok(Reply::json(&self.way_in.admit(self.issuer.issue(&ticket))))
     }
 }
 

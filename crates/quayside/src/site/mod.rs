@@ -57,9 +57,13 @@ impl Site {
         self
     }
 
+    pub fn url(&self) -> anyhow::Result<String> {
+        Ok(format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.listener.local_addr()?))
+    }
+
     /// Serves on threads of its own, until the process ends. Returns its URL.
     pub fn open(self) -> anyhow::Result<String> {
-        let (address, needs_tls) = (self.listener.local_addr()?, self.tls.is_some());
+        let (url, needs_tls) = (self.url()?, self.tls.is_some());
         // It may share a computer with the show.
         http::serve(
             self.listener,
@@ -67,7 +71,7 @@ impl Site {
             Some(Precedence::Spare),
             Routes { routes: self.routes, needs_tls },
         )?;
-        Ok(format!("{}://{address}", if needs_tls { "https" } else { "http" }))
+        Ok(url)
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use quayside_cluster::Address;
 use quayside_server::config::by_name;
@@ -13,6 +14,8 @@ use quayside_server::{Config, Operator};
 use serde::Serialize;
 
 use self::diagnosis::Diagnosis;
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// Asks every part of a running cluster how it is. Exits 1, and says why, unless ticks are becoming final in time
 /// and players can join. A venue that is full, or closed on purpose, is well.
@@ -25,12 +28,14 @@ pub struct Options {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    /// Ask again until all is well, for at most this long, as after starting a cluster
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, hide_default_value = true)]
+    wait_s: u32,
 }
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let config = Config::load(&self.config)?;
-        let survey = Survey::take(&Operator::new(config.clone())?);
+        let (config, survey) = self.survey()?;
         if self.json {
             writeln!(stdout(), "{}", serde_json::to_string_pretty(&survey)?)?;
         } else {
@@ -42,6 +47,24 @@ impl Options {
             survey.problems.iter().try_for_each(|problem| writeln!(stdout(), "PROBLEM: {problem}"))?;
         }
         Ok(if survey.problems.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// A cluster that is starting may not have written its file or its keys yet.
+    fn survey(&self) -> anyhow::Result<(Config, Survey)> {
+        let deadline = Instant::now() + Duration::from_secs(self.wait_s.into());
+        let ask = || -> anyhow::Result<_> {
+            let config = Config::load(&self.config)?;
+            Ok((config.clone(), Survey::take(&Operator::new(config)?)))
+        };
+        loop {
+            let asked = ask();
+            if asked.as_ref().is_ok_and(|(_, survey)| survey.problems.is_empty())
+                || Instant::now() >= deadline
+            {
+                return asked;
+            }
+            std::thread::sleep(ASK_EVERY);
+        }
     }
 }
 

@@ -62,7 +62,7 @@ test(
     expect(said).toMatch(/announcement +\{"text": "Good evening!"\}/);
     expect(said).toContain('in item 1 of 2, "Opener"');
     expect(said).toContain('"mismatches":0');
-    expect(JSON.parse(read("rehearsal/manifest.json")).faults[0].victims).not.toHaveLength(0);
+    expect(said).toMatch(/end of kill \w+-\d, /);
     const { violations } = JSON.parse(read("rehearsal/report.json"));
     expect(violations).toMatchObject(Object.fromEntries(SAFETY.map((promise) => [promise, 0])));
   },

@@ -45,6 +45,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [A full disk](a-full-disk.md): our worst loss of data, and faults under the real storage engine.
 - [Slow disks and slow names](slow-disks-and-slow-names.md): two queues that did only work that nobody wanted any more.
 - [Archiving history](archiving-history.md): the layout of a segment, and carrying inputs out of the log.
+- [An empty venue](an-empty-venue.md): from 51,840 files a day to 48, with no election and no hole.
 - [Naming a world](naming-a-world.md): why there are lineages, claims and generations.
 - [The venue's clock](the-venues-clock.md): why one wrong clock cannot move it.
 

@@ -6,7 +6,7 @@ one line: such an opening goes on from the segment before it, and nothing lies b
 
 A live cluster may need the store to rebuild its kept checkpoint, and `prune` does not talk to it. But digests are logged only as checkpoints are kept, so the last digest in history is a tick that is safe to cut at.
 
-An empty venue still writes 51,840 files a day. Segments end at fixed ticks so that any archive can write any of them with no election, and longer ones for quiet times would need agreement on where they end. That was not built.
+An empty venue still wrote 51,840 files a day after this. [That was mended later](an-empty-venue.md).
 
 **A replaced part that booted again took its name back,** since the newest link wins. Options:
 

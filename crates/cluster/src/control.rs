@@ -9,7 +9,7 @@ use quayside_world::{
 use serde::{Deserialize, Serialize};
 
 use crate::address::{DirectorId, NodeId, numbered};
-use crate::archive::Link;
+use crate::archive::Head;
 use crate::calls::CallRecord;
 use crate::cues::PerformersCue;
 use crate::finality::Checkpoint;
@@ -169,10 +169,10 @@ pub struct Notice {
     /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
     /// log keeps all orders and inputs after it. At first it is the empty venue of tick 0.
     pub kept: Arc<Checkpoint>,
-    /// Every tick up to this one is in the object store.
+    /// Every tick up to this one is in the object store, or is idle and needs no file.
     pub archived: Tick,
-    /// Of the stored file that ends there. By it an archive knows its own history from any other.
-    pub link: Link,
+    /// How history ends there. By it an archive knows its own history from any other.
+    pub head: Head,
     /// Joins are refused because the director measures overload (P9).
     pub overloaded: bool,
     /// Joins are refused because an operator says so.
@@ -213,7 +213,7 @@ pub enum Proposal {
         checkpoint: Arc<Checkpoint>,
         digests: Vec<Digest>,
     },
-    Archived(Tick, Link),
+    Archived(Tick, Head),
     /// From a gate. The cue sheet tells what became of it.
     Cue(PerformersCue),
 }

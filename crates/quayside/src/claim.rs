@@ -25,11 +25,11 @@ impl Options {
             .hand_to(ours, notice.archived)
             .map_err(|error| misuse!("cannot claim {place}: {error}"))?;
         println!("{place} is now claimed by {ours}.");
-        if last < notice.archived {
+        if last < notice.head.stored() {
             println!(
                 "It lacks ticks {} to {}, so `restore` cannot go past tick {last}.",
                 last.next(),
-                notice.archived
+                notice.head.stored()
             );
             println!("To make it whole from here on, stop the cluster and run `quayside upgrade --anew`.");
         }

@@ -89,7 +89,7 @@ impl Disk {
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
                 Some(parcel) => {
                     store.parcels.push(parcel);
-                    Shipping::Arrived { link: Default::default(), hole: None }
+                    Shipping::Arrived { head: Default::default(), hole: None }
                 }
                 None => Shipping::Failed,
             }),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
-use super::{Job, Link, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
+use super::{Head, Job, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
 use crate::address::{ArchiveId, Group, ShardId};
 use crate::control::{Notice, Orders, Proposal};
 use crate::follower::Follower;
@@ -38,7 +38,7 @@ pub(super) struct Historian {
     /// What the notice says, and since when.
     archived: Option<(Tick, Time)>,
     /// Every tick up to here is in the store. It can be ahead of the notice.
-    shipped: (Tick, Link),
+    shipped: (Tick, Head),
     /// The last tick that is known to be sealed.
     kept: Tick,
     /// Why the store was last refused, if it was.
@@ -105,9 +105,9 @@ impl Historian {
                 *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone())));
                 self.note_refusal(Some(why), out);
             }
-            Shipping::Arrived { link, hole } => {
+            Shipping::Arrived { head, hole } => {
                 let last = parcel.last();
-                self.reach(last, link, hole, out);
+                self.reach(last, head, hole, out);
                 self.propose_at = now;
                 self.duty = self.gather();
             }
@@ -117,7 +117,7 @@ impl Historian {
     pub fn wake(&mut self, now: Time, notice: &Notice, follower: &mut Follower, out: &mut Outbox<Job>) {
         self.next_wake = Time::NEVER;
         self.kept = notice.kept.tick;
-        self.reach(notice.archived, notice.link, None, out);
+        self.reach(notice.archived, notice.head, None, out);
         self.review_duty(now, notice.archived);
         if let Duty::Gathering(gathering) = &mut self.duty {
             gathering.copy_orders(follower);
@@ -158,9 +158,9 @@ impl Historian {
     }
 
     /// Only the archive that has written the latest segment tells of a hole.
-    fn reach(&mut self, tick: Tick, link: Link, hole: Option<String>, out: &mut Outbox<Job>) {
+    fn reach(&mut self, tick: Tick, head: Head, hole: Option<String>, out: &mut Outbox<Job>) {
         if tick > self.shipped.0 {
-            self.shipped = (tick, link);
+            self.shipped = (tick, head);
             self.note_refusal(None, out);
             if std::mem::replace(&mut self.hole, hole) != self.hole {
                 out.note(Event::StoreHasHole(self.hole.clone()));
@@ -212,7 +212,7 @@ impl Historian {
 #[derive(Debug)]
 struct Gathering {
     first: Tick,
-    after: Link,
+    after: Head,
     orders: Vec<Arc<Orders>>,
     inputs: Vec<Vec<Packed<Input>>>,
     /// By shard.

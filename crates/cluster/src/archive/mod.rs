@@ -1,6 +1,7 @@
 //! An archive keeps two things: the latest checkpoints, on its own disk, for lanes to start from; and the
 //! venue's history, in the object store, so that the live log can stay short.
 
+mod head;
 mod historian;
 mod replayer;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use crate::lineage::Lineage;
 use crate::message::{AskOpened, TellOpened};
 use crate::packed::Packed;
 use crate::{Address, Layout, Message, Outbox, Part};
+pub use head::{Head, IdleSpan, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
 use historian::Historian;
 pub use replayer::Replayer;
 use vault::Vault;
@@ -53,8 +55,8 @@ pub struct Page {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Parcel {
     pub lineage: Lineage,
-    /// Of the segment before these.
-    pub after: Link,
+    /// Just before these ticks.
+    pub after: Head,
     /// Consecutive ticks: one whole segment, or several if history is behind.
     pub pages: Vec<Page>,
     pub landmark: Option<Snapshot>,
@@ -103,9 +105,9 @@ pub enum Done {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Shipping {
     UnderWay,
-    /// It is durable in the store. The link is its last segment's. `hole` says what older history the store has lost.
+    /// It is durable in the store, and history now ends at `head`. `hole` says what older history the store has lost.
     Arrived {
-        link: Link,
+        head: Head,
         hole: Option<String>,
     },
     Failed,

@@ -12,7 +12,9 @@ use crate::control::{Notice, Proposal};
 use crate::message::{Bulletin, Deposit, Inputs, Keep, LogIndex, Stored, Whose, Withdraw};
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
-const ARRIVED: Shipping = Shipping::Arrived { link: Link([0; 16]), hole: None };
+fn arrived() -> Shipping {
+    Shipping::Arrived { head: Head::default(), hole: None }
+}
 const DIRECTOR: Address = Address::Director(DirectorId(0));
 const NODE: Address = Address::Sim(NodeId(0));
 
@@ -64,7 +66,7 @@ impl Rig {
     fn new() -> Rig {
         let notice = Notice {
             lineage: Default::default(),
-            link: Default::default(),
+            head: Default::default(),
             version: 1,
             rules: 1,
             schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
@@ -85,7 +87,7 @@ impl Rig {
             mail,
             heard,
             store,
-            shipping: ARRIVED,
+            shipping: arrived(),
             rebuilt: None,
             sent: 0,
             shard_pause: 1,
@@ -173,7 +175,7 @@ impl Rig {
             Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
             Job::Track => {
                 let pages = &machine.parcel.as_ref().unwrap().pages;
-                if self.shipping == ARRIVED {
+                if self.shipping == arrived() {
                     self.store.extend(pages.iter().map(|page| (page.orders.tick, page.clone())));
                 }
                 Done::Shipping(self.shipping.clone())
@@ -311,7 +313,7 @@ fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_parcel() {
         rig.shipping = Shipping::UnderWay;
         rig.run(10_000);
         rig.log_kept(rig.notice.schedule.tick_at(rig.now).0 / 30 * 30 - 30);
-        rig.shipping = ARRIVED;
+        rig.shipping = arrived();
         rig.run(25);
     }
     let behind = rig.notice.schedule.tick_at(rig.now).since(rig.notice.archived);
@@ -348,7 +350,7 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         rig.run(2);
         assert!(rig.has_stored(0, 900) && rig.notice.archived == Tick::OPENING);
 
-        rig.shipping = ARRIVED;
+        rig.shipping = arrived();
         rig.run(60_000);
         rig.assert_history_is_whole_and_fresh();
         let before = rig.machines.each_ref().map(|machine| machine.pulls);

@@ -12,7 +12,7 @@ use quayside_world::{
 use super::{Base, Entry, Illegible, Pledge, Write, control, encode, shard, vet_base, vet_entry};
 use crate::Layout;
 use crate::address::{DirectorId, Group, NodeId};
-use crate::archive::{Link, Snapshot};
+use crate::archive::{Head, Link, Snapshot};
 use crate::calls::{CallRecord, TokenHash};
 use crate::control::{Admission, Cast, CastId, LotId, Notice, Orders, Role};
 use crate::finality::{Chart, Checkpoint, HORIZON};
@@ -45,7 +45,7 @@ pub struct Residents {
 pub struct Remains {
     pub rules: u32,
     pub kept: Tick,
-    pub archived: (Tick, Link),
+    pub archived: (Tick, Head),
     pub residents: Residents,
     /// Both have at least every tick after `kept` and after `archived`.
     pub orders: BTreeMap<Tick, Arc<Orders>>,
@@ -84,7 +84,7 @@ impl Remains {
         }
         let Some(notice) = &state.notice else { return };
         (self.rules, self.kept, self.archived) =
-            (notice.rules, notice.kept.tick, (notice.archived, notice.link));
+            (notice.rules, notice.kept.tick, (notice.archived, notice.head));
         self.unsealed = Some(Orders { rosters: state.rosters.clone(), ..state.answered_calls() })
             .filter(|orders| !orders.calls.is_empty() || !orders.cues.is_empty());
         let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
@@ -196,7 +196,7 @@ impl Genesis {
             director: DirectorId(0),
             kept,
             archived: tick,
-            link: self.link,
+            head: Head::at(tick, self.link),
             overloaded: false,
             closed: residents.doors_closed,
             admission: Admission { sanctions: bans.count(), ticket_keys: residents.ticket_keys.clone() },

@@ -88,7 +88,7 @@ impl Rig {
         let roles = (0..lots).map(|lot| Role { owner: NodeId(lot), understudies: Vec::new() }).collect();
         let notice = Notice {
             lineage: Default::default(),
-            link: Default::default(),
+            head: Default::default(),
             version: 1,
             rules: RULES_VERSION,
             schedule: SCHEDULE,

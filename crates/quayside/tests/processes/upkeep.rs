@@ -5,6 +5,7 @@ use std::{fs, io, thread};
 
 use quayside_cluster::Address;
 use quayside_cluster::address::Group;
+use quayside_cluster::archive::STORED_AFTER_ACTIVITY;
 use quayside_server::archive::{History, Kind};
 use quayside_server::launcher::Signal;
 use quayside_server::{Operator, process};
@@ -13,7 +14,7 @@ use quayside_world::Tick;
 use crate::generations::{run, succeed};
 use crate::operator::operate;
 use crate::up::{Up, act};
-use crate::worlds::archived;
+use crate::worlds::{archived, copy};
 use crate::{PROGRAM, take_turn, wait_until};
 
 #[test]
@@ -49,6 +50,51 @@ fn a_live_history_is_pruned_and_still_replays_past_a_damaged_checkpoint_and_rest
     assert!(run(up.join_as(9)).is_err());
     up.stop(Signal::INT);
     succeed(folder, "replay again/show");
+}
+
+#[test]
+fn an_empty_venue_stops_storing_files_and_still_replays_upgrades_and_restores() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, copied) = (top.path(), top.path().join("copy"));
+    let up = Up::start(folder, 2);
+    let operator = Operator::new(up.config.clone()).unwrap();
+    // On a busy computer nodes are replaced, which is stored. So this waits for as long as ticks are archived.
+    let idle_through = loop {
+        let before = archived(&up.config);
+        wait_until("more is archived", || archived(&up.config) > before);
+        if let Some(notice) = operator.notice().ok().filter(|it| it.archived >= it.head.stored() + 120) {
+            break notice.archived;
+        }
+        assert!(before < Tick(10 * STORED_AFTER_ACTIVITY), "the venue is never idle");
+    };
+    up.stop(Signal::KILL);
+    let stored = History::in_folder(&folder.join("show/history")).unwrap().segments().unwrap();
+    assert!(stored.iter().all(|&(tick, _)| tick != idle_through));
+
+    let replays_past_the_idle_ticks = |folder: &Path| {
+        let said = succeed(folder, "replay show");
+        let outcome: serde_json::Value = serde_json::from_str(said.lines().last().unwrap()).unwrap();
+        assert!(outcome["ticks"].as_u64().unwrap() >= idle_through.0, "{said}");
+    };
+    fs::create_dir(&copied).unwrap();
+    copy(&folder.join("show"), &copied.join("show"));
+    succeed(&copied, "upgrade --data show --anew");
+    let bodies = [folder, &copied].map(|folder| {
+        let up = Up::start(folder, 2);
+        let (client, body) = run(up.join());
+        let acted = run(act(&client));
+        wait_until("the visit is archived", || archived(&up.config) > acted + 60);
+        up.stop(Signal::INT);
+        body
+    });
+    replays_past_the_idle_ticks(folder);
+    succeed(&copied, "replay show");
+
+    succeed(folder, "restore --store show/history --data again/show");
+    let up = Up::start(&folder.join("again"), 2);
+    assert_eq!(run(up.join()).1, bodies[0]);
+    up.stop(Signal::INT);
+    replays_past_the_idle_ticks(&folder.join("again"));
 }
 
 #[test]

@@ -66,7 +66,8 @@ impl Projector {
     fn step(&mut self) -> Result<Vec<Touch>, ReplayError> {
         let tick = self.world.tick().next();
         if self.ahead.len() == 0 {
-            self.ahead = self.history.segment(tick)?.entries.into_iter();
+            let read = self.history.follow(&self.stretch, tick - 1).next().ok_or(ReplayError::Gap(tick))?;
+            self.ahead = read?.0.entries.into_iter();
         }
         let entry = self.ahead.next().ok_or(ReplayError::Gap(tick))?;
         for handoff in &entry.orders.handoffs {

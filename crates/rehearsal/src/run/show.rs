@@ -7,6 +7,7 @@ use anyhow::{bail, ensure};
 use quayside_cluster::Address;
 use quayside_cluster::address::DirectorId;
 use quayside_cluster::finality::CHECKPOINT_EVERY;
+use quayside_server::Operator;
 use quayside_server::api::ApiClient;
 use quayside_server::archive::History;
 use quayside_server::launcher::Interrupt;
@@ -171,6 +172,7 @@ impl<'a> Show<'a> {
         // A tick's digest is logged with the next checkpoint, once that has been kept.
         let wanted = self.stage.last_final() + 2 * CHECKPOINT_EVERY;
         let history = History::of(&self.stage.launcher.config)?;
+        self.end_idleness();
         let deadline = Instant::now() + ARCHIVED_WITHIN;
         loop {
             let ours = history.segments()?.last().map_or(Tick::OPENING, |&(last, _)| last);
@@ -187,6 +189,15 @@ impl<'a> Show<'a> {
             self.rest(ROUND)?;
             saboteur.reap(&mut self.stage)?;
             saboteur.tend(&mut self.stage)?;
+        }
+    }
+
+    /// An empty venue stores its ticks only once something happens again, and the check needs them all.
+    fn end_idleness(&self) {
+        let Ok(operator) = Operator::new(self.stage.launcher.config.clone()) else { return };
+        if let Some(notice) = operator.notice().ok().filter(|notice| notice.kept.lots.is_empty()) {
+            // If this fails the archive is waited for in vain, which is reported.
+            _ = operator.set_doors(notice.closed);
         }
     }
 

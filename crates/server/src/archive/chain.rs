@@ -1,12 +1,14 @@
 //! Reading a history as the chain that it is: one stretch for each generation, in which each file names the
 //! one before it.
 
-use quayside_cluster::archive::{Link, Replayer, SEGMENT_TICKS, Snapshot};
+use std::sync::Arc;
+
+use quayside_cluster::archive::{IdleSpan, Link, Replayer, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::finality::Checkpoint;
 use quayside_world::{RULES_VERSION, Tick};
 
 use super::stored::{Damaged, Header, Kind, Opening};
-use super::{History, HistoryError, Segment};
+use super::{Entry, History, HistoryError, Segment};
 
 /// The history of one generation.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,11 +22,23 @@ pub struct Stretch {
     pub opening: Option<Opening>,
     /// The link of its last file, if a later generation names that.
     end: Option<Link>,
+    /// What each of the store's segments is named for, in order.
+    stored: Arc<[Tick]>,
+}
+
+/// A stored segment that belongs in its stretch.
+struct SegmentFile {
+    /// What it is named for.
+    last: Tick,
+    previous: Link,
+    link: Link,
+    idle: Option<IdleSpan>,
+    segment: Segment,
 }
 
 impl Stretch {
-    fn first(header: Header, last: Tick) -> Stretch {
-        Stretch { header, start: Default::default(), last, opening: None, end: None }
+    fn first(header: Header, last: Tick, stored: Arc<[Tick]>) -> Stretch {
+        Stretch { header, start: Default::default(), last, opening: None, end: None, stored }
     }
 
     pub fn is_replayable(&self) -> bool {
@@ -40,10 +54,11 @@ impl History {
             stretches[0].opening.clone()
         {
             // Any generation that opened in between was abandoned by a restore.
+            let stored = stretches[0].stored.clone();
             let stretch =
                 match openings.iter().rfind(|&&(tick, _)| tick <= last && tick < stretches[0].start.0) {
-                    Some(&(tick, _)) => self.stretch_from(tick, last)?,
-                    None => Stretch::first(earlier, last),
+                    Some(&(tick, _)) => self.stretch_from(tick, last, stored)?,
+                    None => Stretch::first(earlier, last, stored),
                 };
             stretches.insert(0, Stretch { end: Some(end), ..stretch });
         }
@@ -52,61 +67,85 @@ impl History {
 
     /// That of the latest generation. It needs no file of an earlier one.
     pub fn last_stretch(&self) -> Result<Stretch, HistoryError> {
-        let segments = self.segments()?;
-        let last = segments.last().map_or(Tick::OPENING, |&(tick, _)| tick);
+        let stored = Arc::<[Tick]>::from_iter(self.segments()?.into_iter().map(|(tick, _)| tick));
+        let last = stored.last().copied().unwrap_or_default();
         if let Some(&(tick, _)) = self.ticks(Kind::Opening)?.last() {
-            return self.stretch_from(tick, last);
+            return self.stretch_from(tick, last, stored);
         }
         let header = |tick| self.read(Kind::Segment, tick, |file| Ok(file.header.clone()));
-        let mut headers = segments.iter().map(|&(tick, _)| header(tick));
+        let mut headers = stored.iter().copied().map(header);
         let is_rotten =
             |read: &Result<_, _>| matches!(read, Err(HistoryError::Damaged(_, Damaged::Bytes(_))));
         let first = headers.find(|read| !is_rotten(read)).unwrap_or_else(|| header(Tick(SEGMENT_TICKS)));
-        Ok(Stretch::first(first?, last))
+        Ok(Stretch::first(first?, last, stored))
     }
 
-    fn stretch_from(&self, tick: Tick, last: Tick) -> Result<Stretch, HistoryError> {
+    fn stretch_from(&self, tick: Tick, last: Tick, stored: Arc<[Tick]>) -> Result<Stretch, HistoryError> {
         self.read(Kind::Opening, tick, |file| {
             let (header, opening) = (file.header.clone(), file.opening()?);
             let start = if opening.pruned.is_some() { opening.after } else { (tick, file.link()) };
-            Ok(Stretch { header, start, last: last.max(tick), opening: Some(opening), end: None })
+            Ok(Stretch { header, start, last: last.max(tick), opening: Some(opening), end: None, stored })
         })
     }
 
-    /// The segments of a stretch that follow `after`, each with its link. One that is missing, damaged or from
-    /// another course of history is an error.
+    /// The segments of a stretch that follow `after`, each with the link of the last file up to its end. Idle ones
+    /// have no file, and are made again. One that is missing, damaged or from another course of history is an error.
     pub fn follow<'a>(
         &'a self,
         stretch: &'a Stretch,
         after: Tick,
     ) -> impl Iterator<Item = Result<(Segment, Link), HistoryError>> + Send + 'a {
         let mut expected = Some(stretch.start.1).filter(|_| after == stretch.start.0);
+        let mut in_hand = None;
         after.next().through(stretch.last).step_by(SEGMENT_TICKS as usize).map(move |first| {
-            let (last, ours) = (first + (SEGMENT_TICKS - 1), &stretch.header);
-            let (header, link, (previous, segment)) = self
-                .read(Kind::Segment, last, |file| Ok((file.header.clone(), file.link(), file.segment()?)))?;
-            let flaw = if (header.world, header.generation) != (ours.world, ours.generation) {
-                let (world, generation) = (header.world, header.generation);
-                format!(
-                    "is of world {world}, generation {generation}, in that of {}, {}",
-                    ours.world, ours.generation
-                )
-            } else if expected.replace(link).is_some_and(|expected| expected != previous) {
-                "goes on from another history than the file before it holds".to_owned()
-            } else if last >= stretch.last && stretch.end.is_some_and(|end| end != link) {
-                "is not what the next generation was opened from".to_owned()
-            } else if !segment
-                .entries
-                .iter()
-                .map(|it| it.orders.tick)
-                .eq(first.through(last).take(segment.entries.len()))
-            {
-                "holds other ticks than it is named for".to_owned()
-            } else {
-                return Ok((segment, link));
+            let last = first + (SEGMENT_TICKS - 1);
+            let file = in_hand.take().map_or_else(|| self.file_for(stretch, last), Ok)?;
+            if expected.is_some_and(|expected| expected != file.previous) {
+                let name = Kind::Segment.name(file.last);
+                return Err(HistoryError::Fork(format!(
+                    "{name} goes on from another history than the file before it holds"
+                )));
+            }
+            let Some(idle) = file.idle.filter(|_| last < file.last) else {
+                expected = Some(file.link);
+                return Ok((file.segment, file.link));
             };
-            Err(HistoryError::Fork(format!("{} {flaw}", Kind::Segment.name(last))))
+            let orders = idle.orders(last, file.last - SEGMENT_TICKS);
+            let entries = orders.map(|orders| Entry { orders, inputs: Vec::new() }).collect();
+            Ok((Segment { entries }, in_hand.insert(file).previous))
         })
+    }
+
+    /// The file of the segment that ends at `last`, or the next file if that says that the segment was idle.
+    fn file_for(&self, stretch: &Stretch, last: Tick) -> Result<SegmentFile, HistoryError> {
+        let next = stretch.stored.get(stretch.stored.partition_point(|&tick| tick < last));
+        let Some(&next) = next.filter(|&&next| next != last) else { return self.segment_file(stretch, last) };
+        match self.segment_file(stretch, next) {
+            Ok(file) if file.idle.is_some_and(|idle| idle.after < last) => Ok(file),
+            // A listing may lack a file that was being written.
+            Ok(_) => self.segment_file(stretch, last),
+            Err(error) => self.segment_file(stretch, last).map_err(|_| error),
+        }
+    }
+
+    fn segment_file(&self, stretch: &Stretch, last: Tick) -> Result<SegmentFile, HistoryError> {
+        let (header, link, (previous, idle, segment)) =
+            self.read(Kind::Segment, last, |file| Ok((file.header.clone(), file.link(), file.segment()?)))?;
+        let (ours, ticks) = (&stretch.header, (last - (SEGMENT_TICKS - 1)).through(last));
+        let flaw = if (header.world, header.generation) != (ours.world, ours.generation) {
+            let (world, generation) = (header.world, header.generation);
+            format!(
+                "is of world {world}, generation {generation}, in that of {}, {}",
+                ours.world, ours.generation
+            )
+        } else if last >= stretch.last && stretch.end.is_some_and(|end| end != link) {
+            "is not what the next generation was opened from".to_owned()
+        } else if !segment.entries.iter().map(|it| it.orders.tick).eq(ticks.take(segment.entries.len())) {
+            "holds other ticks than it is named for".to_owned()
+        } else {
+            return Ok(SegmentFile { last, previous, link, idle, segment });
+        };
+        Err(HistoryError::Fork(format!("{} {flaw}", Kind::Segment.name(last))))
     }
 
     /// The state of a stretch's world at its start, or at a stored checkpoint.

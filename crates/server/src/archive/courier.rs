@@ -1,11 +1,11 @@
 //! Takes parcels to the object store, but only to one that is this cluster's and holds its history so far.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use futures_util::future::join3;
-use quayside_cluster::archive::{Link, Parcel, SEGMENT_TICKS};
+use quayside_cluster::archive::{Head, Parcel, SEGMENT_TICKS};
 use quayside_cluster::lineage::Lineage;
 use quayside_world::Tick;
 
@@ -55,18 +55,21 @@ pub struct Courier {
     /// What the last survey found, and how many parcels go before the next.
     hole: Option<String>,
     parcels_to_survey: usize,
+    /// For each segment that was found after a gap in the listing: the one that it says it follows.
+    gaps: BTreeMap<Tick, Tick>,
 }
 
 struct Shipment {
-    after: (Tick, Link),
+    after: (Tick, Head),
+    /// None, if all its ticks are idle.
     files: Vec<StoredFile>,
-    end: (Tick, Link),
+    end: (Tick, Head),
 }
 
 impl Courier {
     pub fn new(sharing: Sharing, build: &str) -> Courier {
-        let (recent, excused_through, hole, parcels_to_survey) = Default::default();
-        Courier { sharing, build: build.into(), recent, excused_through, hole, parcels_to_survey }
+        let (recent, excused_through, hole, parcels_to_survey, gaps) = Default::default();
+        Courier { sharing, build: build.into(), recent, excused_through, hole, parcels_to_survey, gaps }
     }
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
@@ -74,8 +77,8 @@ impl Courier {
         self.sharing == Sharing::Scattered || parcel.pages[0].orders.tick == Tick(1)
     }
 
-    /// Gives the link of the last segment. If the store is refused, nothing has been written to it.
-    pub fn ship(&mut self, history: &History, parcel: &Parcel) -> Result<Link, HistoryError> {
+    /// Tells how history now ends. If the store is refused, nothing has been written to it.
+    pub fn ship(&mut self, history: &History, parcel: &Parcel) -> Result<Head, HistoryError> {
         let (shipment, ours) = (self.pack(parcel), &parcel.lineage);
         self.recent.retain(|earlier| earlier.end.0 <= shipment.after.0);
         let follows_own = self.recent.back().is_some_and(|last| last.end == shipment.after);
@@ -84,31 +87,34 @@ impl Courier {
         }
         let (claim, before, lacking) = history.wait(join3(
             history.last_claim(),
-            find(history, shipment.after, follows_own),
+            find(history, parcel.after, follows_own),
             history.lacking(&shipment.files),
         ));
         let claim = claim?;
         let new_claim = self.check_claim(history, claim, parcel, before.as_ref().ok().copied().flatten())?;
         self.excused_through = claim.map_or(Tick::OPENING, |claim| claim.excused_through);
-        let is_excused = claim.is_some() && shipment.after.0 <= self.excused_through;
+        let is_excused = claim.is_some() && parcel.after.stored() <= self.excused_through;
         let (before, lacking) = match before {
             Err(HistoryError::Damaged(..)) if is_excused => (None, lacking?),
             before => (before?, lacking?),
         };
         if before.is_none() && !is_excused && !self.may_begin(parcel) {
-            self.mend(history, shipment.after.0)?;
+            self.mend(history, parcel.after.stored())?;
         }
         if new_claim {
             history.put(&[Claim::after(claim, ours).file()])?;
         }
         history.wait(history.create_all(&lacking))?;
 
-        let link = shipment.end.1;
-        self.recent.push_back(shipment);
+        let head = shipment.end.1;
+        match self.recent.back_mut() {
+            Some(last) if shipment.files.is_empty() => last.end = shipment.end,
+            _ => self.recent.push_back(shipment),
+        }
         while self.recent.len() > MOST_RECENT_PARCELS || self.recent_bytes() > MOST_RECENT_BYTES {
             self.recent.pop_front();
         }
-        Ok(link)
+        Ok(head)
     }
 
     /// Follows each parcel that has arrived. Says what older history the store has lost, unless it can be mended:
@@ -128,28 +134,47 @@ impl Courier {
         let (stored, openings) = (history.segments()?, history.ticks(Kind::Opening)?);
         self.parcels_to_survey = PARCELS_TO_A_SURVEY + stored.len() / 100;
         let start = openings.last().map_or(Tick::OPENING, |&(tick, _)| tick).max(self.excused_through);
-        let end = self.recent.back().map_or(start, |shipment| shipment.end.0);
-        let due = (start + SEGMENT_TICKS).through(end).step_by(SEGMENT_TICKS as usize);
-        for tick in due.filter(|tick| stored.binary_search_by_key(tick, |&(tick, _)| tick).is_err()) {
-            let name = Kind::Segment.name(tick);
-            match self.recent.iter().flat_map(|shipment| &shipment.files).find(|file| file.name == name) {
-                Some(file) => history.put(std::slice::from_ref(file))?,
-                None => return Ok(Some(name)),
+        let end = self.recent.back().map_or(start, |shipment| shipment.end.1.stored());
+        let mut stored = BTreeSet::from_iter(stored.into_iter().map(|(tick, _)| tick));
+        for file in self.recent.iter().flat_map(|shipment| &shipment.files) {
+            if Kind::Segment.tick_of(&file.name).is_some_and(|tick| tick > start && stored.insert(tick)) {
+                history.put(std::slice::from_ref(file))?;
             }
         }
-        Ok(None)
+        let mut reached = start;
+        for &tick in stored.iter().filter(|&&tick| start < tick && tick <= end) {
+            let next = reached + SEGMENT_TICKS;
+            if tick > next && self.follows(history, tick)? > reached {
+                return Ok(Some(Kind::Segment.name(self.gaps[&tick])));
+            }
+            reached = tick;
+        }
+        Ok((reached < end).then(|| Kind::Segment.name(end)))
+    }
+
+    /// The segment that comes before this one in a whole history. Only idle ticks lie between them.
+    fn follows(&mut self, history: &History, tick: Tick) -> Result<Tick, HistoryError> {
+        if let Some(&before) = self.gaps.get(&tick) {
+            return Ok(before);
+        }
+        let idle = match history.read(Kind::Segment, tick, |file| Ok(file.segment()?.1)) {
+            Err(error) if error.is_in_the_history() => None,
+            read => read?,
+        };
+        Ok(*self.gaps.entry(tick).or_insert(idle.map_or(tick - SEGMENT_TICKS, |idle| idle.after)))
     }
 
     fn pack(&self, parcel: &Parcel) -> Shipment {
         let header = Header::new(&parcel.lineage, &self.build);
-        let (first, mut link) = (parcel.pages[0].orders.tick, parcel.after);
-        let mut files = Vec::from_iter(parcel.landmark.iter().map(|it| StoredFile::checkpoint(&header, it)));
+        let (first, mut head, mut segments) = (parcel.pages[0].orders.tick, parcel.after, Vec::new());
         for pages in parcel.pages.chunks(SEGMENT_TICKS as usize) {
             let file;
-            (file, link) = StoredFile::segment(&header, link, &Segment::of(pages));
-            files.push(file);
+            (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(pages));
+            segments.extend(file);
         }
-        Shipment { after: (first - 1, parcel.after), files, end: (parcel.last(), link) }
+        let landmark = parcel.landmark.iter().filter(|it| head.wants(it));
+        let files = landmark.map(|it| StoredFile::checkpoint(&header, it)).chain(segments).collect();
+        Shipment { after: (first - 1, parcel.after), files, end: (parcel.last(), head) }
     }
 
     /// Says whether this cluster has yet to claim the store. `before` is what the parcel follows there.
@@ -177,7 +202,7 @@ impl Courier {
 
     fn mend(&self, history: &History, missing: Tick) -> Result<(), HistoryError> {
         let reaches_back = |first: &Shipment| {
-            Ok(first.after.0 == Tick::OPENING || history.wait(find(history, first.after, false))?.is_some())
+            Ok(first.after.0 == Tick::OPENING || history.wait(find(history, first.after.1, false))?.is_some())
         };
         if !self.recent.front().map_or(Ok::<_, HistoryError>(false), reaches_back)? {
             return Err(HistoryError::Hole(Kind::Segment.name(missing)));
@@ -193,11 +218,8 @@ impl Courier {
 }
 
 /// Looks for the file that the log says history has reached. One that this archive wrote need not be read.
-async fn find(
-    history: &History,
-    (tick, link): (Tick, Link),
-    is_own: bool,
-) -> Result<Option<Kind>, HistoryError> {
+async fn find(history: &History, head: Head, is_own: bool) -> Result<Option<Kind>, HistoryError> {
+    let (tick, link) = (head.stored(), head.link);
     if is_own {
         return Ok(history.exists(&Kind::Segment.name(tick)).await?.then_some(Kind::Segment));
     }

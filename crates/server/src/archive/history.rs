@@ -111,10 +111,10 @@ impl History {
         Ok(self.wait(self.store.delete_stream(paths).try_for_each(async |_| Ok(())))?)
     }
 
-    /// The segment that holds `tick`, without a look at whether it belongs in the chain.
+    /// The stored segment that holds `tick`, without a look at whether it belongs in the chain.
     pub fn segment(&self, tick: Tick) -> Result<Segment, HistoryError> {
         let last = Tick(tick.0.next_multiple_of(SEGMENT_TICKS));
-        self.read(Kind::Segment, last, |file| Ok(file.segment()?.1))
+        self.read(Kind::Segment, last, |file| Ok(file.segment()?.2))
     }
 
     pub fn checkpoint(&self, tick: Tick) -> Result<Snapshot, HistoryError> {

@@ -80,14 +80,14 @@ impl Keeper {
         let mut ship = move |parcel: &Parcel| {
             let history = reached.take().map_or_else(|| reach_store(courier.may_begin(parcel)), Ok)?;
             outbox.deliver(&history)?;
-            let link = courier.ship(&history, parcel)?;
-            Ok::<_, HistoryError>((link, courier.survey(reached.insert(history))))
+            let head = courier.ship(&history, parcel)?;
+            Ok::<_, HistoryError>((head, courier.survey(reached.insert(history))))
         };
         thread::Builder::new().name("courier".into()).spawn(move || {
             for parcel in outbound {
                 // If nobody is listening the keeper has gone, and the loop is about to end.
                 let _ = inbound.send(match ship(&parcel) {
-                    Ok((link, hole)) => Shipping::Arrived { link, hole },
+                    Ok((head, hole)) => Shipping::Arrived { head, hole },
                     Err(error) if error.is_in_the_history() => Shipping::Refused(error.to_string()),
                     Err(error) => {
                         tracing::warn!(%error, "{STORE_IS_AWAY}");

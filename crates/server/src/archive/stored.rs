@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io::Read;
 
-use quayside_cluster::archive::{Link, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::archive::{Head, IdleSpan, Link, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::calls::{CallRecord, TokenHash};
 use quayside_cluster::control::Cast;
 use quayside_cluster::lineage::{Lineage, WorldId};
@@ -53,6 +53,11 @@ impl Kind {
 
     pub fn name(self, tick: Tick) -> String {
         format!("{}/{:012}.bin", self.folder(), tick.0)
+    }
+
+    /// What a file of this kind is named for. Nothing, if it is of another.
+    pub fn tick_of(self, name: &str) -> Option<Tick> {
+        name.strip_prefix(self.folder())?.strip_prefix('/')?.strip_suffix(".bin")?.parse().ok().map(Tick)
     }
 
     fn mark(self) -> &'static [u8; 3] {
@@ -122,15 +127,29 @@ pub struct StoredFile {
 }
 
 impl StoredFile {
-    pub fn segment(header: &Header, previous: Link, segment: &Segment) -> (StoredFile, Link) {
-        let last = segment.entries.last().expect("a segment is never empty").orders.tick;
+    /// The file of the segment that follows `head`, and the head after it.
+    pub fn segment(header: &Header, head: Head, segment: &Segment) -> (StoredFile, Head) {
+        let orders = segment.entries.iter().map(|entry| &*entry.orders);
+        let (first, last) =
+            orders.clone().next().zip(orders.clone().next_back()).expect("a segment is never empty");
+        let idle = Some(head.idle).filter(|idle| idle.after.next() < first.tick);
         // A generation's last segment may be short.
-        StoredFile::new(
-            Kind::Segment,
-            Tick(last.0.next_multiple_of(SEGMENT_TICKS)),
-            header,
-            &(previous, segment.columns()),
-        )
+        let named = Tick(last.tick.0.next_multiple_of(SEGMENT_TICKS));
+        let (file, link) =
+            StoredFile::new(Kind::Segment, named, header, &(head.link, idle, segment.columns()));
+        (file, head.storing(orders, link))
+    }
+
+    /// The same, but there is no file if the segment is idle and need not be stored.
+    pub fn segment_unless_idle(header: &Header, head: Head, segment: &Segment) -> (Option<StoredFile>, Head) {
+        let has_inputs = segment.entries.iter().any(|entry| !entry.inputs.is_empty());
+        match head.skipping(segment.entries.iter().map(|entry| &*entry.orders)).filter(|_| !has_inputs) {
+            Some(head) => (None, head),
+            None => {
+                let (file, head) = StoredFile::segment(header, head, segment);
+                (Some(file), head)
+            }
+        }
     }
 
     pub fn checkpoint(header: &Header, snapshot: &Snapshot) -> StoredFile {
@@ -179,10 +198,10 @@ impl Unpacked {
         link(&self.header, &self.plain[self.content_at..])
     }
 
-    /// With the link of the file before it.
-    pub fn segment(&self) -> Result<(Link, Segment), Damaged> {
-        let (previous, columns) = self.content(Kind::Segment)?;
-        Ok((previous, Segment::from_columns(columns)?))
+    /// With the link of the file before it, and any idle ticks between the two.
+    pub fn segment(&self) -> Result<(Link, Option<IdleSpan>, Segment), Damaged> {
+        let (previous, idle, columns) = self.content(Kind::Segment)?;
+        Ok((previous, idle, Segment::from_columns(columns)?))
     }
 
     pub fn snapshot(&self) -> Result<Snapshot, Damaged> {

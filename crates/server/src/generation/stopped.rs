@@ -85,8 +85,11 @@ impl Stopped {
         // Calls and inputs may have been accepted for ticks whose orders were never sealed. In those nothing else happens.
         let called = remains.unsealed.take().map(|orders| (orders.tick, Arc::new(orders)));
         remains.orders.extend(called);
+        // A generation ends with a file, which accounts for any idle ticks before it.
+        let (archived, head) = remains.archived;
+        let least = if self.lineage.is_some() && head.stored() < archived { archived.next() } else { sealed };
         let last =
-            remains.inputs.keys().chain(remains.orders.keys()).fold(sealed, |last, &tick| last.max(tick));
+            remains.inputs.keys().chain(remains.orders.keys()).fold(least, |last, &tick| last.max(tick));
         remains.inputs.values_mut().for_each(|inputs| inputs.sort_unstable());
 
         let stored = store.segments()?.last().map_or(Tick::OPENING, |&(tick, _)| tick);
@@ -124,7 +127,7 @@ impl Stopped {
         Ok((
             Ending { replayer, residents: remains.residents, header, link, horizon: last, account },
             files,
-            remains.archived.0,
+            if self.lineage.is_some() { head.stored() } else { archived },
         ))
     }
 
@@ -218,15 +221,21 @@ pub fn inputs(remains: &Remains, tick: Tick) -> &[Input] {
     remains.inputs.get(&tick).map_or(&[], Vec::as_slice)
 }
 
-/// The last may be short.
+/// The same files as an archive would write, or has written, except that the last is always stored, and may be short.
 fn last_segments(remains: &Remains, header: &Header, last: Tick) -> anyhow::Result<(Vec<StoredFile>, Link)> {
-    let ((archived, mut link), mut files) = (remains.archived, Vec::new());
+    let ((archived, mut head), mut files) = (remains.archived, Vec::new());
     for first in archived.next().through(last).step_by(SEGMENT_TICKS as usize) {
         let ticks = first.through(last).take(SEGMENT_TICKS as usize);
         let segment = Segment { entries: ticks.map(|tick| entry(remains, tick)).collect::<Result<_, _>>()? };
-        let file;
-        (file, link) = StoredFile::segment(header, link, &segment);
-        files.push(file);
+        let (file, after) = match StoredFile::segment_unless_idle(header, head, &segment) {
+            (None, _) if first + SEGMENT_TICKS > last => {
+                let (file, after) = StoredFile::segment(header, head, &segment);
+                (Some(file), after)
+            }
+            packed => packed,
+        };
+        files.extend(file);
+        head = after;
     }
-    Ok((files, link))
+    Ok((files, head.link))
 }

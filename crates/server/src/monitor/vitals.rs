@@ -174,7 +174,7 @@ mod tests {
     fn bulletin(version: u64, schedule: Schedule) -> Bulletin {
         let notice = Notice {
             lineage: Default::default(),
-            link: Default::default(),
+            head: Default::default(),
             version,
             rules: 1,
             schedule,

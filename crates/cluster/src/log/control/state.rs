@@ -303,7 +303,7 @@ impl State {
                 self.agenda.announced.sort_unstable_by_key(|&(tick, _)| tick);
                 self.revise(|notice| notice.kept = checkpoint.on(&notice.venue.terrain).into());
             }
-            Proposal::Archived(tick, link) => self.revise(|it| (it.archived, it.link) = (*tick, *link)),
+            Proposal::Archived(tick, head) => self.revise(|it| (it.archived, it.head) = (*tick, *head)),
             Proposal::Cue(cue) => {
                 self.cues.hear_performer(self.sealed, self.bodies[&cue.session.player], cue)
             }
@@ -364,7 +364,7 @@ fn opening(orders: &Orders) -> Notice {
         director: DirectorId(0),
         kept: Checkpoint::opening(venue.clone()).into(),
         archived: Tick::OPENING,
-        link: Default::default(),
+        head: Default::default(),
         overloaded: false,
         closed: false,
         admission: Default::default(),

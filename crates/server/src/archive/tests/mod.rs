@@ -1,3 +1,4 @@
+mod idle;
 mod stores;
 
 use std::fs;
@@ -6,7 +7,7 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use proptest::prelude::*;
-use quayside_cluster::archive::{Link, Page, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::archive::{Head, Link, Page, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::control::{LotId, Orders};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::lineage::{Lineage, StartId, WorldId};
@@ -44,15 +45,15 @@ fn lineage(world: u64) -> Lineage {
 }
 
 fn encode(segment: &Segment) -> Vec<u8> {
-    StoredFile::segment(&Header::new(&lineage(1), "test"), Link::default(), segment).0.bytes
+    StoredFile::segment(&Header::new(&lineage(1), "test"), Head::default(), segment).0.bytes
 }
 
 fn decode(bytes: &[u8]) -> Result<Segment, Damaged> {
-    Ok(Unpacked::of(bytes)?.segment()?.1)
+    Ok(Unpacked::of(bytes)?.segment()?.2)
 }
 
 fn first_parcel(seed: u64) -> Arc<Parcel> {
-    Parcel { lineage: lineage(1), after: Link::default(), pages: noisy_pages(1, 10, seed), landmark: None }
+    Parcel { lineage: lineage(1), after: Head::default(), pages: noisy_pages(1, 10, seed), landmark: None }
         .into()
 }
 

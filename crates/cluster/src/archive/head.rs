@@ -1,0 +1,109 @@
+//! Where history has got to, and which ticks need no file.
+//!
+//! A tick is *idle* if nobody is in the venue and nothing happens. All that the log holds about it follows from the
+//! ticks before, so a segment of idle ticks is left out of the store, and the next file says so. That is decided from
+//! the log and the [`Head`] alone, so every archive decides alike.
+
+use std::sync::Arc;
+
+use quayside_world::{Digest, StateSum, TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::{LANDMARK_EVERY, Link, SEGMENT_TICKS, Snapshot};
+use crate::control::{Orders, PlanId};
+
+/// Ticks are stored for this long after the last that was not idle, so that a history does not end with its show.
+pub const STORED_AFTER_ACTIVITY: u64 = 30 * TICKS_PER_SECOND;
+/// An idle venue stores a segment and a checkpoint this often. `prune` cuts at those, and `restore` tells by them how
+/// far ticks had got.
+pub const STORED_WHILE_IDLE: u64 = 3600 * TICKS_PER_SECOND;
+
+const _: () = assert!(STORED_WHILE_IDLE.is_multiple_of(LANDMARK_EVERY));
+
+/// The end of the archived history: all that is needed to add to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Of the last stored file.
+    pub link: Link,
+    /// The end of the last segment that was not idle.
+    active: Tick,
+    /// Since that file. It may have no ticks.
+    pub idle: IdleSpan,
+}
+
+/// Idle ticks that have been left out, as the file after them records it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdleSpan {
+    /// The last tick of the file before.
+    pub after: Tick,
+    plan: PlanId,
+    /// The last digest that the log recorded before these ticks, and the last that it had by their end.
+    digests: [(Tick, Digest); 2],
+}
+
+impl Head {
+    /// Just after a generation's opening.
+    pub fn at(tick: Tick, link: Link) -> Head {
+        Head { link, active: tick, idle: IdleSpan { after: tick, ..IdleSpan::default() } }
+    }
+
+    /// The last tick that a file holds.
+    pub fn stored(&self) -> Tick {
+        self.idle.after
+    }
+
+    /// The head after a segment with these orders and no inputs, if that is to be left out.
+    pub fn skipping<'a>(self, orders: impl Iterator<Item = &'a Orders> + Clone) -> Option<Head> {
+        let last = orders.clone().last()?.tick;
+        let idle = self.idle.extended(orders).filter(|_| !self.stores_idle(last))?;
+        Some(Head { idle, ..self })
+    }
+
+    /// The head after a segment with these orders has been stored as the file with this link.
+    pub fn storing<'a>(self, orders: impl Iterator<Item = &'a Orders> + Clone, link: Link) -> Head {
+        let last = orders.clone().last().expect("a segment is never empty");
+        let active = if self.idle.extended(orders.clone()).is_some() { self.active } else { last.tick };
+        let digest = *orders.flat_map(|orders| &orders.announced).last().unwrap_or(&self.idle.digests[1]);
+        Head { link, active, idle: IdleSpan { after: last.tick, plan: last.plan, digests: [digest; 2] } }
+    }
+
+    pub fn wants(&self, snapshot: &Snapshot) -> bool {
+        !snapshot.checkpoint.lots.is_empty() || self.stores_idle(snapshot.checkpoint.tick)
+    }
+
+    fn stores_idle(&self, tick: Tick) -> bool {
+        tick <= self.active + STORED_AFTER_ACTIVITY || tick.0.is_multiple_of(STORED_WHILE_IDLE)
+    }
+}
+
+impl IdleSpan {
+    /// Nothing, unless these ticks are idle too. A digest that is not an empty venue's is evidence, and is kept.
+    fn extended<'a>(mut self, orders: impl Iterator<Item = &'a Orders>) -> Option<IdleSpan> {
+        for orders in orders {
+            let Orders { tick, rosters, announced, .. } = orders.clone();
+            let uneventful = Orders { tick, plan: self.plan, rosters, announced, ..Orders::default() };
+            if orders.peopled().next().is_some() || *orders != uneventful {
+                return None;
+            }
+            for &announced in &orders.announced {
+                self.digests[1] = Some(announced).filter(|&it| it == next_if_empty(self.digests[1]))?;
+            }
+        }
+        Some(self)
+    }
+
+    /// The orders of the segment that ends at `last`, in a span that ends at `end`. The log recorded the span's digests
+    /// a few at a time, and here its last tick has them all.
+    pub fn orders(&self, last: Tick, end: Tick) -> impl Iterator<Item = Arc<Orders>> {
+        let [first, (through, _)] = self.digests;
+        (last - (SEGMENT_TICKS - 1)).through(last).map(move |tick| {
+            let digests = std::iter::successors(Some(first), |&it| Some(next_if_empty(it))).skip(1);
+            let announced = digests.take_while(|&(of, _)| tick == end && of <= through.min(end)).collect();
+            Arc::new(Orders { tick, plan: self.plan, announced, ..Orders::default() })
+        })
+    }
+}
+
+fn next_if_empty((tick, digest): (Tick, Digest)) -> (Tick, Digest) {
+    (tick.next(), digest.then(tick.next(), StateSum::default()))
+}

@@ -1,0 +1,190 @@
+//! An empty venue stores almost nothing, and its history is whole all the same.
+
+use quayside_cluster::archive::{LANDMARK_EVERY, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
+use quayside_cluster::control::Join;
+use quayside_wire::{Schedule, Time};
+use quayside_world::{Digest, Events, PlayerRole, Roster, World};
+
+use super::*;
+use crate::generation::prune;
+
+const HOUR: u64 = STORED_WHILE_IDLE;
+const VISITOR: BodyId = BodyId(1);
+
+/// A log and its archive. A digest is logged a second or two after its tick, as in a cluster.
+struct Hall {
+    world: World,
+    unlogged: Vec<(Tick, Digest)>,
+    /// Of every tick, from the first.
+    digests: Vec<Digest>,
+    courier: Courier,
+    head: Head,
+    history: History,
+}
+
+impl Hall {
+    fn open() -> Hall {
+        Hall {
+            world: World::restore(Tick::OPENING, Digest::default(), Venue::plaza(), Vec::new()),
+            unlogged: Vec::new(),
+            digests: Vec::new(),
+            courier: Courier::new(Sharing::Shared, "test"),
+            head: Head::default(),
+            history: History::over(Arc::new(InMemory::new())).unwrap(),
+        }
+    }
+
+    fn step(&mut self, change: impl Fn(&mut Orders)) -> Page {
+        let mut orders = Orders { tick: self.world.tick().next(), ..Orders::default() };
+        if orders.tick == Tick(1) {
+            (orders.venue, orders.schedule) = (Some(Venue::plaza()), Some(SCHEDULE));
+        }
+        if orders.tick.0 % 30 == 20 {
+            orders.announced = self.unlogged.drain(..self.unlogged.len() - 19).collect();
+        }
+        change(&mut orders);
+        let joins = Vec::from_iter(orders.joins.iter().map(Join::newcomer));
+        let leaves = Vec::from_iter(orders.leaves.iter().map(|&(body, _)| body));
+        self.world.step(Events { joins: &joins, leaves: &leaves, ..Events::default() });
+        orders.rosters = vec![Roster::of(self.world.bodies().iter().map(|body| body.id))];
+        self.unlogged.push((orders.tick, self.world.digest()));
+        self.digests.push(self.world.digest());
+        Page { orders: orders.into(), inputs: Vec::new() }
+    }
+
+    /// Ships ten seconds at a time.
+    fn run(&mut self, ticks: u64, change: impl Fn(&mut Orders)) -> Result<(), HistoryError> {
+        for _ in 0..ticks / LANDMARK_EVERY {
+            let pages = Vec::from_iter((0..LANDMARK_EVERY).map(|_| self.step(&change)));
+            let (tick, digest, bodies) = (self.world.tick(), self.world.digest(), self.world.bodies());
+            let lots = Vec::from_iter((!bodies.is_empty()).then(|| (LotId(0), bodies.to_vec().into())));
+            let sums = lots.iter().map(|_| Default::default()).collect();
+            let checkpoint = Checkpoint { tick, digest, lots: sums, ..Checkpoint::opening(Venue::plaza()) };
+            let landmark = Some(Snapshot { checkpoint: checkpoint.into(), lots });
+            let parcel = Parcel { lineage: lineage(1), after: self.head, pages, landmark };
+            self.head = self.courier.ship(&self.history, &parcel)?;
+        }
+        Ok(())
+    }
+
+    fn stand_empty(&mut self, ticks: u64) {
+        self.run(ticks, |_| {}).unwrap();
+    }
+
+    /// Somebody comes for twenty seconds, and sends no input.
+    fn have_a_visit(&mut self) -> Result<(), HistoryError> {
+        let (now, place) = (self.world.tick(), Place::from_metres(100.0, 100.0));
+        let join = Join { body: VISITOR, place, elevation: 0, lot: LotId(0), role: PlayerRole::Fan };
+        self.run(600, |orders| match orders.tick.since(now) {
+            7 => orders.joins.push(join),
+            599 => orders.leaves.push((VISITOR, LotId(0))),
+            _ => {}
+        })
+    }
+
+    fn files(&self) -> (usize, u64) {
+        let all = [self.history.segments().unwrap(), self.history.checkpoints().unwrap()].concat();
+        (all.len(), all.iter().map(|&(_, bytes)| bytes).sum())
+    }
+
+    /// Reads every tick and every digest that the history has, and gives its first and last ticks.
+    fn read_through(&self) -> Result<[Tick; 2], HistoryError> {
+        let stretch = self.history.last_stretch()?;
+        let (mut tick, mut announced) = (stretch.start.0, Vec::new());
+        for read in self.history.follow(&stretch, tick) {
+            for entry in read?.0.entries {
+                tick = tick.next();
+                assert_eq!(entry.orders.tick, tick);
+                announced.extend(entry.orders.announced.iter().filter(|(of, _)| *of > stretch.start.0));
+            }
+        }
+        let live = (1..).map(Tick).zip(self.digests.iter().copied()).skip(stretch.start.0.0 as usize);
+        assert!(announced.len() as u64 + 60 >= tick.since(stretch.start.0));
+        assert!(live.take(announced.len()).eq(announced));
+        Ok([stretch.start.0.next(), tick])
+    }
+
+    fn restart_the_archive(&mut self) {
+        self.courier = Courier::new(Sharing::Shared, "test");
+    }
+
+    fn lose(&self, last: u64) {
+        self.history.delete(vec![Kind::Segment.name(Tick(last))]).unwrap();
+    }
+}
+
+const SCHEDULE: Schedule = Schedule { tick: Tick(1), starts: Time(0) };
+
+#[test]
+fn an_empty_venue_stores_two_small_files_an_hour_and_every_tick_reads_back() {
+    let mut hall = Hall::open();
+    hall.stand_empty(HOUR);
+    let (files, bytes) = hall.files();
+    hall.restart_the_archive();
+    hall.stand_empty(3 * HOUR);
+    println!("in three hours: {} bytes", hall.files().1 - bytes);
+    assert_eq!(hall.files().0, files + 6);
+    assert!(files < 25 && hall.files().1 < bytes + 6000);
+    assert_eq!(hall.read_through().unwrap(), [Tick(1), Tick(4 * HOUR)]);
+    assert_eq!(hall.courier.survey(&hall.history), None);
+}
+
+#[test]
+fn a_visit_between_idle_times_replays_and_can_be_pruned() {
+    let mut hall = Hall::open();
+    hall.stand_empty(6000);
+    hall.have_a_visit().unwrap();
+    hall.stand_empty(HOUR - 3000);
+    hall.have_a_visit().unwrap();
+    let end = hall.world.tick();
+    assert_eq!(hall.read_through().unwrap(), [Tick(1), end]);
+    for tick in [3001, 6010, 6600 + STORED_AFTER_ACTIVITY + 1, HOUR + 77, end.0 - 10] {
+        let replayed = hall.history.replay_to(&hall.history.last_stretch().unwrap(), Tick(tick)).unwrap();
+        assert_eq!(replayed.world().digest(), hall.digests[tick as usize - 1]);
+    }
+
+    let pruned = prune(&hall.history, SCHEDULE.start_of(Tick(HOUR + 2000))).unwrap();
+    assert_eq!(pruned.begins_after, Tick(HOUR));
+    assert_eq!(hall.read_through().unwrap(), [Tick(HOUR + 1), end]);
+    assert_eq!(hall.courier.survey(&hall.history), None);
+}
+
+#[test]
+fn a_lost_file_is_not_taken_for_idle_ticks() {
+    // The last before an idle time, and the first after it.
+    for lost in [STORED_AFTER_ACTIVITY + 60, 6060] {
+        let mut hall = Hall::open();
+        hall.stand_empty(6000);
+        hall.have_a_visit().unwrap();
+        hall.restart_the_archive();
+        hall.stand_empty(300);
+        hall.lose(lost);
+        assert!(matches!(hall.read_through(), Err(HistoryError::Hole(_))));
+        assert!(hall.courier.survey(&hall.history).is_some_and(|hole| hole.contains(&format!("{lost}.bin"))));
+    }
+}
+
+#[test]
+fn a_store_that_loses_its_last_file_while_the_venue_is_idle_is_mended_or_refused() {
+    let (mut hall, last) = (Hall::open(), STORED_AFTER_ACTIVITY + 60);
+    hall.stand_empty(HOUR - 3000);
+    hall.lose(last);
+    hall.stand_empty(300);
+    assert_eq!(hall.read_through().unwrap(), [Tick(1), Tick(last)]);
+
+    hall.restart_the_archive();
+    hall.lose(last);
+    assert!(matches!(hall.run(300, |_| {}), Err(HistoryError::Hole(_))));
+}
+
+#[test]
+fn a_wrong_digest_of_an_empty_venue_is_stored_for_replay_to_find() {
+    let mut hall = Hall::open();
+    hall.stand_empty(6000);
+    let flip = |orders: &mut Orders| {
+        orders.announced.iter_mut().filter(|(of, _)| *of == Tick(6100)).for_each(|(_, digest)| digest.0 ^= 1)
+    };
+    hall.run(300, flip).unwrap();
+    let replayed = hall.history.replay_to(&hall.history.last_stretch().unwrap(), Tick(6200));
+    assert!(replayed.is_err_and(|error| error.to_string().contains("tick 6100 does not replay")));
+}

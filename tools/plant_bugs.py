@@ -87,7 +87,7 @@ BUGS = {
     ],
     # A checkpoint counts as kept when one archive has it.
     "kept-on-one-disk": [
-        ("director/keeper.rs", "usize::from(layout.archives) / 2 + 1", "usize::from(layout.archives).min(1)"),
+        ("director/checkpointer.rs", "usize::from(layout.archives) / 2 + 1", "usize::from(layout.archives).min(1)"),
     ],
 }
 

@@ -3,10 +3,10 @@
 #![no_main]
 
 use quayside_cluster::address::{Group, ShardId};
-use quayside_cluster::log::{vet_base, vet_entry};
+use quayside_cluster::log::{check_base, check_entry};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for group in [Group::Control, Group::Shard(ShardId(0))] {
-        let _ = (vet_entry(group, bytes), vet_base(group, bytes));
+        let _ = (check_entry(group, bytes), check_base(group, bytes));
     }
 });

@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::sync::LazyLock;
 use std::{fs, io};
 
-use quayside_cluster::log::{Disk, Entry, Pledge, Write};
+use quayside_cluster::log::{Disk, Entry, HardState, Write};
 use quayside_server::files::Files;
 use quayside_server::log::EngineDisk;
 
@@ -18,7 +18,7 @@ static SOUND: LazyLock<(OsString, Vec<u8>)> = LazyLock::new(|| {
     let folder = tempfile::tempdir().unwrap();
     let mut disk = EngineDisk::open(&Files::real(), folder.path()).unwrap();
     for index in 1..=WRITES {
-        disk.write(&Write { entries: vec![entry(index)], pledge: pledge(index), ..Write::default() })
+        disk.write(&Write { entries: vec![entry(index)], hard_state: hard_state(index), ..Write::default() })
             .unwrap();
     }
     drop(disk);
@@ -31,8 +31,8 @@ fn entry(index: u64) -> Entry {
     Entry { index, term: 1, data: vec![index as u8; 20].into() }
 }
 
-fn pledge(commit: u64) -> Pledge {
-    Pledge { term: 1, vote: 1, commit, recovered: true }
+fn hard_state(commit: u64) -> HardState {
+    HardState { term: 1, vote: 1, commit, recovered: true }
 }
 
 libfuzzer_sys::fuzz_target!(|damage: &[u8]| {
@@ -47,14 +47,14 @@ libfuzzer_sys::fuzz_target!(|damage: &[u8]| {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join(name), bytes).unwrap();
 
-    let read =
-        EngineDisk::open(&Files::real(), folder.path()).and_then(|mut disk| Ok((disk.shelf()?, disk.read(1, usize::MAX)?)));
-    let (shelf, entries) = match read {
+    let read = EngineDisk::open(&Files::real(), folder.path())
+        .and_then(|mut disk| Ok((disk.durable_state()?, disk.read(1, usize::MAX)?)));
+    let (durable_state, entries) = match read {
         Ok(read) => read,
         // With any other kind the files are not set aside, and the replica never starts.
         Err(error) => return assert_eq!(error.kind(), io::ErrorKind::InvalidData, "{error}"),
     };
     let kept = entries.len() as u64;
     assert_eq!(entries, Vec::from_iter((1..=kept).map(entry)));
-    assert_eq!(shelf.pledge, if kept == 0 { Pledge::default() } else { pledge(kept) });
+    assert_eq!(durable_state.hard_state, if kept == 0 { HardState::default() } else { hard_state(kept) });
 });

@@ -106,7 +106,7 @@ impl Permissions {
 
 fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
     match message {
-        Message::Caucus(_) => {
+        Message::PeerEnvelope(_) => {
             matches!((from, to), (Address::Log(theirs, _), Address::Log(ours, _)) if theirs == ours)
         }
         Message::WallOffset(_) => from == to,

@@ -130,7 +130,7 @@ const _: () = {
 // Raft: heartbeats and elections.
 
 /// How often a leader sends its followers a heartbeat.
-pub const BEAT: Duration = Duration::from_millis(10);
+pub const RAFT_HEARTBEAT_EVERY: Duration = Duration::from_millis(10);
 /// A follower that has heard its leader this lately helps nobody to replace it.
 pub const LEASE: Duration = Duration::from_millis(30);
 /// The first in line stands after this much silence, and each of the others one step later.
@@ -139,9 +139,12 @@ pub const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
 pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
 
 const _: () = {
-    assert!(outlasts(LEASE, BEAT, 1), "one lost heartbeat would let a follower vote against its leader");
     assert!(
-        micros(LEASE) + micros(BEAT) <= micros(FIRST_STANDS_AFTER),
+        outlasts(LEASE, RAFT_HEARTBEAT_EVERY, 1),
+        "one lost heartbeat would let a follower vote against its leader"
+    );
+    assert!(
+        micros(LEASE) + micros(RAFT_HEARTBEAT_EVERY) <= micros(FIRST_STANDS_AFTER),
         "the first to stand would be refused by followers who heard one heartbeat more"
     );
     assert!(

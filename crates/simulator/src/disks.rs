@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Done, Job, Parcel, Replayer, Shipping, Snapshot};
+use quayside_cluster::archive::{Done, Job, Replayer, Shipping, Snapshot, Upload};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::log::MemoryDisk;
 use quayside_world::{Body, Tick};
@@ -21,21 +21,21 @@ pub struct Disk {
 pub struct Store {
     pub away: bool,
     /// In the order in which they arrived.
-    pub parcels: Vec<Arc<Parcel>>,
+    pub uploads: Vec<Arc<Upload>>,
 }
 
 impl Store {
     /// From the world's opening, as no show here is long.
     fn rebuild(&self, checkpoint: Arc<Checkpoint>) -> Option<Snapshot> {
-        let pages = self.parcels.iter().filter(|_| !self.away).flat_map(|parcel| &parcel.pages);
-        let pages = BTreeMap::from_iter(pages.map(|page| (page.orders.tick, page)));
-        pages.get(&checkpoint.tick)?;
-        let opening = Checkpoint::opening(pages.get(&Tick(1))?.orders.venue.clone()?);
+        let tick_logs = self.uploads.iter().filter(|_| !self.away).flat_map(|upload| &upload.tick_logs);
+        let tick_logs = BTreeMap::from_iter(tick_logs.map(|tick_log| (tick_log.orders.tick, tick_log)));
+        tick_logs.get(&checkpoint.tick)?;
+        let opening = Checkpoint::opening(tick_logs.get(&Tick(1))?.orders.venue.clone()?);
         let mut replayer = Replayer::new(&Snapshot { checkpoint: opening.into(), lots: Vec::new() });
-        for (_, page) in pages.range(..=checkpoint.tick) {
-            let mut inputs = Vec::from_iter(page.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+        for (_, tick_log) in tick_logs.range(..=checkpoint.tick) {
+            let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort();
-            replayer.step(&page.orders, &inputs);
+            replayer.step(&tick_log.orders, &inputs);
         }
         Some(Snapshot { checkpoint, lots: replayer.lots() })
     }
@@ -67,8 +67,8 @@ impl Disk {
         (self.log.entries().len(), self.snapshots.len())
     }
 
-    /// `on_the_way` is the parcel that this archive has started to send.
-    pub fn archive(&mut self, job: Job, on_the_way: &mut Option<Arc<Parcel>>, store: &mut Store) -> Done {
+    /// `on_the_way` is the upload that this archive has started to send.
+    pub fn archive(&mut self, job: Job, on_the_way: &mut Option<Arc<Upload>>, store: &mut Store) -> Done {
         match job {
             Job::Save(snapshot) => {
                 let (tick, synced) = (snapshot.checkpoint.tick, !self.is_full());
@@ -81,14 +81,14 @@ impl Disk {
                 self.snapshots = self.snapshots.split_off(&tick);
                 Done::Discarded
             }
-            Job::Ship(parcel) => {
-                *on_the_way = Some(parcel);
+            Job::Ship(upload) => {
+                *on_the_way = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
-            Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.parcels.is_empty())),
+            Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.uploads.is_empty())),
             Job::Track => Done::Shipping(match on_the_way.take().filter(|_| !store.away) {
-                Some(parcel) => {
-                    store.parcels.push(parcel);
+                Some(upload) => {
+                    store.uploads.push(upload);
                     Shipping::Arrived { head: Default::default(), hole: None }
                 }
                 None => Shipping::Failed,

@@ -1,12 +1,12 @@
 //! An archive keeps two things: the latest checkpoints, on its own disk, for lanes to start from; and the
 //! venue's history, in the object store, so that the live log can stay short.
 
+mod checkpoint_store;
 mod head;
-mod historian;
+mod history_writer;
 mod replayer;
 #[cfg(test)]
 mod tests;
-mod vault;
 
 use std::sync::Arc;
 
@@ -22,10 +22,10 @@ use crate::lineage::Lineage;
 use crate::message::{AskOpened, TellOpened};
 use crate::packed::Packed;
 use crate::{Address, Layout, Message, Outbox, Part};
+use checkpoint_store::CheckpointStore;
 pub use head::{Head, IdleSpan, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
-use historian::Historian;
+use history_writer::HistoryWriter;
 pub use replayer::Replayer;
-use vault::Vault;
 
 /// A segment ends at each multiple of this, whoever writes it. So writing one twice does no harm.
 pub const SEGMENT_TICKS: u64 = 60;
@@ -45,7 +45,7 @@ pub struct Snapshot {
 
 /// All that the log holds about one tick.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Page {
+pub struct TickLog {
     pub orders: Arc<Orders>,
     /// In any order.
     pub inputs: Vec<Packed<Input>>,
@@ -53,18 +53,18 @@ pub struct Page {
 
 /// What goes to the object store at one time.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Parcel {
+pub struct Upload {
     pub lineage: Lineage,
     /// Just before these ticks.
     pub after: Head,
     /// Consecutive ticks: one whole segment, or several if history is behind.
-    pub pages: Vec<Page>,
+    pub tick_logs: Vec<TickLog>,
     pub landmark: Option<Snapshot>,
 }
 
-impl Parcel {
+impl Upload {
     pub fn last(&self) -> Tick {
-        self.pages.last().expect("a parcel is never empty").orders.tick
+        self.tick_logs.last().expect("an upload is never empty").orders.tick
     }
 }
 
@@ -79,9 +79,9 @@ pub enum Job {
     /// Delete the snapshots of earlier ticks than this.
     DiscardBefore(Tick),
     /// Start sending this to the object store. The job must not wait for the store, because checkpoints
-    /// queue behind it. No other parcel is on its way.
-    Ship(Arc<Parcel>),
-    /// Tell what has become of the parcel.
+    /// queue behind it. No other upload is on its way.
+    Ship(Arc<Upload>),
+    /// Tell what has become of the upload.
     Track,
     /// Start to look for any history in the object store, or tell what was found. It must not wait for the store.
     SeekHistory,
@@ -126,8 +126,8 @@ enum StoreSurvey {
 #[derive(Debug)]
 pub struct Archive {
     follower: Follower,
-    vault: Vault,
-    historian: Historian,
+    checkpoint_store: CheckpointStore,
+    history_writer: HistoryWriter,
     store: StoreSurvey,
 }
 
@@ -135,8 +135,8 @@ impl Archive {
     pub fn new(layout: Layout, id: ArchiveId) -> Archive {
         Archive {
             follower: Follower::new(layout, id.index()),
-            vault: Vault::new(layout, id),
-            historian: Historian::new(layout, id),
+            checkpoint_store: CheckpointStore::new(layout, id),
+            history_writer: HistoryWriter::new(layout, id),
             store: StoreSurvey::Unknown,
         }
     }
@@ -166,14 +166,19 @@ impl Part for Archive {
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
         match message {
-            Message::Deposit(deposit) => self.vault.deposit(deposit),
+            Message::Deposit(deposit) => self.checkpoint_store.deposit(deposit),
             Message::Keep(keep) => {
                 if let Some(notice) = self.follower.notice() {
-                    self.vault.keep(now, from, keep.checkpoint.on(&notice.venue.terrain).into(), out);
+                    self.checkpoint_store.keep(
+                        now,
+                        from,
+                        keep.checkpoint.on(&notice.venue.terrain).into(),
+                        out,
+                    );
                 }
             }
-            Message::Withdraw(withdraw) => self.vault.withdraw(from, withdraw, out),
-            Message::Inputs(inputs) => self.historian.hear(now, from, inputs),
+            Message::Withdraw(withdraw) => self.checkpoint_store.withdraw(from, withdraw, out),
+            Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
             Message::NotLeader(hint) => self.follower.redirect(hint),
@@ -183,29 +188,29 @@ impl Part for Archive {
 
     fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
         match done {
-            Done::Saved { tick, synced } => self.vault.saved(now, tick, synced, out),
-            Done::Loaded(tick, snapshot) => self.vault.loaded(tick, snapshot),
+            Done::Saved { tick, synced } => self.checkpoint_store.saved(now, tick, synced, out),
+            Done::Loaded(tick, snapshot) => self.checkpoint_store.loaded(tick, snapshot),
             Done::Discarded => {}
             Done::HistorySought(found) => {
                 self.store = found.map_or(StoreSurvey::Unknown, StoreSurvey::HasHistory)
             }
-            Done::Shipping(shipping) => self.historian.tracked(now, shipping, out),
+            Done::Shipping(shipping) => self.history_writer.tracked(now, shipping, out),
         }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         let notice = self.follower.notice().cloned();
-        self.vault.wake(now, notice.as_deref(), out);
-        if let Some(landmark) = self.vault.take_landmark() {
-            self.historian.enclose(landmark);
+        self.checkpoint_store.wake(now, notice.as_deref(), out);
+        if let Some(landmark) = self.checkpoint_store.take_landmark() {
+            self.history_writer.enclose(landmark);
         }
         if let Some(notice) = notice {
-            self.historian.wake(now, &notice, &mut self.follower, out);
+            self.history_writer.wake(now, &notice, &mut self.follower, out);
         }
         self.follower.wake(now, out);
     }
 
     fn next_wake(&self) -> Time {
-        self.follower.next_wake().min(self.vault.next_wake()).min(self.historian.next_wake())
+        self.follower.next_wake().min(self.checkpoint_store.next_wake()).min(self.history_writer.next_wake())
     }
 }

@@ -23,7 +23,7 @@ struct Machine {
     archive: Option<Archive>,
     disk: BTreeMap<Tick, Snapshot>,
     full: bool,
-    parcel: Option<Arc<Parcel>>,
+    upload: Option<Arc<Upload>>,
     pulls: usize,
 }
 
@@ -34,8 +34,8 @@ struct Rig {
     mail: VecDeque<(Address, usize, Message)>,
     /// What the archives have said to directors and nodes.
     heard: Vec<(usize, Message)>,
-    store: BTreeMap<Tick, Page>,
-    /// What the store does with a parcel.
+    store: BTreeMap<Tick, TickLog>,
+    /// What the store does with an upload.
     shipping: Shipping,
     /// What the store's history comes to.
     rebuilt: Option<Snapshot>,
@@ -168,15 +168,16 @@ impl Rig {
                 machine.disk = machine.disk.split_off(&tick);
                 Done::Discarded
             }
-            Job::Ship(parcel) => {
-                machine.parcel = Some(parcel);
+            Job::Ship(upload) => {
+                machine.upload = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
             Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
             Job::Track => {
-                let pages = &machine.parcel.as_ref().unwrap().pages;
+                let tick_logs = &machine.upload.as_ref().unwrap().tick_logs;
                 if self.shipping == arrived() {
-                    self.store.extend(pages.iter().map(|page| (page.orders.tick, page.clone())));
+                    self.store
+                        .extend(tick_logs.iter().map(|tick_log| (tick_log.orders.tick, tick_log.clone())));
                 }
                 Done::Shipping(self.shipping.clone())
             }
@@ -233,8 +234,8 @@ impl Rig {
 
     fn assert_history_is_whole_and_fresh(&self) {
         assert!(self.notice.archived + 3 * SEGMENT_TICKS >= self.notice.schedule.tick_at(self.now));
-        for (&tick, page) in &self.store {
-            let mut inputs = Vec::from_iter(page.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+        for (&tick, tick_log) in &self.store {
+            let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort();
             assert_eq!(inputs, [input(tick, 0), input(tick, 1)]);
         }
@@ -266,7 +267,7 @@ fn a_checkpoint_is_stored_only_once_every_lot_matches_and_is_synced() {
 fn a_stored_checkpoint_outlives_a_restart_and_any_number_of_later_ones() {
     for restarts in [false, true] {
         let mut rig = Rig::new();
-        for tick in (1..=3 * vault::MOST_SHELVES as u64).map(|n| n * 30) {
+        for tick in (1..=3 * checkpoint_store::MOST_SLOTS as u64).map(|n| n * 30) {
             rig.offer(0, tick);
             rig.run(10);
         }
@@ -307,7 +308,7 @@ fn the_kept_checkpoint_is_rebuilt_from_the_store_when_nobody_has_it_and_only_a_t
 }
 
 #[test]
-fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_parcel() {
+fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_upload() {
     let mut rig = Rig::new();
     for _ in 0..20 {
         rig.shipping = Shipping::UnderWay;
@@ -363,7 +364,7 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
 #[test]
 fn later_checkpoints_do_not_crowd_out_the_one_that_a_replay_has_reached() {
     let mut rig = Rig::new();
-    for tick in (20..20 + vault::MOST_SHELVES as u64).chain([1]).map(|n| n * 30) {
+    for tick in (20..20 + checkpoint_store::MOST_SLOTS as u64).chain([1]).map(|n| n * 30) {
         rig.offer(0, tick);
         rig.run(10);
     }
@@ -372,16 +373,18 @@ fn later_checkpoints_do_not_crowd_out_the_one_that_a_replay_has_reached() {
 
 #[test]
 fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
-    let (mut vault, mut out, now) = (Vault::new(LAYOUT, ArchiveId(0)), Outbox::default(), Time(0));
+    let (mut checkpoint_store, mut out, now) =
+        (CheckpointStore::new(LAYOUT, ArchiveId(0)), Outbox::default(), Time(0));
     let deposit = |tick, lot| Deposit { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
-    (0..2).for_each(|lot| vault.deposit(deposit(30, lot)));
-    vault.keep(now, DIRECTOR, checkpoint(30), &mut out);
-    vault.wake(now, None, &mut out);
+    (0..2).for_each(|lot| checkpoint_store.deposit(deposit(30, lot)));
+    checkpoint_store.keep(now, DIRECTOR, checkpoint(30), &mut out);
+    checkpoint_store.wake(now, None, &mut out);
     assert!(matches!(out.jobs.pop(), Some(Job::Save(_))));
 
-    (2..2 + vault::MOST_SHELVES as u64).for_each(|later| vault.deposit(deposit(30 * later, 0)));
-    vault.keep(now, DIRECTOR, checkpoint(30), &mut out);
-    vault.saved(now, Tick(30), true, &mut out);
-    vault.wake(now, None, &mut out);
+    (2..2 + checkpoint_store::MOST_SLOTS as u64)
+        .for_each(|later| checkpoint_store.deposit(deposit(30 * later, 0)));
+    checkpoint_store.keep(now, DIRECTOR, checkpoint(30), &mut out);
+    checkpoint_store.saved(now, Tick(30), true, &mut out);
+    checkpoint_store.wake(now, None, &mut out);
     assert_eq!(out.jobs, [Job::Load(Tick(30))]);
 }

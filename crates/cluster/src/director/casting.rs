@@ -15,12 +15,12 @@ const UNDERSTUDYING: u32 = 1;
 
 pub struct Candidate<'a> {
     pub machine: MachineId,
-    /// Neither benched, nor leaving, nor busy for so long that it may be hung.
+    /// Neither quarantined, nor leaving, nor busy for so long that it may be hung.
     pub fit: bool,
     /// It is in the middle of a long turn.
     pub busy: bool,
     /// Some node of its machine has lately been ill.
-    pub shunned: bool,
+    pub avoided: bool,
     /// It is heard from so seldom that it may have been dead for a second.
     pub dozes: bool,
     /// The lots for which it has a lane that has caught up.
@@ -30,27 +30,27 @@ pub struct Candidate<'a> {
 /// The next cast, if it should change. `nodes` are those alive. Lots from `in_use` on are empty.
 pub fn recast(cast: &Cast, in_use: usize, nodes: &BTreeMap<NodeId, Candidate>) -> Option<Cast> {
     let (owned, loads, machine_loads) = Default::default();
-    let mut desk = Desk { nodes, in_use, owned, loads, machine_loads };
-    cast.lots().for_each(|(lot, role)| desk.book(lot, role, 1));
+    let mut assigner = Assigner { nodes, in_use, owned, loads, machine_loads };
+    cast.lots().for_each(|(lot, role)| assigner.count_load(lot, role, 1));
     // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
-    let mut may_even_out = cast.lots().all(|(lot, role)| desk.is_settled(lot, role));
+    let mut may_even_out = cast.lots().all(|(lot, role)| assigner.is_settled(lot, role));
 
     let mut roles = Vec::new();
     for lot in (0..cast.roles.len().max(in_use) as u16).map(LotId) {
         let old = cast.role(lot);
-        old.inspect(|role| desk.book(lot, role, -1));
-        let Some(mut role) = desk.mend(lot, old).or(old.cloned()) else { break };
+        old.inspect(|role| assigner.count_load(lot, role, -1));
+        let Some(mut role) = assigner.repair(lot, old).or(old.cloned()) else { break };
         if may_even_out && old == Some(&role) && lot.index() < in_use {
-            role.understudies.extend(desk.relief(&role));
+            role.understudies.extend(assigner.relief(&role));
         }
         may_even_out &= old == Some(&role);
-        desk.book(lot, &role, 1);
+        assigner.count_load(lot, &role, 1);
         roles.push(role);
     }
     (roles != cast.roles).then_some(Cast { id: CastId(cast.id.0 + 1), roles })
 }
 
-struct Desk<'a> {
+struct Assigner<'a> {
     nodes: &'a BTreeMap<NodeId, Candidate<'a>>,
     in_use: usize,
     /// All three leave out the lot that is being decided. Owners are evened out first, and understudies
@@ -60,41 +60,43 @@ struct Desk<'a> {
     machine_loads: BTreeMap<MachineId, u32>,
 }
 
-impl Desk<'_> {
+impl Assigner<'_> {
     /// The lot's role with the dead replaced and the best node as owner, unless nobody at all is alive.
-    fn mend(&self, lot: LotId, old: Option<&Role>) -> Option<Role> {
-        let mut crew: Vec<NodeId> =
+    fn repair(&self, lot: LotId, old: Option<&Role>) -> Option<Role> {
+        let mut chosen: Vec<NodeId> =
             old.into_iter().flat_map(Role::nodes).filter(|node| self.nodes.contains_key(node)).collect();
-        while let Some(recruit) = self.recruit(&crew) {
-            crew.push(recruit);
+        while let Some(recruit) = self.recruit(&chosen) {
+            chosen.push(recruit);
         }
 
-        let reigning = old.map(|role| role.owner);
-        let burden = |node| (self.owned(node), Some(node) != reigning, self.load(node));
-        let owner = crew.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
+        let old_owner = old.map(|role| role.owner);
+        let burden = |node| (self.owned(node), Some(node) != old_owner, self.load(node));
+        let owner = chosen.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
 
         // The best understudy, and beside it one who is on the way to being better.
-        crew.retain(|&node| node != owner);
+        chosen.retain(|&node| node != owner);
         let beside_owner = |node| self.machine(node) == self.machine(owner);
-        crew.sort_by_key(|&node| (beside_owner(node), self.rank(lot, node), self.load(node)));
-        let mut understudies: Vec<NodeId> = crew.first().copied().into_iter().collect();
-        let others = crew.iter().skip(1).filter(|&&node| self.nodes[&node].fit && !self.is_ready(lot, node));
+        chosen.sort_by_key(|&node| (beside_owner(node), self.rank(lot, node), self.load(node)));
+        let mut understudies: Vec<NodeId> = chosen.first().copied().into_iter().collect();
+        let others =
+            chosen.iter().skip(1).filter(|&&node| self.nodes[&node].fit && !self.is_ready(lot, node));
         understudies.extend(others.take(if self.nodes[&owner].fit { 1 } else { 2 }));
 
         // A busy node may be about to deliver what everyone is waiting for.
         let mut role = Role { owner, understudies };
         if role.nodes().filter(|&node| self.is_ready(lot, node) && !self.nodes[&node].busy).count() < 2 {
-            crew.retain(|&node| self.nodes[&node].busy && !role.has(node));
-            role.understudies.extend(crew);
+            chosen.retain(|&node| self.nodes[&node].busy && !role.has(node));
+            role.understudies.extend(chosen);
         }
         Some(role)
     }
 
     /// Someone to add, until the crew has fit nodes on two machines; or failing that, any on two.
-    fn recruit(&self, crew: &[NodeId]) -> Option<NodeId> {
+    fn recruit(&self, chosen: &[NodeId]) -> Option<NodeId> {
         [true, false].into_iter().find_map(|must_be_fit| {
             let counts = |node: &&NodeId| self.nodes[*node].fit || !must_be_fit;
-            let machines: BTreeSet<_> = crew.iter().filter(counts).map(|&node| self.machine(node)).collect();
+            let machines: BTreeSet<_> =
+                chosen.iter().filter(counts).map(|&node| self.machine(node)).collect();
             let others =
                 self.nodes.keys().filter(counts).filter(|&&node| !machines.contains(&self.machine(node)));
             (machines.len() < 2).then(|| self.idlest(others.copied()))?
@@ -118,7 +120,7 @@ impl Desk<'_> {
 
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
-        let doubts = |node| (self.nodes[&node].dozes, self.nodes[&node].shunned);
+        let doubts = |node| (self.nodes[&node].dozes, self.nodes[&node].avoided);
         let free = nodes.filter(|node| !self.nodes[node].busy);
         free.min_by_key(|&node| (self.load(node), doubts(node), machine_load(node)))
     }
@@ -148,7 +150,7 @@ impl Desk<'_> {
         self.loads.get(&node).copied().unwrap_or(0)
     }
 
-    fn book(&mut self, lot: LotId, role: &Role, times: i32) {
+    fn count_load(&mut self, lot: LotId, role: &Role, times: i32) {
         for node in role.nodes().filter(|_| lot.index() < self.in_use) {
             let Some(candidate) = self.nodes.get(&node) else { continue };
             let owned = self.owned.entry(node).or_default();
@@ -171,19 +173,19 @@ mod tests {
     const DOZING_FROM: u16 = 120;
 
     /// Two nodes to a machine. A lane catches up in the round after it is cast.
-    struct Company {
+    struct TestCluster {
         cast: Cast,
         lots: usize,
         alive: BTreeSet<u16>,
         unfit: BTreeSet<u16>,
     }
 
-    impl Company {
-        fn of(nodes: u16, lots: usize) -> Company {
+    impl TestCluster {
+        fn of(nodes: u16, lots: usize) -> TestCluster {
             let (cast, unfit) = Default::default();
-            let mut company = Company { cast, lots, alive: (0..nodes).collect(), unfit };
-            company.settle();
-            company
+            let mut cluster = TestCluster { cast, lots, alive: (0..nodes).collect(), unfit };
+            cluster.settle();
+            cluster
         }
 
         /// Recasts until nothing changes, checking that no lot ever loses its last working lane.
@@ -194,10 +196,10 @@ mod tests {
                     self.alive.iter().map(|&node| lots_of(node).map(|(lot, _)| lot).collect()).collect();
                 let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
                     let fit = !self.unfit.contains(&node);
-                    let (machine, shunned) = (MachineId(node / 2), !fit || self.unfit.contains(&(node ^ 1)));
+                    let (machine, avoided) = (MachineId(node / 2), !fit || self.unfit.contains(&(node ^ 1)));
                     (
                         NodeId(node),
-                        Candidate { machine, fit, busy: false, shunned, dozes: node >= DOZING_FROM, ready },
+                        Candidate { machine, fit, busy: false, avoided, dozes: node >= DOZING_FROM, ready },
                     )
                 });
                 let Some(cast) = recast(&self.cast, self.lots, &nodes.collect()) else { return };
@@ -229,66 +231,66 @@ mod tests {
 
     #[test]
     fn a_spare_that_dozes_is_cast_only_when_no_other_is_idle() {
-        let mut company = Company::of(400, 48);
-        let dozing = |company: &Company| {
-            company.cast.roles.iter().flat_map(Role::nodes).filter(|node| node.0 >= DOZING_FROM).count()
+        let mut cluster = TestCluster::of(400, 48);
+        let dozing = |cluster: &TestCluster| {
+            cluster.cast.roles.iter().flat_map(Role::nodes).filter(|node| node.0 >= DOZING_FROM).count()
         };
-        assert_eq!(dozing(&company), 0);
-        company.alive.retain(|&node| node >= 30);
-        company.settle();
-        company.assert_sound();
-        assert_eq!(dozing(&company), 6);
+        assert_eq!(dozing(&cluster), 0);
+        cluster.alive.retain(|&node| node >= 30);
+        cluster.settle();
+        cluster.assert_sound();
+        assert_eq!(dozing(&cluster), 6);
     }
 
     #[test]
     fn every_lot_ends_on_two_fit_machines_with_the_load_even_whoever_fails_or_returns() {
         for (nodes, lots) in [(6, 1), (6, 6), (8, 5), (8, 8), (16, 10), (400, 48)] {
-            let mut company = Company::of(nodes, lots);
-            company.assert_sound();
+            let mut cluster = TestCluster::of(nodes, lots);
+            cluster.assert_sound();
             for victim in 0..nodes.min(12) {
-                company.alive.remove(&victim);
-                company.unfit.insert((victim + 3) % nodes);
-                company.settle();
-                company.assert_sound();
+                cluster.alive.remove(&victim);
+                cluster.unfit.insert((victim + 3) % nodes);
+                cluster.settle();
+                cluster.assert_sound();
 
-                company.alive.insert(victim);
-                company.unfit.clear();
-                company.settle();
-                company.assert_sound();
+                cluster.alive.insert(victim);
+                cluster.unfit.clear();
+                cluster.settle();
+                cluster.assert_sound();
             }
         }
     }
 
     #[test]
     fn the_few_nodes_that_own_nothing_are_not_given_every_understudy() {
-        let cast = Company::of(32, 27).cast;
+        let cast = TestCluster::of(32, 27).cast;
         let lanes = |node| cast.roles.iter().filter(|role| role.has(NodeId(node))).count();
         assert!((0..32).all(|node| lanes(node) <= 4), "{cast:?}");
     }
 
     #[test]
     fn an_ill_node_is_not_replaced_by_an_idle_one_on_the_same_machine() {
-        let mut company = Company::of(16, 4);
-        let ill = company.cast.roles[0].owner.0;
-        company.unfit.insert(ill);
-        company.settle();
-        assert!(company.cast.roles.iter().flat_map(Role::nodes).all(|node| node.0 / 2 != ill / 2));
+        let mut cluster = TestCluster::of(16, 4);
+        let ill = cluster.cast.roles[0].owner.0;
+        cluster.unfit.insert(ill);
+        cluster.settle();
+        assert!(cluster.cast.roles.iter().flat_map(Role::nodes).all(|node| node.0 / 2 != ill / 2));
     }
 
     #[test]
     fn nodes_that_are_all_on_one_machine_still_share_the_lots() {
-        let mut company = Company::of(1, 2);
-        company.alive.insert(1);
-        company.settle();
-        assert_eq!([0, 1].map(|node| company.owned(node)), [1, 1]);
+        let mut cluster = TestCluster::of(1, 2);
+        cluster.alive.insert(1);
+        cluster.settle();
+        assert_eq!([0, 1].map(|node| cluster.owned(node)), [1, 1]);
     }
 
     #[test]
     fn slow_nodes_are_better_than_none() {
-        let mut company = Company::of(4, 2);
-        company.unfit = company.alive.clone();
-        company.alive.remove(&company.cast.roles[0].owner.0);
-        company.settle();
-        assert!(company.cast.roles.iter().all(|role| role.nodes().count() == 2));
+        let mut cluster = TestCluster::of(4, 2);
+        cluster.unfit = cluster.alive.clone();
+        cluster.alive.remove(&cluster.cast.roles[0].owner.0);
+        cluster.settle();
+        assert!(cluster.cast.roles.iter().all(|role| role.nodes().count() == 2));
     }
 }

@@ -9,13 +9,13 @@ use quayside_world::Tick;
 use crate::timeouts::BLACKOUT;
 
 #[derive(Default)]
-pub struct Contact {
+pub struct LogContact {
     last_orders: Option<Tick>,
     heard: Time,
     since: Time,
 }
 
-impl Contact {
+impl LogContact {
     /// Takes note of the latest orders, and tells since when the log has been heard without a break, if it is now.
     pub fn unbroken_since(&mut self, now: Time, last_orders: Option<Tick>) -> Option<Time> {
         if std::mem::replace(&mut self.last_orders, last_orders) != last_orders {

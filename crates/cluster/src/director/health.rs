@@ -31,12 +31,12 @@ const OVERDUE: Duration = Duration::from_millis(600);
 /// The same for one that is catching up. It has probably met the tick that others are busy with, and to cast more
 /// and more nodes would only keep them all from their other lots.
 const OVERDUE_CATCHING_UP: Duration = Duration::from_secs(10);
-/// A node that falls ill again soon is benched for twice as long as last time.
-const FIRST_BENCH: Duration = Duration::from_secs(2);
-const LONGEST_BENCH: Duration = Duration::from_secs(60);
+/// A node that falls ill again soon is quarantined for twice as long as last time.
+const FIRST_QUARANTINE: Duration = Duration::from_secs(2);
+const LONGEST_QUARANTINE: Duration = Duration::from_secs(60);
 /// A machine on which a node has been ill is given no new lanes for this long, if others have room. Its idle
 /// nodes seem well only because they do nothing.
-const SHUNNED_FOR: Duration = Duration::from_secs(120);
+const AVOIDED_FOR: Duration = Duration::from_secs(120);
 /// A node that is away for less than this still counts when deciding how many lots to have.
 const REMEMBERED: Duration = Duration::from_secs(10);
 
@@ -44,14 +44,14 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
     /// Not worked out from `nodes`, which forgets one that is silent for long, as the sickest are.
-    shunned_until: BTreeMap<MachineId, Time>,
+    avoided_until: BTreeMap<MachineId, Time>,
     /// The last final tick, and since when.
     progress: (Tick, Time),
 }
 
 /// How far the show has got, as the director knows it.
 #[derive(Clone, Copy)]
-pub struct Front<'a> {
+pub struct ShowProgress<'a> {
     pub cast: &'a Cast,
     pub last_final: Tick,
     pub last_orders: Tick,
@@ -71,8 +71,8 @@ struct Node {
     draining: bool,
     trouble: Trouble,
     last_ill: Time,
-    benched_until: Time,
-    bench: Duration,
+    quarantined_until: Time,
+    quarantine: Duration,
     /// Since when it has been cast for each lot.
     cast_since: BTreeMap<LotId, Time>,
     /// The lots whose lanes have caught up.
@@ -80,35 +80,35 @@ struct Node {
 }
 
 impl Health {
-    pub fn hear(&mut self, now: Time, id: NodeId, pulse: &Pulse, front: Front) {
-        if self.progress.0 != front.last_final {
-            self.progress = (front.last_final, now);
+    pub fn hear(&mut self, now: Time, id: NodeId, pulse: &Pulse, show: ShowProgress) {
+        if self.progress.0 != show.last_final {
+            self.progress = (show.last_final, now);
         }
         let node = self.nodes.entry(id).or_default();
         (node.machine, node.heard, node.draining) = (pulse.machine, now, pulse.draining);
         (node.spare, node.dozes, node.busy_since) = (pulse.orders.is_none(), pulse.dozes, None);
         node.done = pulse.lanes.iter().copied().collect();
-        node.follow(now, id, front.cast);
+        node.follow(now, id, show.cast);
 
         // To have reached the tick that everyone is held up by is no proof of being able to get through it.
         let is_held_up = now.since(self.progress.1) > HELD_UP;
-        let caught_up = |done: Tick| done + if is_held_up { 0 } else { BEHIND_TICKS } > front.last_final;
+        let caught_up = |done: Tick| done + if is_held_up { 0 } else { BEHIND_TICKS } > show.last_final;
         node.ready.retain(|lot| node.done.contains_key(lot));
         node.ready
             .extend(node.cast_since.keys().filter(|lot| node.done.get(lot).copied().is_some_and(caught_up)));
 
-        let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < front.last_orders);
-        let lost = pulse.stalled.max(node.lag(now, front, deaf));
+        let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < show.last_orders);
+        let lost = pulse.stalled.max(node.lag(now, show, deaf));
         self.charge(now, id, lost);
     }
 
     /// A busy node is alive. It is ill only if ticks become final without it, which shows that they can be quicker.
-    pub fn hear_busy(&mut self, now: Time, id: NodeId, front: Front) {
+    pub fn hear_busy(&mut self, now: Time, id: NodeId, show: ShowProgress) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         node.heard = now;
         node.busy_since.get_or_insert(now);
-        node.follow(now, id, front.cast);
-        let lost = node.lag(now, front, false);
+        node.follow(now, id, show.cast);
+        let lost = node.lag(now, show, false);
         self.charge(now, id, lost);
     }
 
@@ -116,35 +116,35 @@ impl Health {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         node.trouble.add(now, lost);
         if node.trouble.is_grave(now) {
-            node.bench(now);
-            self.shunned_until.insert(node.machine, now + SHUNNED_FOR);
+            node.quarantine(now);
+            self.avoided_until.insert(node.machine, now + AVOIDED_FOR);
         }
     }
 
     /// For overload. Turning players away is worse than trying a node that has often been ill and now seems well.
-    pub fn shorten_benches(&mut self) {
+    pub fn shorten_quarantines(&mut self) {
         for node in self.nodes.values_mut() {
-            node.benched_until = node.benched_until.min(node.last_ill + FIRST_BENCH);
+            node.quarantined_until = node.quarantined_until.min(node.last_ill + FIRST_QUARANTINE);
         }
     }
 
     /// The nodes that are alive.
     pub fn candidates(&self, now: Time) -> BTreeMap<NodeId, Candidate<'_>> {
         let alive = self.nodes.iter().filter(|(_, node)| now.since(node.heard) <= node.patience());
-        let fit = |node: &Node| !node.draining && now >= node.benched_until && !node.is_overdue(now);
-        let shunned = |machine| self.shunned_until.get(&machine).is_some_and(|&until| now < until);
+        let fit = |node: &Node| !node.draining && now >= node.quarantined_until && !node.is_overdue(now);
+        let avoided = |machine| self.avoided_until.get(&machine).is_some_and(|&until| now < until);
         alive
             .map(|(&id, node)| {
                 let Node { machine, dozes, ref ready, .. } = *node;
                 let busy = node.busy_since.is_some();
-                (id, Candidate { machine, fit: fit(node), busy, shunned: shunned(machine), dozes, ready })
+                (id, Candidate { machine, fit: fit(node), busy, avoided: avoided(machine), dozes, ready })
             })
             .collect()
     }
 
     /// How many nodes there are to spread the crowd over. It ignores brief absences, because the middle of
     /// a recovery is a bad time to hand off a tenth of the crowd.
-    pub fn staff(&mut self, now: Time) -> usize {
+    pub fn nodes_available(&mut self, now: Time) -> usize {
         self.nodes.retain(|_, node| now.since(node.heard) < REMEMBERED);
         self.nodes.values().filter(|node| !node.draining).count()
     }
@@ -157,11 +157,11 @@ impl Node {
     }
 
     /// The time that is held against it for not keeping up, since its last word.
-    fn lag(&self, now: Time, front: Front, deaf: bool) -> Duration {
-        let keeps_up = |lot| self.done.get(lot).is_some_and(|&done| done + BEHIND_TICKS > front.last_final);
+    fn lag(&self, now: Time, show: ShowProgress, deaf: bool) -> Duration {
+        let keeps_up = |lot| self.done.get(lot).is_some_and(|&done| done + BEHIND_TICKS > show.last_final);
         // Lanes that replay together wait on each other's halos. Replacing one would send its successor back to
         // the checkpoint, and all its neighbours would wait again.
-        let replaying = front.last_final + REPLAYING_TICKS < front.last_orders;
+        let replaying = show.last_final + REPLAYING_TICKS < show.last_orders;
         let lags = self.cast_since.iter().any(|(lot, &since)| {
             (self.ready.contains(lot) || now.since(since) > TO_CATCH_UP)
                 && (deaf || !replaying && !keeps_up(lot))
@@ -180,13 +180,16 @@ impl Node {
         PULSE_EVERY * MISSED_PULSES + if self.spare { spare_every } else { Duration::ZERO }
     }
 
-    fn bench(&mut self, now: Time) {
-        if now >= self.benched_until {
-            let relapse = now.since(self.benched_until) < LONGEST_BENCH;
-            self.bench =
-                if relapse { (self.bench * 2).clamp(FIRST_BENCH, LONGEST_BENCH) } else { FIRST_BENCH };
+    fn quarantine(&mut self, now: Time) {
+        if now >= self.quarantined_until {
+            let relapse = now.since(self.quarantined_until) < LONGEST_QUARANTINE;
+            self.quarantine = if relapse {
+                (self.quarantine * 2).clamp(FIRST_QUARANTINE, LONGEST_QUARANTINE)
+            } else {
+                FIRST_QUARANTINE
+            };
         }
-        (self.last_ill, self.benched_until) = (now, now + self.bench);
+        (self.last_ill, self.quarantined_until) = (now, now + self.quarantine);
     }
 }
 
@@ -195,19 +198,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn in_overload_a_node_that_seems_well_again_is_not_left_on_a_long_bench() {
+    fn in_overload_a_node_that_seems_well_again_is_not_left_long_in_quarantine() {
         let (mut node, mut now) = (Node::default(), Time(1 << 40));
         for _ in 0..6 {
-            now = now + node.bench;
-            node.bench(now);
+            now = now + node.quarantine;
+            node.quarantine(now);
         }
         let mut health = Health { nodes: [(NodeId(0), node)].into(), ..Health::default() };
         let is_fit = |health: &mut Health, at: Time| {
             health.nodes.values_mut().for_each(|node| node.heard = at);
             health.candidates(at)[&NodeId(0)].fit
         };
-        assert!(!is_fit(&mut health, now + FIRST_BENCH * 10));
-        health.shorten_benches();
-        assert!(!is_fit(&mut health, now + FIRST_BENCH / 2) && is_fit(&mut health, now + FIRST_BENCH));
+        assert!(!is_fit(&mut health, now + FIRST_QUARANTINE * 10));
+        health.shorten_quarantines();
+        assert!(
+            !is_fit(&mut health, now + FIRST_QUARANTINE / 2) && is_fit(&mut health, now + FIRST_QUARANTINE)
+        );
     }
 }

@@ -4,10 +4,10 @@
 //! It keeps nothing on disk: it starts from the kept checkpoint and asks the lanes for their reports since.
 
 mod casting;
+mod checkpointer;
 mod contact;
 mod crosscheck;
 mod health;
-mod keeper;
 mod overload;
 mod placing;
 mod relief;
@@ -20,10 +20,10 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use self::contact::Contact;
+use self::checkpointer::Checkpointer;
+use self::contact::LogContact;
 use self::crosscheck::Crosscheck;
-use self::health::{Front, Health};
-use self::keeper::Keeper;
+use self::health::{Health, ShowProgress};
 use self::overload::Overload;
 use self::placing::Placing;
 use self::relief::Gates;
@@ -33,7 +33,7 @@ use crate::address::{DirectorId, Group, NodeId};
 use crate::control::{CastId, Notice, Plan, Proposal};
 use crate::follower::Follower;
 use crate::message::{Beat, Chase, Report};
-use crate::placement::{Brief, Planner, Sizing};
+use crate::placement::{PlanInput, Planner, Sizing};
 use crate::stall::{StallMeter, Trouble};
 use crate::timeouts::{ANNOUNCEMENTS_SENT_FOR, DIRECTOR_BEAT_EVERY, SHORTEST_FATAL_SILENCE, TO_LOOK_AROUND};
 use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
@@ -59,7 +59,7 @@ pub struct Director {
     health: Health,
     overload: Overload,
     crosscheck: Crosscheck,
-    keeper: Keeper,
+    checkpointer: Checkpointer,
     placing: Placing,
     succession: Succession,
     leads: bool,
@@ -68,7 +68,7 @@ pub struct Director {
     draining: bool,
     stalls: StallMeter,
     trouble: Trouble,
-    contact: Contact,
+    contact: LogContact,
     next_chase: Time,
     next_beat: Time,
     next_wake: Time,
@@ -87,7 +87,7 @@ impl Director {
             health: Health::default(),
             overload: Overload::default(),
             crosscheck: Crosscheck::default(),
-            keeper: Keeper::default(),
+            checkpointer: Checkpointer::default(),
             placing: Placing::default(),
             succession: Succession::default(),
             leads: false,
@@ -95,7 +95,7 @@ impl Director {
             draining: false,
             stalls: StallMeter::default(),
             trouble: Trouble::default(),
-            contact: Contact::default(),
+            contact: LogContact::default(),
             next_chase: Time::default(),
             next_beat: Time::default(),
             next_wake: Time::default(),
@@ -111,7 +111,7 @@ impl Director {
         self.tally.as_ref().map_or(Tick::OPENING, Tally::last)
     }
 
-    fn obey(&mut self, notice: &Notice, out: &mut Outbox<Brief>) {
+    fn obey(&mut self, notice: &Notice, out: &mut Outbox<PlanInput>) {
         let kept = notice.kept.tick;
         self.tally.take_if(|tally| tally.last() < kept);
         self.tally.get_or_insert_with(|| Tally::start(&notice.kept)).forget_before(kept);
@@ -133,7 +133,7 @@ impl Director {
     }
 
     /// P6: a node that is no longer cast for a lot is not heard, whatever it believes.
-    fn hear_report(&mut self, node: NodeId, report: Report, out: &mut Outbox<Brief>) {
+    fn hear_report(&mut self, node: NodeId, report: Report, out: &mut Outbox<PlanInput>) {
         let role = self.control.notice().and_then(|notice| notice.cast.role(report.lot));
         if let Some(tally) = self.tally.as_mut().filter(|_| role.is_some_and(|role| role.has(node)))
             && let Err(alarm) =
@@ -143,13 +143,13 @@ impl Director {
         }
     }
 
-    fn raise(&mut self, Alarm { tick, what }: Alarm, out: &mut Outbox<Brief>) {
+    fn raise(&mut self, Alarm { tick, what }: Alarm, out: &mut Outbox<PlanInput>) {
         if !std::mem::replace(&mut self.alarmed, true) {
             out.note(Event::Alarm { tick, what });
         }
     }
 
-    fn announce(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
+    fn announce(&mut self, now: Time, notice: &Notice, out: &mut Outbox<PlanInput>) {
         while let Some(tally) = self.tally.as_mut().filter(|_| !self.alarmed) {
             // With nobody in the venue there is no report to wait for, and the tick would end early.
             let next = tally.last().next();
@@ -179,12 +179,12 @@ impl Director {
         }
     }
 
-    fn recap(&self, to: Address, from: Tick, out: &mut Outbox<Brief>) {
+    fn recap(&self, to: Address, from: Tick, out: &mut Outbox<PlanInput>) {
         let announced = self.tally.iter().flat_map(|tally| tally.announced_from(from));
         announced.take(RECAP_TICKS).for_each(|announcement| out.send(to, announcement.clone()));
     }
 
-    fn chase(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
+    fn chase(&mut self, now: Time, notice: &Notice, out: &mut Outbox<PlanInput>) {
         let from = self.last_final().next();
         let Some((tally, orders)) = self.tally.as_ref().zip(self.control.orders(from)) else { return };
         if now < self.next_chase.max(notice.schedule.window_closes(from) + CHASE_AFTER) {
@@ -197,7 +197,7 @@ impl Director {
         }
     }
 
-    fn lead_or_stand_by(&mut self, now: Time, notice: &Notice, out: &mut Outbox<Brief>) {
+    fn lead_or_stand_by(&mut self, now: Time, notice: &Notice, out: &mut Outbox<PlanInput>) {
         let fit = !self.draining && !self.trouble.is_grave(now);
         let since = self.contact.unbroken_since(now, self.control.last_orders());
         if !self.leads || since.is_none() {
@@ -207,9 +207,9 @@ impl Director {
             while !self.alarmed
                 && let Some(checkpoint) = self.crosscheck.release(now, &notice.cast, out)
             {
-                self.keeper.add(checkpoint);
+                self.checkpointer.add(checkpoint);
             }
-            self.keeper.wake(now, tally, &self.control, self.layout, out);
+            self.checkpointer.wake(now, tally, &self.control, self.layout, out);
             // Nodes that fall silent together with the log may be well, and this director deaf.
             let hears = self.contact.silence(now) < SHORTEST_FATAL_SILENCE;
             if hears && since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
@@ -233,7 +233,7 @@ impl Director {
 
         let overloaded = self.overload.judge(now);
         if notice.overloaded {
-            self.health.shorten_benches();
+            self.health.shorten_quarantines();
         }
         let should_lead = |since| self.succession.should_replace(now, notice.director, self.me, fit, since);
         if self.leads && overloaded != notice.overloaded {
@@ -244,28 +244,28 @@ impl Director {
     }
 }
 
-fn front(control: &Follower, last_final: Tick) -> Option<Front<'_>> {
-    Some(Front { cast: &control.notice()?.cast, last_final, last_orders: control.last_orders()? })
+fn show_progress(control: &Follower, last_final: Tick) -> Option<ShowProgress<'_>> {
+    Some(ShowProgress { cast: &control.notice()?.cast, last_final, last_orders: control.last_orders()? })
 }
 
 impl Part for Director {
-    type Job = Brief;
+    type Job = PlanInput;
     type Done = Plan;
 
-    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Brief>) {
+    fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<PlanInput>) {
         let last_final = self.last_final();
         match (from, message) {
             (Address::Log(Group::Control, _), Message::Bulletin(bulletin)) => self.control.hear(bulletin),
             (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
             (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),
             (Address::Sim(node), Message::Pulse(pulse)) => {
-                let Some(front) = front(&self.control, last_final) else { return };
-                self.health.hear(now, node, &pulse, front);
+                let Some(show) = show_progress(&self.control, last_final) else { return };
+                self.health.hear(now, node, &pulse, show);
                 self.overload.hear(&pulse);
             }
             (Address::Sim(node), Message::Busy(_)) => {
-                let Some(front) = front(&self.control, last_final) else { return };
-                self.health.hear_busy(now, node, front);
+                let Some(show) = show_progress(&self.control, last_final) else { return };
+                self.health.hear_busy(now, node, show);
             }
             (Address::Log(Group::Control, _), Message::Waiting(_)) => self.contact.hear(now),
             (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
@@ -283,17 +283,17 @@ impl Part for Director {
                 self.succession.hear(now, other, beat, last_final)
             }
             (Address::Archive(archive), Message::Stored(stored)) => {
-                self.keeper.stored(archive, stored.tick, self.layout);
+                self.checkpointer.stored(archive, stored.tick, self.layout);
             }
             _ => {}
         }
     }
 
-    fn finish(&mut self, _: Time, plan: Plan, out: &mut Outbox<Brief>) {
+    fn finish(&mut self, _: Time, plan: Plan, out: &mut Outbox<PlanInput>) {
         self.placing.planned(plan, self.leads, &self.control, out);
     }
 
-    fn wake(&mut self, now: Time, out: &mut Outbox<Brief>) {
+    fn wake(&mut self, now: Time, out: &mut Outbox<PlanInput>) {
         self.trouble.add(now, self.stalls.woken(now));
         if let Some(notice) = self.control.notice().cloned() {
             self.obey(&notice, out);
@@ -319,7 +319,7 @@ impl Part for Director {
 }
 
 impl Worker<Director> for Planner {
-    fn work(&mut self, brief: Brief) -> Plan {
-        self.plan(brief)
+    fn work(&mut self, plan_input: PlanInput) -> Plan {
+        self.plan(plan_input)
     }
 }

@@ -11,7 +11,7 @@ use super::health::Health;
 use crate::control::{Cast, LotId, Plan, Proposal, Role};
 use crate::follower::Follower;
 use crate::message::Survey;
-use crate::placement::{Brief, SURVEY_EVERY, Sizing};
+use crate::placement::{PlanInput, SURVEY_EVERY, Sizing};
 use crate::{Event, Outbox};
 
 const RECAST_EVERY: Duration = Duration::from_millis(25);
@@ -32,28 +32,30 @@ impl Placing {
         self.surveys.entry(survey.tick).or_default().insert(survey.lot, survey);
     }
 
-    pub fn wake(&mut self, now: Time, health: &mut Health, control: &Follower, out: &mut Outbox<Brief>) {
+    pub fn wake(&mut self, now: Time, health: &mut Health, control: &Follower, out: &mut Outbox<PlanInput>) {
         let Some((notice, latest)) = control.notice().zip(control.latest_orders()) else { return };
         if now >= self.next_recast {
             self.next_recast = now + RECAST_EVERY;
             let peopled = latest.peopled().last().map_or(0, |last| last.index() + 1);
             let bodies = latest.rosters.iter().map(|roster| roster.count as usize).sum();
-            let lots = self.sizing.lots_wanted(bodies, health.staff(now), self.lots.unwrap_or(peopled));
+            let lots =
+                self.sizing.lots_wanted(bodies, health.nodes_available(now), self.lots.unwrap_or(peopled));
             self.lots = Some(lots);
             if let Some(cast) = recast(&notice.cast, lots.max(peopled), &health.candidates(now)) {
                 propose(Plan { cast: Some(cast), ..Plan::default() }, &notice.cast, control, out);
             }
         }
         if !self.planning
-            && let Some(brief) = self.brief(control, self.lots.unwrap_or(1).min(notice.cast.roles.len()))
+            && let Some(plan_input) =
+                self.plan_input(control, self.lots.unwrap_or(1).min(notice.cast.roles.len()))
         {
             self.planning = true;
-            out.begin(brief);
+            out.begin(plan_input);
         }
     }
 
     /// From the latest tick of which every lot has sent its survey.
-    fn brief(&mut self, control: &Follower, lots: usize) -> Option<Brief> {
+    fn plan_input(&mut self, control: &Follower, lots: usize) -> Option<PlanInput> {
         let is_whole = |tick, surveys: &BTreeMap<LotId, Survey>| {
             control.orders(tick).is_some_and(|orders| orders.peopled().all(|lot| surveys.contains_key(&lot)))
         };
@@ -61,10 +63,10 @@ impl Placing {
         let surveys = self.surveys.remove(&tick)?.into_values().collect();
         self.surveys = self.surveys.split_off(&tick);
         let orders = (1..).map_while(|later| control.orders(tick + later).cloned()).collect();
-        Some(Brief { surveys, orders, lots, sizing: self.sizing })
+        Some(PlanInput { surveys, orders, lots, sizing: self.sizing })
     }
 
-    pub fn planned(&mut self, plan: Plan, leads: bool, control: &Follower, out: &mut Outbox<Brief>) {
+    pub fn planned(&mut self, plan: Plan, leads: bool, control: &Follower, out: &mut Outbox<PlanInput>) {
         self.planning = false;
         if let Some(notice) = control.notice().filter(|_| leads) {
             propose(plan, &notice.cast, control, out);
@@ -77,7 +79,7 @@ impl Placing {
     }
 }
 
-fn propose(plan: Plan, cast: &Cast, control: &Follower, out: &mut Outbox<Brief>) {
+fn propose(plan: Plan, cast: &Cast, control: &Follower, out: &mut Outbox<PlanInput>) {
     let owner = |role: Option<&Role>| role.map(|role| role.owner);
     let parties = plan.handoffs.iter().flat_map(|handoff| [handoff.giver, handoff.taker]);
     let mut involves: Vec<_> = parties.filter_map(|lot| owner(cast.role(lot))).collect();

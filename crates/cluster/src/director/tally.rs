@@ -40,7 +40,7 @@ impl Alarm {
 }
 
 /// A tick that has just become final, and its checkpoint if it has one.
-pub type Closed = (Announcement, Option<Arc<Checkpoint>>);
+pub type FinalTick = (Announcement, Option<Arc<Checkpoint>>);
 
 impl Tally {
     pub fn start(from: &Checkpoint) -> Tally {
@@ -76,7 +76,7 @@ impl Tally {
     }
 
     /// Makes the next tick final, if all of it has been reported.
-    pub fn close(&mut self, control: &Follower) -> Result<Option<Closed>, Alarm> {
+    pub fn close(&mut self, control: &Follower) -> Result<Option<FinalTick>, Alarm> {
         let tick = self.last.next();
         let (Some(orders), Some(outlook)) = (control.orders(tick), Outlook::after(tick, control)) else {
             return Ok(None);

@@ -28,9 +28,9 @@ pub struct Base {
     pub summary: Bytes,
 }
 
-/// What a replica has promised. Raft calls it the hard state.
+/// Raft's hard state: what a replica must not forget, because it has promised it to others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pledge {
+pub struct HardState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
@@ -47,21 +47,21 @@ pub struct Write {
     pub base: Option<Base>,
     /// Consecutive. They replace all entries from the first one's index on.
     pub entries: Vec<Entry>,
-    pub pledge: Pledge,
+    pub hard_state: HardState,
 }
 
 /// What a disk holds, apart from the entries themselves.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Shelf {
+pub struct DurableState {
     pub base: Option<Base>,
-    pub pledge: Pledge,
+    pub hard_state: HardState,
     /// An earlier log of this replica was found corrupt and set aside, at this start or any before. So the world
     /// existed, even if this log is empty.
     pub set_aside: bool,
 }
 
 pub trait Disk {
-    fn shelf(&mut self) -> io::Result<Shelf>;
+    fn durable_state(&mut self) -> io::Result<DurableState>;
 
     fn write(&mut self, write: &Write) -> io::Result<()>;
 

@@ -9,7 +9,7 @@ use quayside_world::{
     Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, RULES_VERSION, Roster, StateSum, Tick, Venue,
 };
 
-use super::{Base, Entry, Illegible, Pledge, Write, control, encode, shard, vet_base, vet_entry};
+use super::{Base, Entry, HardState, Unreadable, Write, check_base, check_entry, control, encode, shard};
 use crate::Layout;
 use crate::address::{DirectorId, Group, NodeId};
 use crate::archive::{Head, Link, Snapshot};
@@ -58,9 +58,9 @@ pub struct Remains {
 
 impl Remains {
     /// Takes in the longest log of one group, as if all of it were committed. What was not could have been.
-    pub fn read(&mut self, group: Group, base: Option<&Base>, entries: &[Entry]) -> Result<(), Illegible> {
-        base.map_or(Ok(()), |base| vet_base(group, &base.summary))?;
-        entries.iter().try_for_each(|entry| vet_entry(group, &entry.data))?;
+    pub fn read(&mut self, group: Group, base: Option<&Base>, entries: &[Entry]) -> Result<(), Unreadable> {
+        base.map_or(Ok(()), |base| check_base(group, &base.summary))?;
+        entries.iter().try_for_each(|entry| check_entry(group, &entry.data))?;
         match group {
             Group::Control => self.read_control(base, entries),
             Group::Shard(_) => self.read_shard(group, base, entries),
@@ -161,12 +161,12 @@ impl Genesis {
                 (encode(&shard::Summary::opening(layout.shards, tick, highest.collect(), gone)), Vec::new())
             }
         };
-        let pledge =
-            Pledge { term: 1, commit: 1 + entries.len() as u64, recovered: true, ..Pledge::default() };
+        let hard_state =
+            HardState { term: 1, commit: 1 + entries.len() as u64, recovered: true, ..HardState::default() };
         Write {
             base: Some(Base { index: 1, term: 1, summary: summary.into() }),
             entries,
-            pledge,
+            hard_state,
             ..Write::default()
         }
     }

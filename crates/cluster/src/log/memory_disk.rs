@@ -6,7 +6,7 @@ use std::io;
 use quayside_world::{BodyId, InputNumber};
 
 use super::shard::Batch;
-use super::{Disk, Entry, Shelf, Write};
+use super::{Disk, DurableState, Entry, Write};
 
 /// Holds exactly what has been synced. To crash a replica, drop it with its unfinished jobs; to wipe its
 /// disk, make a new one; to rewind it, put back an earlier clone.
@@ -16,7 +16,7 @@ pub struct MemoryDisk {
     pub full: bool,
     /// It takes no more entries than this, and is nearly full with nine tenths of them.
     pub most_entries: Option<usize>,
-    shelf: Shelf,
+    durable_state: DurableState,
     entries: VecDeque<Entry>,
 }
 
@@ -27,12 +27,13 @@ impl MemoryDisk {
 
     /// As a real disk does with a log that it finds corrupt.
     pub fn set_aside_log(&mut self) {
-        (self.shelf, self.entries) = (Shelf { set_aside: true, ..Shelf::default() }, VecDeque::new());
+        (self.durable_state, self.entries) =
+            (DurableState { set_aside: true, ..DurableState::default() }, VecDeque::new());
     }
 
     /// Whether a base has taken the place of the entry at `index`.
     pub fn is_past(&self, index: u64) -> bool {
-        self.shelf.base.as_ref().is_some_and(|base| base.index >= index)
+        self.durable_state.base.as_ref().is_some_and(|base| base.index >= index)
     }
 
     pub fn term_at(&self, index: u64) -> Option<u64> {
@@ -59,8 +60,8 @@ impl Disk for MemoryDisk {
         self.most_entries.is_some_and(|most| self.entries.len() >= most - most / 10)
     }
 
-    fn shelf(&mut self) -> io::Result<Shelf> {
-        Ok(self.shelf.clone())
+    fn durable_state(&mut self) -> io::Result<DurableState> {
+        Ok(self.durable_state.clone())
     }
 
     fn write(&mut self, write: &Write) -> io::Result<()> {
@@ -72,11 +73,11 @@ impl Disk for MemoryDisk {
         }
         if let Some(base) = &write.base {
             self.entries.drain(..self.count_before(base.index + 1));
-            self.shelf.base = Some(base.clone());
+            self.durable_state.base = Some(base.clone());
         }
         if let Some(first) = write.entries.first() {
             self.entries.truncate(self.count_before(first.index));
-            let base = self.shelf.base.as_ref().map_or(0, |base| base.index);
+            let base = self.durable_state.base.as_ref().map_or(0, |base| base.index);
             assert_eq!(
                 first.index,
                 self.entries.back().map_or(base, |last| last.index) + 1,
@@ -84,7 +85,7 @@ impl Disk for MemoryDisk {
             );
             self.entries.extend(write.entries.iter().cloned());
         }
-        self.shelf.pledge = write.pledge;
+        self.durable_state.hard_state = write.hard_state;
         Ok(())
     }
 

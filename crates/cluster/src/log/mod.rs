@@ -8,8 +8,8 @@ mod consensus;
 mod control;
 mod disk;
 mod genesis;
-mod legible;
 mod memory_disk;
+mod readable;
 mod shard;
 #[cfg(test)]
 mod tests;
@@ -23,13 +23,13 @@ use quayside_world::{TICKS_PER_SECOND, Venue};
 use crate::address::{Group, ReplicaId};
 use crate::lineage::ClusterId;
 use crate::{Address, Event, Layout, Message, Outbox, Part};
-use consensus::{Consensus, Learnt, Store};
+use consensus::{Consensus, Store, ToApply};
 use control::Control;
 pub use control::ORDERS_AFTER;
-pub use disk::{Base, Disk, Done, Entry, Job, Pledge, Shelf, Write};
+pub use disk::{Base, Disk, Done, DurableState, Entry, HardState, Job, Write};
 pub use genesis::{Genesis, Remains, Residents};
-pub use legible::{Illegible, vet_base, vet_entry};
 pub use memory_disk::MemoryDisk;
+pub use readable::{Unreadable, check_base, check_entry};
 use shard::Shard;
 
 /// What a replica is told when it starts.
@@ -39,7 +39,7 @@ pub struct Settings {
     pub group: Group,
     pub replica: ReplicaId,
     /// The replica that leads when all are well. The same for the whole group.
-    pub favourite: ReplicaId,
+    pub preferred_leader: ReplicaId,
     /// The venue that a new world opens with. A world that has opened keeps its own.
     pub venue: Venue,
     /// Joins are refused past this many bodies.
@@ -92,7 +92,7 @@ pub struct Replica {
     log: Consensus,
     machine: Box<dyn Machine>,
     /// The term in which the machine has been told that it leads.
-    office: Option<u64>,
+    leading_term: Option<u64>,
     machine_due: Time,
 }
 
@@ -104,14 +104,15 @@ impl Replica {
             Group::Control => Box::new(Control::new(settings.clone(), nonce)),
             Group::Shard(shard) => Box::new(Shard::new(settings.layout, shard, settings.replica)),
         };
-        let shelf = disk.shelf()?;
-        let had_log = shelf.set_aside;
-        if let Some(base) = &shelf.base {
-            vet_base(settings.group, &base.summary)?;
+        let durable_state = disk.durable_state()?;
+        let had_log = durable_state.set_aside;
+        if let Some(base) = &durable_state.base {
+            check_base(settings.group, &base.summary)?;
             machine.restore(base);
         }
-        let store =
-            Store::load(&settings, shelf, disk, |entry| machine.apply(entry, &mut Outbox::default()))?;
+        let store = Store::load(&settings, durable_state, disk, |entry| {
+            machine.apply(entry, &mut Outbox::default())
+        })?;
         if let Some(objection) = machine.objection() {
             return Err(io::Error::new(io::ErrorKind::Unsupported, objection));
         }
@@ -119,12 +120,12 @@ impl Replica {
         if had_log || machine.knows_of_world() {
             log.know_of_world();
         }
-        Ok(Replica { log, machine, office: None, machine_due: Time::default() })
+        Ok(Replica { log, machine, leading_term: None, machine_due: Time::default() })
     }
 
     /// Whether this replica leads its group, as far as it knows.
     pub fn leads(&self) -> bool {
-        self.office.is_some()
+        self.leading_term.is_some()
     }
 
     /// Whether it has shown, since it started, that it lacks nothing that it ever acknowledged.
@@ -136,16 +137,16 @@ impl Replica {
     fn settle(&mut self, now: Time, out: &mut Outbox<Job>) {
         let learnt = self.log.flush(now, out);
         // First, so that a deposed leader never takes its successor's entries for its own.
-        if self.office.is_some() && self.office != self.log.term_led() {
-            self.set_office(None, out);
+        if self.leading_term.is_some() && self.leading_term != self.log.term_led() {
+            self.set_leading_term(None, out);
         }
         for learnt in learnt {
             match learnt {
-                Learnt::Base(base) => self.machine.restore(&base),
-                Learnt::Entry(entry) => {
+                ToApply::Base(base) => self.machine.restore(&base),
+                ToApply::Entry(entry) => {
                     self.machine.apply(&entry, out);
-                    if self.office.is_none() && self.log.term_led() == Some(entry.term) {
-                        self.set_office(Some(entry.term), out);
+                    if self.leading_term.is_none() && self.log.term_led() == Some(entry.term) {
+                        self.set_leading_term(Some(entry.term), out);
                     }
                 }
             }
@@ -155,10 +156,10 @@ impl Replica {
         }
     }
 
-    fn set_office(&mut self, office: Option<u64>, out: &mut Outbox<Job>) {
-        self.office = office;
-        self.machine.take_office(office.is_some(), out);
-        out.note(Event::Leads(office.is_some()));
+    fn set_leading_term(&mut self, leading_term: Option<u64>, out: &mut Outbox<Job>) {
+        self.leading_term = leading_term;
+        self.machine.take_office(leading_term.is_some(), out);
+        out.note(Event::Leads(leading_term.is_some()));
     }
 }
 
@@ -171,7 +172,7 @@ impl Part for Replica {
             self.log.called_by(now, from);
         }
         match message {
-            Message::Caucus(caucus) => self.log.hear(now, from, caucus),
+            Message::PeerEnvelope(envelope) => self.log.hear(now, from, envelope),
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             message => self.machine.handle(now, from, message, &self.log, out),
@@ -201,7 +202,7 @@ impl Part for Replica {
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.log.keep_time(now, out);
         self.settle(now, out);
-        self.log.set_behind_the_world(self.office.is_some() && self.machine.is_behind_the_world());
+        self.log.set_behind_the_world(self.leading_term.is_some() && self.machine.is_behind_the_world());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
         if self.log.may_compact(now)
             && let Some(base) = self.machine.take_base()

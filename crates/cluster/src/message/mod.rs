@@ -75,7 +75,7 @@ messages! {
     Sanctions: Control => Gate;
 
     // Within the log.
-    Caucus: Control | Shard => Control | Shard;
+    PeerEnvelope: Control | Shard => Control | Shard;
     Progress: Shard => Control;
     Inquiry: Control => Shard;
     Findings: Shard => Control;

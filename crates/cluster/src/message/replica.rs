@@ -13,22 +13,22 @@ use crate::log::{Base, Entry};
 
 /// One replica to another of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Caucus {
+pub struct PeerEnvelope {
     /// The sender's crash vector. By replica: the greatest incarnation that it has heard of, its own included.
     pub vector: Vec<Incarnation>,
-    pub postmark: Postmark,
+    pub timestamps: Timestamps,
     pub message: PeerMessage,
 }
 
 /// Lets the receiver time a round trip.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Postmark {
+pub struct Timestamps {
     /// By the sender's clock.
     pub sent: Time,
     pub echo: Option<Echo>,
 }
 
-/// The postmark of the last message that came the other way, and how long ago that was heard.
+/// The timestamps of the last message that came the other way, and how long ago that was heard.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Echo {
     pub sent: Time,
@@ -60,13 +60,13 @@ pub enum PeerMessage {
 /// How a replica is. Each tells the others many times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    pub testimony: Testimony,
+    pub recovery_report: RecoveryReport,
     pub fitness: Fitness,
 }
 
 /// What a replica that has started needs to know of a witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RecoveryReport {
     pub term: u64,
     pub last: LogEnd,
     /// It is known to hold all that it ever acknowledged, in any incarnation.

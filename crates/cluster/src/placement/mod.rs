@@ -4,14 +4,14 @@
 //! Halos make any placement correct, so all this is about cost: islands whole, lots compact and of about
 //! one size, and few handoffs.
 
+mod approaching;
 mod census;
-mod entourage;
 mod parcels;
 mod planner;
 mod sizing;
 mod survey;
 
-pub use planner::{Brief, Planner};
+pub use planner::{PlanInput, Planner};
 pub use sizing::Sizing;
 pub use survey::survey;
 

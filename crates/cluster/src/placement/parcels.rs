@@ -2,8 +2,8 @@
 
 use quayside_world::{Groups, Parcel, Place};
 
+use super::approaching;
 use super::census::{Census, Person};
-use super::entourage;
 use crate::control::LotId;
 
 pub struct Parcels {
@@ -16,20 +16,20 @@ pub struct Parcels {
 impl Parcels {
     pub fn of(census: &mut Census, budget: usize) -> Parcels {
         let islands = islands_that_fit(census, budget as u32);
-        let mut groups = entourage::gather(&census.people, islands, budget as u32 * 3 / 2);
+        let mut groups = approaching::gather(&census.people, islands, budget as u32 * 3 / 2);
 
         let mut label_of_root = vec![None; census.people.len()];
-        let mut tallies = Vec::with_capacity(census.people.len());
+        let mut all_totals = Vec::with_capacity(census.people.len());
         let labels = (0..).zip(&census.people).map(|(index, person)| {
             let label = *label_of_root[groups.root(index) as usize].get_or_insert_with(|| {
-                tallies.push(Tally::default());
-                tallies.len() as u32 - 1
+                all_totals.push(Totals::default());
+                all_totals.len() as u32 - 1
             });
-            tallies[label as usize].count(person);
+            all_totals[label as usize].count(person);
             label
         });
         let labels = labels.collect();
-        Parcels { list: (0..).zip(tallies).map(|(label, tally)| tally.parcel(label)).collect(), labels }
+        Parcels { list: (0..).zip(all_totals).map(|(label, totals)| totals.parcel(label)).collect(), labels }
     }
 }
 
@@ -48,9 +48,9 @@ fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
     }
     borderline.sort_unstable();
     for island in borderline.chunk_by(|a, b| a.0 == b.0) {
-        let mut tally = Tally::default();
-        island.iter().for_each(|&(_, index)| tally.count(&census.people[index as usize]));
-        if tally.lead > tally.bodies * 3 / 4 {
+        let mut totals = Totals::default();
+        island.iter().for_each(|&(_, index)| totals.count(&census.people[index as usize]));
+        if totals.lead > totals.bodies * 3 / 4 {
             island.iter().for_each(|&(root, index)| groups.join(root, index));
         }
     }
@@ -59,7 +59,7 @@ fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
 
 /// Some bodies, while they are being counted.
 #[derive(Default)]
-struct Tally {
+struct Totals {
     sum: [i64; 2],
     bodies: u32,
     /// The lot that has most of them, if one has more than half (Boyer and Moore's vote), and its lead.
@@ -67,7 +67,7 @@ struct Tally {
     lead: u32,
 }
 
-impl Tally {
+impl Totals {
     fn count(&mut self, person: &Person) {
         self.sum = [self.sum[0] + i64::from(person.place.x), self.sum[1] + i64::from(person.place.y)];
         self.bodies += 1;

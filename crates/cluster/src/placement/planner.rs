@@ -15,7 +15,7 @@ const EVERYWHERE: Bounds = Bounds::from_metres([0.0, 0.0, 30_000.0, 30_000.0]);
 
 /// What a plan is made from.
 #[derive(Clone, Debug, Default)]
-pub struct Brief {
+pub struct PlanInput {
     /// Of one tick, from every lot that had anyone in it.
     pub surveys: Vec<Survey>,
     /// Those that have been sealed since that tick, in order, so that their handoffs are not made again.
@@ -33,15 +33,19 @@ pub struct Planner {
 
 impl Planner {
     /// Handoffs, and landings for every lot. The cast is left to the director.
-    pub fn plan(&mut self, brief: Brief) -> Plan {
-        let mut census = Census::of(&brief.surveys);
-        brief.orders.iter().flat_map(|orders| &orders.handoffs).for_each(|handoff| census.hand_off(handoff));
-        let budget = brief.sizing.budget(census.people.len(), brief.lots);
+    pub fn plan(&mut self, plan_input: PlanInput) -> Plan {
+        let mut census = Census::of(&plan_input.surveys);
+        plan_input
+            .orders
+            .iter()
+            .flat_map(|orders| &orders.handoffs)
+            .for_each(|handoff| census.hand_off(handoff));
+        let budget = plan_input.sizing.budget(census.people.len(), plan_input.lots);
         let mut parcels = Parcels::of(&mut census, budget);
-        self.cutter.cut(&mut parcels.list, brief.lots);
+        self.cutter.cut(&mut parcels.list, plan_input.lots);
         let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
         let places = census.people.iter().map(|person| person.place);
-        let headcount = brief.surveys.first().map(|survey| Headcount::of(survey.tick, places));
+        let headcount = plan_input.surveys.first().map(|survey| Headcount::of(survey.tick, places));
         Plan { cast: None, handoffs: handoffs(&census, &parcels), landings: landings.collect(), headcount }
     }
 }

@@ -5,7 +5,7 @@ mod trial;
 
 use quayside_cluster::control::LotId;
 use quayside_cluster::message::{Contact, Sighting, Survey};
-use quayside_cluster::placement::{Brief, Planner};
+use quayside_cluster::placement::{PlanInput, Planner};
 use quayside_world::scenes::{Scene, quantile};
 use quayside_world::{BodyId, Place};
 use trial::{Figures, Trial};
@@ -85,7 +85,7 @@ fn a_survey_that_makes_no_sense_does_not_stop_the_planner() {
         contacts: vec![Contact { ours: 50, theirs: BodyId(3) }].into(),
         ..Survey::default()
     };
-    let plan = Planner::default().plan(Brief { surveys: vec![survey], lots: 2, ..Brief::default() });
+    let plan = Planner::default().plan(PlanInput { surveys: vec![survey], lots: 2, ..PlanInput::default() });
     assert!(plan.handoffs.iter().all(|handoff| handoff.taker.index() < 2));
-    assert_eq!(Planner::default().plan(Brief::default()).handoffs, []);
+    assert_eq!(Planner::default().plan(PlanInput::default()).handoffs, []);
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::control::{LotId, Orders};
 use quayside_cluster::message::Survey;
-use quayside_cluster::placement::{Brief, Planner, SURVEY_EVERY, Sizing, survey};
+use quayside_cluster::placement::{PlanInput, Planner, SURVEY_EVERY, Sizing, survey};
 use quayside_world::scenes::Scene;
 use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
 
@@ -139,14 +139,14 @@ impl Trial {
 
     fn plan(&mut self) {
         self.lot_count = Sizing::default().lots_wanted(self.lots.len(), self.nodes, self.lot_count);
-        let brief = Brief {
+        let plan_input = PlanInput {
             surveys: self.surveys.clone(),
             orders: self.orders.iter().cloned().collect(),
             lots: self.lot_count,
-            ..Brief::default()
+            ..PlanInput::default()
         };
         let started = Instant::now();
-        let plan = self.planner.plan(brief);
+        let plan = self.planner.plan(plan_input);
         self.figures.plan_times.push(started.elapsed());
         self.landings = plan.landings;
         let tick = self.scene.tick + PLAN_DELAY;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Page, Snapshot};
+use quayside_cluster::archive::{Snapshot, TickLog};
 use quayside_cluster::control::Orders;
 use quayside_cluster::packed::Packed;
 use quayside_world::{BodyId, Input, InputNumber, Intent};
@@ -43,13 +43,13 @@ pub(super) struct Columns {
 }
 
 impl Segment {
-    pub fn of(pages: &[Page]) -> Segment {
-        let entry = |page: &Page| {
-            let mut inputs = Vec::from_iter(page.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
+    pub fn of(tick_logs: &[TickLog]) -> Segment {
+        let entry = |tick_log: &TickLog| {
+            let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort_unstable_by_key(|input| u64::from(input.body.0) << 32 | u64::from(input.number.0));
-            Entry { orders: page.orders.clone(), inputs }
+            Entry { orders: tick_log.orders.clone(), inputs }
         };
-        Segment { entries: pages.iter().map(entry).collect() }
+        Segment { entries: tick_logs.iter().map(entry).collect() }
     }
 
     pub(super) fn columns(&self) -> Columns {

@@ -3,7 +3,6 @@
 mod chain;
 mod checkpoints;
 mod claim;
-mod courier;
 mod folder;
 mod format;
 mod history;
@@ -11,6 +10,7 @@ mod place;
 pub(crate) mod stored;
 #[cfg(test)]
 mod tests;
+mod uploader;
 
 use std::io;
 use std::path::Path;
@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use quayside_cluster::Worker;
 use quayside_cluster::address::ArchiveId;
-use quayside_cluster::archive::{Archive, Done, Job, Parcel, Shipping, Snapshot};
+use quayside_cluster::archive::{Archive, Done, Job, Shipping, Snapshot, Upload};
 use quayside_cluster::finality::Checkpoint;
 
 use crate::files::Files;
@@ -30,12 +30,12 @@ use crate::{Launch, Shell, drive};
 pub use chain::Stretch;
 pub use checkpoints::Checkpoints;
 pub use claim::Claim;
-pub use courier::{Courier, Outbox, Sharing};
 pub use folder::FolderStore;
 pub use format::{Entry, Segment, decode_snapshot};
 pub use history::{History, HistoryError};
 pub use place::StorePlace;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked};
+pub use uploader::{Outbox, Sharing, Uploader};
 
 const STORE_IS_AWAY: &str =
     "history stays in the live log until the object store takes it; check `store` in the cluster's file";
@@ -45,48 +45,48 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
     let archive = Archive::new(config.layout, id).having_served(shell.knows_of_a_world());
     let place = StorePlace::of(&config)?;
-    let courier = Courier::new(Sharing::of(&config, &place), build);
+    let uploader = Uploader::new(Sharing::of(&config, &place), build);
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
-    let keeper = Keeper::open(&data, courier, reach)?;
+    let worker = ArchiveWorker::open(&data, uploader, reach)?;
     // The whole process already gives way to finality, so its worker need not give way any further.
-    drive(shell, archive, keeper, Precedence::Finality)
+    drive(shell, archive, worker, Precedence::Finality)
 }
 
 /// Opens the object store. It is told whether a folder that is not there may be made.
 type Reach = Arc<dyn Fn(bool) -> Result<History, HistoryError> + Send + Sync>;
 
 /// Does an [`Archive`]'s jobs. Those that need the store have threads of their own, so no checkpoint waits for it.
-pub struct Keeper {
+pub struct ArchiveWorker {
     checkpoints: Checkpoints,
-    parcels: SyncSender<Arc<Parcel>>,
+    uploads: SyncSender<Arc<Upload>>,
     receipts: Receiver<Shipping>,
     reach: Reach,
     rebuilding: Option<JoinHandle<Option<Snapshot>>>,
     seeking: Option<JoinHandle<Option<bool>>>,
 }
 
-impl Keeper {
+impl ArchiveWorker {
     /// Keeps checkpoints in `folder`, which is this archive's alone. The store is reached only when a job
     /// needs it: the lanes need their checkpoints after a restart even if it is away.
     pub fn open(
         folder: &Path,
-        mut courier: Courier,
+        mut uploader: Uploader,
         reach: impl Fn(bool) -> Result<History, HistoryError> + Send + Sync + 'static,
-    ) -> io::Result<Keeper> {
+    ) -> io::Result<ArchiveWorker> {
         let (checkpoints, reach) = (Checkpoints::open(Files::real(), folder)?, Arc::new(reach) as Reach);
-        let (parcels, outbound) = mpsc::sync_channel::<Arc<Parcel>>(1);
+        let (uploads, outbound) = mpsc::sync_channel::<Arc<Upload>>(1);
         let (inbound, receipts) = mpsc::sync_channel(1);
         let (outbox, reach_store, mut reached) = (Outbox::of(folder), reach.clone(), None);
-        let mut ship = move |parcel: &Parcel| {
-            let history = reached.take().map_or_else(|| reach_store(courier.may_begin(parcel)), Ok)?;
+        let mut ship = move |upload: &Upload| {
+            let history = reached.take().map_or_else(|| reach_store(uploader.may_begin(upload)), Ok)?;
             outbox.deliver(&history)?;
-            let head = courier.ship(&history, parcel)?;
-            Ok::<_, HistoryError>((head, courier.survey(reached.insert(history))))
+            let head = uploader.ship(&history, upload)?;
+            Ok::<_, HistoryError>((head, uploader.survey(reached.insert(history))))
         };
-        thread::Builder::new().name("courier".into()).spawn(move || {
-            for parcel in outbound {
-                // If nobody is listening the keeper has gone, and the loop is about to end.
-                let _ = inbound.send(match ship(&parcel) {
+        thread::Builder::new().name("uploader".into()).spawn(move || {
+            for upload in outbound {
+                // If nobody is listening the worker has gone, and the loop is about to end.
+                let _ = inbound.send(match ship(&upload) {
                     Ok((head, hole)) => Shipping::Arrived { head, hole },
                     Err(error) if error.is_in_the_history() => Shipping::Refused(error.to_string()),
                     Err(error) => {
@@ -96,7 +96,7 @@ impl Keeper {
                 });
             }
         })?;
-        Ok(Keeper { checkpoints, parcels, receipts, reach, rebuilding: None, seeking: None })
+        Ok(ArchiveWorker { checkpoints, uploads, receipts, reach, rebuilding: None, seeking: None })
     }
 
     fn seek_history(&mut self) -> Option<bool> {
@@ -152,7 +152,7 @@ impl Keeper {
     }
 }
 
-impl Worker<Archive> for Keeper {
+impl Worker<Archive> for ArchiveWorker {
     fn work(&mut self, job: Job) -> Done {
         match job {
             Job::Save(snapshot) => {
@@ -170,8 +170,8 @@ impl Worker<Archive> for Keeper {
                 }
                 Done::Discarded
             }
-            Job::Ship(parcel) => {
-                self.parcels.try_send(parcel).expect("one parcel is shipped at a time");
+            Job::Ship(upload) => {
+                self.uploads.try_send(upload).expect("one upload is shipped at a time");
                 Done::Shipping(Shipping::UnderWay)
             }
             Job::SeekHistory => Done::HistorySought(self.seek_history()),

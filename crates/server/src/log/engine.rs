@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use quayside_cluster::log::{Base, Disk, Entry, Shelf, Write};
+use quayside_cluster::log::{Base, Disk, DurableState, Entry, Write};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustix::fs::{StatVfs, fstatvfs};
@@ -19,8 +19,8 @@ use crate::files::Files;
 
 /// The engine can hold many groups. A process has one.
 const GROUP: u64 = 1;
-const BASE: &[u8] = b"base";
-const PLEDGE: &[u8] = b"pledge";
+const SNAPSHOT_KEY: &[u8] = b"base";
+const HARD_STATE_KEY: &[u8] = b"pledge";
 /// Space is freed by the file. To begin a file takes several syncs, and a group's replicas write the same
 /// bytes. So each start draws a size of its own, or all their disks would be held up at the same entry.
 const FILE_BYTES: Range<u64> = 14 << 20..16 << 20;
@@ -117,9 +117,9 @@ impl EngineDisk {
         EngineDisk { set_aside, ..self }
     }
 
-    /// Every format so far has written it in the same way, unlike the rest of the shelf.
+    /// Every format so far has written it in the same way, unlike the rest of the durable state.
     pub(crate) fn base(&self) -> io::Result<Option<Base>> {
-        self.get(BASE)
+        self.get(SNAPSHOT_KEY)
     }
 
     fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
@@ -134,7 +134,7 @@ impl EngineDisk {
         }
         if let Some(base) = &write.base {
             batch.add_command(GROUP, Command::Compact { index: base.index + 1 });
-            batch.put(GROUP, BASE.to_vec(), encode(base))?;
+            batch.put(GROUP, SNAPSHOT_KEY.to_vec(), encode(base))?;
         }
         let entries = write.entries.iter().cloned();
         let entries = entries.map(|Entry { index, term, data }| eraftpb::Entry {
@@ -144,7 +144,7 @@ impl EngineDisk {
             ..Default::default()
         });
         batch.add_entries::<Entries>(GROUP, &entries.collect::<Vec<_>>())?;
-        batch.put(GROUP, PLEDGE.to_vec(), encode(&write.pledge))?;
+        batch.put(GROUP, HARD_STATE_KEY.to_vec(), encode(&write.hard_state))?;
         batch.put(GROUP, END_MARK.to_vec(), Vec::new())?;
         self.engine.write(&mut batch, true).map(drop)
     }
@@ -180,10 +180,10 @@ impl Disk for EngineDisk {
         fstatvfs(&self.lock).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < reserve(&disk))
     }
 
-    fn shelf(&mut self) -> io::Result<Shelf> {
-        Ok(Shelf {
-            base: self.get(BASE)?,
-            pledge: self.get(PLEDGE)?.unwrap_or_default(),
+    fn durable_state(&mut self) -> io::Result<DurableState> {
+        Ok(DurableState {
+            base: self.get(SNAPSHOT_KEY)?,
+            hard_state: self.get(HARD_STATE_KEY)?.unwrap_or_default(),
             set_aside: self.set_aside,
         })
     }

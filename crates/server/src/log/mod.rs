@@ -28,7 +28,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         layout: config.layout,
         group,
         replica,
-        favourite: favourites(config)[&group],
+        preferred_leader: preferred_leaders(config)[&group],
         venue: config.venue.clone(),
         capacity: config.capacity.unwrap_or(u32::MAX),
         tickets: crate::keys::ticket_checker(config)?,
@@ -94,16 +94,16 @@ fn claim(files: &Files, settings: &Settings, data: &Path) -> io::Result<()> {
 }
 
 /// For each group in turn, the replica on the machine that has the fewest leaders so far.
-fn favourites(config: &Config) -> BTreeMap<Group, ReplicaId> {
+fn preferred_leaders(config: &Config) -> BTreeMap<Group, ReplicaId> {
     let mut leaders = BTreeMap::new();
     let groups = [Group::Control].into_iter().chain(config.layout.shards().map(Group::Shard));
     let choose = |group| {
         let machine = |replica| config.parts[&Address::Log(group, replica)].machine;
         let replicas = (0..config.layout.replicas).map(ReplicaId);
-        let favourite =
+        let preferred_leader =
             replicas.min_by_key(|&replica| leaders.get(&machine(replica)).copied()).unwrap_or_default();
-        *leaders.entry(machine(favourite)).or_insert(0) += 1;
-        (group, favourite)
+        *leaders.entry(machine(preferred_leader)).or_insert(0) += 1;
+        (group, preferred_leader)
     };
     groups.map(choose).collect()
 }

@@ -7,7 +7,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use quayside_cluster::archive::Snapshot;
 use quayside_cluster::control::LotId;
 use quayside_cluster::finality::Checkpoint;
-use quayside_cluster::log::{Base, Disk, Entry, MemoryDisk, Pledge, Shelf, Write};
+use quayside_cluster::log::{Base, Disk, DurableState, Entry, HardState, MemoryDisk, Write};
 use quayside_server::archive::{Checkpoints, FolderStore};
 use quayside_server::files::Files;
 use quayside_server::log::EngineDisk;
@@ -30,7 +30,7 @@ pub struct Log {
     file_bytes: u64,
     writes: Vec<Write>,
     /// Before each write, and after the last.
-    contents: Vec<(Shelf, Vec<Entry>)>,
+    contents: Vec<(DurableState, Vec<Entry>)>,
 }
 
 impl Log {
@@ -39,15 +39,15 @@ impl Log {
         let (mut writes, mut contents) = (Vec::new(), vec![read_all(&mut model)]);
         let (mut base, mut last) = (0, 0);
         for term in 1..=steps {
-            let pledge = Pledge { term, commit: base, ..Pledge::default() };
-            let mut write = Write { pledge, ..Write::default() };
+            let hard_state = HardState { term, commit: base, ..HardState::default() };
+            let mut write = Write { hard_state, ..Write::default() };
             match term % 11 {
                 3 => last = rng.u64(base..last),
                 6 | 10 => base = last - 1,
                 8 => (write.clear, base, last) = (true, last + 5, last + 5),
                 _ => {}
             }
-            if write.pledge.commit != base {
+            if write.hard_state.commit != base {
                 write.base = Some(Base { index: base, term, summary: vec![term as u8; 9].into() });
             }
             for _ in 0..rng.u8(1..4) {
@@ -63,10 +63,11 @@ impl Log {
     }
 }
 
-fn read_all(disk: &mut impl Disk) -> (Shelf, Vec<Entry>) {
-    let shelf = disk.shelf().unwrap();
-    let entries = disk.read(shelf.base.as_ref().map_or(0, |base| base.index) + 1, usize::MAX).unwrap();
-    (shelf, entries)
+fn read_all(disk: &mut impl Disk) -> (DurableState, Vec<Entry>) {
+    let durable_state = disk.durable_state().unwrap();
+    let entries =
+        disk.read(durable_state.base.as_ref().map_or(0, |base| base.index) + 1, usize::MAX).unwrap();
+    (durable_state, entries)
 }
 
 impl Workload for Log {

@@ -28,10 +28,10 @@ pub fn check(disks: &[Option<&MemoryDisk>], body: BodyId, number: InputNumber) -
 
 /// A replica has handed out its log up to `index`. Entries of one index and term are the same entry.
 pub fn check_handed_out(disks: &[Option<&MemoryDisk>], LogIndex(index): LogIndex) -> Result<(), Breach> {
-    let legible = || disks.iter().flatten().filter(|disk| !disk.is_past(index));
-    let terms = || legible().filter_map(|disk| disk.term_at(index));
+    let readable = || disks.iter().flatten().filter(|disk| !disk.is_past(index));
+    let terms = || readable().filter_map(|disk| disk.term_at(index));
     let alike = terms().map(|term| terms().filter(|&other| other == term).count()).max().unwrap_or(0);
-    let holders = disks.len() - legible().count() + alike;
+    let holders = disks.len() - readable().count() + alike;
     promise!(5, index == 0 || 2 * holders > disks.len(), "entry {index} was handed out from {holders} disks");
     Ok(())
 }

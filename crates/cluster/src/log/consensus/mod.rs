@@ -12,14 +12,14 @@ use quayside_wire::Time;
 use super::disk::Recall;
 use super::{Base, Entry, Job, Settings, Write};
 use crate::address::{Group, ReplicaId};
-use crate::message::{AskOpened, Caucus, NotLeader, PeerMessage, RaftKind, TellOpened};
+use crate::message::{AskOpened, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Event, Layout, Outbox};
-use leadership::{Callers, Election, HoldOff, LagMeter, RoundTrips, Tenure};
+use leadership::{Callers, Election, HoldOff, LagMeter, LeaderTerm, RoundTrips};
 pub use safety::Store;
-use safety::{Member, Phase, Role, RollCall, roll_call};
+use safety::{Phase, RaftNode, RaftRole, RollCall, roll_call};
 use space::Space;
 
-use crate::timeouts::{BEAT, QUORUM_PATIENCE};
+use crate::timeouts::{QUORUM_PATIENCE, RAFT_HEARTBEAT_EVERY};
 
 /// With a megabyte to a fetch, a follower catches up at about 100 MB a second, and leaves its leader
 /// time for the show.
@@ -27,10 +27,10 @@ const BETWEEN_FETCHES: Duration = Duration::from_millis(10);
 const COMPACTION_TURN: Duration = Duration::from_millis(300);
 /// All shards have a new base at the same tick, and on one computer they share a disk. So many take turns too.
 const SHARDS_IN_TURN: u64 = 4;
-const BEATS_BEFORE_COMPLAINT: u64 = 100;
+const HEARTBEATS_BEFORE_COMPLAINT: u64 = 100;
 
 /// What a machine must take in, in this order.
-pub enum Learnt {
+pub enum ToApply {
     Base(Base),
     Entry(Entry),
 }
@@ -39,10 +39,10 @@ pub struct Consensus {
     layout: Layout,
     group: Group,
     me: ReplicaId,
-    raft: Member,
+    raft: RaftNode,
     roll_call: RollCall,
     election: Election,
-    tenure: Tenure,
+    leader_term: LeaderTerm,
     lag: LagMeter,
     round_trips: RoundTrips,
     hold_off: HoldOff,
@@ -52,7 +52,7 @@ pub struct Consensus {
     next_fetch: Time,
     recalling: bool,
     is_behind_the_world: bool,
-    stopped_beats: u64,
+    stopped_heartbeats: u64,
     /// What it has told the operator since it stopped.
     complaint: Option<String>,
 }
@@ -64,10 +64,10 @@ impl Consensus {
             layout,
             group,
             me,
-            raft: Member::new(settings, nonce, store),
+            raft: RaftNode::new(settings, nonce, store),
             roll_call: RollCall::new(settings, nonce),
-            election: Election::new(settings.favourite, layout.replicas),
-            tenure: Tenure::default(),
+            election: Election::new(settings.preferred_leader, layout.replicas),
+            leader_term: LeaderTerm::default(),
             lag: LagMeter::default(),
             round_trips: RoundTrips::new(layout.replicas),
             hold_off: HoldOff::default(),
@@ -76,7 +76,7 @@ impl Consensus {
             next_fetch: Time::default(),
             recalling: false,
             is_behind_the_world: false,
-            stopped_beats: 0,
+            stopped_heartbeats: 0,
             complaint: None,
         }
     }
@@ -93,7 +93,7 @@ impl Consensus {
     }
 
     pub fn term_led(&self) -> Option<u64> {
-        (self.raft.role() == Role::Leader).then_some(self.raft.term())
+        (self.raft.role() == RaftRole::Leader).then_some(self.raft.term())
     }
 
     /// Who to send a gate to.
@@ -179,7 +179,7 @@ impl Consensus {
     }
 
     pub fn fetched(&mut self, entries: Vec<Entry>) {
-        self.next_fetch = self.lag.next_beat() - BEAT + BETWEEN_FETCHES;
+        self.next_fetch = self.lag.next_heartbeat() - RAFT_HEARTBEAT_EVERY + BETWEEN_FETCHES;
         self.raft.fetched(entries);
     }
 
@@ -200,14 +200,14 @@ impl Consensus {
     }
 
     pub fn keep_time(&mut self, now: Time, out: &mut Outbox<Job>) {
-        let has_beaten = self.keep_leadership(now, out);
+        let was_heartbeat_due = self.keep_leadership(now, out);
         if self.is_blank() {
             self.roll_call.ask(now, out);
         }
         if self.has_waited_for_a_leader(now) {
-            self.raft.ask_for_state(has_beaten);
+            self.raft.ask_for_state(was_heartbeat_due);
         }
-        if has_beaten {
+        if was_heartbeat_due {
             self.space.wake(now, out);
             self.complain(now, out);
         }
@@ -216,14 +216,14 @@ impl Consensus {
     pub fn next_wake(&self) -> Time {
         let fetch = if self.raft.wants_fetch() { self.next_fetch } else { Time::NEVER };
         self.lag
-            .next_beat()
+            .next_heartbeat()
             .min(self.stands_at().unwrap_or(Time::NEVER))
             .min(fetch)
             .min(self.hold_off.ends_at())
     }
 
     /// Sends and writes whatever is ready, and returns what has newly been committed.
-    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<Learnt> {
+    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<ToApply> {
         let learnt = self.raft.flush(now, out);
         self.send_outgoing(now, out);
         if now >= self.next_fetch
@@ -235,14 +235,14 @@ impl Consensus {
         learnt
     }
 
-    /// A message is postmarked as it leaves, which may be a sync later than it was made.
+    /// A message is timestamped as it leaves, which may be a sync later than it was made.
     fn send_outgoing(&mut self, now: Time, out: &mut Outbox<Job>) {
-        for (to, caucus) in self.raft.take_outgoing() {
-            if matches!(&caucus.message, PeerMessage::Raft(message) if message.kind == RaftKind::Snapshot) {
+        for (to, envelope) in self.raft.take_outgoing() {
+            if matches!(&envelope.message, PeerMessage::Raft(message) if message.kind == RaftKind::Snapshot) {
                 self.election.peers[to.index()].based = now;
             }
-            let postmark = self.round_trips.postmark(now, to);
-            out.send(Address::Log(self.group, to), Caucus { postmark, ..caucus });
+            let timestamps = self.round_trips.timestamps(now, to);
+            out.send(Address::Log(self.group, to), PeerEnvelope { timestamps, ..envelope });
         }
     }
 
@@ -257,11 +257,11 @@ impl Consensus {
     /// After a second in which it could commit nothing, and again whenever the reason has changed.
     fn complain(&mut self, now: Time, out: &mut Outbox<Job>) {
         if self.has_leader(now) && !self.is_behind_the_world {
-            (self.stopped_beats, self.complaint) = (0, None);
+            (self.stopped_heartbeats, self.complaint) = (0, None);
             return;
         }
-        self.stopped_beats += 1;
-        if self.stopped_beats.is_multiple_of(BEATS_BEFORE_COMPLAINT) {
+        self.stopped_heartbeats += 1;
+        if self.stopped_heartbeats.is_multiple_of(HEARTBEATS_BEFORE_COMPLAINT) {
             let complaint = Some(self.why_stopped());
             if complaint != self.complaint {
                 self.complaint.clone_from(&complaint);

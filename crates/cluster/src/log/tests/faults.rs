@@ -93,25 +93,25 @@ fn a_leader_that_is_asked_to_leave_hands_over_first() {
 }
 
 #[test]
-fn the_lead_goes_back_to_its_favourite_once_that_has_been_well_for_a_while() {
+fn the_lead_goes_back_to_its_preferred_leader_once_that_has_been_well_for_a_while() {
     let (mut rig, _) = strike_leader(1, SHARD, |rig, leader| rig.kill(leader));
-    let favourite = rig.layout.replicas_of(SHARD).next().unwrap();
-    rig.start(favourite);
+    let preferred_leader = rig.layout.replicas_of(SHARD).next().unwrap();
+    rig.start(preferred_leader);
     let back = rig.now;
     rig.run_for(seconds(10));
-    assert_ne!(rig.leader(SHARD), Some(favourite));
+    assert_ne!(rig.leader(SHARD), Some(preferred_leader));
     rig.run_for(seconds(15));
-    assert_eq!(rig.leader(SHARD), Some(favourite));
+    assert_eq!(rig.leader(SHARD), Some(preferred_leader));
     assert!(rig.worst_seal(back) < ms(335));
 
     // The second time it waits longer.
-    rig.kill(favourite);
+    rig.kill(preferred_leader);
     rig.run_for(seconds(1));
-    rig.start(favourite);
+    rig.start(preferred_leader);
     rig.run_for(seconds(70));
-    assert_ne!(rig.leader(SHARD), Some(favourite));
+    assert_ne!(rig.leader(SHARD), Some(preferred_leader));
     rig.run_for(seconds(15));
-    assert_eq!(rig.leader(SHARD), Some(favourite));
+    assert_eq!(rig.leader(SHARD), Some(preferred_leader));
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn the_log_is_cut_behind_the_archive_and_a_wiped_replica_is_rebuilt_from_what_is
 
     // In turn, so that in the end no replica has seen the start, and each has led.
     for address in rig.addresses() {
-        assert!(rig.node(address).disk.shelf().unwrap().base.is_some());
+        assert!(rig.node(address).disk.durable_state().unwrap().base.is_some());
         rig.swap_disk(address, MemoryDisk::default());
         rig.start(address);
         rig.run_for(seconds(2));
@@ -198,7 +198,7 @@ fn while_the_archive_is_away_every_tick_can_still_be_read() {
 
     rig.witness.archiving = true;
     rig.run_for(seconds(2));
-    assert!(rig.nodes.values_mut().all(|node| node.disk.shelf().unwrap().base.is_some()));
+    assert!(rig.nodes.values_mut().all(|node| node.disk.durable_state().unwrap().base.is_some()));
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn leader_that_forgot_too_soon(restarts: bool) -> (Rig, BodyId, Address) {
 
     rig.run_to_the_seal_of(Tick(72 * TICKS_PER_SECOND));
     let (leader, heir) = (rig.leader(SHARD).unwrap(), rig.followers(SHARD)[0]);
-    assert!(rig.node(heir).disk.shelf().unwrap().base.is_some());
+    assert!(rig.node(heir).disk.durable_state().unwrap().base.is_some());
     if restarts {
         rig.kill(heir);
         rig.start(heir);

@@ -124,7 +124,7 @@ fn a_disk_that_is_still_being_refilled_counts_as_empty_even_after_a_restart() {
     rig.allow(|_, _, kind| kind != Some(RaftKind::Append));
     rig.restart_with(refilled, MemoryDisk::default());
     rig.run_for(ms(100));
-    assert!(rig.node(refilled).disk.shelf().unwrap().pledge.term > 0);
+    assert!(rig.node(refilled).disk.durable_state().unwrap().hard_state.term > 0);
 
     rig.kill(refilled);
     rig.lose_logs(&[leader]);
@@ -158,7 +158,7 @@ fn a_wiped_replica_is_refilled_from_a_full_disk_whose_log_has_been_cut() {
     rig.witness.chatter = 0.02;
     rig.run_for(seconds(85));
     let full = rig.leader(SHARD).unwrap();
-    assert!(![wiped, behind].contains(&full) && rig.node(full).disk.shelf().unwrap().base.is_some());
+    assert!(![wiped, behind].contains(&full) && rig.node(full).disk.durable_state().unwrap().base.is_some());
     rig.witness.chatter = 0.3;
     rig.node(behind).deaf = true;
     rig.run_until_more_are_accepted();

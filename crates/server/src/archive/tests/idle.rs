@@ -17,7 +17,7 @@ struct Hall {
     unlogged: Vec<(Tick, Digest)>,
     /// Of every tick, from the first.
     digests: Vec<Digest>,
-    courier: Courier,
+    uploader: Uploader,
     head: Head,
     history: History,
 }
@@ -28,13 +28,13 @@ impl Hall {
             world: World::restore(Tick::OPENING, Digest::default(), Venue::plaza(), Vec::new()),
             unlogged: Vec::new(),
             digests: Vec::new(),
-            courier: Courier::new(Sharing::Shared, "test"),
+            uploader: Uploader::new(Sharing::Shared, "test"),
             head: Head::default(),
             history: History::over(Arc::new(InMemory::new())).unwrap(),
         }
     }
 
-    fn step(&mut self, change: impl Fn(&mut Orders)) -> Page {
+    fn step(&mut self, change: impl Fn(&mut Orders)) -> TickLog {
         let mut orders = Orders { tick: self.world.tick().next(), ..Orders::default() };
         if orders.tick == Tick(1) {
             (orders.venue, orders.schedule) = (Some(Venue::plaza()), Some(SCHEDULE));
@@ -49,20 +49,20 @@ impl Hall {
         orders.rosters = vec![Roster::of(self.world.bodies().iter().map(|body| body.id))];
         self.unlogged.push((orders.tick, self.world.digest()));
         self.digests.push(self.world.digest());
-        Page { orders: orders.into(), inputs: Vec::new() }
+        TickLog { orders: orders.into(), inputs: Vec::new() }
     }
 
     /// Ships ten seconds at a time.
     fn run(&mut self, ticks: u64, change: impl Fn(&mut Orders)) -> Result<(), HistoryError> {
         for _ in 0..ticks / LANDMARK_EVERY {
-            let pages = Vec::from_iter((0..LANDMARK_EVERY).map(|_| self.step(&change)));
+            let tick_logs = Vec::from_iter((0..LANDMARK_EVERY).map(|_| self.step(&change)));
             let (tick, digest, bodies) = (self.world.tick(), self.world.digest(), self.world.bodies());
             let lots = Vec::from_iter((!bodies.is_empty()).then(|| (LotId(0), bodies.to_vec().into())));
             let sums = lots.iter().map(|_| Default::default()).collect();
             let checkpoint = Checkpoint { tick, digest, lots: sums, ..Checkpoint::opening(Venue::plaza()) };
             let landmark = Some(Snapshot { checkpoint: checkpoint.into(), lots });
-            let parcel = Parcel { lineage: lineage(1), after: self.head, pages, landmark };
-            self.head = self.courier.ship(&self.history, &parcel)?;
+            let upload = Upload { lineage: lineage(1), after: self.head, tick_logs, landmark };
+            self.head = self.uploader.ship(&self.history, &upload)?;
         }
         Ok(())
     }
@@ -105,7 +105,7 @@ impl Hall {
     }
 
     fn restart_the_archive(&mut self) {
-        self.courier = Courier::new(Sharing::Shared, "test");
+        self.uploader = Uploader::new(Sharing::Shared, "test");
     }
 
     fn lose(&self, last: u64) {
@@ -126,7 +126,7 @@ fn an_empty_venue_stores_two_small_files_an_hour_and_every_tick_reads_back() {
     assert_eq!(hall.files().0, files + 6);
     assert!(files < 25 && hall.files().1 < bytes + 6000);
     assert_eq!(hall.read_through().unwrap(), [Tick(1), Tick(4 * HOUR)]);
-    assert_eq!(hall.courier.survey(&hall.history), None);
+    assert_eq!(hall.uploader.survey(&hall.history), None);
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn a_visit_between_idle_times_replays_and_can_be_pruned() {
     let pruned = prune(&hall.history, SCHEDULE.start_of(Tick(HOUR + 2000))).unwrap();
     assert_eq!(pruned.begins_after, Tick(HOUR));
     assert_eq!(hall.read_through().unwrap(), [Tick(HOUR + 1), end]);
-    assert_eq!(hall.courier.survey(&hall.history), None);
+    assert_eq!(hall.uploader.survey(&hall.history), None);
 }
 
 #[test]
@@ -160,7 +160,9 @@ fn a_lost_file_is_not_taken_for_idle_ticks() {
         hall.stand_empty(300);
         hall.lose(lost);
         assert!(matches!(hall.read_through(), Err(HistoryError::Hole(_))));
-        assert!(hall.courier.survey(&hall.history).is_some_and(|hole| hole.contains(&format!("{lost}.bin"))));
+        assert!(
+            hall.uploader.survey(&hall.history).is_some_and(|hole| hole.contains(&format!("{lost}.bin")))
+        );
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use proptest::prelude::*;
-use quayside_cluster::archive::{Head, Link, Page, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::archive::{Head, Link, SEGMENT_TICKS, Snapshot, TickLog};
 use quayside_cluster::control::{LotId, Orders};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::lineage::{Lineage, StartId, WorldId};
@@ -18,10 +18,10 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 /// Every bit of every intent is random, which no crowd can be worse than.
-fn noisy_pages(players: u32, inputs_per_s: u32, seed: u64) -> Vec<Page> {
+fn noisy_pages(players: u32, inputs_per_s: u32, seed: u64) -> Vec<TickLog> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut numbers = Vec::from_iter((0..players).map(|_| rng.random_range(0..200_000)));
-    let mut page = |tick| {
+    let mut tick_log = |tick| {
         let mut inputs = Vec::new();
         for (body, number) in (0..players).zip(&mut numbers).rev() {
             if rng.random_ratio(inputs_per_s, 30) {
@@ -30,9 +30,9 @@ fn noisy_pages(players: u32, inputs_per_s: u32, seed: u64) -> Vec<Page> {
                 inputs.push(Input { body: BodyId(body), number: InputNumber(*number), intent });
             }
         }
-        Page { orders: Orders { tick, ..Orders::default() }.into(), inputs: vec![inputs.into()] }
+        TickLog { orders: Orders { tick, ..Orders::default() }.into(), inputs: vec![inputs.into()] }
     };
-    Tick(1).through(Tick(SEGMENT_TICKS)).map(&mut page).collect()
+    Tick(1).through(Tick(SEGMENT_TICKS)).map(&mut tick_log).collect()
 }
 
 fn snapshot(tick: u64) -> Snapshot {
@@ -52,9 +52,14 @@ fn decode(bytes: &[u8]) -> Result<Segment, Damaged> {
     Ok(Unpacked::of(bytes)?.segment()?.2)
 }
 
-fn first_parcel(seed: u64) -> Arc<Parcel> {
-    Parcel { lineage: lineage(1), after: Head::default(), pages: noisy_pages(1, 10, seed), landmark: None }
-        .into()
+fn first_upload(seed: u64) -> Arc<Upload> {
+    Upload {
+        lineage: lineage(1),
+        after: Head::default(),
+        tick_logs: noisy_pages(1, 10, seed),
+        landmark: None,
+    }
+    .into()
 }
 
 #[test]
@@ -88,22 +93,22 @@ fn checkpoints_are_saved_while_the_store_hangs_and_outlive_a_restart() {
     let open = || {
         let hangs = ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
         let store = Arc::new(ThrottledStore::new(InMemory::new(), hangs));
-        Keeper::open(folder.path(), Courier::new(Sharing::Shared, "test"), move |_| {
+        ArchiveWorker::open(folder.path(), Uploader::new(Sharing::Shared, "test"), move |_| {
             History::over(store.clone())
         })
         .unwrap()
     };
-    let mut keeper = open();
-    keeper.work(Job::Ship(first_parcel(5)));
+    let mut worker = open();
+    worker.work(Job::Ship(first_upload(5)));
     for tick in [30, 60] {
-        assert_eq!(keeper.work(Job::Save(snapshot(tick))), Done::Saved { tick: Tick(tick), synced: true });
+        assert_eq!(worker.work(Job::Save(snapshot(tick))), Done::Saved { tick: Tick(tick), synced: true });
     }
-    assert_eq!(keeper.work(Job::Track), Done::Shipping(Shipping::UnderWay));
-    keeper.work(Job::DiscardBefore(Tick(60)));
+    assert_eq!(worker.work(Job::Track), Done::Shipping(Shipping::UnderWay));
+    worker.work(Job::DiscardBefore(Tick(60)));
 
-    let mut keeper = open();
-    assert_eq!(keeper.work(Job::Load(Tick(30))), Done::Loaded(Tick(30), None));
-    assert_eq!(keeper.work(Job::Load(Tick(60))), Done::Loaded(Tick(60), Some(snapshot(60))));
+    let mut worker = open();
+    assert_eq!(worker.work(Job::Load(Tick(30))), Done::Loaded(Tick(30), None));
+    assert_eq!(worker.work(Job::Load(Tick(60))), Done::Loaded(Tick(60), Some(snapshot(60))));
 }
 
 #[test]
@@ -111,13 +116,13 @@ fn an_archive_starts_while_the_store_is_away_and_ships_once_it_is_back() {
     let folder = tempfile::tempdir().unwrap();
     let (store, way_in) = (folder.path().join("store"), folder.path().join("store"));
     fs::write(&store, "not a folder").unwrap();
-    let mut keeper = Keeper::open(folder.path(), Courier::new(Sharing::Shared, "test"), move |_| {
+    let mut worker = ArchiveWorker::open(folder.path(), Uploader::new(Sharing::Shared, "test"), move |_| {
         History::in_folder(&way_in)
     })
     .unwrap();
     let mut ship = || {
-        keeper.work(Job::Ship(first_parcel(6)));
-        keeper.receipts.recv().unwrap()
+        worker.work(Job::Ship(first_upload(6)));
+        worker.receipts.recv().unwrap()
     };
     assert_eq!(ship(), Shipping::Failed);
     fs::remove_file(&store).unwrap();
@@ -133,8 +138,8 @@ proptest! {
             number: InputNumber(number),
             intent: bytemuck::cast(intent),
         };
-        let page = |inputs: &Vec<_>| Page { orders: Arc::default(), inputs: vec![inputs.iter().map(input).collect()] };
-        let segment = Segment::of(&Vec::from_iter(ticks.iter().map(page)));
+        let tick_log = |inputs: &Vec<_>| TickLog { orders: Arc::default(), inputs: vec![inputs.iter().map(input).collect()] };
+        let segment = Segment::of(&Vec::from_iter(ticks.iter().map(tick_log)));
         prop_assert_eq!(decode(&encode(&segment)).unwrap(), segment);
     }
 }

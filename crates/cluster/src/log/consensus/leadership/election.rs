@@ -6,12 +6,12 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::transfer::Tenure;
+use super::transfer::LeaderTerm;
 use crate::address::ReplicaId;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::message::Fitness;
-use crate::timeouts::{BEAT, FIRST_STANDS_AFTER, LEASE};
+use crate::timeouts::{FIRST_STANDS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
 use crate::{Address, Event, Outbox};
 
 const STEP: Duration = Duration::from_millis(15);
@@ -30,11 +30,11 @@ const STUCK: Duration = Duration::from_millis(300);
 const WARINESS: Duration = Duration::from_millis(50);
 const ELECTION_REMEMBERED: Duration = Duration::from_secs(3);
 const MOST_ELECTIONS_REMEMBERED: u32 = 8;
-const BEATS_BETWEEN_STATUSES: u64 = 5;
+const HEARTBEATS_BETWEEN_STATUSES: u64 = 5;
 
 /// What this replica has noticed of another.
 #[derive(Clone, Debug, Default)]
-pub struct Peer {
+pub struct PeerReplica {
     /// The last that its present incarnation has said.
     pub fitness: Option<Fitness>,
     /// It has said that it has been trusted on its disk.
@@ -50,7 +50,7 @@ pub struct Peer {
 #[derive(Debug)]
 pub struct Election {
     /// The replica that leads when all are well.
-    pub favourite: ReplicaId,
+    pub preferred_leader: ReplicaId,
     /// How often this replica has given the lead back to it.
     pub given_back: u32,
     last_leader: Option<ReplicaId>,
@@ -60,12 +60,12 @@ pub struct Election {
     pub quiet_since: Option<Time>,
     /// Ballots that this replica has stood or voted in since it last had a leader.
     pub ballots: u32,
-    pub peers: Vec<Peer>,
+    pub peers: Vec<PeerReplica>,
     pub draining: bool,
     pub transfer_began: Time,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
-    beats: u64,
+    heartbeats: u64,
     /// When this replica was last suspect, and so deaf to any leader.
     suspect_until: Time,
     /// When every election so far will have been forgotten.
@@ -74,20 +74,20 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new(favourite: ReplicaId, replicas: u8) -> Election {
+    pub fn new(preferred_leader: ReplicaId, replicas: u8) -> Election {
         Election {
-            favourite,
+            preferred_leader,
             given_back: 0,
             last_leader: None,
             last_term: 0,
             heard_leader: Time::default(),
             quiet_since: None,
             ballots: 0,
-            peers: vec![Peer::default(); replicas.into()],
+            peers: vec![PeerReplica::default(); replicas.into()],
             draining: false,
             transfer_began: Time::default(),
             may_seal: Tick::OPENING,
-            beats: 0,
+            heartbeats: 0,
             suspect_until: Time::default(),
             unsettled_until: Time::default(),
             wariness: Duration::ZERO,
@@ -127,12 +127,12 @@ impl Election {
         LEASE + self.wariness
     }
 
-    fn beat(&mut self, now: Time, late: Duration) {
-        self.beats += 1;
+    fn heartbeat(&mut self, now: Time, late: Duration) {
+        self.heartbeats += 1;
         let unsettled = self.unsettled_until.since(now).saturating_sub(ELECTION_REMEMBERED);
         self.wariness = WARINESS.mul_f64(unsettled.div_duration_f64(ELECTION_REMEMBERED));
         // Time in which this process did not run, or that its clock jumped, says nothing about the others.
-        if late > BEAT {
+        if late > RAFT_HEARTBEAT_EVERY {
             self.quiet_since = self.quiet_since.map(|since| since + late);
             self.peers.iter_mut().for_each(|peer| peer.followed = peer.followed + late);
         }
@@ -140,15 +140,15 @@ impl Election {
 }
 
 impl Consensus {
-    /// Returns whether a beat was due.
+    /// Returns whether a heartbeat was due.
     pub(crate) fn keep_leadership(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
         self.end_hold_off(now);
-        let beat = self.lag.beat(now);
-        if let Some(late) = beat {
-            self.election.beat(now, late);
+        let heartbeat = self.lag.heartbeat(now);
+        if let Some(late) = heartbeat {
+            self.election.heartbeat(now, late);
             self.round_trips.quickest(now).into_iter().for_each(|trip| self.lag.answered_in(trip));
             out.events.extend(self.lag.take_hindrance(now).map(Event::Hindered));
-            if self.election.beats.is_multiple_of(BEATS_BETWEEN_STATUSES) || self.is_suspect() {
+            if self.election.heartbeats.is_multiple_of(HEARTBEATS_BETWEEN_STATUSES) || self.is_suspect() {
                 self.tell_status(now);
             }
             self.callers.forget_old(now);
@@ -161,14 +161,14 @@ impl Consensus {
             self.election.quiet_since = Some(now);
         }
         if self.term_led().is_none() {
-            self.tenure = Tenure::default();
+            self.leader_term = LeaderTerm::default();
         }
         let since = self.election.quiet_since.get_or_insert(now);
         *since = now.min(*since);
         if self.stands_at().is_some_and(|due| now >= due) {
             self.stand(now);
         }
-        beat.is_some()
+        heartbeat.is_some()
     }
 
     pub(crate) fn has_leader(&self, now: Time) -> bool {
@@ -183,7 +183,8 @@ impl Consensus {
     pub(crate) fn stands_at(&self) -> Option<Time> {
         let election = &self.election;
         let replicas = self.layout.replicas;
-        let first = election.last_leader.map_or(election.favourite, |last| self.layout.replica_after(last));
+        let first =
+            election.last_leader.map_or(election.preferred_leader, |last| self.layout.replica_after(last));
         let place = u32::from((self.me.0 + replicas - first.0) % replicas);
         let wait = match election.ballots {
             0 if self.raft.term() == 0 => FIRST_STANDS_AFTER + FIRST_STEP * place,

@@ -7,8 +7,8 @@ use quayside_wire::Time;
 use crate::Address;
 use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
-use crate::log::consensus::safety::Role;
-use crate::message::{Caucus, Fitness, LogEnd, PeerMessage, RaftKind, RaftMessage, ReplicaStatus};
+use crate::log::consensus::safety::RaftRole;
+use crate::message::{Fitness, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus};
 
 /// A follower whose one write has taken this long takes no more entries.
 const HUNG: Duration = Duration::from_secs(5);
@@ -16,28 +16,28 @@ const HUNG: Duration = Duration::from_secs(5);
 const AT_ONCE: Duration = Duration::from_millis(10);
 
 impl Consensus {
-    pub fn hear(&mut self, now: Time, from: Address, caucus: Caucus) {
+    pub fn hear(&mut self, now: Time, from: Address, envelope: PeerEnvelope) {
         let Address::Log(group, from) = from else { return };
         if group != self.group {
             return;
         }
-        let restarted = self.raft.merge(from, &caucus.vector);
+        let restarted = self.raft.merge(from, &envelope.vector);
         for &other in restarted.iter().filter(|&&other| other != self.me) {
             self.round_trips.forget(other);
             self.election.note_restart(other);
         }
-        let is_current = self.raft.recovery().is_current(from, &caucus.vector);
+        let is_current = self.raft.recovery().is_current(from, &envelope.vector);
         // Witnesses count only once they agree on the vector, so whoever may not know ours is told at once.
         if !restarted.is_empty() {
             self.tell_status(now);
-        } else if !is_current && matches!(caucus.message, PeerMessage::Status(_)) {
+        } else if !is_current && matches!(envelope.message, PeerMessage::Status(_)) {
             // To that one alone, or stale statuses would multiply.
             self.raft.send(from, self.status(now));
         }
         if is_current {
-            self.round_trips.hear(now, from, caucus.postmark);
-            if let Some(caucus) = self.hold_off.screen(from, caucus) {
-                self.heed(now, from, caucus);
+            self.round_trips.hear(now, from, envelope.timestamps);
+            if let Some(envelope) = self.hold_off.screen(from, envelope) {
+                self.heed(now, from, envelope);
             }
         }
     }
@@ -49,24 +49,24 @@ impl Consensus {
 
     /// Hears the messages that were held off. Either end may have started again by now.
     pub(super) fn end_hold_off(&mut self, now: Time) {
-        for (from, caucus) in self.hold_off.lift(now) {
-            if self.raft.recovery().is_current(from, &caucus.vector) {
-                self.heed(now, from, caucus);
+        for (from, envelope) in self.hold_off.lift(now) {
+            if self.raft.recovery().is_current(from, &envelope.vector) {
+                self.heed(now, from, envelope);
             }
         }
     }
 
-    fn heed(&mut self, now: Time, from: ReplicaId, caucus: Caucus) {
+    fn heed(&mut self, now: Time, from: ReplicaId, envelope: PeerEnvelope) {
         let peer = &mut self.election.peers[from.index()];
-        match &caucus.message {
+        match &envelope.message {
             PeerMessage::Status(status) => {
-                (peer.fitness, peer.recovered) = (Some(status.fitness), status.testimony.recovered)
+                (peer.fitness, peer.recovered) = (Some(status.fitness), status.recovery_report.recovered)
             }
             PeerMessage::Callers(callers) => peer.callers = (now, callers.clone()),
             PeerMessage::Raft(message) if !self.wants(now, from, message) => return,
             &PeerMessage::Raft(RaftMessage { kind, term, log_term, index, .. }) => {
                 let (ballot, led) = ((self.raft.term(), self.raft.vote()), self.term_led());
-                self.raft.receive(from, caucus);
+                self.raft.receive(from, envelope);
                 self.note_step(now, from, term, ballot, led.is_some());
                 if kind == RaftKind::PreVote {
                     self.weigh_rival(now, from, term, LogEnd { term: log_term, index });
@@ -75,7 +75,7 @@ impl Consensus {
             }
             _ => {}
         }
-        self.raft.receive(from, caucus);
+        self.raft.receive(from, envelope);
     }
 
     fn status(&self, now: Time) -> PeerMessage {
@@ -85,7 +85,7 @@ impl Consensus {
             missed_callers: self.callers.is_doubted(now),
             is_nearly_full: self.space.is_nearly_full(),
         };
-        PeerMessage::Status(ReplicaStatus { testimony: self.raft.testimony(), fitness })
+        PeerMessage::Status(ReplicaStatus { recovery_report: self.raft.recovery_report(), fitness })
     }
 
     pub(super) fn tell_status(&mut self, now: Time) {
@@ -114,7 +114,7 @@ impl Consensus {
     fn goes_before(&self, now: Time, rival: ReplicaId, message: &RaftMessage) -> bool {
         let theirs = LogEnd { term: message.log_term, index: message.index };
         let has_just_stood = self.election.quiet_since.is_some_and(|since| now.since(since) < AT_ONCE);
-        self.raft.role() == Role::PreCandidate
+        self.raft.role() == RaftRole::PreCandidate
             && has_just_stood
             && (self.raft.last(), rival) > (theirs, self.me)
     }
@@ -129,7 +129,7 @@ impl Consensus {
         led: bool,
     ) {
         let (raft, election) = (&self.raft, &mut self.election);
-        let leads = raft.role() == Role::Leader;
+        let leads = raft.role() == RaftRole::Leader;
         if raft.leader() == Some(from) && term == raft.term() {
             election.hear_leader(now, from, term, self.round_trips.leader_trails_by(now, from));
         } else if leads && !led {
@@ -151,7 +151,7 @@ impl Consensus {
                 self.stand(now);
             }
         } else if term > self.raft.term() {
-            if self.raft.role() == Role::PreCandidate {
+            if self.raft.role() == RaftRole::PreCandidate {
                 self.raft.stand_down();
             }
             self.hold_off_last_leader(now, rival);

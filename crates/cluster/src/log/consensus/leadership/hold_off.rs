@@ -8,7 +8,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::address::ReplicaId;
-use crate::message::Caucus;
+use crate::message::PeerEnvelope;
 
 /// A trip between two sound followers, and the candidate's sync.
 const HOLD_OFF: Duration = Duration::from_millis(20);
@@ -19,7 +19,7 @@ const MOST_MESSAGES: usize = 64;
 pub struct HoldOff {
     /// Whose messages wait, and until when.
     until: Option<(ReplicaId, Time)>,
-    messages: Vec<(ReplicaId, Caucus)>,
+    messages: Vec<(ReplicaId, PeerEnvelope)>,
 }
 
 impl HoldOff {
@@ -28,12 +28,12 @@ impl HoldOff {
     }
 
     /// Gives the message back, unless it must wait.
-    pub fn screen(&mut self, from: ReplicaId, caucus: Caucus) -> Option<Caucus> {
+    pub fn screen(&mut self, from: ReplicaId, envelope: PeerEnvelope) -> Option<PeerEnvelope> {
         if self.until.is_none_or(|(leader, _)| leader != from) {
-            return Some(caucus);
+            return Some(envelope);
         }
         if self.messages.len() < MOST_MESSAGES {
-            self.messages.push((from, caucus));
+            self.messages.push((from, envelope));
         }
         None
     }
@@ -43,7 +43,7 @@ impl HoldOff {
     }
 
     /// The messages that have waited, once it is over.
-    pub fn lift(&mut self, now: Time) -> Vec<(ReplicaId, Caucus)> {
+    pub fn lift(&mut self, now: Time) -> Vec<(ReplicaId, PeerEnvelope)> {
         match self.until.take_if(|(_, until)| now >= *until) {
             Some(_) => std::mem::take(&mut self.messages),
             None => Vec::new(),

@@ -6,16 +6,16 @@ use quayside_wire::Time;
 
 use crate::event::Hindrance;
 use crate::stall::Trouble;
-use crate::timeouts::BEAT;
+use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 
 /// Two of these in a row must be slow before a replica counts as slow.
-const SPELL: Duration = Duration::from_millis(250);
+const PERIOD: Duration = Duration::from_millis(250);
 /// A wait up to this long is usual on a busy machine, and a tick can spare several.
-const HICCUP: Duration = Duration::from_millis(15);
+const USUAL_STALL: Duration = Duration::from_millis(15);
 /// A mean hides rare stalls, and it is those that make a tick late. So one stall of 55 ms, or three of 30 in
 /// a row, counts as a slow replica's lag. A longer one counts for no more than this.
-const WORST_STUMBLE: Duration = Duration::from_millis(60);
-const STUMBLES_TO_LAG: u32 = 5;
+const WORST_STALL: Duration = Duration::from_millis(60);
+const STALLS_TO_LAG: u32 = 5;
 const HINDRANCE_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,37 +38,37 @@ impl Mean {
 
 #[derive(Debug, Default)]
 pub struct LagMeter {
-    next_beat: Option<Time>,
-    spell_ends: Time,
+    next_heartbeat: Option<Time>,
+    period_ends: Time,
     waking: Mean,
     syncing: Mean,
     answering: Mean,
-    /// In each of the last two spells: the mean lateness of a beat, plus the mean sync and round trip.
+    /// In each of the last two periods: the mean lateness of a heartbeat, plus the mean sync and round trip.
     lags: [Duration; 2],
-    stumbles: Trouble,
-    last_beat: Time,
+    stalls: Trouble,
+    last_heartbeat: Time,
     hindrance: Hindrance,
     hindrance_due: Time,
 }
 
 impl LagMeter {
-    pub fn next_beat(&self) -> Time {
-        self.next_beat.unwrap_or_default()
+    pub fn next_heartbeat(&self) -> Time {
+        self.next_heartbeat.unwrap_or_default()
     }
 
-    /// If a beat is due, how late it is.
-    pub fn beat(&mut self, now: Time) -> Option<Duration> {
-        let due = self.next_beat.unwrap_or(now);
+    /// If a heartbeat is due, how late it is.
+    pub fn heartbeat(&mut self, now: Time) -> Option<Duration> {
+        let due = self.next_heartbeat.unwrap_or(now);
         if now < due {
             return None;
         }
         let late = now.since(due);
-        (self.last_beat, self.next_beat) = (now, Some(now + BEAT));
+        (self.last_heartbeat, self.next_heartbeat) = (now, Some(now + RAFT_HEARTBEAT_EVERY));
         self.waking.add(late);
         self.hindrance.stall = self.hindrance.stall.max(late);
-        self.stumbles.add(now, late.saturating_sub(HICCUP).min(WORST_STUMBLE));
-        if now >= self.spell_ends {
-            self.spell_ends = now + SPELL;
+        self.stalls.add(now, late.saturating_sub(USUAL_STALL).min(WORST_STALL));
+        if now >= self.period_ends {
+            self.period_ends = now + PERIOD;
             self.lags = [self.lags[1], self.waking.take() + self.syncing.take() + self.answering.take()];
         }
         Some(late)
@@ -91,7 +91,7 @@ impl LagMeter {
         }
         self.hindrance_due = now + HINDRANCE_EVERY;
         Some(std::mem::take(&mut self.hindrance))
-            .filter(|it| it.stall.max(it.sync).max(it.round_trip) > HICCUP)
+            .filter(|it| it.stall.max(it.sync).max(it.round_trip) > USUAL_STALL)
     }
 
     pub fn lag_at_best(&self) -> Duration {
@@ -103,6 +103,6 @@ impl LagMeter {
     }
 
     fn stumbling(&self) -> Duration {
-        self.stumbles.level(self.last_beat) / STUMBLES_TO_LAG
+        self.stalls.level(self.last_heartbeat) / STALLS_TO_LAG
     }
 }

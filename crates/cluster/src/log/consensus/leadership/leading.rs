@@ -14,7 +14,7 @@ const BETWEEN_TRANSFERS: Duration = Duration::from_millis(200);
 const BASE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Consensus {
-    /// A leader's work in one beat.
+    /// A leader's work in one heartbeat.
     pub(super) fn lead(&mut self, now: Time) {
         if self.term_led().is_none() {
             return;

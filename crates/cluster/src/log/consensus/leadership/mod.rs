@@ -1,5 +1,5 @@
 //! Who leads, and when that changes. Nothing here can make the log wrong: it only chooses among the methods of
-//! [`Member`](super::safety::Member), and delays or drops messages as a network might.
+//! [`RaftNode`](super::safety::RaftNode), and delays or drops messages as a network might.
 
 mod callers;
 mod election;
@@ -15,4 +15,4 @@ pub use election::Election;
 pub use hold_off::HoldOff;
 pub use lag::LagMeter;
 pub use round_trips::RoundTrips;
-pub use transfer::Tenure;
+pub use transfer::LeaderTerm;

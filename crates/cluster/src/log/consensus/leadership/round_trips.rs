@@ -7,44 +7,44 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::address::ReplicaId;
-use crate::message::{Echo, Postmark};
-use crate::timeouts::BEAT;
+use crate::message::{Echo, Timestamps};
+use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 
-/// A follower answers each beat, so a leader whose last message from it is older than this is not hearing it.
-const USUALLY_HELD: Duration = BEAT.saturating_mul(2);
+/// A follower answers each heartbeat, so a leader whose last message from it is older than this is not hearing it.
+const USUALLY_HELD: Duration = RAFT_HEARTBEAT_EVERY.saturating_mul(2);
 /// Three statuses. A replica that has been silent for longer shows nothing about the network.
 const RECENT: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug)]
-struct Heard {
+struct LastMessage {
     at: Time,
-    postmark: Postmark,
+    timestamps: Timestamps,
 }
 
-impl Heard {
+impl LastMessage {
     fn round_trip(self) -> Option<Duration> {
-        self.postmark.echo.map(|echo| self.at.since(echo.sent + echo.held))
+        self.timestamps.echo.map(|echo| self.at.since(echo.sent + echo.held))
     }
 }
 
 /// By replica: the latest message of its present incarnation.
 #[derive(Debug)]
-pub struct RoundTrips(Vec<Option<Heard>>);
+pub struct RoundTrips(Vec<Option<LastMessage>>);
 
 impl RoundTrips {
     pub fn new(replicas: u8) -> RoundTrips {
         RoundTrips(vec![None; replicas.into()])
     }
 
-    pub fn postmark(&self, now: Time, to: ReplicaId) -> Postmark {
-        let echo = |heard: Heard| Echo { sent: heard.postmark.sent, held: now.since(heard.at) };
-        Postmark { sent: now, echo: self.0[to.index()].map(echo) }
+    pub fn timestamps(&self, now: Time, to: ReplicaId) -> Timestamps {
+        let echo = |heard: LastMessage| Echo { sent: heard.timestamps.sent, held: now.since(heard.at) };
+        Timestamps { sent: now, echo: self.0[to.index()].map(echo) }
     }
 
-    pub fn hear(&mut self, now: Time, from: ReplicaId, postmark: Postmark) {
+    pub fn hear(&mut self, now: Time, from: ReplicaId, timestamps: Timestamps) {
         let last = &mut self.0[from.index()];
-        if last.is_none_or(|last| last.postmark.sent < postmark.sent) {
-            *last = Some(Heard { at: now, postmark });
+        if last.is_none_or(|last| last.timestamps.sent < timestamps.sent) {
+            *last = Some(LastMessage { at: now, timestamps });
         }
     }
 
@@ -63,7 +63,7 @@ impl RoundTrips {
     pub fn leader_trails_by(&self, now: Time, leader: ReplicaId) -> Duration {
         let trails = || {
             let heard = self.0[leader.index()]?;
-            let unheard = heard.postmark.echo?.held.saturating_sub(USUALLY_HELD);
+            let unheard = heard.timestamps.echo?.held.saturating_sub(USUALLY_HELD);
             let others = self.trips(now).filter(|&(other, _)| other != leader.index());
             let nearest = others.map(|(_, trip)| trip).min()?;
             (heard.round_trip()? + unheard).checked_sub(nearest * 2)

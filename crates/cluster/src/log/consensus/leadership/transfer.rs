@@ -10,11 +10,11 @@ use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
 use crate::timeouts::{LEASE, QUORUM_PATIENCE};
 
-/// The lead goes back to its favourite, to spread leaders over machines, once that has been well this long.
-const FAVOURITE_PROVES_ITSELF: Duration = Duration::from_secs(20);
+/// The lead goes back to its preferred leader, to spread leaders over machines, once that has been well this long.
+const RETURN_LEAD_AFTER: Duration = Duration::from_secs(20);
 /// A slow machine looks well while it only follows, and each change of leader puts a tick at risk. So every
 /// return makes the next wait four times as long, up to this many times.
-const MOST_DISAPPOINTMENTS: u32 = 3;
+const MOST_BACKOFFS: u32 = 3;
 /// Two replicas' news of another group can be this many ticks apart with no link down.
 const NEWS_APART: u64 = 6;
 /// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
@@ -26,7 +26,7 @@ const CALLERS_HOLD: Duration = Duration::from_millis(110);
 /// Well beyond the time for which a caller is named, so that one lost call is not taken for a cut.
 const CALLERS_PATIENCE: Duration = Duration::from_millis(400);
 
-/// Since when something has held in every beat.
+/// Since when something has held in every heartbeat.
 #[derive(Debug, Default)]
 struct Streak(Option<Time>);
 
@@ -40,26 +40,26 @@ impl Streak {
 
 /// What a leader has noticed in one term of office.
 #[derive(Debug, Default)]
-pub struct Tenure {
+pub struct LeaderTerm {
     out_of_touch: Streak,
     missing_callers: Streak,
     outpaced: Streak,
-    favourite_well: Streak,
-    /// When it last proposed a seal that a tick was waiting for, and whether that was since the last beat.
+    preferred_is_well: Streak,
+    /// When it last proposed a seal that a tick was waiting for, and whether that was since the last heartbeat.
     sealed_at: Time,
     just_sealed: bool,
 }
 
 impl Consensus {
     pub(super) fn begin_transfer(&mut self, now: Time, successor: ReplicaId) {
-        self.election.given_back += u32::from(self.proven_favourite(now) == Some(successor));
-        // So that a transfer to the favourite that fails is not tried again at once.
-        self.tenure.favourite_well = Streak::default();
+        self.election.given_back += u32::from(self.proven_preferred_leader(now) == Some(successor));
+        // So that a transfer to the preferred leader that fails is not tried again at once.
+        self.leader_term.preferred_is_well = Streak::default();
     }
 
     /// This replica is proposing a seal that a tick is waiting for.
     pub fn seals(&mut self, now: Time) {
-        (self.tenure.sealed_at, self.tenure.just_sealed) = (now, true);
+        (self.leader_term.sealed_at, self.leader_term.just_sealed) = (now, true);
     }
 
     /// The other groups let this one seal up to `tick`, as far as this replica has heard.
@@ -67,41 +67,41 @@ impl Consensus {
         self.election.may_seal = tick;
     }
 
-    /// The follower that should lead instead of this replica, if one should. Asked in every beat.
+    /// The follower that should lead instead of this replica, if one should. Asked in every heartbeat.
     pub(super) fn successor(&mut self, now: Time) -> Option<ReplicaId> {
-        let soundest = self.soundest(now, |_| true);
+        let best_follower = self.best_follower(now, |_| true);
         let needed = [
-            self.better_informed(now),
-            self.better_called(now),
-            soundest.filter(|_| self.raft.is_disk_failing()),
+            self.follower_with_later_news(now),
+            self.follower_with_unheard_callers(now),
+            best_follower.filter(|_| self.raft.is_disk_failing()),
         ];
-        let relief = soundest.filter(|_| self.offered_lag(now).is_none());
-        let wanted = [relief, self.far_quicker(now), self.proven_favourite(now)];
+        let relief = best_follower.filter(|_| self.offered_lag(now).is_none());
+        let wanted = [relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
         // Just after a seal the successor has most of a tick to take office, and gates to send again what was dropped.
-        let has_time =
-            std::mem::take(&mut self.tenure.just_sealed) || now.since(self.tenure.sealed_at) > TICK * 2;
+        let has_time = std::mem::take(&mut self.leader_term.just_sealed)
+            || now.since(self.leader_term.sealed_at) > TICK * 2;
         needed.into_iter().chain(wanted.into_iter().filter(|_| has_time)).flatten().next()
     }
 
     /// A leader that is cut off from another group cannot seal. Silence alone does not show that, as the other
     /// group may be down, and then a new leader is no cure. A follower with later news does.
-    fn better_informed(&mut self, now: Time) -> Option<ReplicaId> {
-        let successor = self.soundest(now, |other| {
+    fn follower_with_later_news(&mut self, now: Time) -> Option<ReplicaId> {
+        let successor = self.best_follower(now, |other| {
             self.election.peers[other.index()]
                 .fitness
                 .is_some_and(|it| it.may_seal > self.election.may_seal + NEWS_APART)
         });
-        let is_sure = self.tenure.out_of_touch.extend(now, successor.is_some()) > NEWS_PATIENCE;
+        let is_sure = self.leader_term.out_of_touch.extend(now, successor.is_some()) > NEWS_PATIENCE;
         successor.filter(|_| is_sure)
     }
 
     /// A follower that is being called by a gate or a director whom this replica does not hear.
-    fn better_called(&mut self, now: Time) -> Option<ReplicaId> {
-        let successor = self.soundest(now, |other| {
+    fn follower_with_unheard_callers(&mut self, now: Time) -> Option<ReplicaId> {
+        let successor = self.best_follower(now, |other| {
             let (told, callers) = &self.election.peers[other.index()].callers;
             now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers) && self.hears_all(other)
         });
-        if self.tenure.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
+        if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
             return None;
         }
         self.callers.doubt(now);
@@ -109,26 +109,28 @@ impl Consensus {
     }
 
     /// If leading is itself what slows a replica, the lead would go round for ever. So it goes slowly.
-    fn far_quicker(&mut self, now: Time) -> Option<ReplicaId> {
+    fn much_quicker_follower(&mut self, now: Time) -> Option<ReplicaId> {
         let is_outpaced = self.raft.others().any(|other| self.is_far_slower_than(other));
-        let is_sure = self.tenure.outpaced.extend(now, is_outpaced) > PACE_PATIENCE;
-        let successor = self.soundest(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
+        let is_sure = self.leader_term.outpaced.extend(now, is_outpaced) > PACE_PATIENCE;
+        let successor =
+            self.best_follower(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
         successor.filter(|_| is_sure && self.election.is_settled(now))
     }
 
-    fn proven_favourite(&mut self, now: Time) -> Option<ReplicaId> {
-        let favourite = self.election.favourite;
-        let keeps_up = self.lag_of(favourite).is_some_and(|lag| lag < SLOW.max(self.lag.lag_at_worst() * 2));
-        let is_well =
-            keeps_up && self.hears_all(favourite) && self.has_followed(now, favourite, QUORUM_PATIENCE);
-        let probation =
-            FAVOURITE_PROVES_ITSELF * 4u32.pow(self.election.given_back.min(MOST_DISAPPOINTMENTS));
-        let is_proven = self.tenure.favourite_well.extend(now, is_well) > probation;
-        self.soundest(now, |other| is_proven && other == favourite)
+    fn proven_preferred_leader(&mut self, now: Time) -> Option<ReplicaId> {
+        let preferred_leader = self.election.preferred_leader;
+        let keeps_up =
+            self.lag_of(preferred_leader).is_some_and(|lag| lag < SLOW.max(self.lag.lag_at_worst() * 2));
+        let is_well = keeps_up
+            && self.hears_all(preferred_leader)
+            && self.has_followed(now, preferred_leader, QUORUM_PATIENCE);
+        let probation = RETURN_LEAD_AFTER * 4u32.pow(self.election.given_back.min(MOST_BACKOFFS));
+        let is_proven = self.leader_term.preferred_is_well.extend(now, is_well) > probation;
+        self.best_follower(now, |other| is_proven && other == preferred_leader)
     }
 
     /// Of the followers that could take over at once, and are `fit`.
-    fn soundest(&self, now: Time, fit: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
+    fn best_follower(&self, now: Time, fit: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
         let successors = self.raft.others().filter(|&other| self.could_take_over(now, other) && fit(other));
         successors.min_by_key(|&other| (!self.hears_all(other), self.lag_of(other)))
     }

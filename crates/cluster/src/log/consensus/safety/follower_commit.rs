@@ -9,9 +9,9 @@
 
 use raft::eraftpb::{self, MessageType};
 
-use super::{Member, Role, convert};
+use super::{RaftNode, RaftRole, convert};
 use crate::address::ReplicaId;
-use crate::message::{Caucus, LogEnd, PeerMessage};
+use crate::message::{LogEnd, PeerEnvelope, PeerMessage};
 
 /// What each replica has last acknowledged, and in which term. Our own entry is what we last told the others.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,10 +51,10 @@ impl Acknowledged {
     }
 }
 
-impl Member {
+impl RaftNode {
     /// If `promise` acknowledges new entries to the leader, the same for the other followers. It must wait for
     /// the same sync.
-    pub(super) fn copy_to_followers(&mut self, promise: &eraftpb::Message) -> Vec<(ReplicaId, Caucus)> {
+    pub(super) fn copy_to_followers(&mut self, promise: &eraftpb::Message) -> Vec<(ReplicaId, PeerEnvelope)> {
         let held = LogEnd { term: promise.term, index: promise.index };
         let acknowledges = promise.msg_type == MessageType::MsgAppendResponse && !promise.reject;
         if !acknowledges || !self.acknowledged.hear(self.me, held) {
@@ -65,7 +65,7 @@ impl Member {
     }
 
     pub(super) fn commit_among_followers(&mut self) {
-        if self.role() == Role::Follower && self.is_trusted() {
+        if self.role() == RaftRole::Follower && self.is_trusted() {
             let raft = &mut self.node.raft;
             let (term, own) = (raft.term, raft.raft_log.persisted);
             // This does nothing unless our entry there is of that term, and so the one that the others have.

@@ -1,4 +1,4 @@
-//! All that keeps Raft safe, and the only code that touches the `raft` crate. Whatever is called on a [`Member`],
+//! All that keeps Raft safe, and the only code that touches the `raft` crate. Whatever is called on a [`RaftNode`],
 //! and whenever, no committed entry is lost or changed: to choose badly among its methods costs only time.
 
 mod convert;
@@ -15,10 +15,12 @@ use quayside_wire::Time;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 
-use super::Learnt;
+use super::ToApply;
 use crate::address::ReplicaId;
-use crate::log::{Base, Entry, Job, Pledge, Settings, Write};
-use crate::message::{Caucus, Incarnation, LogEnd, PeerMessage, Postmark, RaftKind, RaftMessage, Testimony};
+use crate::log::{Base, Entry, HardState, Job, Settings, Write};
+use crate::message::{
+    Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, RecoveryReport, Timestamps,
+};
 use crate::{Event, Outbox};
 use convert::raft_id;
 pub use follower_commit::Acknowledged;
@@ -32,7 +34,7 @@ const MESSAGE_BYTES: u64 = 128 << 10;
 const MESSAGES_IN_FLIGHT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum RaftRole {
     Follower,
     PreCandidate,
     Candidate,
@@ -40,7 +42,7 @@ pub enum Role {
 }
 
 /// One replica's Raft, with its recovery and its writes.
-pub struct Member {
+pub struct RaftNode {
     me: ReplicaId,
     node: RawNode<Store>,
     writes: WriteQueue,
@@ -50,15 +52,15 @@ pub struct Member {
     /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
     /// committed is on a majority of disks, and a slow sync here should delay nobody.
     learnt: u64,
-    /// Free to leave. They have no postmark yet.
-    outgoing: Vec<(ReplicaId, Caucus)>,
+    /// Free to leave. They have no timestamps yet.
+    outgoing: Vec<(ReplicaId, PeerEnvelope)>,
 }
 
-impl Member {
-    pub fn new(settings: &Settings, nonce: u64, store: Store) -> Member {
+impl RaftNode {
+    pub fn new(settings: &Settings, nonce: u64, store: Store) -> RaftNode {
         let (me, replicas) = (settings.replica, settings.layout.replicas);
         assert!(replicas >= 3, "a group needs at least three replicas");
-        let Pledge { commit, recovered, .. } = store.first_pledge();
+        let HardState { commit, recovered, .. } = store.first_hard_state();
         let config = raft::Config {
             applied: commit,
             pre_vote: true,
@@ -67,7 +69,7 @@ impl Member {
             ..raft::Config::new(raft_id(me))
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        Member {
+        RaftNode {
             me,
             node: RawNode::new(&config, store, &logger).expect("the configuration is fixed"),
             writes: WriteQueue::default(),
@@ -87,12 +89,12 @@ impl Member {
         self.recovery.phase() == Phase::Trusted
     }
 
-    pub fn role(&self) -> Role {
+    pub fn role(&self) -> RaftRole {
         match self.node.raft.state {
-            StateRole::Follower => Role::Follower,
-            StateRole::PreCandidate => Role::PreCandidate,
-            StateRole::Candidate => Role::Candidate,
-            StateRole::Leader => Role::Leader,
+            StateRole::Follower => RaftRole::Follower,
+            StateRole::PreCandidate => RaftRole::PreCandidate,
+            StateRole::Candidate => RaftRole::Candidate,
+            StateRole::Leader => RaftRole::Leader,
         }
     }
 
@@ -127,8 +129,8 @@ impl Member {
         self.node.raft.prs().get(raft_id(other)).map_or(0, |progress| progress.matched)
     }
 
-    pub fn testimony(&self) -> Testimony {
-        self.recovery.testify(self.term(), self.last())
+    pub fn recovery_report(&self) -> RecoveryReport {
+        self.recovery.report(self.term(), self.last())
     }
 
     /// The last write that ended was refused.
@@ -151,7 +153,7 @@ impl Member {
 }
 
 /// What comes from other replicas.
-impl Member {
+impl RaftNode {
     /// Takes in the crash vector of a message, and returns the replicas that have started again by it.
     pub fn merge(&mut self, from: ReplicaId, vector: &[Incarnation]) -> Vec<ReplicaId> {
         let restarted = self.recovery.merge(from, vector);
@@ -174,12 +176,12 @@ impl Member {
     }
 
     /// Its vector must have been merged, now or earlier.
-    pub fn receive(&mut self, from: ReplicaId, Caucus { vector, message, .. }: Caucus) {
+    pub fn receive(&mut self, from: ReplicaId, PeerEnvelope { vector, message, .. }: PeerEnvelope) {
         if !self.recovery.is_current(from, &vector) {
             return;
         }
         match message {
-            PeerMessage::Status(status) => self.hear_witness(from, &vector, status.testimony),
+            PeerMessage::Status(status) => self.hear_witness(from, &vector, status.recovery_report),
             PeerMessage::Raft(message) => self.step(from, message),
             PeerMessage::Acknowledged(held) => _ = self.acknowledged.hear(from, held),
             PeerMessage::GetState { after } => self.give_state(from, after),
@@ -188,8 +190,8 @@ impl Member {
         }
     }
 
-    fn hear_witness(&mut self, from: ReplicaId, vector: &[Incarnation], testimony: Testimony) {
-        let Some(term) = self.recovery.hear(from, vector, testimony) else { return };
+    fn hear_witness(&mut self, from: ReplicaId, vector: &[Incarnation], recovery_report: RecoveryReport) {
+        let Some(term) = self.recovery.hear(from, vector, recovery_report) else { return };
         let raft = &mut self.node.raft;
         raft.become_follower(term.max(raft.term), INVALID_ID);
         // An earlier incarnation may have voted in this term. A vote for ourselves is one that nobody else gets.
@@ -221,10 +223,10 @@ impl Member {
 }
 
 /// What the choice of a leader may ask for.
-impl Member {
+impl RaftNode {
     pub fn may_stand(&self) -> bool {
         let settled = self.applied() >= self.node.store().base_index() && self.node.snap().is_none();
-        self.is_trusted() && self.role() != Role::Leader && settled && !self.writes.is_failing()
+        self.is_trusted() && self.role() != RaftRole::Leader && settled && !self.writes.is_failing()
     }
 
     pub fn stand(&mut self) {
@@ -255,7 +257,7 @@ impl Member {
     }
 
     pub fn may_propose(&self) -> bool {
-        self.role() == Role::Leader && self.node.raft.lead_transferee.is_none()
+        self.role() == RaftRole::Leader && self.node.raft.lead_transferee.is_none()
     }
 
     /// Returns the entry's index.
@@ -269,13 +271,13 @@ impl Member {
         self.outgoing.push(self.envelope(to, message));
     }
 
-    pub fn take_outgoing(&mut self) -> Vec<(ReplicaId, Caucus)> {
+    pub fn take_outgoing(&mut self) -> Vec<(ReplicaId, PeerEnvelope)> {
         std::mem::take(&mut self.outgoing)
     }
 }
 
 /// The disk.
-impl Member {
+impl RaftNode {
     /// Whether a base at any entry that has been learnt could be written now.
     pub fn may_compact(&self) -> bool {
         self.writes.is_idle() && self.applied() == self.learnt
@@ -317,7 +319,7 @@ impl Member {
         self.node.mut_store().offer(entries);
         for id in self.others().map(raft_id) {
             let mut sent_from = 0;
-            while self.role() == Role::Leader
+            while self.role() == RaftRole::Leader
                 && let Some(next) = self.node.raft.prs().get(id).map(|progress| progress.next_idx)
                 && next > sent_from
                 && fetched.contains(&next)
@@ -329,11 +331,11 @@ impl Member {
     }
 
     /// Writes whatever Raft has ready, frees the messages that may leave, and returns what is newly committed.
-    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<Learnt> {
+    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<ToApply> {
         let mut learnt = Vec::new();
         self.commit_among_followers();
         while self.node.has_ready() {
-            learnt.extend(self.take_ready().map(Learnt::Base));
+            learnt.extend(self.take_ready().map(ToApply::Base));
         }
         if self.recovery.holds(self.last()) {
             self.writes.recover_with_next_write(self.recovery.incarnation());
@@ -341,8 +343,8 @@ impl Member {
         let raft = &self.node.raft;
         let (commit, persisted) = (raft.raft_log.committed, raft.raft_log.persisted);
         let recovered = self.recovery.is_recovered_once_synced();
-        self.writes.begin(now, Pledge { term: raft.term, vote: raft.vote, commit, recovered }, out);
-        learnt.extend(raft.store().unreleased(self.learnt, commit).cloned().map(Learnt::Entry));
+        self.writes.begin(now, HardState { term: raft.term, vote: raft.vote, commit, recovered }, out);
+        learnt.extend(raft.store().unreleased(self.learnt, commit).cloned().map(ToApply::Entry));
         self.learnt = commit;
         if persisted >= raft.store().base_index() {
             self.node.advance_apply_to(commit.min(persisted));
@@ -390,18 +392,25 @@ impl Member {
         base
     }
 
-    fn post(&self, message: eraftpb::Message) -> Option<(ReplicaId, Caucus)> {
+    fn post(&self, message: eraftpb::Message) -> Option<(ReplicaId, PeerEnvelope)> {
         let to = convert::replica(message.to).expect("Raft sends only to members");
         self.promise(to, PeerMessage::Raft(convert::message_from_raft(message)))
     }
 
     /// To Raft, one that may not be sent is lost.
-    fn promise(&self, to: ReplicaId, message: PeerMessage) -> Option<(ReplicaId, Caucus)> {
+    fn promise(&self, to: ReplicaId, message: PeerMessage) -> Option<(ReplicaId, PeerEnvelope)> {
         self.recovery.may_promise(to).then(|| self.envelope(to, message))
     }
 
-    fn envelope(&self, to: ReplicaId, message: PeerMessage) -> (ReplicaId, Caucus) {
-        (to, Caucus { vector: self.recovery.vector().to_vec(), postmark: Postmark::default(), message })
+    fn envelope(&self, to: ReplicaId, message: PeerMessage) -> (ReplicaId, PeerEnvelope) {
+        (
+            to,
+            PeerEnvelope {
+                vector: self.recovery.vector().to_vec(),
+                timestamps: Timestamps::default(),
+                message,
+            },
+        )
     }
 }
 

@@ -6,7 +6,7 @@
 //! entry*: so it neither votes nor stands until its log is as good as the best of theirs.
 
 use crate::address::ReplicaId;
-use crate::message::{Incarnation, LogEnd, Testimony};
+use crate::message::{Incarnation, LogEnd, RecoveryReport};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
@@ -16,7 +16,7 @@ pub struct Recovery {
     /// By replica: its present incarnation has named ours.
     knows_me: Vec<bool>,
     /// By replica: the last that it has said with exactly our vector.
-    testimonies: Vec<Option<Testimony>>,
+    recovery_reports: Vec<Option<RecoveryReport>>,
     phase: Phase,
     /// This replica has been trusted on this disk.
     recovered: bool,
@@ -47,7 +47,7 @@ impl Recovery {
             me,
             vector,
             knows_me: vec![false; replicas],
-            testimonies: vec![None; replicas],
+            recovery_reports: vec![None; replicas],
             phase: Phase::Suspect,
             recovered,
             is_first_boot: false,
@@ -67,8 +67,8 @@ impl Recovery {
     }
 
     /// What this replica tells the others, given where Raft stands.
-    pub fn testify(&self, term: u64, last: LogEnd) -> Testimony {
-        Testimony { term, last, trusted: self.phase == Phase::Trusted, recovered: self.recovered }
+    pub fn report(&self, term: u64, last: LogEnd) -> RecoveryReport {
+        RecoveryReport { term, last, trusted: self.phase == Phase::Trusted, recovered: self.recovered }
     }
 
     /// For the hard state of a write that takes in all that is in memory.
@@ -95,7 +95,7 @@ impl Recovery {
                 *known = told;
                 self.knows_me[replica.index()] = false;
             }
-            self.testimonies.fill(None);
+            self.recovery_reports.fill(None);
         }
         self.knows_me[from.index()] |= self.is_current(from, theirs);
         restarted
@@ -115,12 +115,17 @@ impl Recovery {
 
     /// Rules 3 and 4. Returns, as this replica stops being suspect, the latest term in which an earlier incarnation
     /// can have made a promise that counts.
-    pub fn hear(&mut self, from: ReplicaId, theirs: &[Incarnation], testimony: Testimony) -> Option<u64> {
+    pub fn hear(
+        &mut self,
+        from: ReplicaId,
+        theirs: &[Incarnation],
+        recovery_report: RecoveryReport,
+    ) -> Option<u64> {
         if theirs != self.vector || !self.is_well_formed(from, theirs) {
             return None;
         }
         let (Phase::Suspect | Phase::CatchingUp { .. }) = self.phase else { return None };
-        self.testimonies[from.index()] = Some(testimony);
+        self.recovery_reports[from.index()] = Some(recovery_report);
         let witnesses = self.witnesses()?;
         let bar = witnesses.iter().map(|witness| witness.last).max()?;
         if let Phase::CatchingUp { bar: earlier } = self.phase {
@@ -139,7 +144,7 @@ impl Recovery {
         let has_caught_up = matches!(self.phase, Phase::CatchingUp { bar } if last >= bar);
         if has_caught_up {
             self.phase = Phase::Syncing;
-            self.testimonies.fill(None);
+            self.recovery_reports.fill(None);
         }
         has_caught_up
     }
@@ -156,7 +161,7 @@ impl Recovery {
     /// The replicas whose logs, by their last word, reach this one's bar. The best is first.
     pub fn donors(&self) -> Vec<ReplicaId> {
         let Phase::CatchingUp { bar } = self.phase else { return Vec::new() };
-        let last = |other: &ReplicaId| self.testimonies[other.index()].map(|it| it.last);
+        let last = |other: &ReplicaId| self.recovery_reports[other.index()].map(|it| it.last);
         let mut donors: Vec<_> = self.replicas().filter(|other| last(other) >= Some(bar)).collect();
         donors.sort_by_key(|other| std::cmp::Reverse(last(other)));
         donors
@@ -164,7 +169,7 @@ impl Recovery {
 
     /// The others that a suspect has yet to hear from.
     pub fn unheard(&self) -> impl Iterator<Item = ReplicaId> {
-        self.replicas().filter(|&other| other != self.me && self.testimonies[other.index()].is_none())
+        self.replicas().filter(|&other| other != self.me && self.recovery_reports[other.index()].is_none())
     }
 
     /// Rule 6. The replicas that have never been trusted on their disks, if they are a majority. Such a group knows
@@ -172,7 +177,7 @@ impl Recovery {
     pub fn blank_majority(&self) -> Option<Vec<ReplicaId>> {
         let is_blank = |&replica: &ReplicaId| match replica == self.me {
             true => !self.recovered,
-            false => self.testimonies[replica.index()].is_some_and(|it| !it.recovered),
+            false => self.recovery_reports[replica.index()].is_some_and(|it| !it.recovered),
         };
         let blank: Vec<_> = self.replicas().filter(is_blank).collect();
         (blank.len() > self.vector.len() / 2).then_some(blank)
@@ -184,8 +189,8 @@ impl Recovery {
 
     /// Rule 3. Others among whom someone still holds whatever a majority once held: a majority's worth who are
     /// trusted, or else all of them.
-    fn witnesses(&self) -> Option<Vec<Testimony>> {
-        let heard = self.testimonies.iter().flatten().copied();
+    fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
+        let heard = self.recovery_reports.iter().flatten().copied();
         let trusted = heard.clone().filter(|other| other.trusted);
         if trusted.clone().count() > self.vector.len() / 2 {
             return Some(trusted.collect());

@@ -5,7 +5,7 @@
 
 use raft::{GetEntriesContext, INVALID_ID};
 
-use super::{MESSAGE_BYTES, Member, Phase, convert};
+use super::{MESSAGE_BYTES, Phase, RaftNode, convert};
 use crate::address::ReplicaId;
 use crate::message::{NewState, PeerMessage};
 
@@ -23,7 +23,7 @@ pub struct StateTransfer {
     has_advanced: bool,
 }
 
-impl Member {
+impl RaftNode {
     /// Asks for the next part of a better log, if this replica needs one. A request that may still be answered is
     /// repeated only if `again`.
     pub fn ask_for_state(&mut self, again: bool) {

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 
-use raft::eraftpb::{self, ConfState, HardState, Snapshot};
+use raft::eraftpb::{self, ConfState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::convert;
-use crate::log::{Base, Disk, Entry, Pledge, Settings, Shelf, disk, vet_entry};
+use crate::log::{Base, Disk, DurableState, Entry, HardState, Settings, check_entry, disk};
 
 /// About two seconds of a shard's entries, so that a follower that merely stumbles needs no read.
 const CACHED_ENTRIES: usize = 256;
@@ -16,7 +16,7 @@ const CACHED_ENTRIES: usize = 256;
 pub struct Store {
     members: ConfState,
     /// As it was found at the start.
-    pledge: Pledge,
+    hard_state: HardState,
     base: Base,
     last: u64,
     /// The first index of each term after the base, with that term.
@@ -33,13 +33,13 @@ impl Store {
     /// Reads the whole log, and hands each entry that is known to be committed to `apply`.
     pub fn load(
         settings: &Settings,
-        shelf: Shelf,
+        durable_state: DurableState,
         disk: &mut impl Disk,
         mut apply: impl FnMut(&Entry),
     ) -> io::Result<Store> {
         let mut store = Store {
             members: ConfState::from((1..=u64::from(settings.layout.replicas), [])),
-            pledge: shelf.pledge,
+            hard_state: durable_state.hard_state,
             base: Base::default(),
             last: 0,
             terms: Vec::new(),
@@ -47,23 +47,23 @@ impl Store {
             fetched: VecDeque::new(),
             wanted: Cell::new(None),
         };
-        store.reset(shelf.base.unwrap_or_default());
+        store.reset(durable_state.base.unwrap_or_default());
         for entry in disk::entries(disk, store.last + 1) {
             let entry = entry?;
-            vet_entry(settings.group, &entry.data)?;
-            if entry.index <= store.pledge.commit {
+            check_entry(settings.group, &entry.data)?;
+            if entry.index <= store.hard_state.commit {
                 apply(&entry);
             }
             store.append(entry);
-            store.release(store.pledge.commit);
+            store.release(store.hard_state.commit);
         }
-        store.pledge.commit = store.pledge.commit.clamp(store.base.index, store.last);
+        store.hard_state.commit = store.hard_state.commit.clamp(store.base.index, store.last);
         Ok(store)
     }
 
     /// As it was found at the start. Its commit is how far `load` applied.
-    pub fn first_pledge(&self) -> Pledge {
-        self.pledge
+    pub fn first_hard_state(&self) -> HardState {
+        self.hard_state
     }
 
     pub fn base(&self) -> &Base {
@@ -138,8 +138,11 @@ impl Store {
 
 impl Storage for Store {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Pledge { term, vote, commit, .. } = self.pledge;
-        Ok(RaftState::new(HardState { term, vote, commit, ..HardState::default() }, self.members.clone()))
+        let HardState { term, vote, commit, .. } = self.hard_state;
+        Ok(RaftState::new(
+            eraftpb::HardState { term, vote, commit, ..eraftpb::HardState::default() },
+            self.members.clone(),
+        ))
     }
 
     fn entries(

@@ -6,8 +6,8 @@ use quayside_wire::Time;
 
 use crate::Outbox;
 use crate::address::ReplicaId;
-use crate::log::{Base, Entry, Job, Pledge, Write};
-use crate::message::{Caucus, Incarnation};
+use crate::log::{Base, Entry, HardState, Job, Write};
+use crate::message::{Incarnation, PeerEnvelope};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -17,7 +17,7 @@ pub struct AfterSync {
     /// The last of Raft's readies that the write covers, or 0.
     pub ready: u64,
     /// They promise what the write makes true.
-    pub messages: Vec<(ReplicaId, Caucus)>,
+    pub messages: Vec<(ReplicaId, PeerEnvelope)>,
     /// It holds all that this incarnation needs in order to be trusted.
     pub recovers: Option<Incarnation>,
 }
@@ -82,7 +82,7 @@ impl WriteQueue {
         entries.push(entry);
     }
 
-    /// Sees to it that there is a write, if only of the pledge.
+    /// Sees to it that there is a write, if only of the hard state.
     pub fn next_write(&mut self) -> &mut Write {
         &mut self.next.get_or_insert_default().0
     }
@@ -100,13 +100,13 @@ impl WriteQueue {
         }
     }
 
-    pub fn begin(&mut self, now: Time, pledge: Pledge, out: &mut Outbox<Job>) {
+    pub fn begin(&mut self, now: Time, hard_state: HardState, out: &mut Outbox<Job>) {
         let write = match &mut self.state {
             WriteState::Refused { write, retry_at } if now >= *retry_at => std::mem::take(write),
             WriteState::Idle => {
                 let Some((write, after)) = self.next.take() else { return };
                 self.after = after;
-                Write { pledge, ..write }
+                Write { hard_state, ..write }
             }
             _ => return,
         };

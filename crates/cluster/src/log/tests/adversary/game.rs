@@ -7,11 +7,11 @@ use quayside_wire::Time;
 use quayside_world::{Tick, Venue};
 
 use crate::address::ReplicaId;
-use crate::log::consensus::{Consensus, Learnt, Store};
+use crate::log::consensus::{Consensus, Store, ToApply};
 use crate::log::shard::Batch;
 use crate::log::tests::{SHARD, ms, witness};
 use crate::log::{Base, Disk, Done, Entry, Job, MemoryDisk, Replica, Settings, encode};
-use crate::message::{AskOpened, Caucus, Incarnation, PeerMessage, RaftKind, TellOpened};
+use crate::message::{AskOpened, Incarnation, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Layout, Message, Outbox, Worker};
 
 /// Whatever can take a step.
@@ -49,7 +49,7 @@ pub struct Game {
     pub rng: Rng,
     pub traced: bool,
     pub nodes: Vec<Node>,
-    pub mail: BTreeMap<Mover, VecDeque<Caucus>>,
+    pub mail: BTreeMap<Mover, VecDeque<PeerEnvelope>>,
     pub speeds: BTreeMap<Mover, f64>,
     /// The chances that a mover is slow, and that a word is lost, doubled or overtaken.
     pub slowness: f64,
@@ -78,14 +78,14 @@ fn boot(
         layout: Layout { shards: 1, replicas: replicas as u8, directors: 1, archives: 1 },
         group: SHARD,
         replica: ReplicaId(nth as u8),
-        favourite: ReplicaId(0),
+        preferred_leader: ReplicaId(0),
         venue: Venue::plaza(),
         capacity: 0,
         most_unkept_ticks: 0,
         copy_of: None,
         tickets: witness::issuer().checker(),
     };
-    let store = Store::load(&settings, disk.shelf().unwrap(), disk, apply).unwrap();
+    let store = Store::load(&settings, disk.durable_state().unwrap(), disk, apply).unwrap();
     Consensus::new(&settings, nonce, store)
 }
 
@@ -129,7 +129,7 @@ impl Game {
     }
 
     fn is_agreed_on_incarnations(&self) -> bool {
-        let on_their_way = self.mail.values().flatten().map(|caucus| &caucus.vector);
+        let on_their_way = self.mail.values().flatten().map(|envelope| &envelope.vector);
         self.nodes.iter().map(|node| &node.vector).chain(on_their_way).all(|it| *it == self.nodes[0].vector)
     }
 
@@ -232,17 +232,19 @@ impl Game {
                 self.nodes[nth].log.hear_roll_call(to, TellOpened { nonce, opened });
                 continue;
             }
-            let (Address::Log(_, to), Message::Caucus(caucus)) = (to, message) else { unreachable!() };
-            self.nodes[nth].vector.clone_from(&caucus.vector);
+            let (Address::Log(_, to), Message::PeerEnvelope(envelope)) = (to, message) else {
+                unreachable!()
+            };
+            self.nodes[nth].vector.clone_from(&envelope.vector);
             let mut bulk = false;
-            if let PeerMessage::Raft(word) = &caucus.message {
+            if let PeerMessage::Raft(said) = &envelope.message {
                 self.latest_term =
-                    self.latest_term.max(word.term - u64::from(word.kind == RaftKind::PreVote));
-                promised |= matches!(word.kind, RaftKind::VoteResponse | RaftKind::AppendResponse);
-                bulk = !word.entries.is_empty();
+                    self.latest_term.max(said.term - u64::from(said.kind == RaftKind::PreVote));
+                promised |= matches!(said.kind, RaftKind::VoteResponse | RaftKind::AppendResponse);
+                bulk = !said.entries.is_empty();
             }
             let link = Mover::Link { from: nth, life: self.nodes[nth].life, to: to.index(), bulk };
-            self.mail.entry(link).or_default().push_back(caucus);
+            self.mail.entry(link).or_default().push_back(envelope);
         }
         learnt.into_iter().for_each(|learnt| self.learn(nth, learnt));
         self.assert_saved();
@@ -252,15 +254,15 @@ impl Game {
     fn deliver(&mut self, link: Mover) {
         let (Mover::Link { from, to, .. }, Some(words)) = (link, self.mail.get_mut(&link)) else { return };
         let [overtakes, lost, doubled] = [(); 3].map(|()| self.rng.f64() < self.mischief);
-        let caucus = words.remove(if overtakes { self.rng.usize(..words.len()) } else { 0 }).unwrap();
-        words.extend(doubled.then(|| caucus.clone()));
+        let envelope = words.remove(if overtakes { self.rng.usize(..words.len()) } else { 0 }).unwrap();
+        words.extend(doubled.then(|| envelope.clone()));
         if words.is_empty() {
             self.mail.remove(&link);
         }
         if !lost {
-            trace!(self, "    {from} to {to}: {}", brief(&caucus));
+            trace!(self, "    {from} to {to}: {}", brief(&envelope));
             let node = &mut self.nodes[to];
-            node.log.hear(node.now, Address::Log(SHARD, ReplicaId(from as u8)), caucus);
+            node.log.hear(node.now, Address::Log(SHARD, ReplicaId(from as u8)), envelope);
         }
     }
 
@@ -294,16 +296,16 @@ impl Game {
         }
         trace!(self, "{nth} starts again, with an old disk: {}", node.is_old);
         node.log = boot(nth, all, nonce, &mut node.disk, |entry| applied.push(entry.clone()));
-        node.learnt = node.disk.shelf().unwrap().base.map_or(0, |base| base.index);
+        node.learnt = node.disk.durable_state().unwrap().base.map_or(0, |base| base.index);
         node.life += 1;
-        applied.into_iter().for_each(|entry| self.learn(nth, Learnt::Entry(entry)));
+        applied.into_iter().for_each(|entry| self.learn(nth, ToApply::Entry(entry)));
         self.step(Mover::Proposer(nth));
     }
 
-    fn learn(&mut self, nth: usize, learnt: Learnt) {
+    fn learn(&mut self, nth: usize, learnt: ToApply) {
         let entry = match learnt {
-            Learnt::Base(Base { index, term, summary }) => Entry { index, term, data: summary },
-            Learnt::Entry(entry) => {
+            ToApply::Base(Base { index, term, summary }) => Entry { index, term, data: summary },
+            ToApply::Entry(entry) => {
                 assert_eq!(entry.index, self.nodes[nth].learnt + 1, "an entry was skipped");
                 entry
             }
@@ -334,10 +336,11 @@ impl Game {
     }
 }
 
-fn brief(Caucus { vector: lives, message: word, .. }: &Caucus) -> String {
-    let lives: Vec<_> = lives.iter().map(|life| format!("{}.{:02x}", life.count, life.nonce >> 56)).collect();
-    let word = match word {
-        PeerMessage::Status(it) => format!("{:?}", it.testimony),
+fn brief(PeerEnvelope { vector: incarnations, message: said, .. }: &PeerEnvelope) -> String {
+    let incarnations: Vec<_> =
+        incarnations.iter().map(|life| format!("{}.{:02x}", life.count, life.nonce >> 56)).collect();
+    let said = match said {
+        PeerMessage::Status(it) => format!("{:?}", it.recovery_report),
         PeerMessage::Raft(it) => {
             let (at, count) = ((it.log_term, it.index), it.entries.len());
             format!(
@@ -347,5 +350,5 @@ fn brief(Caucus { vector: lives, message: word, .. }: &Caucus) -> String {
         }
         other => format!("{other:?}"),
     };
-    format!("[{}] {word}", lives.join(" "))
+    format!("[{}] {said}", incarnations.join(" "))
 }

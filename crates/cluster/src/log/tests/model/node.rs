@@ -3,7 +3,7 @@
 use super::rules::Rules;
 use crate::address::ReplicaId;
 use crate::log::consensus::safety::{Acknowledged, Phase};
-use crate::message::{Incarnation, LogEnd, Testimony};
+use crate::message::{Incarnation, LogEnd, RecoveryReport};
 
 pub const MOST_ENTRIES: usize = 4;
 
@@ -48,7 +48,7 @@ pub enum Role {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Body {
-    Status(Testimony),
+    Status(RecoveryReport),
     Append {
         term: u8,
         log: Log,
@@ -129,7 +129,7 @@ impl<R: Rules> Node<R> {
     }
 
     pub fn status(&self) -> Body {
-        Body::Status(self.rules.testify(self.memory.term.into(), self.memory.log.end()))
+        Body::Status(self.rules.report(self.memory.term.into(), self.memory.log.end()))
     }
 
     /// All that it might say to that replica now, apart from its status. It may say each any number of times.
@@ -178,10 +178,10 @@ impl<R: Rules> Node<R> {
             return;
         }
         match body {
-            Body::Status(testimony) => {
+            Body::Status(recovery_report) => {
                 let own = self.rules.vector().to_vec();
                 let vector = if flaw == Some(Flaw::WitnessesNeedNotAgree) { &own } else { vector };
-                if let Some(term) = self.rules.hear(sender, vector, testimony) {
+                if let Some(term) = self.rules.hear(sender, vector, recovery_report) {
                     self.follow(term as u8);
                     (self.memory.vote, self.has_granted) = (Some(self.me), false);
                 }

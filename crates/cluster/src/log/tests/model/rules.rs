@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use crate::address::ReplicaId;
 use crate::log::consensus::safety::{Phase, Recovery};
-use crate::message::{Incarnation, LogEnd, Testimony};
+use crate::message::{Incarnation, LogEnd, RecoveryReport};
 
 pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self;
@@ -15,8 +15,13 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn is_current(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool;
     fn may_promise(&self, to: ReplicaId) -> bool;
     fn may_vote_for(&self, log: LogEnd) -> bool;
-    fn testify(&self, term: u64, last: LogEnd) -> Testimony;
-    fn hear(&mut self, from: ReplicaId, theirs: &[Incarnation], testimony: Testimony) -> Option<u64>;
+    fn report(&self, term: u64, last: LogEnd) -> RecoveryReport;
+    fn hear(
+        &mut self,
+        from: ReplicaId,
+        theirs: &[Incarnation],
+        recovery_report: RecoveryReport,
+    ) -> Option<u64>;
     /// After every step: where the log ends in memory and on the disk.
     fn holds(&mut self, in_memory: LogEnd, on_disk: LogEnd);
     /// All that is in memory is on the disk.
@@ -48,11 +53,16 @@ impl Rules for Recovery {
     fn may_vote_for(&self, _: LogEnd) -> bool {
         self.phase() == Phase::Trusted
     }
-    fn testify(&self, term: u64, last: LogEnd) -> Testimony {
-        self.testify(term, last)
+    fn report(&self, term: u64, last: LogEnd) -> RecoveryReport {
+        self.report(term, last)
     }
-    fn hear(&mut self, from: ReplicaId, theirs: &[Incarnation], testimony: Testimony) -> Option<u64> {
-        self.hear(from, theirs, testimony)
+    fn hear(
+        &mut self,
+        from: ReplicaId,
+        theirs: &[Incarnation],
+        recovery_report: RecoveryReport,
+    ) -> Option<u64> {
+        self.hear(from, theirs, recovery_report)
     }
     fn holds(&mut self, in_memory: LogEnd, _: LogEnd) {
         self.holds(in_memory);
@@ -67,7 +77,7 @@ impl Rules for Recovery {
 pub struct OldRules {
     me: ReplicaId,
     vector: Vec<Incarnation>,
-    testimonies: Vec<Option<Testimony>>,
+    recovery_reports: Vec<Option<RecoveryReport>>,
     phase: Phase,
 }
 
@@ -77,7 +87,7 @@ impl Rules for OldRules {
     fn start(me: ReplicaId, replicas: u8, nonce: u64, _: bool) -> Self {
         let mut vector = vec![Incarnation::default(); replicas.into()];
         vector[me.index()] = Incarnation { count: 1, nonce };
-        OldRules { me, vector, testimonies: vec![None; replicas.into()], phase: Phase::Suspect }
+        OldRules { me, vector, recovery_reports: vec![None; replicas.into()], phase: Phase::Suspect }
     }
     fn vector(&self) -> &[Incarnation] {
         &self.vector
@@ -92,10 +102,10 @@ impl Rules for OldRules {
                 continue;
             } else if replica == self.me {
                 known.count = told.count + 1;
-                self.testimonies.fill(None);
+                self.recovery_reports.fill(None);
             } else {
                 *known = told;
-                self.testimonies[replica.index()] = None;
+                self.recovery_reports[replica.index()] = None;
                 restarted.push(replica);
             }
         }
@@ -110,15 +120,15 @@ impl Rules for OldRules {
     fn may_vote_for(&self, log: LogEnd) -> bool {
         self.phase == Phase::Trusted || matches!(self.phase, Phase::CatchingUp { bar } if log >= bar)
     }
-    fn testify(&self, term: u64, last: LogEnd) -> Testimony {
-        Testimony { term, last, trusted: self.phase == Phase::Trusted, recovered: true }
+    fn report(&self, term: u64, last: LogEnd) -> RecoveryReport {
+        RecoveryReport { term, last, trusted: self.phase == Phase::Trusted, recovered: true }
     }
-    fn hear(&mut self, from: ReplicaId, _: &[Incarnation], testimony: Testimony) -> Option<u64> {
+    fn hear(&mut self, from: ReplicaId, _: &[Incarnation], recovery_report: RecoveryReport) -> Option<u64> {
         if self.phase == Phase::Trusted {
             return None;
         }
-        self.testimonies[from.index()] = Some(testimony);
-        let heard: Vec<_> = self.testimonies.iter().flatten().collect();
+        self.recovery_reports[from.index()] = Some(recovery_report);
+        let heard: Vec<_> = self.recovery_reports.iter().flatten().collect();
         let trusted: Vec<_> = heard.iter().copied().filter(|other| other.trusted).collect();
         let replicas = self.vector.len();
         let witnesses = match trusted.len() > replicas / 2 {
@@ -136,7 +146,7 @@ impl Rules for OldRules {
     fn holds(&mut self, _: LogEnd, on_disk: LogEnd) {
         if self.may_vote_for(on_disk) {
             self.phase = Phase::Trusted;
-            self.testimonies.fill(None);
+            self.recovery_reports.fill(None);
         }
     }
     fn synced(&mut self) {}

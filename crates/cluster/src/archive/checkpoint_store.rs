@@ -16,7 +16,7 @@ use crate::packed::Packed;
 use crate::{Address, Event, Layout, Outbox};
 
 /// How many checkpoints are held in memory. One that is pushed out stays on disk.
-pub(super) const MOST_SHELVES: usize = 6;
+pub(super) const MOST_SLOTS: usize = 6;
 /// A deposit is larger than the report that was sent with it, so it may come a little after the `Keep`.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -26,11 +26,11 @@ const ASKS_BEFORE_THE_STORE: usize = 10;
 const WANTED_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
-pub(super) struct Vault {
+pub(super) struct CheckpointStore {
     layout: Layout,
     id: ArchiveId,
     kept: Tick,
-    shelves: BTreeMap<Tick, Shelf>,
+    slots: BTreeMap<Tick, CheckpointSlot>,
     /// Counts deposits and requests to keep.
     uses: u64,
     /// One job at a time, so that a slow disk grows no queue.
@@ -42,7 +42,7 @@ pub(super) struct Vault {
 
 /// One tick's deposits. Once the checkpoint is known, it holds only those that match it.
 #[derive(Debug, Default)]
-struct Shelf {
+struct CheckpointSlot {
     checkpoint: Option<Arc<Checkpoint>>,
     lots: BTreeMap<LotId, Packed<Body>>,
     /// Whether the disk has been searched for it, in case it was stored before a restart.
@@ -55,14 +55,14 @@ struct Shelf {
     last_use: u64,
 }
 
-impl Vault {
-    pub fn new(layout: Layout, id: ArchiveId) -> Vault {
-        let shelves = BTreeMap::new();
-        Vault {
+impl CheckpointStore {
+    pub fn new(layout: Layout, id: ArchiveId) -> CheckpointStore {
+        let slots = BTreeMap::new();
+        CheckpointStore {
             layout,
             id,
             kept: Tick::OPENING,
-            shelves,
+            slots,
             uses: 0,
             disk_busy: false,
             disk_refuses: false,
@@ -73,25 +73,25 @@ impl Vault {
 
     pub fn deposit(&mut self, Deposit { tick, lot, bodies }: Deposit) {
         if tick >= self.kept {
-            self.shelf(tick).put(lot, bodies);
+            self.slot(tick).put(lot, bodies);
             self.make_room();
         }
     }
 
     pub fn keep(&mut self, now: Time, from: Address, checkpoint: Arc<Checkpoint>, out: &mut Outbox<Job>) {
         let tick = checkpoint.tick;
-        if self.shelves.get(&tick).is_some_and(|shelf| shelf.stored) {
+        if self.slots.get(&tick).is_some_and(|slot| slot.stored) {
             out.send(from, Stored { tick });
         } else if tick >= self.kept {
-            let shelf = self.shelf(tick);
-            shelf.label(now, checkpoint);
-            shelf.wanted_until = now + WANTED_FOR;
+            let slot = self.slot(tick);
+            slot.label(now, checkpoint);
+            slot.wanted_until = now + WANTED_FOR;
             self.make_room();
         }
     }
 
     pub fn withdraw(&self, from: Address, Withdraw { tick, lot }: Withdraw, out: &mut Outbox<Job>) {
-        if let Some(bodies) = self.shelves.get(&tick).and_then(|shelf| shelf.bodies(lot)) {
+        if let Some(bodies) = self.slots.get(&tick).and_then(|slot| slot.bodies(lot)) {
             out.send(from, Deposit { tick, lot, bodies });
         }
     }
@@ -101,10 +101,10 @@ impl Vault {
             out.note(Event::DiskRefuses(!synced));
         }
         self.disk_busy = false;
-        if let Some(shelf) = self.shelves.get_mut(&tick) {
+        if let Some(slot) = self.slots.get_mut(&tick) {
             // One that was pushed out and begun again meanwhile must still be filled, or it could give nothing back.
-            shelf.stored = synced && shelf.checkpoint.is_some() && shelf.missing().next().is_none();
-            shelf.retry_at = now + SAVE_AGAIN_AFTER;
+            slot.stored = synced && slot.checkpoint.is_some() && slot.missing().next().is_none();
+            slot.retry_at = now + SAVE_AGAIN_AFTER;
         }
         if synced {
             self.layout.directors().for_each(|director| out.send(director, Stored { tick }));
@@ -114,9 +114,9 @@ impl Vault {
     /// What was on the disk is trusted no more than a deposit, and is synced again before it counts.
     pub fn loaded(&mut self, tick: Tick, snapshot: Option<Snapshot>) {
         self.disk_busy = false;
-        let Some(shelf) = self.shelves.get_mut(&tick) else { return };
+        let Some(slot) = self.slots.get_mut(&tick) else { return };
         for (lot, bodies) in snapshot.into_iter().flat_map(|snapshot| snapshot.lots) {
-            shelf.put(lot, bodies);
+            slot.put(lot, bodies);
         }
     }
 
@@ -125,10 +125,10 @@ impl Vault {
             self.move_on(now, notice.kept.clone(), out);
         }
         self.next_wake = Time::NEVER;
-        let unfinished = self.shelves.iter().filter(|(_, shelf)| shelf.checkpoint.is_some() && !shelf.stored);
+        let unfinished = self.slots.iter().filter(|(_, slot)| slot.checkpoint.is_some() && !slot.stored);
         // The oldest that is still wanted has the disk first. Every archive thus makes the same choice.
-        let is_given_up = |tick, shelf: &Shelf| tick != self.kept && shelf.wanted_until < now;
-        let mut ticks = Vec::from_iter(unfinished.map(|(&tick, shelf)| (is_given_up(tick, shelf), tick)));
+        let is_given_up = |tick, slot: &CheckpointSlot| tick != self.kept && slot.wanted_until < now;
+        let mut ticks = Vec::from_iter(unfinished.map(|(&tick, slot)| (is_given_up(tick, slot), tick)));
         ticks.retain(|&(_, tick)| tick >= self.kept);
         ticks.sort_unstable();
         for (_, tick) in ticks {
@@ -147,68 +147,68 @@ impl Vault {
     fn move_on(&mut self, now: Time, kept: Arc<Checkpoint>, out: &mut Outbox<Job>) {
         self.kept = kept.tick;
         // The one before stays in memory for a node whose notice is a moment older than ours.
-        self.shelves = self.shelves.split_off(&(kept.tick - CHECKPOINT_EVERY));
-        self.shelves.entry(kept.tick).or_default().label(now, kept);
+        self.slots = self.slots.split_off(&(kept.tick - CHECKPOINT_EVERY));
+        self.slots.entry(kept.tick).or_default().label(now, kept);
         self.make_room();
         out.begin(Job::DiscardBefore(self.kept));
     }
 
-    fn shelf(&mut self, tick: Tick) -> &mut Shelf {
+    fn slot(&mut self, tick: Tick) -> &mut CheckpointSlot {
         self.uses += 1;
-        let shelf = self.shelves.entry(tick).or_default();
-        shelf.last_use = self.uses;
-        shelf
+        let slot = self.slots.entry(tick).or_default();
+        slot.last_use = self.uses;
+        slot
     }
 
     /// By use and not by tick: a cluster that replays a long stretch wants early ticks kept, and not those
     /// that it had got to before.
     fn make_room(&mut self) {
-        while self.shelves.len() > MOST_SHELVES {
-            let others = self.shelves.iter().filter(|&(&tick, _)| tick != self.kept);
-            let idlest = others.min_by_key(|(_, shelf)| shelf.last_use).map(|(&tick, _)| tick);
-            self.shelves.remove(&idlest.expect("only one shelf is the kept one"));
+        while self.slots.len() > MOST_SLOTS {
+            let others = self.slots.iter().filter(|&(&tick, _)| tick != self.kept);
+            let idlest = others.min_by_key(|(_, slot)| slot.last_use).map(|(&tick, _)| tick);
+            self.slots.remove(&idlest.expect("only one slot is the kept one"));
         }
     }
 
     /// Takes the next step toward having a checkpoint on disk.
     fn tend(&mut self, now: Time, tick: Tick, notice: Option<&Notice>, out: &mut Outbox<Job>) {
-        let shelf = self.shelves.get_mut(&tick).expect("only shelves are tended");
-        let missing = Vec::from_iter(shelf.missing());
+        let slot = self.slots.get_mut(&tick).expect("only slots are tended");
+        let missing = Vec::from_iter(slot.missing());
         if missing.is_empty() {
-            if now >= shelf.retry_at && !self.disk_busy {
-                let snapshot = shelf.snapshot();
+            if now >= slot.retry_at && !self.disk_busy {
+                let snapshot = slot.snapshot();
                 if tick.0.is_multiple_of(LANDMARK_EVERY) {
                     self.landmark = Some(snapshot.clone());
                 }
                 self.disk_busy = true;
                 out.begin(Job::Save(snapshot));
             }
-        } else if !shelf.searched && !self.disk_busy {
-            (shelf.searched, self.disk_busy) = (true, true);
+        } else if !slot.searched && !self.disk_busy {
+            (slot.searched, self.disk_busy) = (true, true);
             out.begin(Job::Load(tick));
-        } else if now >= shelf.retry_at {
+        } else if now >= slot.retry_at {
             let peers = self.layout.archives().filter(|&peer| peer != Address::Archive(self.id));
             for lot in missing {
                 let cast = notice.and_then(|notice| notice.cast.role(lot)).into_iter().flat_map(Role::nodes);
                 let holders = Vec::from_iter(peers.clone().chain(cast.map(Address::Sim)));
-                if let Some(turn) = shelf.asked.checked_rem(holders.len()) {
+                if let Some(turn) = slot.asked.checked_rem(holders.len()) {
                     out.send(holders[turn], Withdraw { tick, lot });
                 }
             }
-            shelf.asked += 1;
-            if tick == self.kept && shelf.asked > ASKS_BEFORE_THE_STORE && !self.disk_busy {
+            slot.asked += 1;
+            if tick == self.kept && slot.asked > ASKS_BEFORE_THE_STORE && !self.disk_busy {
                 self.disk_busy = true;
-                out.begin(Job::Rebuild(shelf.checkpoint.clone().expect("only labelled shelves are tended")));
+                out.begin(Job::Rebuild(slot.checkpoint.clone().expect("only labelled slots are tended")));
             }
-            shelf.retry_at = now + ASK_AFTER;
+            slot.retry_at = now + ASK_AFTER;
         }
-        if now < shelf.retry_at {
-            self.next_wake = self.next_wake.min(shelf.retry_at);
+        if now < slot.retry_at {
+            self.next_wake = self.next_wake.min(slot.retry_at);
         }
     }
 }
 
-impl Shelf {
+impl CheckpointSlot {
     fn label(&mut self, now: Time, checkpoint: Arc<Checkpoint>) {
         if self.checkpoint.is_none() {
             self.lots.retain(|&lot, bodies| matches(&checkpoint, lot, bodies));
@@ -241,7 +241,7 @@ impl Shelf {
     }
 
     fn snapshot(&self) -> Snapshot {
-        let checkpoint = self.checkpoint.clone().expect("only a labelled shelf is complete");
+        let checkpoint = self.checkpoint.clone().expect("only a labelled slot is complete");
         Snapshot { checkpoint, lots: self.lots.iter().map(|(&lot, bodies)| (lot, bodies.clone())).collect() }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
-use super::{Head, Job, Page, Parcel, SEGMENT_TICKS, Shipping, Snapshot};
+use super::{Head, Job, SEGMENT_TICKS, Shipping, Snapshot, TickLog, Upload};
 use crate::address::{ArchiveId, Group, ShardId};
 use crate::control::{Notice, Orders, Proposal};
 use crate::follower::Follower;
@@ -25,14 +25,14 @@ const PULL_TICKS: u64 = 3;
 const PULL_PATIENCE: Duration = Duration::from_millis(250);
 /// Each archive keeps this far behind the one before it, so that of two on duty one soon stands down.
 const RANK_GAP: Duration = Duration::from_millis(500);
-/// A parcel takes all the segments that are due, up to this many, so that a slow store is caught up with.
+/// An upload takes all the segments that are due, up to this many, so that a slow store is caught up with.
 const MOST_SEGMENTS: u64 = 16;
 const TRACK_EVERY: Duration = Duration::from_millis(20);
 const SHIP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
-pub(super) struct Historian {
+pub(super) struct HistoryWriter {
     layout: Layout,
     id: ArchiveId,
     /// What the notice says, and since when.
@@ -45,7 +45,7 @@ pub(super) struct Historian {
     refusal: Option<String>,
     hole: Option<String>,
     propose_at: Time,
-    duty: Duty,
+    state: WriterState,
     /// By shard.
     sources: Vec<Source>,
     landmark: Option<Snapshot>,
@@ -53,19 +53,19 @@ pub(super) struct Historian {
 }
 
 #[derive(Debug)]
-enum Duty {
+enum WriterState {
     Standby,
-    Gathering(Gathering),
+    Gathering(PendingUpload),
     /// `next` is the job to begin and its time. There is none while the worker has one.
     Shipping {
-        parcel: Arc<Parcel>,
+        upload: Arc<Upload>,
         next: Option<(Time, Job)>,
     },
 }
 
-impl Historian {
-    pub fn new(layout: Layout, id: ArchiveId) -> Historian {
-        Historian {
+impl HistoryWriter {
+    pub fn new(layout: Layout, id: ArchiveId) -> HistoryWriter {
+        HistoryWriter {
             layout,
             id,
             archived: None,
@@ -74,7 +74,7 @@ impl Historian {
             refusal: None,
             hole: None,
             propose_at: Time::default(),
-            duty: Duty::Standby,
+            state: WriterState::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
             landmark: None,
             next_wake: Time::NEVER,
@@ -88,8 +88,8 @@ impl Historian {
 
     pub fn hear(&mut self, now: Time, from: Address, inputs: Inputs) {
         let Address::Log(Group::Shard(shard), replica) = from else { return };
-        if let (Duty::Gathering(gathering), Some(source)) =
-            (&mut self.duty, self.sources.get_mut(shard.index()))
+        if let (WriterState::Gathering(gathering), Some(source)) =
+            (&mut self.state, self.sources.get_mut(shard.index()))
         {
             source.answered(now, replica, inputs.leader);
             gathering.hear(shard.index(), inputs);
@@ -97,19 +97,21 @@ impl Historian {
     }
 
     pub fn tracked(&mut self, now: Time, shipping: Shipping, out: &mut Outbox<Job>) {
-        let Duty::Shipping { parcel, next } = &mut self.duty else { panic!("no parcel was on its way") };
+        let WriterState::Shipping { upload, next } = &mut self.state else {
+            panic!("no upload was on its way")
+        };
         match shipping {
             Shipping::UnderWay => *next = Some((now + TRACK_EVERY, Job::Track)),
-            Shipping::Failed => *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone()))),
+            Shipping::Failed => *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone()))),
             Shipping::Refused(why) => {
-                *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(parcel.clone())));
+                *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone())));
                 self.note_refusal(Some(why), out);
             }
             Shipping::Arrived { head, hole } => {
-                let last = parcel.last();
+                let last = upload.last();
                 self.reach(last, head, hole, out);
                 self.propose_at = now;
-                self.duty = self.gather();
+                self.state = self.gather();
             }
         }
     }
@@ -119,29 +121,29 @@ impl Historian {
         self.kept = notice.kept.tick;
         self.reach(notice.archived, notice.head, None, out);
         self.review_duty(now, notice.archived);
-        if let Duty::Gathering(gathering) = &mut self.duty {
+        if let WriterState::Gathering(gathering) = &mut self.state {
             gathering.copy_orders(follower);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
             self.next_wake = gathering.pull(now, &self.sources, notice.schedule, behind, out);
-            if let Some(pages) = gathering.take_if_complete() {
+            if let Some(tick_logs) = gathering.take_if_complete() {
                 let (after, landmark) = (gathering.after, self.landmark.take());
-                let parcel = Arc::new(Parcel { lineage: notice.lineage, after, pages, landmark });
-                self.duty = Duty::Shipping { next: Some((now, Job::Ship(parcel.clone()))), parcel };
+                let upload = Arc::new(Upload { lineage: notice.lineage, after, tick_logs, landmark });
+                self.state = WriterState::Shipping { next: Some((now, Job::Ship(upload.clone()))), upload };
             }
         }
-        if let Duty::Shipping { next, .. } = &mut self.duty {
+        if let WriterState::Shipping { next, .. } = &mut self.state {
             if let Some((_, mut job)) = next.take_if(|(at, _)| now >= *at) {
-                if let Job::Ship(parcel) = &mut job
-                    && parcel.lineage != notice.lineage
+                if let Job::Ship(upload) = &mut job
+                    && upload.lineage != notice.lineage
                 {
-                    Arc::make_mut(parcel).lineage = notice.lineage;
+                    Arc::make_mut(upload).lineage = notice.lineage;
                 }
                 out.begin(job);
             }
             self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
         }
-        follower.keep_from(match &self.duty {
-            Duty::Gathering(gathering) => gathering.next_orders(),
+        follower.keep_from(match &self.state {
+            WriterState::Gathering(gathering) => gathering.next_orders(),
             _ => None,
         });
         if self.shipped.0 > notice.archived {
@@ -180,25 +182,29 @@ impl Historian {
         let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
         self.archived = Some((archived, since));
         let stalled_at = since + TICK * SEGMENT_TICKS as u32 * (2 + u32::from(self.id.0));
-        match &self.duty {
-            Duty::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => self.duty = self.gather(),
-            Duty::Standby => self.next_wake = stalled_at,
-            Duty::Gathering(gathering) if gathering.first <= archived => self.duty = Duty::Standby,
-            // A parcel that is with the store has to be waited for. One that has failed can be dropped.
-            Duty::Shipping { parcel, next: Some((_, Job::Ship(_))) }
-                if parcel.pages[0].orders.tick <= archived =>
+        match &self.state {
+            WriterState::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => {
+                self.state = self.gather()
+            }
+            WriterState::Standby => self.next_wake = stalled_at,
+            WriterState::Gathering(gathering) if gathering.first <= archived => {
+                self.state = WriterState::Standby
+            }
+            // An upload that is with the store has to be waited for. One that has failed can be dropped.
+            WriterState::Shipping { upload, next: Some((_, Job::Ship(_))) }
+                if upload.tick_logs[0].orders.tick <= archived =>
             {
-                self.duty = Duty::Standby;
+                self.state = WriterState::Standby;
             }
             _ => {}
         }
     }
 
-    fn gather(&self) -> Duty {
+    fn gather(&self) -> WriterState {
         let (first, after) = (self.shipped.0.next(), self.shipped.1);
         let segments = (self.kept.since(self.shipped.0) / SEGMENT_TICKS).clamp(1, MOST_SEGMENTS);
         let pull = Pull { from: first, tries: 0, overdue: None };
-        Duty::Gathering(Gathering {
+        WriterState::Gathering(PendingUpload {
             first,
             after,
             orders: Vec::new(),
@@ -208,9 +214,9 @@ impl Historian {
     }
 }
 
-/// A parcel that is still being read from the log.
+/// An upload that is still being read from the log.
 #[derive(Debug)]
-struct Gathering {
+struct PendingUpload {
     first: Tick,
     after: Head,
     orders: Vec<Arc<Orders>>,
@@ -226,7 +232,7 @@ struct Pull {
     overdue: Option<Time>,
 }
 
-impl Gathering {
+impl PendingUpload {
     fn last(&self) -> Tick {
         self.first + self.inputs.len() as u64 - 1
     }
@@ -282,9 +288,9 @@ impl Gathering {
         (pull.from, pull.overdue) = (covered.end().next(), None);
     }
 
-    fn take_if_complete(&mut self) -> Option<Vec<Page>> {
+    fn take_if_complete(&mut self) -> Option<Vec<TickLog>> {
         let complete = self.next_orders().is_none() && self.pulls.iter().all(|pull| pull.from > self.last());
-        let page = |(orders, inputs)| Page { orders, inputs };
-        complete.then(|| self.orders.drain(..).zip(self.inputs.drain(..)).map(page).collect())
+        let tick_log = |(orders, inputs)| TickLog { orders, inputs };
+        complete.then(|| self.orders.drain(..).zip(self.inputs.drain(..)).map(tick_log).collect())
     }
 }

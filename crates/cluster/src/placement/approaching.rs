@@ -16,14 +16,14 @@ const TICKS_AHEAD: i32 = 15;
 const RUN_UP: i32 = units(2.0);
 /// An island and its entourage are at most this many times the island. Without a bound, the entourages of
 /// pairs would chain into one great parcel, of another shape in every survey.
-const PARTY: u32 = 30;
+const MOST_GROWTH: u32 = 30;
 /// Strangers to the square metre among whom an island is submerged, if they also outnumber it.
 const THICK: f64 = 2.5;
 /// Bodies are looked up in rows this deep.
 const ROW: i32 = units(2.0);
 
 /// An island that is to be kept whole.
-struct Host {
+struct WholeIsland {
     root: u32,
     size: u32,
     bounds: Bounds,
@@ -38,43 +38,45 @@ struct Host {
 /// some of its contacts will last.
 pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
     let rows = Rows::of(people);
-    let mut invitations = Vec::new();
-    for host in hosts(people, &mut islands) {
-        let near = host.bounds.grown(host.margin());
+    let mut approaches = Vec::new();
+    for island in whole_islands(people, &mut islands) {
+        let near = island.bounds.grown(island.margin());
         let around = || rows.within(near.grown(RUN_UP)).map(|index| (index, &people[index as usize]));
-        if host.is_submerged(near, around().filter(|(_, person)| near.contains(person.place)).count()) {
+        if island.is_submerged(near, around().filter(|(_, person)| near.contains(person.place)).count()) {
             continue;
         }
         for (index, person) in around() {
-            if islands.root(index) != host.root && host.expects(person, near) {
-                invitations.push((most.min(PARTY * host.size), host.root, index));
+            if islands.root(index) != island.root && island.expects(person, near) {
+                approaches.push((most.min(MOST_GROWTH * island.size), island.root, index));
             }
         }
     }
-    invitations.into_iter().for_each(|(most, host, guest)| islands.join_up_to(most, host, guest));
+    approaches.into_iter().for_each(|(most, island, body)| islands.join_up_to(most, island, body));
     islands
 }
 
-fn hosts(people: &[Person], groups: &mut Groups) -> Vec<Host> {
-    let (mut hosts, mut host_of_root) = (Vec::new(), vec![None; people.len()]);
+fn whole_islands(people: &[Person], groups: &mut Groups) -> Vec<WholeIsland> {
+    let (mut whole_islands, mut island_of_root) = (Vec::new(), vec![None; people.len()]);
     for (index, person) in (0..).zip(people) {
         let (root, size, bounds) = (groups.root(index), groups.size(index), Bounds::at(person.place));
         if size > 1 {
-            let at = *host_of_root[root as usize].get_or_insert_with(|| {
-                hosts.push(Host { root, size, bounds, velocity: [0; 2] });
-                hosts.len() as u32 - 1
+            let at = *island_of_root[root as usize].get_or_insert_with(|| {
+                whole_islands.push(WholeIsland { root, size, bounds, velocity: [0; 2] });
+                whole_islands.len() as u32 - 1
             });
-            let host = &mut hosts[at as usize];
-            host.bounds = host.bounds.union(bounds);
-            host.velocity = [0, 1].map(|axis| host.velocity[axis] + i64::from(person.velocity[axis]));
+            let island = &mut whole_islands[at as usize];
+            island.bounds = island.bounds.union(bounds);
+            island.velocity = [0, 1].map(|axis| island.velocity[axis] + i64::from(person.velocity[axis]));
         }
     }
-    hosts.iter_mut().for_each(|host| host.velocity = host.velocity.map(|sum| sum / i64::from(host.size)));
-    hosts.sort_by_key(|host| Reverse(host.size));
-    hosts
+    whole_islands
+        .iter_mut()
+        .for_each(|island| island.velocity = island.velocity.map(|sum| sum / i64::from(island.size)));
+    whole_islands.sort_by_key(|island| Reverse(island.size));
+    whole_islands
 }
 
-impl Host {
+impl WholeIsland {
     /// A body's width, and more for a larger island, which has more to lose by one who changes their mind.
     fn margin(&self) -> i32 {
         units((0.4 + 0.07 * f64::from(self.size).sqrt()).min(2.5))

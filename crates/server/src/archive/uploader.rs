@@ -1,11 +1,11 @@
-//! Takes parcels to the object store, but only to one that is this cluster's and holds its history so far.
+//! Takes uploads to the object store, but only to one that is this cluster's and holds its history so far.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use futures_util::future::join3;
-use quayside_cluster::archive::{Head, Parcel, SEGMENT_TICKS};
+use quayside_cluster::archive::{Head, SEGMENT_TICKS, Upload};
 use quayside_cluster::lineage::Lineage;
 use quayside_world::Tick;
 
@@ -16,10 +16,10 @@ use crate::Config;
 use crate::files::Files;
 
 /// What was shipped lately is kept, to mend a store that is rolled back: ten minutes, or this much.
-const MOST_RECENT_PARCELS: usize = 300;
+const MOST_RECENT_UPLOADS: usize = 300;
 const MOST_RECENT_BYTES: usize = 128 << 20;
-/// The store is listed after so many parcels, and one more for each hundred files, so the cost does not grow.
-const PARCELS_TO_A_SURVEY: usize = 4;
+/// The store is listed after so many uploads, and one more for each hundred files, so the cost does not grow.
+const UPLOADS_TO_A_SURVEY: usize = 4;
 const OUTBOX: &str = "outbox";
 
 /// How a store relates to the cluster's own folders.
@@ -45,16 +45,16 @@ impl Sharing {
     }
 }
 
-pub struct Courier {
+pub struct Uploader {
     sharing: Sharing,
     build: String,
     /// Consecutive, oldest first.
     recent: VecDeque<Shipment>,
     /// By the latest claim.
     excused_through: Tick,
-    /// What the last survey found, and how many parcels go before the next.
+    /// What the last survey found, and how many uploads go before the next.
     hole: Option<String>,
-    parcels_to_survey: usize,
+    uploads_to_survey: usize,
     /// For each segment that was found after a gap in the listing: the one that it says it follows.
     gaps: BTreeMap<Tick, Tick>,
 }
@@ -66,20 +66,20 @@ struct Shipment {
     end: (Tick, Head),
 }
 
-impl Courier {
-    pub fn new(sharing: Sharing, build: &str) -> Courier {
-        let (recent, excused_through, hole, parcels_to_survey, gaps) = Default::default();
-        Courier { sharing, build: build.into(), recent, excused_through, hole, parcels_to_survey, gaps }
+impl Uploader {
+    pub fn new(sharing: Sharing, build: &str) -> Uploader {
+        let (recent, excused_through, hole, uploads_to_survey, gaps) = Default::default();
+        Uploader { sharing, build: build.into(), recent, excused_through, hole, uploads_to_survey, gaps }
     }
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
-    pub fn may_begin(&self, parcel: &Parcel) -> bool {
-        self.sharing == Sharing::Scattered || parcel.pages[0].orders.tick == Tick(1)
+    pub fn may_begin(&self, upload: &Upload) -> bool {
+        self.sharing == Sharing::Scattered || upload.tick_logs[0].orders.tick == Tick(1)
     }
 
     /// Tells how history now ends. If the store is refused, nothing has been written to it.
-    pub fn ship(&mut self, history: &History, parcel: &Parcel) -> Result<Head, HistoryError> {
-        let (shipment, ours) = (self.pack(parcel), &parcel.lineage);
+    pub fn ship(&mut self, history: &History, upload: &Upload) -> Result<Head, HistoryError> {
+        let (shipment, ours) = (self.pack(upload), &upload.lineage);
         self.recent.retain(|earlier| earlier.end.0 <= shipment.after.0);
         let follows_own = self.recent.back().is_some_and(|last| last.end == shipment.after);
         if !follows_own {
@@ -87,19 +87,19 @@ impl Courier {
         }
         let (claim, before, lacking) = history.wait(join3(
             history.last_claim(),
-            find(history, parcel.after, follows_own),
+            find(history, upload.after, follows_own),
             history.lacking(&shipment.files),
         ));
         let claim = claim?;
-        let new_claim = self.check_claim(history, claim, parcel, before.as_ref().ok().copied().flatten())?;
+        let new_claim = self.check_claim(history, claim, upload, before.as_ref().ok().copied().flatten())?;
         self.excused_through = claim.map_or(Tick::OPENING, |claim| claim.excused_through);
-        let is_excused = claim.is_some() && parcel.after.stored() <= self.excused_through;
+        let is_excused = claim.is_some() && upload.after.stored() <= self.excused_through;
         let (before, lacking) = match before {
             Err(HistoryError::Damaged(..)) if is_excused => (None, lacking?),
             before => (before?, lacking?),
         };
-        if before.is_none() && !is_excused && !self.may_begin(parcel) {
-            self.mend(history, parcel.after.stored())?;
+        if before.is_none() && !is_excused && !self.may_begin(upload) {
+            self.mend(history, upload.after.stored())?;
         }
         if new_claim {
             history.put(&[Claim::after(claim, ours).file()])?;
@@ -111,17 +111,17 @@ impl Courier {
             Some(last) if shipment.files.is_empty() => last.end = shipment.end,
             _ => self.recent.push_back(shipment),
         }
-        while self.recent.len() > MOST_RECENT_PARCELS || self.recent_bytes() > MOST_RECENT_BYTES {
+        while self.recent.len() > MOST_RECENT_UPLOADS || self.recent_bytes() > MOST_RECENT_BYTES {
             self.recent.pop_front();
         }
         Ok(head)
     }
 
-    /// Follows each parcel that has arrived. Says what older history the store has lost, unless it can be mended:
+    /// Follows each upload that has arrived. Says what older history the store has lost, unless it can be mended:
     /// `restore` stops at a hole, and an operator must know that before it is needed.
     pub fn survey(&mut self, history: &History) -> Option<String> {
-        self.parcels_to_survey = self.parcels_to_survey.saturating_sub(1);
-        if self.parcels_to_survey == 0 && self.sharing != Sharing::Scattered {
+        self.uploads_to_survey = self.uploads_to_survey.saturating_sub(1);
+        if self.uploads_to_survey == 0 && self.sharing != Sharing::Scattered {
             match self.first_missing(history) {
                 Ok(missing) => self.hole = missing.map(|name| HistoryError::Hole(name).to_string()),
                 Err(error) => tracing::warn!(%error, "cannot look for holes in the history"),
@@ -132,7 +132,7 @@ impl Courier {
 
     fn first_missing(&mut self, history: &History) -> Result<Option<String>, HistoryError> {
         let (stored, openings) = (history.segments()?, history.ticks(Kind::Opening)?);
-        self.parcels_to_survey = PARCELS_TO_A_SURVEY + stored.len() / 100;
+        self.uploads_to_survey = UPLOADS_TO_A_SURVEY + stored.len() / 100;
         let start = openings.last().map_or(Tick::OPENING, |&(tick, _)| tick).max(self.excused_through);
         let end = self.recent.back().map_or(start, |shipment| shipment.end.1.stored());
         let mut stored = BTreeSet::from_iter(stored.into_iter().map(|(tick, _)| tick));
@@ -164,28 +164,28 @@ impl Courier {
         Ok(*self.gaps.entry(tick).or_insert(idle.map_or(tick - SEGMENT_TICKS, |idle| idle.after)))
     }
 
-    fn pack(&self, parcel: &Parcel) -> Shipment {
-        let header = Header::new(&parcel.lineage, &self.build);
-        let (first, mut head, mut segments) = (parcel.pages[0].orders.tick, parcel.after, Vec::new());
-        for pages in parcel.pages.chunks(SEGMENT_TICKS as usize) {
+    fn pack(&self, upload: &Upload) -> Shipment {
+        let header = Header::new(&upload.lineage, &self.build);
+        let (first, mut head, mut segments) = (upload.tick_logs[0].orders.tick, upload.after, Vec::new());
+        for tick_logs in upload.tick_logs.chunks(SEGMENT_TICKS as usize) {
             let file;
-            (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(pages));
+            (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(tick_logs));
             segments.extend(file);
         }
-        let landmark = parcel.landmark.iter().filter(|it| head.wants(it));
+        let landmark = upload.landmark.iter().filter(|it| head.wants(it));
         let files = landmark.map(|it| StoredFile::checkpoint(&header, it)).chain(segments).collect();
-        Shipment { after: (first - 1, parcel.after), files, end: (parcel.last(), head) }
+        Shipment { after: (first - 1, upload.after), files, end: (upload.last(), head) }
     }
 
-    /// Says whether this cluster has yet to claim the store. `before` is what the parcel follows there.
+    /// Says whether this cluster has yet to claim the store. `before` is what the upload follows there.
     fn check_claim(
         &self,
         history: &History,
         claim: Option<Claim>,
-        parcel: &Parcel,
+        upload: &Upload,
         before: Option<Kind>,
     ) -> Result<bool, HistoryError> {
-        let (ours, opens) = (&parcel.lineage, before == Some(Kind::Opening));
+        let (ours, opens) = (&upload.lineage, before == Some(Kind::Opening));
         let is_earlier = |claim: Claim| match self.sharing {
             Sharing::Shared => opens && claim.generation < ours.generation,
             Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
@@ -195,7 +195,7 @@ impl Courier {
             Some(claim) if claim.world == ours.world && is_earlier(claim) => Ok(true),
             Some(claim) => Err(claim.refuse(ours)),
             None if opens || (ours.generation > 1 && self.sharing == Sharing::Scattered) => Ok(true),
-            None if self.may_begin(parcel) => must_be_empty(history, ours).map(|()| true),
+            None if self.may_begin(upload) => must_be_empty(history, ours).map(|()| true),
             None => Err(HistoryError::Hole("the claim that this cluster had on the store".into())),
         }
     }

@@ -26,14 +26,14 @@ const HELD_FOR_TICKS: u64 = 120 * CHECKPOINT_EVERY;
 const MOST_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
-pub struct Keeper {
+pub struct Checkpointer {
     pending: VecDeque<(Arc<Checkpoint>, BTreeSet<ArchiveId>)>,
     again: Time,
     /// Since the archives last kept up.
     doublings: u32,
 }
 
-impl Keeper {
+impl Checkpointer {
     pub fn add(&mut self, checkpoint: Arc<Checkpoint>) {
         let checkpoint = Arc::new(checkpoint.on(&Default::default()));
         if self.pending.len() == MOST_PENDING {
@@ -126,8 +126,8 @@ mod tests {
             closed: false,
             admission: Default::default(),
         };
-        let (mut keeper, tally, mut control) =
-            (Keeper::default(), Tally::start(&opening), Follower::new(LAYOUT, 0));
+        let (mut checkpointer, tally, mut control) =
+            (Checkpointer::default(), Tally::start(&opening), Follower::new(LAYOUT, 0));
         let mut archives = [0, 1, 2].map(|id| (Archive::new(LAYOUT, ArchiveId(id)), None));
         let bodies = [Body::arrive(BodyId(1), Place::default())];
         let lots = vec![(LotId(0), Roster::of([BodyId(1)]), StateSum::of(&bodies))];
@@ -145,10 +145,10 @@ mod tests {
             if ms % 1000 == 0 {
                 let tick = Tick(ms / 1000 * CHECKPOINT_EVERY);
                 to_all.push(Deposit { tick, lot: LotId(0), bodies: bodies.to_vec().into() }.into());
-                keeper.add(Checkpoint { tick, lots: lots.clone(), ..opening.clone() }.into());
+                checkpointer.add(Checkpoint { tick, lots: lots.clone(), ..opening.clone() }.into());
             }
             let mut said = Outbox::<()>::default();
-            keeper.wake(now, &tally, &control, LAYOUT, &mut said);
+            checkpointer.wake(now, &tally, &control, LAYOUT, &mut said);
             for (id, (archive, saving)) in (0..).map(ArchiveId).zip(&mut archives) {
                 let mut out = Outbox::default();
                 to_all
@@ -177,7 +177,7 @@ mod tests {
                 }
                 for (_, message) in out.messages {
                     if let Message::Stored(stored) = message {
-                        keeper.stored(id, stored.tick, LAYOUT);
+                        checkpointer.stored(id, stored.tick, LAYOUT);
                     }
                 }
             }

@@ -71,26 +71,26 @@ impl CheckpointStore {
         }
     }
 
-    pub fn deposit(&mut self, Deposit { tick, lot, bodies }: Deposit) {
+    pub fn put_part(&mut self, Deposit { tick, lot, bodies }: Deposit) {
         if tick >= self.kept {
             self.slot(tick).put(lot, bodies);
             self.make_room();
         }
     }
 
-    pub fn keep(&mut self, now: Time, from: Address, checkpoint: Arc<Checkpoint>, out: &mut Outbox<Job>) {
+    pub fn sync(&mut self, now: Time, from: Address, checkpoint: Arc<Checkpoint>, out: &mut Outbox<Job>) {
         let tick = checkpoint.tick;
         if self.slots.get(&tick).is_some_and(|slot| slot.stored) {
             out.send(from, Stored { tick });
         } else if tick >= self.kept {
             let slot = self.slot(tick);
-            slot.label(now, checkpoint);
+            slot.set_checkpoint(now, checkpoint);
             slot.wanted_until = now + WANTED_FOR;
             self.make_room();
         }
     }
 
-    pub fn withdraw(&self, from: Address, Withdraw { tick, lot }: Withdraw, out: &mut Outbox<Job>) {
+    pub fn fetch_part(&self, from: Address, Withdraw { tick, lot }: Withdraw, out: &mut Outbox<Job>) {
         if let Some(bodies) = self.slots.get(&tick).and_then(|slot| slot.bodies(lot)) {
             out.send(from, Deposit { tick, lot, bodies });
         }
@@ -132,7 +132,7 @@ impl CheckpointStore {
         ticks.retain(|&(_, tick)| tick >= self.kept);
         ticks.sort_unstable();
         for (_, tick) in ticks {
-            self.tend(now, tick, notice, out);
+            self.advance(now, tick, notice, out);
         }
     }
 
@@ -148,7 +148,7 @@ impl CheckpointStore {
         self.kept = kept.tick;
         // The one before stays in memory for a node whose notice is a moment older than ours.
         self.slots = self.slots.split_off(&(kept.tick - CHECKPOINT_EVERY));
-        self.slots.entry(kept.tick).or_default().label(now, kept);
+        self.slots.entry(kept.tick).or_default().set_checkpoint(now, kept);
         self.make_room();
         out.begin(Job::DiscardBefore(self.kept));
     }
@@ -165,14 +165,14 @@ impl CheckpointStore {
     fn make_room(&mut self) {
         while self.slots.len() > MOST_SLOTS {
             let others = self.slots.iter().filter(|&(&tick, _)| tick != self.kept);
-            let idlest = others.min_by_key(|(_, slot)| slot.last_use).map(|(&tick, _)| tick);
-            self.slots.remove(&idlest.expect("only one slot is the kept one"));
+            let least_used = others.min_by_key(|(_, slot)| slot.last_use).map(|(&tick, _)| tick);
+            self.slots.remove(&least_used.expect("only one slot is the kept one"));
         }
     }
 
     /// Takes the next step toward having a checkpoint on disk.
-    fn tend(&mut self, now: Time, tick: Tick, notice: Option<&Notice>, out: &mut Outbox<Job>) {
-        let slot = self.slots.get_mut(&tick).expect("only slots are tended");
+    fn advance(&mut self, now: Time, tick: Tick, notice: Option<&Notice>, out: &mut Outbox<Job>) {
+        let slot = self.slots.get_mut(&tick).expect("it has a slot");
         let missing = Vec::from_iter(slot.missing());
         if missing.is_empty() {
             if now >= slot.retry_at && !self.disk_busy {
@@ -198,7 +198,7 @@ impl CheckpointStore {
             slot.asked += 1;
             if tick == self.kept && slot.asked > ASKS_BEFORE_THE_STORE && !self.disk_busy {
                 self.disk_busy = true;
-                out.begin(Job::Rebuild(slot.checkpoint.clone().expect("only labelled slots are tended")));
+                out.begin(Job::Rebuild(slot.checkpoint.clone().expect("its checkpoint is known")));
             }
             slot.retry_at = now + ASK_AFTER;
         }
@@ -209,7 +209,7 @@ impl CheckpointStore {
 }
 
 impl CheckpointSlot {
-    fn label(&mut self, now: Time, checkpoint: Arc<Checkpoint>) {
+    fn set_checkpoint(&mut self, now: Time, checkpoint: Arc<Checkpoint>) {
         if self.checkpoint.is_none() {
             self.lots.retain(|&lot, bodies| matches(&checkpoint, lot, bodies));
             self.checkpoint = Some(checkpoint);
@@ -241,7 +241,7 @@ impl CheckpointSlot {
     }
 
     fn snapshot(&self) -> Snapshot {
-        let checkpoint = self.checkpoint.clone().expect("only a labelled slot is complete");
+        let checkpoint = self.checkpoint.clone().expect("only a slot with a checkpoint is complete");
         Snapshot { checkpoint, lots: self.lots.iter().map(|(&lot, bodies)| (lot, bodies.clone())).collect() }
     }
 }

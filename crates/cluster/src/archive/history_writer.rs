@@ -82,7 +82,7 @@ impl HistoryWriter {
     }
 
     /// Sends a snapshot with the next segment, if this archive writes that.
-    pub fn enclose(&mut self, landmark: Snapshot) {
+    pub fn add_landmark(&mut self, landmark: Snapshot) {
         self.landmark = Some(landmark);
     }
 
@@ -120,7 +120,7 @@ impl HistoryWriter {
         self.next_wake = Time::NEVER;
         self.kept = notice.kept.tick;
         self.reach(notice.archived, notice.head, None, out);
-        self.review_duty(now, notice.archived);
+        self.update_state(now, notice.archived);
         if let WriterState::Gathering(gathering) = &mut self.state {
             gathering.copy_orders(follower);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
@@ -177,7 +177,7 @@ impl HistoryWriter {
         }
     }
 
-    fn review_duty(&mut self, now: Time, archived: Tick) {
+    fn update_state(&mut self, now: Time, archived: Tick) {
         let first_look = self.archived.is_none();
         let since = self.archived.filter(|&(known, _)| known == archived).map_or(now, |(_, since)| since);
         self.archived = Some((archived, since));

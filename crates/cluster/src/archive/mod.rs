@@ -166,10 +166,10 @@ impl Part for Archive {
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
         match message {
-            Message::Deposit(deposit) => self.checkpoint_store.deposit(deposit),
+            Message::Deposit(deposit) => self.checkpoint_store.put_part(deposit),
             Message::Keep(keep) => {
                 if let Some(notice) = self.follower.notice() {
-                    self.checkpoint_store.keep(
+                    self.checkpoint_store.sync(
                         now,
                         from,
                         keep.checkpoint.on(&notice.venue.terrain).into(),
@@ -177,7 +177,7 @@ impl Part for Archive {
                     );
                 }
             }
-            Message::Withdraw(withdraw) => self.checkpoint_store.withdraw(from, withdraw, out),
+            Message::Withdraw(withdraw) => self.checkpoint_store.fetch_part(from, withdraw, out),
             Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
             Message::Bulletin(bulletin) => self.follower.hear(bulletin),
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
@@ -202,7 +202,7 @@ impl Part for Archive {
         let notice = self.follower.notice().cloned();
         self.checkpoint_store.wake(now, notice.as_deref(), out);
         if let Some(landmark) = self.checkpoint_store.take_landmark() {
-            self.history_writer.enclose(landmark);
+            self.history_writer.add_landmark(landmark);
         }
         if let Some(notice) = notice {
             self.history_writer.wake(now, &notice, &mut self.follower, out);

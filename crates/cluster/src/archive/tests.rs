@@ -376,14 +376,14 @@ fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
     let (mut checkpoint_store, mut out, now) =
         (CheckpointStore::new(LAYOUT, ArchiveId(0)), Outbox::default(), Time(0));
     let deposit = |tick, lot| Deposit { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
-    (0..2).for_each(|lot| checkpoint_store.deposit(deposit(30, lot)));
-    checkpoint_store.keep(now, DIRECTOR, checkpoint(30), &mut out);
+    (0..2).for_each(|lot| checkpoint_store.put_part(deposit(30, lot)));
+    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), &mut out);
     checkpoint_store.wake(now, None, &mut out);
     assert!(matches!(out.jobs.pop(), Some(Job::Save(_))));
 
     (2..2 + checkpoint_store::MOST_SLOTS as u64)
-        .for_each(|later| checkpoint_store.deposit(deposit(30 * later, 0)));
-    checkpoint_store.keep(now, DIRECTOR, checkpoint(30), &mut out);
+        .for_each(|later| checkpoint_store.put_part(deposit(30 * later, 0)));
+    checkpoint_store.sync(now, DIRECTOR, checkpoint(30), &mut out);
     checkpoint_store.saved(now, Tick(30), true, &mut out);
     checkpoint_store.wake(now, None, &mut out);
     assert_eq!(out.jobs, [Job::Load(Tick(30))]);

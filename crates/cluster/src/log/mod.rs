@@ -135,13 +135,13 @@ impl Replica {
 
     /// Sends and writes what Raft has ready, and applies what has been committed.
     fn settle(&mut self, now: Time, out: &mut Outbox<Job>) {
-        let learnt = self.log.flush(now, out);
+        let to_apply = self.log.flush(now, out);
         // First, so that a deposed leader never takes its successor's entries for its own.
         if self.leading_term.is_some() && self.leading_term != self.log.term_led() {
             self.set_leading_term(None, out);
         }
-        for learnt in learnt {
-            match learnt {
+        for to_apply in to_apply {
+            match to_apply {
                 ToApply::Base(base) => self.machine.restore(&base),
                 ToApply::Entry(entry) => {
                     self.machine.apply(&entry, out);
@@ -200,7 +200,7 @@ impl Part for Replica {
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
-        self.log.keep_time(now, out);
+        self.log.wake(now, out);
         self.settle(now, out);
         self.log.set_behind_the_world(self.leading_term.is_some() && self.machine.is_behind_the_world());
         self.machine_due = self.machine.wake(now, &mut self.log, out);

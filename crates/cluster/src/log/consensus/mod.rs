@@ -118,7 +118,7 @@ impl Consensus {
         let able = self
             .raft
             .others()
-            .filter(|other| !is_short(other) && self.has_followed(now, *other, QUORUM_PATIENCE));
+            .filter(|other| !is_short(other) && self.has_answered(now, *other, QUORUM_PATIENCE));
         let has_room = usize::from(!self.space.is_nearly_full());
         is_any_short
             && self.term_led().is_some()
@@ -199,8 +199,8 @@ impl Consensus {
         self.raft.set_first_boot(&self.roll_call);
     }
 
-    pub fn keep_time(&mut self, now: Time, out: &mut Outbox<Job>) {
-        let was_heartbeat_due = self.keep_leadership(now, out);
+    pub fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
+        let was_heartbeat_due = self.run_timers(now, out);
         if self.is_blank() {
             self.roll_call.ask(now, out);
         }
@@ -217,14 +217,14 @@ impl Consensus {
         let fetch = if self.raft.wants_fetch() { self.next_fetch } else { Time::NEVER };
         self.lag
             .next_heartbeat()
-            .min(self.stands_at().unwrap_or(Time::NEVER))
+            .min(self.campaigns_at().unwrap_or(Time::NEVER))
             .min(fetch)
             .min(self.hold_off.ends_at())
     }
 
     /// Sends and writes whatever is ready, and returns what has newly been committed.
     pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<ToApply> {
-        let learnt = self.raft.flush(now, out);
+        let to_apply = self.raft.flush(now, out);
         self.send_outgoing(now, out);
         if now >= self.next_fetch
             && let Some(from) = self.raft.take_fetch()
@@ -232,7 +232,7 @@ impl Consensus {
             self.next_fetch = Time::NEVER;
             out.begin(Job::Fetch { from });
         }
-        learnt
+        to_apply
     }
 
     /// A message is timestamped as it leaves, which may be a sync later than it was made.

@@ -38,7 +38,7 @@ impl Liveness {
     }
 
     /// Every replica calls this whenever it wakes.
-    pub fn keep_time(&mut self, now: Time) {
+    pub fn wake(&mut self, now: Time) {
         self.since.get_or_insert(now);
         if now >= self.next_forgetting {
             self.next_forgetting = now + FORGET_EVERY;

@@ -13,12 +13,12 @@ const CALLING_FOR: Duration = Duration::from_millis(250);
 /// A leader that has not heard a caller for this long does not hear what its followers do.
 const UNHEARD_AFTER: Duration = Duration::from_millis(350);
 /// Nobody calls a follower, so it cannot learn that its links are back. It only stops assuming that they are not.
-const DOUBTED_FOR: Duration = Duration::from_secs(60);
+const ASSUMED_CUT_OFF_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct Callers {
     heard: BTreeMap<Address, Time>,
-    doubted_until: Time,
+    cut_off_until: Time,
 }
 
 impl Callers {
@@ -38,12 +38,12 @@ impl Callers {
         theirs.iter().any(|caller| !self.heard.contains_key(caller))
     }
 
-    pub fn doubt(&mut self, now: Time) {
-        self.doubted_until = now + DOUBTED_FOR;
+    pub fn note_cut_off(&mut self, now: Time) {
+        self.cut_off_until = now + ASSUMED_CUT_OFF_FOR;
     }
 
     /// Whether it was lately found to be cut off. If each replica misses somebody, this stops the lead going round.
-    pub fn is_doubted(&self, now: Time) -> bool {
-        now < self.doubted_until
+    pub fn was_cut_off(&self, now: Time) -> bool {
+        now < self.cut_off_until
     }
 }

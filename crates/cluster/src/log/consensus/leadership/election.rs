@@ -14,20 +14,20 @@ use crate::message::Fitness;
 use crate::timeouts::{FIRST_STANDS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
 use crate::{Address, Event, Outbox};
 
-const STEP: Duration = Duration::from_millis(15);
-/// The step in a group that has never had a leader. Its replicas come to be trusted further apart than [`STEP`].
-const FIRST_STEP: Duration = Duration::from_millis(100);
+const STAGGER: Duration = Duration::from_millis(15);
+/// The step in a group that has never had a leader. Its replicas come to be trusted further apart than [`STAGGER`].
+const FIRST_ELECTION_STAGGER: Duration = Duration::from_millis(100);
 /// A replica that would lead badly stands only when the others have had their turn.
-const RELUCTANCE: Duration = Duration::from_millis(200);
+const POOR_CANDIDATE_DELAY: Duration = Duration::from_millis(200);
 /// A ballot needs two syncs in a row, and is given this long. Each that fails doubles it, three times.
-const BALLOT: Duration = Duration::from_millis(60);
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(60);
 /// A leader that lags by this much hands over to a follower that lags by a third as much.
-pub const SLOW: Duration = Duration::from_millis(8);
+pub const SLOW_LAG: Duration = Duration::from_millis(8);
 /// A replica whose one write has taken this long is unfit to lead.
-const STUCK: Duration = Duration::from_millis(300);
+const WRITE_STUCK_AFTER: Duration = Duration::from_millis(300);
 /// Elections that follow each other show that everyone is slow, and that a new leader is no cure. Each but
 /// the first makes replicas this much more patient, and is forgotten after so long.
-const WARINESS: Duration = Duration::from_millis(50);
+const BACKOFF_STEP: Duration = Duration::from_millis(50);
 const ELECTION_REMEMBERED: Duration = Duration::from_secs(3);
 const MOST_ELECTIONS_REMEMBERED: u32 = 8;
 const HEARTBEATS_BETWEEN_STATUSES: u64 = 5;
@@ -40,7 +40,7 @@ pub struct PeerReplica {
     /// It has said that it has been trusted on its disk.
     pub recovered: bool,
     /// When it last answered us as a follower.
-    pub followed: Time,
+    pub last_answer: Time,
     /// When we last sent it a base.
     pub based: Time,
     /// When it last told us who was calling it, and who was.
@@ -70,7 +70,7 @@ pub struct Election {
     suspect_until: Time,
     /// When every election so far will have been forgotten.
     unsettled_until: Time,
-    pub wariness: Duration,
+    pub backoff: Duration,
 }
 
 impl Election {
@@ -90,7 +90,7 @@ impl Election {
             heartbeats: 0,
             suspect_until: Time::default(),
             unsettled_until: Time::default(),
-            wariness: Duration::ZERO,
+            backoff: Duration::ZERO,
         }
     }
 
@@ -124,24 +124,24 @@ impl Election {
     }
 
     pub fn lease(&self) -> Duration {
-        LEASE + self.wariness
+        LEASE + self.backoff
     }
 
     fn heartbeat(&mut self, now: Time, late: Duration) {
         self.heartbeats += 1;
         let unsettled = self.unsettled_until.since(now).saturating_sub(ELECTION_REMEMBERED);
-        self.wariness = WARINESS.mul_f64(unsettled.div_duration_f64(ELECTION_REMEMBERED));
+        self.backoff = BACKOFF_STEP.mul_f64(unsettled.div_duration_f64(ELECTION_REMEMBERED));
         // Time in which this process did not run, or that its clock jumped, says nothing about the others.
         if late > RAFT_HEARTBEAT_EVERY {
             self.quiet_since = self.quiet_since.map(|since| since + late);
-            self.peers.iter_mut().for_each(|peer| peer.followed = peer.followed + late);
+            self.peers.iter_mut().for_each(|peer| peer.last_answer = peer.last_answer + late);
         }
     }
 }
 
 impl Consensus {
     /// Returns whether a heartbeat was due.
-    pub(crate) fn keep_leadership(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
+    pub(crate) fn run_timers(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
         self.end_hold_off(now);
         let heartbeat = self.lag.heartbeat(now);
         if let Some(late) = heartbeat {
@@ -165,8 +165,8 @@ impl Consensus {
         }
         let since = self.election.quiet_since.get_or_insert(now);
         *since = now.min(*since);
-        if self.stands_at().is_some_and(|due| now >= due) {
-            self.stand(now);
+        if self.campaigns_at().is_some_and(|due| now >= due) {
+            self.campaign(now);
         }
         heartbeat.is_some()
     }
@@ -180,42 +180,45 @@ impl Consensus {
         !self.has_leader(now) && now.since(self.election.suspect_until) >= self.election.lease()
     }
 
-    pub(crate) fn stands_at(&self) -> Option<Time> {
+    pub(crate) fn campaigns_at(&self) -> Option<Time> {
         let election = &self.election;
         let replicas = self.layout.replicas;
         let first =
             election.last_leader.map_or(election.preferred_leader, |last| self.layout.replica_after(last));
         let place = u32::from((self.me.0 + replicas - first.0) % replicas);
         let wait = match election.ballots {
-            0 if self.raft.term() == 0 => FIRST_STANDS_AFTER + FIRST_STEP * place,
-            0 => FIRST_STANDS_AFTER + STEP * place,
-            ballots => (BALLOT + STEP * place) * (1 << (ballots - 1).min(3)),
+            0 if self.raft.term() == 0 => FIRST_STANDS_AFTER + FIRST_ELECTION_STAGGER * place,
+            0 => FIRST_STANDS_AFTER + STAGGER * place,
+            ballots => (ELECTION_TIMEOUT + STAGGER * place) * (1 << (ballots - 1).min(3)),
         };
-        let reluctance =
-            if election.draining || self.is_slower_than_another() { RELUCTANCE } else { Duration::ZERO };
+        let delay = if election.draining || self.is_slower_than_another() {
+            POOR_CANDIDATE_DELAY
+        } else {
+            Duration::ZERO
+        };
         election
             .quiet_since
-            .filter(|_| self.raft.may_stand())
-            .map(|since| since + wait + reluctance + election.wariness)
+            .filter(|_| self.raft.may_campaign())
+            .map(|since| since + wait + delay + election.backoff)
     }
 
-    pub(super) fn stand(&mut self, now: Time) {
+    pub(super) fn campaign(&mut self, now: Time) {
         self.election.quiet_since = Some(now);
-        self.raft.stand();
+        self.raft.campaign();
         self.hold_off_last_leader(now, self.me);
     }
 
     /// This replica is for `candidate`, and the last leader must not talk it out of that.
     pub(super) fn hold_off_last_leader(&mut self, now: Time, candidate: ReplicaId) {
-        let ousted = self.election.last_leader.filter(|&leader| leader != candidate && leader != self.me);
-        if let Some(leader) = ousted.filter(|_| self.election.last_term == self.raft.term()) {
+        let old_leader = self.election.last_leader.filter(|&leader| leader != candidate && leader != self.me);
+        if let Some(leader) = old_leader.filter(|_| self.election.last_term == self.raft.term()) {
             self.hold_off.begin(now, leader);
         }
     }
 
     /// How well this replica would lead, if it would.
     pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
-        let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < STUCK;
+        let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_STUCK_AFTER;
         (self.is_trusted() && writes && !self.election.draining).then(|| self.lag.lag_at_worst())
     }
 
@@ -225,7 +228,7 @@ impl Consensus {
 
     pub(super) fn is_far_slower_than(&self, other: ReplicaId) -> bool {
         let lag = self.lag.lag_at_best();
-        lag > SLOW && self.lag_of(other).is_some_and(|theirs| theirs * 3 < lag)
+        lag > SLOW_LAG && self.lag_of(other).is_some_and(|theirs| theirs * 3 < lag)
     }
 
     fn is_slower_than_another(&self) -> bool {

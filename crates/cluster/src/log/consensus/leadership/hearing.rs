@@ -11,7 +11,7 @@ use crate::log::consensus::safety::RaftRole;
 use crate::message::{Fitness, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus};
 
 /// A follower whose one write has taken this long takes no more entries.
-const HUNG: Duration = Duration::from_secs(5);
+const WRITE_HUNG_AFTER: Duration = Duration::from_secs(5);
 /// Replicas that stand within this of each other may each be asking the other before either has an answer.
 const AT_ONCE: Duration = Duration::from_millis(10);
 
@@ -37,7 +37,7 @@ impl Consensus {
         if is_current {
             self.round_trips.hear(now, from, envelope.timestamps);
             if let Some(envelope) = self.hold_off.screen(from, envelope) {
-                self.heed(now, from, envelope);
+                self.process(now, from, envelope);
             }
         }
     }
@@ -51,12 +51,12 @@ impl Consensus {
     pub(super) fn end_hold_off(&mut self, now: Time) {
         for (from, envelope) in self.hold_off.lift(now) {
             if self.raft.recovery().is_current(from, &envelope.vector) {
-                self.heed(now, from, envelope);
+                self.process(now, from, envelope);
             }
         }
     }
 
-    fn heed(&mut self, now: Time, from: ReplicaId, envelope: PeerEnvelope) {
+    fn process(&mut self, now: Time, from: ReplicaId, envelope: PeerEnvelope) {
         let peer = &mut self.election.peers[from.index()];
         match &envelope.message {
             PeerMessage::Status(status) => {
@@ -69,7 +69,7 @@ impl Consensus {
                 self.raft.receive(from, envelope);
                 self.note_step(now, from, term, ballot, led.is_some());
                 if kind == RaftKind::PreVote {
-                    self.weigh_rival(now, from, term, LogEnd { term: log_term, index });
+                    self.hear_pre_vote(now, from, term, LogEnd { term: log_term, index });
                 }
                 return;
             }
@@ -82,7 +82,7 @@ impl Consensus {
         let fitness = Fitness {
             lag: self.offered_lag(now),
             may_seal: self.election.may_seal,
-            missed_callers: self.callers.is_doubted(now),
+            missed_callers: self.callers.was_cut_off(now),
             is_nearly_full: self.space.is_nearly_full(),
         };
         PeerMessage::Status(ReplicaStatus { recovery_report: self.raft.recovery_report(), fitness })
@@ -103,7 +103,7 @@ impl Consensus {
             RaftKind::PreVote => !self.has_leader(now) && !self.goes_before(now, from, message),
             // Entries would pile up in memory, and each heartbeat that is answered brings them again.
             RaftKind::Append | RaftKind::Snapshot | RaftKind::Heartbeat => {
-                !self.raft.is_disk_failing() && self.raft.writing_for(now) < HUNG
+                !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_HUNG_AFTER
             }
             _ => true,
         }
@@ -113,9 +113,9 @@ impl Consensus {
     /// equal ones the lower number.
     fn goes_before(&self, now: Time, rival: ReplicaId, message: &RaftMessage) -> bool {
         let theirs = LogEnd { term: message.log_term, index: message.index };
-        let has_just_stood = self.election.quiet_since.is_some_and(|since| now.since(since) < AT_ONCE);
+        let has_just_campaigned = self.election.quiet_since.is_some_and(|since| now.since(since) < AT_ONCE);
         self.raft.role() == RaftRole::PreCandidate
-            && has_just_stood
+            && has_just_campaigned
             && (self.raft.last(), rival) > (theirs, self.me)
     }
 
@@ -134,25 +134,25 @@ impl Consensus {
             election.hear_leader(now, from, term, self.round_trips.leader_trails_by(now, from));
         } else if leads && !led {
             election.note_leader(now, self.me, raft.term());
-            election.peers.iter_mut().for_each(|peer| peer.followed = now);
+            election.peers.iter_mut().for_each(|peer| peer.last_answer = now);
         } else if leads && term == raft.term() {
-            election.peers[from.index()].followed = now;
+            election.peers[from.index()].last_answer = now;
         } else if raft.vote().is_some() && ballot != (raft.term(), raft.vote()) {
             (election.quiet_since, election.ballots) = (Some(now), election.ballots + 1);
         }
     }
 
     /// Another replica would stand in `term`, with that log.
-    fn weigh_rival(&mut self, now: Time, rival: ReplicaId, term: u64, their_log: LogEnd) {
+    fn hear_pre_vote(&mut self, now: Time, rival: ReplicaId, term: u64, their_log: LogEnd) {
         let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
         if their_log < self.raft.last() {
             // The first in line has the shorter log, so there is no use in waiting for it.
-            if self.election.ballots == 0 && quiet >= self.election.lease() && self.raft.may_stand() {
-                self.stand(now);
+            if self.election.ballots == 0 && quiet >= self.election.lease() && self.raft.may_campaign() {
+                self.campaign(now);
             }
         } else if term > self.raft.term() {
             if self.raft.role() == RaftRole::PreCandidate {
-                self.raft.stand_down();
+                self.raft.step_down();
             }
             self.hold_off_last_leader(now, rival);
         }

@@ -95,14 +95,14 @@ impl LagMeter {
     }
 
     pub fn lag_at_best(&self) -> Duration {
-        self.lags[0].min(self.lags[1]) + self.stumbling()
+        self.lags[0].min(self.lags[1]) + self.lag_from_stalls()
     }
 
     pub fn lag_at_worst(&self) -> Duration {
-        self.lags[0].max(self.lags[1]) + self.stumbling()
+        self.lags[0].max(self.lags[1]) + self.lag_from_stalls()
     }
 
-    fn stumbling(&self) -> Duration {
+    fn lag_from_stalls(&self) -> Duration {
         self.stalls.level(self.last_heartbeat) / STALLS_TO_LAG
     }
 }

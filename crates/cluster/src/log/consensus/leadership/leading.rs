@@ -19,10 +19,10 @@ impl Consensus {
         if self.term_led().is_none() {
             return;
         }
-        let patience = QUORUM_PATIENCE + self.election.wariness;
-        let following = self.raft.others().filter(|&other| self.has_followed(now, other, patience)).count();
+        let patience = QUORUM_PATIENCE + self.election.backoff;
+        let following = self.raft.others().filter(|&other| self.has_answered(now, other, patience)).count();
         if following < usize::from(self.layout.replicas / 2) {
-            return self.raft.stand_down();
+            return self.raft.step_down();
         }
         self.raft.send_heartbeats();
         for other in self.raft.others() {
@@ -40,12 +40,12 @@ impl Consensus {
             self.raft.transfer_lead(successor);
         } else if self.raft.is_disk_failing() && since_transfer > BETWEEN_TRANSFERS {
             // With no successor to take it, the lead would only pile up entries that cannot be written.
-            self.raft.stand_down();
+            self.raft.step_down();
         }
     }
 
-    pub(crate) fn has_followed(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
-        now.since(self.election.peers[other.index()].followed) < within
+    pub(crate) fn has_answered(&self, now: Time, other: ReplicaId, within: Duration) -> bool {
+        now.since(self.election.peers[other.index()].last_answer) < within
     }
 
     pub fn drain(&mut self) {

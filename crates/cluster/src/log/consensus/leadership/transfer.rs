@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 
-use super::election::SLOW;
+use super::election::SLOW_LAG;
 use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
 use crate::timeouts::{LEASE, QUORUM_PATIENCE};
@@ -104,7 +104,7 @@ impl Consensus {
         if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
             return None;
         }
-        self.callers.doubt(now);
+        self.callers.note_cut_off(now);
         successor
     }
 
@@ -120,10 +120,10 @@ impl Consensus {
     fn proven_preferred_leader(&mut self, now: Time) -> Option<ReplicaId> {
         let preferred_leader = self.election.preferred_leader;
         let keeps_up =
-            self.lag_of(preferred_leader).is_some_and(|lag| lag < SLOW.max(self.lag.lag_at_worst() * 2));
+            self.lag_of(preferred_leader).is_some_and(|lag| lag < SLOW_LAG.max(self.lag.lag_at_worst() * 2));
         let is_well = keeps_up
             && self.hears_all(preferred_leader)
-            && self.has_followed(now, preferred_leader, QUORUM_PATIENCE);
+            && self.has_answered(now, preferred_leader, QUORUM_PATIENCE);
         let probation = RETURN_LEAD_AFTER * 4u32.pow(self.election.given_back.min(MOST_BACKOFFS));
         let is_proven = self.leader_term.preferred_is_well.extend(now, is_well) > probation;
         self.best_follower(now, |other| is_proven && other == preferred_leader)
@@ -146,6 +146,6 @@ impl Consensus {
         /// Entries that may simply be on their way.
         const IN_FLIGHT: u64 = 8;
         let level = self.raft.matched(other) + IN_FLIGHT >= self.raft.committed();
-        level && self.lag_of(other).is_some() && self.has_followed(now, other, LEASE)
+        level && self.lag_of(other).is_some() && self.has_answered(now, other, LEASE)
     }
 }

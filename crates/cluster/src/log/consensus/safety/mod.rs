@@ -51,7 +51,7 @@ pub struct RaftNode {
     transfer: StateTransfer,
     /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
     /// committed is on a majority of disks, and a slow sync here should delay nobody.
-    learnt: u64,
+    last_delivered: u64,
     /// Free to leave. They have no timestamps yet.
     outgoing: Vec<(ReplicaId, PeerEnvelope)>,
 }
@@ -76,7 +76,7 @@ impl RaftNode {
             recovery: Recovery::new(me, replicas, nonce, recovered),
             acknowledged: Acknowledged::new(replicas),
             transfer: StateTransfer::default(),
-            learnt: commit,
+            last_delivered: commit,
             outgoing: Vec::new(),
         }
     }
@@ -204,7 +204,7 @@ impl RaftNode {
     pub fn admits(&self, kind: RaftKind) -> bool {
         match kind {
             RaftKind::PreVote | RaftKind::Vote => self.is_trusted(),
-            RaftKind::TimeoutNow => self.may_stand(),
+            RaftKind::TimeoutNow => self.may_campaign(),
             _ => self.recovery.phase() != Phase::Suspect,
         }
     }
@@ -224,18 +224,18 @@ impl RaftNode {
 
 /// What the choice of a leader may ask for.
 impl RaftNode {
-    pub fn may_stand(&self) -> bool {
+    pub fn may_campaign(&self) -> bool {
         let settled = self.applied() >= self.node.store().base_index() && self.node.snap().is_none();
         self.is_trusted() && self.role() != RaftRole::Leader && settled && !self.writes.is_failing()
     }
 
-    pub fn stand(&mut self) {
-        if self.may_stand() {
+    pub fn campaign(&mut self) {
+        if self.may_campaign() {
             self.node.campaign().expect("standing is a local step");
         }
     }
 
-    pub fn stand_down(&mut self) {
+    pub fn step_down(&mut self) {
         self.node.raft.become_follower(self.term(), INVALID_ID);
     }
 
@@ -280,7 +280,7 @@ impl RaftNode {
 impl RaftNode {
     /// Whether a base at any entry that has been learnt could be written now.
     pub fn may_compact(&self) -> bool {
-        self.writes.is_idle() && self.applied() == self.learnt
+        self.writes.is_idle() && self.applied() == self.last_delivered
     }
 
     pub fn compact(&mut self, base: Base) {
@@ -332,10 +332,10 @@ impl RaftNode {
 
     /// Writes whatever Raft has ready, frees the messages that may leave, and returns what is newly committed.
     pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<ToApply> {
-        let mut learnt = Vec::new();
+        let mut to_apply = Vec::new();
         self.commit_among_followers();
         while self.node.has_ready() {
-            learnt.extend(self.take_ready().map(ToApply::Base));
+            to_apply.extend(self.take_ready().map(ToApply::Base));
         }
         if self.recovery.holds(self.last()) {
             self.writes.recover_with_next_write(self.recovery.incarnation());
@@ -344,13 +344,13 @@ impl RaftNode {
         let (commit, persisted) = (raft.raft_log.committed, raft.raft_log.persisted);
         let recovered = self.recovery.is_recovered_once_synced();
         self.writes.begin(now, HardState { term: raft.term, vote: raft.vote, commit, recovered }, out);
-        learnt.extend(raft.store().unreleased(self.learnt, commit).cloned().map(ToApply::Entry));
-        self.learnt = commit;
+        to_apply.extend(raft.store().unreleased(self.last_delivered, commit).cloned().map(ToApply::Entry));
+        self.last_delivered = commit;
         if persisted >= raft.store().base_index() {
             self.node.advance_apply_to(commit.min(persisted));
             self.node.mut_store().release(commit.min(persisted));
         }
-        learnt
+        to_apply
     }
 
     /// Returns the base that replaces the whole log, if another replica has sent one.
@@ -358,7 +358,7 @@ impl RaftNode {
         let mut ready = self.node.ready();
         let base = convert::base_from_raft(ready.snapshot());
         if let Some(base) = &base {
-            self.learnt = base.index;
+            self.last_delivered = base.index;
             self.node.mut_store().reset(base.clone());
             self.writes.reset(base.clone());
         }

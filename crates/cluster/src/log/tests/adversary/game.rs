@@ -38,7 +38,7 @@ pub struct Node {
     is_old: bool,
     pub life: u64,
     pub jobs: VecDeque<Job>,
-    learnt: u64,
+    to_apply: u64,
     /// On the last message that it sent.
     vector: Vec<Incarnation>,
     pub now: Time,
@@ -102,7 +102,7 @@ impl Game {
                 is_old: false,
                 life: 1,
                 jobs,
-                learnt: 0,
+                to_apply: 0,
                 vector: Vec::new(),
                 now: Time(1 << 50),
             }
@@ -200,8 +200,8 @@ impl Game {
         }
         let node = &mut self.nodes[nth];
         let (log, now) = (&mut node.log, node.now);
-        log.keep_time(now, &mut out);
-        let mut learnt = log.flush(now, &mut out);
+        log.wake(now, &mut out);
+        let mut to_apply = log.flush(now, &mut out);
         if mover == Mover::Proposer(nth) && log.may_propose() {
             // Now and then more than a replica keeps in memory.
             for _ in 0..if self.rng.u16(..2000) == 0 { 300 } else { 1 } {
@@ -209,12 +209,12 @@ impl Game {
                 log.propose(encode(&Batch { sealed: Tick(self.proposed), ..Batch::default() }));
             }
         }
-        if self.compacts && log.may_compact(now) && node.learnt > 0 {
+        if self.compacts && log.may_compact(now) && node.to_apply > 0 {
             let (Entry { index, term, data }, _) =
-                self.committed[self.rng.usize(..node.learnt as usize)].clone();
+                self.committed[self.rng.usize(..node.to_apply as usize)].clone();
             log.compact(Base { index, term, summary: data });
         }
-        learnt.extend(log.flush(now, &mut out));
+        to_apply.extend(log.flush(now, &mut out));
         node.jobs.extend(out.jobs);
         node.is_old &= !log.is_trusted();
 
@@ -246,7 +246,7 @@ impl Game {
             let link = Mover::Link { from: nth, life: self.nodes[nth].life, to: to.index(), bulk };
             self.mail.entry(link).or_default().push_back(envelope);
         }
-        learnt.into_iter().for_each(|learnt| self.learn(nth, learnt));
+        to_apply.into_iter().for_each(|to_apply| self.learn(nth, to_apply));
         self.assert_saved();
         before != after || promised
     }
@@ -296,21 +296,21 @@ impl Game {
         }
         trace!(self, "{nth} starts again, with an old disk: {}", node.is_old);
         node.log = boot(nth, all, nonce, &mut node.disk, |entry| applied.push(entry.clone()));
-        node.learnt = node.disk.durable_state().unwrap().base.map_or(0, |base| base.index);
+        node.to_apply = node.disk.durable_state().unwrap().base.map_or(0, |base| base.index);
         node.life += 1;
         applied.into_iter().for_each(|entry| self.learn(nth, ToApply::Entry(entry)));
         self.step(Mover::Proposer(nth));
     }
 
-    fn learn(&mut self, nth: usize, learnt: ToApply) {
-        let entry = match learnt {
+    fn learn(&mut self, nth: usize, to_apply: ToApply) {
+        let entry = match to_apply {
             ToApply::Base(Base { index, term, summary }) => Entry { index, term, data: summary },
             ToApply::Entry(entry) => {
-                assert_eq!(entry.index, self.nodes[nth].learnt + 1, "an entry was skipped");
+                assert_eq!(entry.index, self.nodes[nth].to_apply + 1, "an entry was skipped");
                 entry
             }
         };
-        self.nodes[nth].learnt = entry.index;
+        self.nodes[nth].to_apply = entry.index;
         match self.committed.get(entry.index as usize - 1) {
             Some((first, _)) => assert!(*first == entry, "a committed entry has changed"),
             None => {

@@ -1,7 +1,8 @@
 //! Which replica of a shard to pull from.
 //!
-//! A follower, since every tick waits for the leader and it has the gates to serve. The leader is asked last, and
-//! its answer wins it no custom: it knows of a commit first, so after one late seal it would have everybody's.
+//! A follower is preferred, since every tick waits for the leader, and the leader has the gates to serve. The leader
+//! is asked last, and is not asked first next time even if it answers first. It learns of a commit before its
+//! followers, so after one late seal every asker would otherwise move to it.
 
 use std::time::Duration;
 

@@ -1,10 +1,11 @@
-//! Tells a process that is kept from running from one that only waits for others.
+//! Measures stalls: time in which a process had work to do and was kept from running, as opposed to waiting for
+//! others.
 
 use std::time::Duration;
 
 use quayside_wire::Time;
 
-/// A busy but healthy machine wakes a process this late now and then.
+/// A busy but healthy machine wakes a process this late now and then, so this much is no stall.
 const FORGIVEN: Duration = Duration::from_millis(15);
 
 /// After a stall, a part is woken this often for a while. An idle one would otherwise sleep through most of
@@ -52,8 +53,8 @@ pub struct Trouble {
 }
 
 impl Trouble {
-    /// A process on a tenth of a core gets here in under half a second, and one that loses a fifth of its
-    /// time gets here in the end.
+    /// The level at which a process counts as unhealthy. One on a tenth of a core gets here in under half a second,
+    /// and one that loses a fifth of its time gets here in the end.
     const GRAVE: Duration = Duration::from_millis(200);
     /// One long stall weighs no more than this, so that a process that was paused is soon of use again.
     const MOST: Duration = Duration::from_millis(1000);

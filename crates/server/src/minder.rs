@@ -1,7 +1,7 @@
-//! Speaks for a part while one turn of its loop goes on and on, so that it is not taken for dead.
+//! Reports that a part is busy while one turn of its loop takes very long, so that it is not taken for dead.
 //!
-//! The loop lends its shell for the length of each wake. A thread of the same process finds it still lent, and
-//! sends [`Busy`] through it. A process that is killed, paused or cut off falls silent as before.
+//! The loop lends its shell to a second thread for the length of each wake. If that thread finds the shell still lent
+//! after a while, it sends [`Busy`] through it. A process that is killed, paused or cut off still falls silent.
 
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
@@ -25,11 +25,12 @@ struct Shared<S> {
 }
 
 struct Loan<S> {
-    /// How many there have been.
+    /// How many loans there have been.
     number: u64,
     shell: Option<S>,
     listeners: Vec<Address>,
-    /// The thread has found nothing to mind, and waits for the next loan. Hundreds of spares must cost no wakes.
+    /// The thread has found no wake under way, and sleeps until the next loan, so that hundreds of idle spares use no
+    /// processor.
     asleep: bool,
 }
 

@@ -16,21 +16,21 @@ const TUNABLES: &str = "GLIBC_TUNABLES";
 const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=16777216:\
                          glibc.malloc.trim_threshold=16777216:glibc.malloc.top_pad=67108864";
 
-/// Who goes first when cores are short, as steps of niceness.
+/// Which threads run first when cores are short. The values are steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precedence {
     /// The log, the directors, the final lanes and gates' backends: every tick waits for all of them.
     Finality = 0,
     /// Provisional lanes and gates' frontends: a frame waits for each in turn.
     Players = 3,
-    /// Real players take no time from their gate, so bots give way to it.
+    /// Real players use none of their gate's processor, so bots run at a lower priority than it.
     Bots = 6,
     /// What can be put off: plans and archives.
     Spare = 8,
 }
 
 impl Precedence {
-    /// Lowers the calling thread, and those that it starts from now on.
+    /// Gives this priority to the calling thread, and to the threads that it starts from now on.
     pub fn assume(self) {
         let thread = Some(rustix::thread::gettid());
         let lowered = os::getpriority_process(thread)
@@ -59,9 +59,9 @@ pub fn die_with_parent() {
     }
 }
 
-/// Gates, shards and bots read a few pages of each player's for each packet, and the processor remembers where
-/// only about 2,000 pages are. The C library can ask for huge ones, but has to be told before the program starts. So this
-/// starts the program again, in the same process, unless whoever started it has tuned the library already.
+/// Restarts the program in the same process with a heap of huge pages, unless whoever started it has tuned the C
+/// library already. Gates, shards and bots touch a few pages for each player and packet, and the processor's TLB
+/// holds only about 2,000. The C library can ask for huge pages, but must be told before the program starts.
 pub fn start_again_with_huge_pages() {
     if cfg!(not(target_env = "gnu")) || std::env::var_os(TUNABLES).is_some() {
         return;

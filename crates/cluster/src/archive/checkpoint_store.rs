@@ -31,7 +31,7 @@ pub(super) struct CheckpointStore {
     id: ArchiveId,
     kept: Tick,
     slots: BTreeMap<Tick, CheckpointSlot>,
-    /// Counts deposits and requests to keep.
+    /// A counter by which the least recently used slot is found.
     uses: u64,
     /// One job at a time, so that a slow disk grows no queue.
     disk_busy: bool,
@@ -102,7 +102,8 @@ impl CheckpointStore {
         }
         self.disk_busy = false;
         if let Some(slot) = self.slots.get_mut(&tick) {
-            // One that was pushed out and begun again meanwhile must still be filled, or it could give nothing back.
+            // The slot may have been evicted and made again during the save. It must then be filled again, or it
+            // could not serve its bodies.
             slot.stored = synced && slot.checkpoint.is_some() && slot.missing().next().is_none();
             slot.retry_at = now + SAVE_AGAIN_AFTER;
         }
@@ -111,7 +112,8 @@ impl CheckpointStore {
         }
     }
 
-    /// What was on the disk is trusted no more than a deposit, and is synced again before it counts.
+    /// Takes in what was read from the disk. It is checked like bodies from a lane, and is synced again before it
+    /// counts.
     pub fn loaded(&mut self, tick: Tick, snapshot: Option<Snapshot>) {
         self.disk_busy = false;
         let Some(slot) = self.slots.get_mut(&tick) else { return };
@@ -160,8 +162,8 @@ impl CheckpointStore {
         slot
     }
 
-    /// By use and not by tick: a cluster that replays a long stretch wants early ticks kept, and not those
-    /// that it had got to before.
+    /// Evicts the least recently used slots, and not the earliest ticks. A cluster that replays a long stretch needs
+    /// its early checkpoints kept, and not the later ones that it had reached before.
     fn make_room(&mut self) {
         while self.slots.len() > MOST_SLOTS {
             let others = self.slots.iter().filter(|&(&tick, _)| tick != self.kept);

@@ -1,8 +1,8 @@
 //! Copies the log to the object store, a segment at a time.
 //!
-//! Any archive can write any segment, so nobody is elected. One that sees the notice's `archived` stand
-//! still goes on duty, and one that sees it pass its own work stands down. The log keeps whatever is not
-//! archived, so a store that is away costs the log space, and the archive nothing.
+//! Any archive can write any segment, so nobody is elected. An archive starts to write when the notice's `archived`
+//! stops advancing, and stops when another archive gets ahead of it. The log keeps whatever is not archived, so while
+//! the store is away the log grows, and the archive does not.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,11 +19,11 @@ use crate::packed::Packed;
 use crate::source::Source;
 use crate::{Address, Event, Layout, Outbox};
 
-/// A pull waits until it can have this many ticks. One that is behind asks for all that it lacks, or slow
-/// answers would leave it ever further behind; the log keeps each answer short enough for the lanes' sake.
+/// The fewest ticks that one pull asks for. An archive that is behind asks for all that it lacks, or slow answers
+/// would leave it ever further behind. The log keeps each answer short, so that lanes do not wait.
 const PULL_TICKS: u64 = 3;
 const PULL_PATIENCE: Duration = Duration::from_millis(250);
-/// Each archive keeps this far behind the one before it, so that of two on duty one soon stands down.
+/// Each archive stays this far behind the one before it, so that if two are writing, one is soon overtaken and stops.
 const RANK_GAP: Duration = Duration::from_millis(500);
 /// An upload takes all the segments that are due, up to this many, so that a slow store is caught up with.
 const MOST_SEGMENTS: u64 = 16;
@@ -39,7 +39,7 @@ pub(super) struct HistoryWriter {
     archived: Option<(Tick, Time)>,
     /// Every tick up to here is in the store. It can be ahead of the notice.
     shipped: (Tick, Head),
-    /// The last tick that is known to be sealed.
+    /// The tick of the kept checkpoint. All ticks up to it are known to be sealed.
     kept: Tick,
     /// Why the store was last refused, if it was.
     refusal: Option<String>,
@@ -159,7 +159,8 @@ impl HistoryWriter {
         self.next_wake
     }
 
-    /// Only the archive that has written the latest segment tells of a hole.
+    /// Notes that the store has every tick up to `tick`. Only the archive that wrote the latest segment reports a
+    /// hole.
     fn reach(&mut self, tick: Tick, head: Head, hole: Option<String>, out: &mut Outbox<Job>) {
         if tick > self.shipped.0 {
             self.shipped = (tick, head);

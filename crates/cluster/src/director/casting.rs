@@ -8,18 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::address::{MachineId, NodeId};
 use crate::control::{Cast, CastId, LotId, Role};
 
-/// An owner runs the provisional lane too, which costs about twice the final one. Every lane takes as much memory
-/// as any other, so to overrate that would pile understudies on the few nodes that own nothing.
+/// The load of owning a lot, against that of understudying one. An owner also runs the provisional lane, which costs
+/// about twice the final one. It is no higher because every lane takes the same memory, and understudies would pile
+/// up on the few nodes that own nothing.
 const OWNING: u32 = 3;
 const UNDERSTUDYING: u32 = 1;
 
+/// A live sim node that could be given a lane.
 pub struct Candidate<'a> {
     pub machine: MachineId,
     /// Neither quarantined, nor leaving, nor busy for so long that it may be hung.
     pub fit: bool,
     /// It is in the middle of a long turn.
     pub busy: bool,
-    /// Some node of its machine has lately been ill.
+    /// Some node on its machine has lately been unhealthy.
     pub avoided: bool,
     /// It is heard from so seldom that it may have been dead for a second.
     pub dozes: bool,
@@ -50,11 +52,12 @@ pub fn recast(cast: &Cast, in_use: usize, nodes: &BTreeMap<NodeId, Candidate>) -
     (roles != cast.roles).then_some(Cast { id: CastId(cast.id.0 + 1), roles })
 }
 
+/// Decides one lot at a time, and keeps count of each node's and each machine's load.
 struct Assigner<'a> {
     nodes: &'a BTreeMap<NodeId, Candidate<'a>>,
     in_use: usize,
-    /// All three leave out the lot that is being decided. Owners are evened out first, and understudies
-    /// then fill the gaps.
+    /// These three counts leave out the lot that is being decided. Owners are evened out first, and understudies then
+    /// fill the gaps.
     owned: BTreeMap<NodeId, u32>,
     loads: BTreeMap<NodeId, u32>,
     machine_loads: BTreeMap<MachineId, u32>,
@@ -73,7 +76,7 @@ impl Assigner<'_> {
         let burden = |node| (self.owned(node), Some(node) != old_owner, self.load(node));
         let owner = chosen.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
 
-        // The best understudy, and beside it one who is on the way to being better.
+        // Keep the best understudy, and also healthy ones that are still catching up, since they may soon be better.
         chosen.retain(|&node| node != owner);
         let beside_owner = |node| self.machine(node) == self.machine(owner);
         chosen.sort_by_key(|&node| (beside_owner(node), self.rank(lot, node), self.load(node)));
@@ -91,7 +94,7 @@ impl Assigner<'_> {
         Some(role)
     }
 
-    /// Someone to add, until the crew has fit nodes on two machines; or failing that, any on two.
+    /// A node to add, until the lot has fit nodes on two machines; or, failing that, any nodes on two machines.
     fn recruit(&self, chosen: &[NodeId]) -> Option<NodeId> {
         [true, false].into_iter().find_map(|must_be_fit| {
             let counts = |node: &&NodeId| self.nodes[*node].fit || !must_be_fit;
@@ -150,6 +153,7 @@ impl Assigner<'_> {
         self.loads.get(&node).copied().unwrap_or(0)
     }
 
+    /// Adds a lot's load to the counts if `times` is 1, and takes it off if it is -1.
     fn count_load(&mut self, lot: LotId, role: &Role, times: i32) {
         for node in role.nodes().filter(|_| lot.index() < self.in_use) {
             let Some(candidate) = self.nodes.get(&node) else { continue };

@@ -1,4 +1,4 @@
-//! Sees each checkpoint onto a majority of the archives' disks, and then into the log.
+//! Has a majority of the archives sync each checkpoint, and then proposes it to the log as kept.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,21 +15,22 @@ use crate::follower::Follower;
 use crate::message::Keep;
 use crate::{Address, Layout, Outbox};
 
+/// How often a request or a proposal is repeated.
 const AGAIN: Duration = Duration::from_millis(100);
-/// With disks so slow that this many are under way, one is given up.
+/// If the archives' disks are so slow that this many checkpoints are under way, one is given up.
 const MOST_PENDING: usize = 4;
-/// It is not one of the oldest. Archives save those first, and a majority must finish the same one.
+/// This many of the oldest are not given up. Archives save the oldest first, and a majority must finish the same one.
 const HELD: usize = 2;
-/// Unless it is this old. Then perhaps nobody has its bodies any more.
+/// The oldest is given up after all once it is this old, since perhaps nobody has its bodies any more.
 const HELD_FOR_TICKS: u64 = 120 * CHECKPOINT_EVERY;
-/// Or perhaps the disks are slower still, so the next is held for twice as long, up to this many times over.
+/// Each time that happens the limit doubles, up to this many times, in case the disks are simply slower still.
 const MOST_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub struct Checkpointer {
     pending: VecDeque<(Arc<Checkpoint>, BTreeSet<ArchiveId>)>,
     again: Time,
-    /// Since the archives last kept up.
+    /// How often the limit has doubled since the archives last kept up.
     doublings: u32,
 }
 

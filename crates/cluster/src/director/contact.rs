@@ -1,5 +1,5 @@
-//! Whether a director hears the log. One that does not may itself be cut off or paused, so the silence of
-//! others tells it nothing.
+//! Whether a director hears the log. One that does not may itself be cut off or paused, so it must not conclude from
+//! other parts' silence that they have failed.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
-//! Holds each checkpoint back until two nodes have come to it, in every lot that has two lanes.
+//! Holds each checkpoint back until two nodes have computed the same state for it, in every lot that has two lanes.
 //!
-//! A tick is final on the first report, so one node's wrong result can be announced before its twin's report
-//! raises the alarm. What everyone starts again from after that must not rest on one node's word.
+//! A tick is final on the first report, so one node's wrong result can be announced before the other lane's report
+//! raises the alarm. The checkpoint from which everyone then restarts must not depend on that one node.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub struct Crosscheck {
     results: BTreeMap<(Tick, LotId), Outcome>,
     /// Oldest first.
     waiting: VecDeque<Arc<Checkpoint>>,
-    /// Since when some have been waiting and none has been let through.
+    /// Since when checkpoints have been waiting with none released.
     since: Option<Time>,
     next_chase: Time,
 }
@@ -69,7 +69,7 @@ impl Crosscheck {
         }
     }
 
-    /// Time in which this director does not lead, or does not hear the log, is not held against any lane.
+    /// Stops the clock on second lanes. Called while this director does not lead, or does not hear the log.
     pub fn pause(&mut self) {
         self.since = None;
     }

@@ -1,5 +1,6 @@
-//! What a director believes about the sim nodes. It is only ever a reason to move work, so being wrong
-//! costs a little time.
+//! What a director believes about the sim nodes' health. It is only ever a reason to move work, so being wrong costs
+//! only a little time. A node that stalls or lags is *quarantined*: for a while it counts as unfit, and others take
+//! over its lanes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,7 +22,7 @@ const BEHIND_TICKS: u64 = 4;
 const DEAF_TICKS: u64 = 10;
 /// Orders are normally six or seven ticks ahead of finality. At this many the whole show is catching up.
 const REPLAYING_TICKS: u64 = 30;
-/// How long a new lane has to catch up before that is held against its node.
+/// How long a new lane has to catch up before its node counts as lagging.
 const TO_CATCH_UP: Duration = Duration::from_millis(1500);
 /// Finality is held up once no tick has become final for this long.
 const HELD_UP: Duration = Duration::from_millis(100);
@@ -31,11 +32,11 @@ const OVERDUE: Duration = Duration::from_millis(600);
 /// The same for one that is catching up. It has probably met the tick that others are busy with, and to cast more
 /// and more nodes would only keep them all from their other lots.
 const OVERDUE_CATCHING_UP: Duration = Duration::from_secs(10);
-/// A node that falls ill again soon is quarantined for twice as long as last time.
+/// A node that is unhealthy again soon after a quarantine gets one that is twice as long.
 const FIRST_QUARANTINE: Duration = Duration::from_secs(2);
 const LONGEST_QUARANTINE: Duration = Duration::from_secs(60);
-/// A machine on which a node has been ill is given no new lanes for this long, if others have room. Its idle
-/// nodes seem well only because they do nothing.
+/// A machine on which a node has been unhealthy is given no new lanes for this long, if others have room. Its idle
+/// nodes seem healthy only because they do nothing.
 const AVOIDED_FOR: Duration = Duration::from_secs(120);
 /// A node that is away for less than this still counts when deciding how many lots to have.
 const REMEMBERED: Duration = Duration::from_secs(10);
@@ -43,7 +44,7 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Health {
     nodes: BTreeMap<NodeId, Node>,
-    /// Not worked out from `nodes`, which forgets one that is silent for long, as the sickest are.
+    /// Kept apart from `nodes`, which forgets a node that is silent for long, as the least healthy ones are.
     avoided_until: BTreeMap<MachineId, Time>,
     /// The last final tick, and since when.
     progress: (Tick, Time),
@@ -90,7 +91,8 @@ impl Health {
         node.done = pulse.lanes.iter().copied().collect();
         node.follow(now, id, show.cast);
 
-        // To have reached the tick that everyone is held up by is no proof of being able to get through it.
+        // If finality is held up, a lane that has only reached the slow tick has not shown that it can get through
+        // it.
         let is_held_up = now.since(self.progress.1) > HELD_UP;
         let caught_up = |done: Tick| done + if is_held_up { 0 } else { BEHIND_TICKS } > show.last_final;
         node.ready.retain(|lot| node.done.contains_key(lot));
@@ -102,7 +104,8 @@ impl Health {
         self.charge(now, id, lost);
     }
 
-    /// A busy node is alive. It is ill only if ticks become final without it, which shows that they can be quicker.
+    /// A busy node is alive. It counts as unhealthy only if ticks become final without it, which shows that other
+    /// nodes are quicker.
     pub fn hear_busy(&mut self, now: Time, id: NodeId, show: ShowProgress) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         node.heard = now;
@@ -121,7 +124,8 @@ impl Health {
         }
     }
 
-    /// For overload. Turning players away is worse than trying a node that has often been ill and now seems well.
+    /// Called under overload. To turn players away is worse than to try a node that has often been unhealthy and now
+    /// seems well.
     pub fn shorten_quarantines(&mut self) {
         for node in self.nodes.values_mut() {
             node.quarantined_until = node.quarantined_until.min(node.last_ill + FIRST_QUARANTINE);
@@ -156,7 +160,7 @@ impl Node {
         self.cast_since = lots.map(|lot| (lot, self.cast_since.get(&lot).copied().unwrap_or(now))).collect();
     }
 
-    /// The time that is held against it for not keeping up, since its last word.
+    /// The lost time to count against this node for not keeping up, since its last message.
     fn lag(&self, now: Time, show: ShowProgress, deaf: bool) -> Duration {
         let keeps_up = |lot| self.done.get(lot).is_some_and(|&done| done + BEHIND_TICKS > show.last_final);
         // Lanes that replay together wait on each other's halos. Replacing one would send its successor back to

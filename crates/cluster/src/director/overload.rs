@@ -1,5 +1,5 @@
-//! Measures overload (P9). Provisional lanes slow down by themselves, as they run on what time is left. When
-//! they have done so for a while, or finality is near its deadline, the doors close.
+//! Detects overload (P9). Provisional lanes skip frames by themselves, as they run on what time is left. When they
+//! have done so for a while, or finality is near its deadline, new joins are refused.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 const TIGHT: Duration = FINAL_WITHIN.saturating_sub(Duration::from_millis(30));
 /// A period is strained if one in this many frames is missed, or one in this many ticks is tight.
 const ONE_IN: u32 = 4;
-/// Periods in a row. A crash strains one or two, and is no reason to turn anyone away.
+/// Overload is declared after this many strained periods in a row. A crash strains one or two, and is no reason to
+/// turn anyone away.
 const TO_CLOSE: u32 = 3;
 const TO_OPEN: u32 = 3;
 
@@ -22,7 +23,7 @@ pub struct Overload {
     frames: Share,
     ticks: Share,
     overloaded: bool,
-    /// Periods in a row that have said otherwise.
+    /// How many periods in a row have disagreed with `overloaded`.
     against: u32,
 }
 

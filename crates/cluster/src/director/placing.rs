@@ -73,7 +73,7 @@ impl Placing {
         }
     }
 
-    /// What it had decided may be out of date by the time that it leads again.
+    /// Forgets what it had decided, which may be out of date by the time that this director leads again.
     pub fn stand_by(&mut self) {
         self.lots = None;
     }

@@ -1,4 +1,5 @@
-//! Adds up lanes' reports into final ticks. It is pure, so every director does it, and none is waited for.
+//! Adds up lanes' reports into final ticks. The result depends only on the reports and the log, so every director
+//! does it, and no tick waits for any one director.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -7,19 +7,21 @@ use quayside_world::Tick;
 use super::Base;
 use crate::control::Notice;
 
-/// Ticks to a bookmark. While the archive is away the bookmarks alone grow, by 170 KB an hour.
+/// There is one bookmark for this many ticks. While the archive is away only the bookmarks grow in memory, by 170 KB
+/// an hour.
 const STRIDE: u64 = 5;
 const MOST_BASES: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Bookmarks {
-    /// The log may lack some of this tick, and of earlier ones.
+    /// The log has been compacted this far: it may lack entries of this tick, and of earlier ones.
     cut_through: Tick,
-    /// The first stride in `entries`.
+    /// The number of the first stride in `entries`.
     first: u64,
-    /// For each stride of ticks: the first entry that tells of it, or of a later one.
+    /// For each stride of ticks: the index of the first entry about it, or about a later one.
     entries: VecDeque<u64>,
-    /// Oldest first, each with the last tick that the entries which it stands for tell of.
+    /// Bases to which the log could be compacted, oldest first. Each has the last tick that the entries it replaces
+    /// are about.
     bases: VecDeque<(Tick, Base)>,
 }
 
@@ -34,13 +36,15 @@ impl Bookmarks {
         }
     }
 
-    /// No entry before this one tells of `tick` or a later one. None if the log no longer has all of it.
+    /// Where to start reading for `tick`: no earlier entry is about it or a later one. None if the log no longer has
+    /// all of that tick.
     pub fn first_entry(&self, tick: Tick) -> Option<u64> {
         let stride = (tick > self.cut_through).then(|| tick.0 / STRIDE - self.first)?;
         self.entries.get(stride as usize).copied()
     }
 
-    /// While the archive is away the oldest few are kept and the newest, so it is soon freed when it is back.
+    /// Adds a base to which the log could later be compacted. While the archive is away only the oldest few and the
+    /// newest are kept, which is enough to free the log soon after the archive is back.
     pub fn offer_base(&mut self, reach: Tick, base: Base) {
         self.bases.truncate(MOST_BASES - 1);
         self.bases.push_back((reach, base));

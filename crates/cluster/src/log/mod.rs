@@ -56,7 +56,7 @@ pub struct Settings {
 /// all. If a majority of the archives stay away for this long, the venue waits for them rather than grow further.
 pub const MOST_UNKEPT_TICKS: u64 = 20 * 60 * TICKS_PER_SECOND;
 
-/// What a group does with its log.
+/// A group's replicated state machine: a shard, or the control group.
 trait Machine: Send {
     /// Forgets everything, and starts again from a summary that a machine of this group once made.
     fn restore(&mut self, base: &Base);
@@ -91,7 +91,7 @@ trait Machine: Send {
 pub struct Replica {
     log: Consensus,
     machine: Box<dyn Machine>,
-    /// The term in which the machine has been told that it leads.
+    /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
     machine_due: Time,
 }

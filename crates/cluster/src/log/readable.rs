@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use super::{control, shard};
 use crate::address::Group;
 
-/// These bytes passed their checksum, so they are not damaged, and every replica has the same. To set them
-/// aside as corrupt would empty the whole group.
+/// Bytes on the disk that this program cannot decode. They passed their checksum, so they are not damaged, and every
+/// replica has the same. To set them aside as corrupt would empty the whole group.
 #[derive(Debug, thiserror::Error)]
 #[error("it was written by a program of another version ({0}); run that one, or `quayside upgrade`")]
 pub struct Unreadable(postcard::Error);

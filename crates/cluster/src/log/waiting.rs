@@ -8,7 +8,7 @@ use quayside_wire::Time;
 use crate::Address;
 
 const KEPT_FOR: Duration = Duration::from_secs(1);
-/// Several for each process of the largest cluster.
+/// The most pulls that may wait: several for each process of the largest cluster.
 const MOST: usize = 4096;
 
 /// Oldest first.

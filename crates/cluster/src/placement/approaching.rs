@@ -1,8 +1,8 @@
-//! Who is about to join an island.
+//! Finds the bodies that are about to touch an island.
 //!
-//! A plan takes effect a third of a second after its survey, and holds until the next one does. An island
-//! counts as divided while even one newcomer has another owner. So those who are near an island, or are
-//! running at it, are placed with it before they touch.
+//! A plan takes effect a third of a second after its survey, and holds until the next one does. An island counts as
+//! divided while even one newcomer has another owner. So bodies that are near an island, or are running at it, are
+//! placed with it before they touch.
 
 use std::cmp::Reverse;
 
@@ -10,14 +10,14 @@ use quayside_world::{Axis, Bounds, Groups, Place, metres, units};
 
 use super::census::Person;
 
-/// From a survey to the end of its plan's time.
+/// From a survey until its plan is replaced by the next.
 const TICKS_AHEAD: i32 = 15;
 /// How far off a runner can be who arrives within that time.
 const RUN_UP: i32 = units(2.0);
-/// An island and its entourage are at most this many times the island. Without a bound, the entourages of
-/// pairs would chain into one great parcel, of another shape in every survey.
+/// An island and the bodies that are placed with it are at most this many times the island. Without a bound, touching
+/// pairs and their neighbours would chain into one great parcel, of another shape in every survey.
 const MOST_GROWTH: u32 = 30;
-/// Strangers to the square metre among whom an island is submerged, if they also outnumber it.
+/// An island is submerged if there are this many other bodies to the square metre around it, and they outnumber it.
 const THICK: f64 = 2.5;
 /// Bodies are looked up in rows this deep.
 const ROW: i32 = units(2.0);
@@ -31,11 +31,10 @@ struct WholeIsland {
     velocity: [i64; 2],
 }
 
-/// Joins each island with those who may soon touch it, the largest first. No group grows past `most`.
+/// Groups each island with the bodies that may soon touch it, the largest island first. No group grows past `most`.
 ///
-/// An island that is *submerged*, a chance cluster in a thick crowd, has no edge to keep others from and
-/// will be another by the time that a plan takes effect. It gets no entourage. It is still kept whole, since
-/// some of its contacts will last.
+/// An island is *submerged* if it is a chance cluster in a thick crowd. It will have other members by the time that a
+/// plan takes effect, so no bodies are added to it. It is still kept whole, since some of its contacts will last.
 pub fn gather(people: &[Person], mut islands: Groups, most: u32) -> Groups {
     let rows = Rows::of(people);
     let mut approaches = Vec::new();
@@ -77,7 +76,8 @@ fn whole_islands(people: &[Person], groups: &mut Groups) -> Vec<WholeIsland> {
 }
 
 impl WholeIsland {
-    /// A body's width, and more for a larger island, which has more to lose by one who changes their mind.
+    /// How near a body must be to count: a body's width, and more for a larger island, which costs more if a newcomer
+    /// divides it.
     fn margin(&self) -> i32 {
         units((0.4 + 0.07 * f64::from(self.size).sqrt()).min(2.5))
     }

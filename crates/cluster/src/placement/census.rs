@@ -39,7 +39,7 @@ impl<'a> Census<'a> {
             let find = |&(first, survey): &(usize, &Survey)| {
                 Some(first + survey.sightings.binary_search_by_key(body, |sighting| sighting.body).ok()?)
             };
-            // Only a body that has been handed off twice since is not in the giver's survey.
+            // A body is in the giver's survey unless it has been handed off twice since.
             let givers = self.surveys.iter().filter(|(_, survey)| survey.lot == handoff.giver);
             if let Some(index) = givers.chain(&self.surveys).find_map(find) {
                 self.people[index].lot = handoff.taker;
@@ -59,7 +59,8 @@ impl<'a> Census<'a> {
         }
     }
 
-    /// Both lots report a contact, so once they are sorted each lies beside its twin.
+    /// Joins the islands that touch across lots. Both lots report such a contact, so after sorting its two copies lie
+    /// side by side.
     fn join_across_lots(&mut self) {
         let mut ends = Vec::new();
         for &(first, survey) in &self.surveys {

@@ -1,4 +1,4 @@
-//! What the cutter must keep together: each island that fits a node, with its entourage.
+//! What the cutter must keep together: each island that fits a node, with the bodies that are approaching it.
 
 use quayside_world::{Groups, Parcel, Place};
 
@@ -57,7 +57,7 @@ fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
     groups
 }
 
-/// Some bodies, while they are being counted.
+/// Sums over the bodies of one parcel.
 #[derive(Default)]
 struct Totals {
     sum: [i64; 2],

@@ -25,7 +25,8 @@ pub struct PlanInput {
     pub sizing: Sizing,
 }
 
-/// It remembers its cuts only so as to move few bodies: a new one can take over at any time.
+/// Turns surveys into handoffs. It remembers its cuts only so as to move few bodies, so a new one can take over at
+/// any time.
 #[derive(Debug, Default)]
 pub struct Planner {
     cutter: Cutter,

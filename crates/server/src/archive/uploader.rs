@@ -1,4 +1,4 @@
-//! Takes uploads to the object store, but only to one that is this cluster's and holds its history so far.
+//! Writes history to the object store, but only to a store that is this cluster's and holds its history so far.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};

@@ -1,5 +1,5 @@
-//! What a part keeps for the console, out of what passes through it anyway. Nothing is sent for the
-//! console's sake, and the crowd is held by reference: the part's loop pays for a pointer, not for a copy.
+//! What a part keeps for the console, out of the messages that pass through it anyway. No message is sent just for
+//! the console, and the crowd is held by reference, so the part's loop pays for a pointer and not for a copy.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -81,7 +81,8 @@ impl Glimpses {
         self.deposits.values().filter(|deposit| self.is_fresh(deposit.tick)).cloned().collect()
     }
 
-    /// A lot that has been emptied just stops telling. One that is changing owners is silent for less.
+    /// Whether a lot's data of this tick is still to be shown. An emptied lot just stops sending. One that is
+    /// changing owners is silent for a shorter time.
     fn is_fresh(&self, tick: Tick) -> bool {
         self.notice.as_ref().is_some_and(|notice| tick + TICKS_PER_SECOND >= notice.kept.tick)
     }

@@ -1,8 +1,8 @@
 //! P6: a deposed owner is ignored, provisional output included.
 //!
-//! A deposed owner's provisional state may be as good as its successor's. So when a node sends a gate a provisional scene of
-//! a lot that the gate has been told is no longer that node's, the scene is dyed on its way, by raising its
-//! bodies far above the venue. No player may ever see one.
+//! A deposed owner's provisional state may equal its successor's, so it has to be marked to be recognised. When a
+//! node sends a gate a provisional scene of a lot that the gate knows is no longer that node's, the scene is *dyed*
+//! on its way: its bodies are raised far above the venue. No player may ever see one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

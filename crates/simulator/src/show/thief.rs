@@ -1,4 +1,4 @@
-//! Someone who has a gate's key, and says what only other parts may.
+//! An attacker who has a gate's key, and sends messages that only other parts may send.
 
 use std::time::Duration;
 

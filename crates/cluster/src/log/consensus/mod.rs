@@ -1,5 +1,6 @@
-//! One replica's part in its Raft group. [`safety`] is what makes the log right, and [`leadership`] what makes it
-//! quick: who leads, and when that changes. Here they are put together, for a machine to use.
+//! One replica's part in its Raft group. [`safety`] is what keeps the log correct. [`leadership`] decides who leads
+//! and when that changes, which affects only speed. [`Consensus`] joins the two, for the group's state machine to
+//! use.
 
 mod leadership;
 pub(super) mod safety;
@@ -21,20 +22,23 @@ use space::Space;
 
 use crate::timeouts::{QUORUM_PATIENCE, RAFT_HEARTBEAT_EVERY};
 
-/// With a megabyte to a fetch, a follower catches up at about 100 MB a second, and leaves its leader
-/// time for the show.
+/// The pause between two reads of old entries for a follower that is far behind. At a megabyte a read, the follower
+/// catches up at about 100 MB a second, and its leader still has time for the show.
 const BETWEEN_FETCHES: Duration = Duration::from_millis(10);
+/// How long each replica's turn to compact its log lasts. See [`Consensus::may_compact`].
 const COMPACTION_TURN: Duration = Duration::from_millis(300);
-/// All shards have a new base at the same tick, and on one computer they share a disk. So many take turns too.
+/// Up to this many shards take turns to compact. All have a new base at the same tick, and on one computer they share
+/// a disk.
 const SHARDS_IN_TURN: u64 = 4;
 const HEARTBEATS_BEFORE_COMPLAINT: u64 = 100;
 
-/// What a machine must take in, in this order.
+/// Something committed that the state machine must apply. They come in the order in which to apply them.
 pub enum ToApply {
     Base(Base),
     Entry(Entry),
 }
 
+/// A replica's Raft node, with the timers and measurements by which a good leader is chosen.
 pub struct Consensus {
     layout: Layout,
     group: Group,
@@ -48,12 +52,12 @@ pub struct Consensus {
     hold_off: HoldOff,
     callers: Callers,
     pub space: Space,
-    /// `Time::NEVER` while a fetch is out.
+    /// When old entries may next be read from the disk. `Time::NEVER` while a read is under way.
     next_fetch: Time,
     recalling: bool,
     is_behind_the_world: bool,
     stopped_heartbeats: u64,
-    /// What it has told the operator since it stopped.
+    /// What it last told the operator about why it cannot commit.
     complaint: Option<String>,
 }
 
@@ -96,7 +100,7 @@ impl Consensus {
         (self.raft.role() == RaftRole::Leader).then_some(self.raft.term())
     }
 
-    /// Who to send a gate to.
+    /// The replica that is believed to lead, to which gates are redirected.
     pub fn leader(&self) -> Option<ReplicaId> {
         self.raft.leader()
     }
@@ -125,8 +129,8 @@ impl Consensus {
             && 2 * (able.count() + has_room) <= self.layout.replicas.into()
     }
 
-    /// Whether this replica is in office, and lacks ticks that other parts have acted on. Either it has just been
-    /// deposed, or a majority of its group were rewound together.
+    /// Records whether this replica leads, and yet lacks ticks that other parts have acted on. Either it has just
+    /// been deposed, or a majority of its group were rewound together. While that holds it proposes nothing.
     pub fn set_behind_the_world(&mut self, is_behind: bool) {
         self.is_behind_the_world = is_behind;
     }
@@ -136,8 +140,8 @@ impl Consensus {
         self.raft.propose(data)
     }
 
-    /// Whether a base at any entry that was learnt before this wake could be written now. Replicas take
-    /// turns: freeing files holds up a disk's syncs, and a commit can do without one disk but not without two.
+    /// Whether the log may be compacted now, up to any entry that was delivered before this wake. Replicas take
+    /// turns, because freeing files delays a disk's syncs, and a commit can do without one disk but not without two.
     pub fn may_compact(&self, now: Time) -> bool {
         let (replicas, shards) =
             (u64::from(self.layout.replicas), SHARDS_IN_TURN.min(self.layout.shards.into()));
@@ -150,8 +154,8 @@ impl Consensus {
         self.raft.compact(base);
     }
 
-    /// Has a pull answered from the disk, starting at entry `from`. One at a time, so that syncs get their
-    /// turn: returns whether it was begun.
+    /// Starts to answer a pull from the disk, from entry `from` on, and returns whether it did. Only one such read
+    /// runs at a time, so that syncs get their turn.
     pub fn recall(&mut self, asker: Address, from: u64, what: Recall, out: &mut Outbox<Job>) -> bool {
         if !self.recalling {
             out.begin(Job::Recall { asker, from, to: self.raft.applied(), what });
@@ -183,7 +187,8 @@ impl Consensus {
         self.raft.fetched(entries);
     }
 
-    /// This replica holds something of a world, or has heard of one. No blank group will begin a new one.
+    /// Records that this replica holds something of a world, or has heard of one. A group with empty logs will then
+    /// not begin a new world.
     pub fn know_of_world(&mut self) {
         if self.roll_call.know_of_world() {
             self.raft.set_first_boot(&self.roll_call);
@@ -254,7 +259,7 @@ impl Consensus {
         self.is_suspect() && self.raft.recovery().blank_majority().is_some()
     }
 
-    /// After a second in which it could commit nothing, and again whenever the reason has changed.
+    /// Tells the operator why nothing can be committed: after a second, and again whenever the reason changes.
     fn complain(&mut self, now: Time, out: &mut Outbox<Job>) {
         if self.has_leader(now) && !self.is_behind_the_world {
             (self.stopped_heartbeats, self.complaint) = (0, None);

@@ -16,7 +16,8 @@ const MEASURE_EVERY: Duration = Duration::from_millis(250);
 pub enum Space {
     #[default]
     Ample,
-    /// Every write tells how the disk is. But a shard that has stopped writes nothing, so it asks.
+    /// Each write reports how full the disk is. A shard that has stopped writes nothing, so it measures the disk on a
+    /// timer.
     NearlyFull { measure_at: Time },
 }
 

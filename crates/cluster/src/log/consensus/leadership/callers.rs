@@ -1,5 +1,8 @@
-//! The gates and directors that are calling for a leader. One that gets no answer calls every replica, so a
-//! leader that is cut off from it can learn of it from a follower.
+//! Finds out that a leader is cut off from a gate or a director.
+//!
+//! A *caller* is a gate or a director that has sent this replica something meant for the leader. One that gets no
+//! answer tries every replica. Followers pass their callers on to the leader, which so learns of those that it cannot
+//! hear.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,11 +11,12 @@ use quayside_wire::Time;
 
 use crate::Address;
 
-/// A little longer than the slowest of them takes to ask again.
+/// A caller counts for this long after its last message: a little longer than the slowest takes to ask again.
 const CALLING_FOR: Duration = Duration::from_millis(250);
-/// A leader that has not heard a caller for this long does not hear what its followers do.
+/// A leader that has not heard one of its followers' callers for this long is probably cut off from that caller.
 const UNHEARD_AFTER: Duration = Duration::from_millis(350);
-/// Nobody calls a follower, so it cannot learn that its links are back. It only stops assuming that they are not.
+/// How long a leader that was cut off is assumed still to be. Once it is a follower nobody calls it, so it cannot
+/// learn that its links are back.
 const ASSUMED_CUT_OFF_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
@@ -42,7 +46,8 @@ impl Callers {
         self.cut_off_until = now + ASSUMED_CUT_OFF_FOR;
     }
 
-    /// Whether it was lately found to be cut off. If each replica misses somebody, this stops the lead going round.
+    /// Whether this replica was lately found to be cut off. It is then a poor successor, which keeps the lead from
+    /// going round and round if each replica misses somebody.
     pub fn was_cut_off(&self, now: Time) -> bool {
         now < self.cut_off_until
     }

@@ -1,5 +1,8 @@
-//! Who leads. Raft's own timers are never run: they count ticks where we need time, and draw from a
-//! generator that no seed reaches. Replicas stand in a fixed order instead, which also avoids split votes.
+//! When a replica campaigns to be leader.
+//!
+//! The `raft` crate's own election timers are never run: they count calls and not time, and draw from a random
+//! generator that the simulator cannot seed. Instead replicas campaign in a fixed order, which also avoids split
+//! votes.
 
 use std::time::Duration;
 
@@ -14,28 +17,31 @@ use crate::message::Fitness;
 use crate::timeouts::{FIRST_STANDS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
 use crate::{Address, Event, Outbox};
 
+/// Each replica campaigns this much later than the one before it in the order.
 const STAGGER: Duration = Duration::from_millis(15);
-/// The step in a group that has never had a leader. Its replicas come to be trusted further apart than [`STAGGER`].
+/// The same in a group that has never had a leader, whose replicas finish starting further apart than [`STAGGER`].
 const FIRST_ELECTION_STAGGER: Duration = Duration::from_millis(100);
-/// A replica that would lead badly stands only when the others have had their turn.
+/// A replica that is slow or is leaving waits this much longer, so that the others campaign first.
 const POOR_CANDIDATE_DELAY: Duration = Duration::from_millis(200);
-/// A ballot needs two syncs in a row, and is given this long. Each that fails doubles it, three times.
+/// How long one round of voting is given, which needs two syncs in a row. It doubles after each of the first three
+/// rounds that fail.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(60);
 /// A leader that lags by this much hands over to a follower that lags by a third as much.
 pub const SLOW_LAG: Duration = Duration::from_millis(8);
 /// A replica whose one write has taken this long is unfit to lead.
 const WRITE_STUCK_AFTER: Duration = Duration::from_millis(300);
-/// Elections that follow each other show that everyone is slow, and that a new leader is no cure. Each but
-/// the first makes replicas this much more patient, and is forgotten after so long.
+/// Each recent election but the first adds this much to the time-outs. Elections in quick succession show that every
+/// replica is slow, and then a new leader does not help.
 const BACKOFF_STEP: Duration = Duration::from_millis(50);
+/// How long an election counts as recent.
 const ELECTION_REMEMBERED: Duration = Duration::from_secs(3);
 const MOST_ELECTIONS_REMEMBERED: u32 = 8;
 const HEARTBEATS_BETWEEN_STATUSES: u64 = 5;
 
-/// What this replica has noticed of another.
+/// What this replica knows of another one in its group.
 #[derive(Clone, Debug, Default)]
 pub struct PeerReplica {
-    /// The last that its present incarnation has said.
+    /// How well it would lead, by the latest status from its present incarnation.
     pub fitness: Option<Fitness>,
     /// It has said that it has been trusted on its disk.
     pub recovered: bool,
@@ -43,10 +49,11 @@ pub struct PeerReplica {
     pub last_answer: Time,
     /// When we last sent it a base.
     pub based: Time,
-    /// When it last told us who was calling it, and who was.
+    /// Its latest list of callers, and when that came.
     pub callers: (Time, Vec<Address>),
 }
 
+/// The state of this replica's election timer, and what it knows of the others.
 #[derive(Debug)]
 pub struct Election {
     /// The replica that leads when all are well.
@@ -56,9 +63,9 @@ pub struct Election {
     last_leader: Option<ReplicaId>,
     last_term: u64,
     pub heard_leader: Time,
-    /// Silence is counted from here.
+    /// The election timer runs from this moment.
     pub quiet_since: Option<Time>,
-    /// Ballots that this replica has stood or voted in since it last had a leader.
+    /// Rounds of voting in which this replica has campaigned or voted since it last had a leader.
     pub ballots: u32,
     pub peers: Vec<PeerReplica>,
     pub draining: bool,
@@ -66,10 +73,12 @@ pub struct Election {
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
     heartbeats: u64,
-    /// When this replica was last suspect, and so deaf to any leader.
+    /// When this replica was last suspect. A suspect replica ignores Raft's messages, so it would not have heard a
+    /// leader.
     suspect_until: Time,
-    /// When every election so far will have been forgotten.
+    /// When no election will count as recent any more.
     unsettled_until: Time,
+    /// What recent elections add to the time-outs. See [`BACKOFF_STEP`].
     pub backoff: Duration,
 }
 
@@ -102,8 +111,9 @@ impl Election {
         (self.last_leader, self.last_term, self.ballots) = (Some(leader), term, 0);
     }
 
-    /// A leader that `trails` is as good as silent for that long, since that is what it adds to each seal. A
-    /// new one has had no time to show how near it is.
+    /// Restarts the election timer. If the leader's round trip is `trails` longer than it need be, the timer starts
+    /// that much in the past, since each seal is delayed by as much. A new leader is exempt: its round trip has not
+    /// been measured yet.
     pub fn hear_leader(&mut self, now: Time, leader: ReplicaId, term: u64, trails: Duration) {
         let is_new = (self.last_leader, self.last_term) != (Some(leader), term);
         let heard = if is_new { now } else { now - trails };
@@ -112,12 +122,13 @@ impl Election {
         self.note_leader(now, leader, term);
     }
 
-    /// Whether every election has been forgotten.
+    /// Whether there has been no recent election.
     pub fn is_settled(&self, now: Time) -> bool {
         now >= self.unsettled_until
     }
 
-    /// A replica that has started again had really died, so an election was the right cure after all.
+    /// Takes one election off the back-off. A replica that has restarted had really died, so that election was
+    /// needed.
     pub fn note_restart(&mut self, other: ReplicaId) {
         self.peers[other.index()].fitness = None;
         self.unsettled_until = self.unsettled_until - ELECTION_REMEMBERED;
@@ -140,7 +151,8 @@ impl Election {
 }
 
 impl Consensus {
-    /// Returns whether a heartbeat was due.
+    /// Sends heartbeats and statuses, and campaigns if the election timer has run out. Returns whether a heartbeat
+    /// was due.
     pub(crate) fn run_timers(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
         self.end_hold_off(now);
         let heartbeat = self.lag.heartbeat(now);
@@ -175,11 +187,13 @@ impl Consensus {
         self.term_led().is_some() || now.since(self.election.heard_leader) < self.election.lease()
     }
 
-    /// A leader would have spoken by now, and would refill this replica without anybody leaving a term.
+    /// Whether a leader, if there were one, would have been heard by now. Until then a replica that is catching up
+    /// does not copy another's log, because a leader can fill its log without forcing a new term.
     pub(crate) fn has_waited_for_a_leader(&self, now: Time) -> bool {
         !self.has_leader(now) && now.since(self.election.suspect_until) >= self.election.lease()
     }
 
+    /// When the election timer runs out, if this replica may campaign.
     pub(crate) fn campaigns_at(&self) -> Option<Time> {
         let election = &self.election;
         let replicas = self.layout.replicas;
@@ -208,7 +222,8 @@ impl Consensus {
         self.hold_off_last_leader(now, self.me);
     }
 
-    /// This replica is for `candidate`, and the last leader must not talk it out of that.
+    /// This replica backs `candidate`, so it delays the last leader's messages, which would otherwise end the
+    /// election.
     pub(super) fn hold_off_last_leader(&mut self, now: Time, candidate: ReplicaId) {
         let old_leader = self.election.last_leader.filter(|&leader| leader != candidate && leader != self.me);
         if let Some(leader) = old_leader.filter(|_| self.election.last_term == self.raft.term()) {
@@ -216,7 +231,7 @@ impl Consensus {
         }
     }
 
-    /// How well this replica would lead, if it would.
+    /// This replica's lag, if it is able and willing to lead.
     pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
         let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_STUCK_AFTER;
         (self.is_trusted() && writes && !self.election.draining).then(|| self.lag.lag_at_worst())

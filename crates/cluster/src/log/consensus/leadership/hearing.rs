@@ -1,4 +1,5 @@
-//! What other replicas' messages say about who should lead, and which of them are better dropped or delayed.
+//! Receives other replicas' messages: notes what they say about who should lead, drops or delays some, and gives the
+//! rest to Raft.
 
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use crate::message::{Fitness, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftM
 
 /// A follower whose one write has taken this long takes no more entries.
 const WRITE_HUNG_AFTER: Duration = Duration::from_secs(5);
-/// Replicas that stand within this of each other may each be asking the other before either has an answer.
+/// Two replicas that campaign within this of each other may each ask for the other's vote before either has an
+/// answer.
 const AT_ONCE: Duration = Duration::from_millis(10);
 
 impl Consensus {
@@ -27,11 +29,12 @@ impl Consensus {
             self.election.note_restart(other);
         }
         let is_current = self.raft.recovery().is_current(from, &envelope.vector);
-        // Witnesses count only once they agree on the vector, so whoever may not know ours is told at once.
+        // Recovery needs replicas to agree on the crash vector, so whoever may not know ours is sent a status at
+        // once.
         if !restarted.is_empty() {
             self.tell_status(now);
         } else if !is_current && matches!(envelope.message, PeerMessage::Status(_)) {
-            // To that one alone, or stale statuses would multiply.
+            // Only to the sender. If every stale status were answered to all, they would multiply.
             self.raft.send(from, self.status(now));
         }
         if is_current {
@@ -42,12 +45,12 @@ impl Consensus {
         }
     }
 
-    /// A gate or a director has said something that is meant for the leader.
+    /// Notes that a gate or a director has sent this replica something that is meant for the leader.
     pub fn called_by(&mut self, now: Time, caller: Address) {
         self.callers.hear(now, caller);
     }
 
-    /// Hears the messages that were held off. Either end may have started again by now.
+    /// Processes the messages that were delayed, unless their sender or this replica has restarted meanwhile.
     pub(super) fn end_hold_off(&mut self, now: Time) {
         for (from, envelope) in self.hold_off.lift(now) {
             if self.raft.recovery().is_current(from, &envelope.vector) {
@@ -101,7 +104,8 @@ impl Consensus {
         match message.kind {
             kind if !self.raft.admits(kind) => false,
             RaftKind::PreVote => !self.has_leader(now) && !self.goes_before(now, from, message),
-            // Entries would pile up in memory, and each heartbeat that is answered brings them again.
+            // While the disk takes no writes, entries would pile up in memory. To answer a heartbeat would bring
+            // more.
             RaftKind::Append | RaftKind::Snapshot | RaftKind::Heartbeat => {
                 !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_HUNG_AFTER
             }
@@ -109,8 +113,8 @@ impl Consensus {
         }
     }
 
-    /// Two who stand at once and back each other would split the vote. So the better log goes first, and of
-    /// equal ones the lower number.
+    /// Whether this replica should refuse a rival's pre-vote. Two that campaign at once and back each other would
+    /// split the vote. So the one with the better log wins, and with equal logs the one with the lower id.
     fn goes_before(&self, now: Time, rival: ReplicaId, message: &RaftMessage) -> bool {
         let theirs = LogEnd { term: message.log_term, index: message.index };
         let has_just_campaigned = self.election.quiet_since.is_some_and(|since| now.since(since) < AT_ONCE);
@@ -119,7 +123,8 @@ impl Consensus {
             && (self.raft.last(), rival) > (theirs, self.me)
     }
 
-    /// Raft has had a message of `term`. Before it, this replica's term and vote were `ballot`.
+    /// Updates the timers after Raft has handled a message of `term`. Before that message, this replica's term and
+    /// vote were `ballot`, and `led` is whether it was the leader.
     fn note_step(
         &mut self,
         now: Time,
@@ -142,7 +147,8 @@ impl Consensus {
         }
     }
 
-    /// Another replica would stand in `term`, with that log.
+    /// Reacts to a rival's request for a pre-vote in `term`: campaigns at once if our log is better, and otherwise
+    /// makes way.
     fn hear_pre_vote(&mut self, now: Time, rival: ReplicaId, term: u64, their_log: LogEnd) {
         let quiet = self.election.quiet_since.map_or(Duration::ZERO, |since| now.since(since));
         if their_log < self.raft.last() {

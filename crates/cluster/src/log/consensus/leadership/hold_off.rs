@@ -1,7 +1,8 @@
-//! A leader that is slow but alive goes on speaking. Each message of its would end a follower's candidacy, and each
-//! entry could leave a voter with a longer log than its candidate's. So its messages wait while a ballot is tried.
+//! Delays the old leader's messages during an election.
 //!
-//! To Raft that is only a delay in the network, and cannot make it wrong.
+//! A leader that is slow but alive goes on sending. Each of its messages would turn a candidate back into a follower,
+//! and each entry could leave a voter with a longer log than its candidate's. To Raft the delay is like any in the
+//! network, so it cannot harm safety.
 
 use std::time::Duration;
 
@@ -10,9 +11,9 @@ use quayside_wire::Time;
 use crate::address::ReplicaId;
 use crate::message::PeerEnvelope;
 
-/// A trip between two sound followers, and the candidate's sync.
+/// Long enough for a round trip between two healthy followers, and for the candidate's sync.
 const HOLD_OFF: Duration = Duration::from_millis(20);
-/// Several times what a leader says meanwhile. Any more are lost, as they may be anywhere.
+/// Several times what a leader sends in that time. Any more are dropped, as a network might drop them.
 const MOST_MESSAGES: usize = 64;
 
 #[derive(Debug, Default)]
@@ -42,7 +43,7 @@ impl HoldOff {
         self.until.map_or(Time::NEVER, |(_, until)| until)
     }
 
-    /// The messages that have waited, once it is over.
+    /// Releases the delayed messages, once the delay is over.
     pub fn lift(&mut self, now: Time) -> Vec<(ReplicaId, PeerEnvelope)> {
         match self.until.take_if(|(_, until)| now >= *until) {
             Some(_) => std::mem::take(&mut self.messages),

@@ -1,4 +1,4 @@
-//! A replica's heartbeat, and what it shows of the replica's own health.
+//! A replica's heartbeat timer, and its *lag*: how late it wakes, plus how long its syncs and round trips take.
 
 use std::time::Duration;
 
@@ -8,12 +8,12 @@ use crate::event::Hindrance;
 use crate::stall::Trouble;
 use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 
-/// Two of these in a row must be slow before a replica counts as slow.
+/// Lag is averaged over periods of this length. Two in a row must be slow before a replica counts as slow.
 const PERIOD: Duration = Duration::from_millis(250);
 /// A wait up to this long is usual on a busy machine, and a tick can spare several.
 const USUAL_STALL: Duration = Duration::from_millis(15);
-/// A mean hides rare stalls, and it is those that make a tick late. So one stall of 55 ms, or three of 30 in
-/// a row, counts as a slow replica's lag. A longer one counts for no more than this.
+/// The most that one stall counts for. Stalls are counted apart because a mean hides rare ones, and it is those that
+/// make a tick late. One of 55 ms, or three of 30 ms in a row, make a replica count as slow.
 const WORST_STALL: Duration = Duration::from_millis(60);
 const STALLS_TO_LAG: u32 = 5;
 const HINDRANCE_EVERY: Duration = Duration::from_millis(100);
@@ -84,7 +84,7 @@ impl LagMeter {
         self.hindrance.round_trip = self.hindrance.round_trip.max(took);
     }
 
-    /// What has held this replica up since it last said, if it is time to say and anything has.
+    /// The longest waits since the last report, if a report is due and any wait was unusually long.
     pub fn take_hindrance(&mut self, now: Time) -> Option<Hindrance> {
         if now < self.hindrance_due {
             return None;

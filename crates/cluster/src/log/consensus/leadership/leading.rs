@@ -1,4 +1,4 @@
-//! How a leader keeps its followers.
+//! A leader's periodic work: sending heartbeats, checking that it still has a quorum, and transferring the lead.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Who leads, and when that changes. Nothing here can make the log wrong: it only chooses among the methods of
+//! Who leads, and when that changes. Nothing here can make the log wrong: it only chooses when to call the methods of
 //! [`RaftNode`](super::safety::RaftNode), and delays or drops messages as a network might.
 
 mod callers;

@@ -1,6 +1,7 @@
-//! Times the round trip to each other replica, on the messages that pass anyway, and by this replica's clock alone.
+//! Measures the round trip to each other replica. It uses timestamps on the messages that pass anyway, and needs no
+//! agreement between clocks.
 //!
-//! A trip takes in the queues of both lines and the waits of both loops, and no disk.
+//! A round trip includes the network's queues and the time that messages wait to be handled, but no write to a disk.
 
 use std::time::Duration;
 
@@ -10,9 +11,11 @@ use crate::address::ReplicaId;
 use crate::message::{Echo, Timestamps};
 use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 
-/// A follower answers each heartbeat, so a leader whose last message from it is older than this is not hearing it.
+/// The usual age of the last message that a leader has had from a follower, which answers each heartbeat. If it is
+/// older, the follower's messages are slow to reach the leader.
 const USUALLY_HELD: Duration = RAFT_HEARTBEAT_EVERY.saturating_mul(2);
-/// Three statuses. A replica that has been silent for longer shows nothing about the network.
+/// A round trip counts for this long, which is the time of three statuses. An older one says nothing about the
+/// network now.
 const RECENT: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug)]
@@ -48,18 +51,18 @@ impl RoundTrips {
         }
     }
 
-    /// Its new incarnation has another clock.
+    /// For a replica that has restarted, whose new timestamps cannot be compared with its old ones.
     pub fn forget(&mut self, other: ReplicaId) {
         self.0[other.index()] = None;
     }
 
-    /// If even this is long, the delay is at this replica's own end, or everywhere.
+    /// The shortest recent round trip. If even this is long, the delay is at this replica's own end, or everywhere.
     pub fn quickest(&self, now: Time) -> Option<Duration> {
         self.trips(now).map(|(_, trip)| trip).min()
     }
 
-    /// How much further off the leader is than it need be, by its last message. Nothing, unless some other replica
-    /// is much nearer: where all lines are long, or ours is, a new leader is no cure.
+    /// By how much the round trip to the leader exceeds twice that to the nearest other replica. So it is zero if all
+    /// round trips are long, when a new leader would not help.
     pub fn leader_trails_by(&self, now: Time, leader: ReplicaId) -> Duration {
         let trails = || {
             let heard = self.0[leader.index()]?;

@@ -1,4 +1,4 @@
-//! When a leader gives way of its own accord, and to whom.
+//! Leadership transfer: when a leader hands over of its own accord, and to whom.
 
 use std::time::Duration;
 
@@ -10,35 +10,40 @@ use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
 use crate::timeouts::{LEASE, QUORUM_PATIENCE};
 
-/// The lead goes back to its preferred leader, to spread leaders over machines, once that has been well this long.
+/// The lead goes back to the group's preferred leader once that has been healthy for this long. That spreads the
+/// groups' leaders over machines.
 const RETURN_LEAD_AFTER: Duration = Duration::from_secs(20);
 /// A slow machine looks well while it only follows, and each change of leader puts a tick at risk. So every
 /// return makes the next wait four times as long, up to this many times.
 const MOST_BACKOFFS: u32 = 3;
-/// Two replicas' news of another group can be this many ticks apart with no link down.
+/// Replicas hear how far the other groups have sealed. What two of them have heard can be this many ticks apart with
+/// no link down.
 const NEWS_APART: u64 = 6;
-/// When another group comes back the news leaps, and a leader may be the last to hear it by this much.
+/// How long a leader may be further behind than that. When another group comes back its seals leap ahead, and the
+/// leader may be the last to hear of it.
 const NEWS_PATIENCE: Duration = Duration::from_millis(300);
-/// A stall may have struck the followers too, and they say so only in their next statuses.
+/// How long a leader may be much slower than a follower. A stall may have hit the followers too, and they report it
+/// only in their next statuses.
 const PACE_PATIENCE: Duration = Duration::from_millis(120);
-/// A follower that has callers names them twice in this time.
+/// A follower's list of callers counts for this long, in which it sends two.
 const CALLERS_HOLD: Duration = Duration::from_millis(110);
-/// Well beyond the time for which a caller is named, so that one lost call is not taken for a cut.
+/// How long a leader may miss one of its followers' callers. It is well beyond the time for which one message keeps a
+/// caller on a list, so that one lost message is not taken for a broken link.
 const CALLERS_PATIENCE: Duration = Duration::from_millis(400);
 
-/// Since when something has held in every heartbeat.
+/// Since when a condition has been true at every heartbeat.
 #[derive(Debug, Default)]
 struct Streak(Option<Time>);
 
 impl Streak {
-    /// Returns for how long.
+    /// Returns for how long it has been true.
     fn extend(&mut self, now: Time, holds: bool) -> Duration {
         self.0 = self.0.or(Some(now)).filter(|_| holds);
         self.0.map_or(Duration::ZERO, |since| now.since(since))
     }
 }
 
-/// What a leader has noticed in one term of office.
+/// What a leader has observed in its present term.
 #[derive(Debug, Default)]
 pub struct LeaderTerm {
     out_of_touch: Streak,
@@ -57,12 +62,12 @@ impl Consensus {
         self.leader_term.preferred_is_well = Streak::default();
     }
 
-    /// This replica is proposing a seal that a tick is waiting for.
+    /// Notes that this replica is proposing a seal that a tick is waiting for.
     pub fn seals(&mut self, now: Time) {
         (self.leader_term.sealed_at, self.leader_term.just_sealed) = (now, true);
     }
 
-    /// The other groups let this one seal up to `tick`, as far as this replica has heard.
+    /// Notes that the other groups let this one seal up to `tick`, as far as this replica has heard.
     pub fn may_seal(&mut self, tick: Tick) {
         self.election.may_seal = tick;
     }
@@ -77,14 +82,16 @@ impl Consensus {
         ];
         let relief = best_follower.filter(|_| self.offered_lag(now).is_none());
         let wanted = [relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
-        // Just after a seal the successor has most of a tick to take office, and gates to send again what was dropped.
+        // A transfer that can wait is made just after a seal. The successor then has most of a tick to take over, and
+        // gates have as long to send again what was dropped.
         let has_time = std::mem::take(&mut self.leader_term.just_sealed)
             || now.since(self.leader_term.sealed_at) > TICK * 2;
         needed.into_iter().chain(wanted.into_iter().filter(|_| has_time)).flatten().next()
     }
 
-    /// A leader that is cut off from another group cannot seal. Silence alone does not show that, as the other
-    /// group may be down, and then a new leader is no cure. A follower with later news does.
+    /// A follower that hears another group better than this leader does. A leader that is cut off from another group
+    /// cannot seal. Silence alone does not prove that, as the other group may be down, and then a new leader would
+    /// not help.
     fn follower_with_later_news(&mut self, now: Time) -> Option<ReplicaId> {
         let successor = self.best_follower(now, |other| {
             self.election.peers[other.index()]
@@ -108,7 +115,8 @@ impl Consensus {
         successor
     }
 
-    /// If leading is itself what slows a replica, the lead would go round for ever. So it goes slowly.
+    /// A follower with much less lag, unless there has been a recent election. If leading is itself what slows a
+    /// replica, the lead would otherwise go round and round.
     fn much_quicker_follower(&mut self, now: Time) -> Option<ReplicaId> {
         let is_outpaced = self.raft.others().any(|other| self.is_far_slower_than(other));
         let is_sure = self.leader_term.outpaced.extend(now, is_outpaced) > PACE_PATIENCE;
@@ -129,13 +137,13 @@ impl Consensus {
         self.best_follower(now, |other| is_proven && other == preferred_leader)
     }
 
-    /// Of the followers that could take over at once, and are `fit`.
+    /// The best of the followers that could take over at once, and for which `fit` is true.
     fn best_follower(&self, now: Time, fit: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
         let successors = self.raft.others().filter(|&other| self.could_take_over(now, other) && fit(other));
         successors.min_by_key(|&other| (!self.hears_all(other), self.lag_of(other)))
     }
 
-    /// As far as is known, it has its links to the other groups, to the gates and to the directors.
+    /// Whether that replica's links to the other groups, the gates and the directors work, as far as is known.
     fn hears_all(&self, other: ReplicaId) -> bool {
         self.election.peers[other.index()].fitness.is_some_and(|fitness| {
             fitness.may_seal + NEWS_APART >= self.election.may_seal && !fitness.missed_callers
@@ -143,7 +151,7 @@ impl Consensus {
     }
 
     fn could_take_over(&self, now: Time, other: ReplicaId) -> bool {
-        /// Entries that may simply be on their way.
+        /// A follower may lack this many entries only because they are still on their way.
         const IN_FLIGHT: u64 = 8;
         let level = self.raft.matched(other) + IN_FLIGHT >= self.raft.committed();
         level && self.lag_of(other).is_some() && self.has_answered(now, other, LEASE)

@@ -22,7 +22,7 @@ impl Acknowledged {
         Acknowledged(vec![LogEnd::default(); replicas.into()])
     }
 
-    /// Returns whether it is news.
+    /// Records an acknowledgement, and returns whether it is a new one.
     pub fn hear(&mut self, from: ReplicaId, held: LogEnd) -> bool {
         let known = &mut self.0[from.index()];
         std::mem::replace(known, held.max(*known)) < held
@@ -33,7 +33,8 @@ impl Acknowledged {
         self.0[restarted.index()] = LogEnd::default();
     }
 
-    /// What a majority hold, but no more than `own`: a follower can tell only of its own entries which term made them.
+    /// The last index that a majority hold, but no more than `own`: a follower knows the term only of entries that it
+    /// has itself.
     pub fn by_a_majority(&self, term: u64, me: ReplicaId, own: u64) -> u64 {
         self.held_by_a_majority(term, me, own).min(own)
     }

@@ -1,5 +1,8 @@
-//! All that keeps Raft safe, and the only code that touches the `raft` crate. Whatever is called on a [`RaftNode`],
-//! and whenever, no committed entry is lost or changed: to choose badly among its methods costs only time.
+//! All that keeps Raft safe, and the only code that uses the `raft` crate. No order of calls on a [`RaftNode`] can
+//! lose or change a committed entry, so a bad choice of leader costs only time.
+//!
+//! A *promise* is a message that others rely on, such as a vote or an acknowledgement. It is sent only once what it
+//! says is synced to the disk.
 
 mod convert;
 mod follower_commit;
@@ -41,7 +44,7 @@ pub enum RaftRole {
     Leader,
 }
 
-/// One replica's Raft, with its recovery and its writes.
+/// One replica's Raft state machine, with its recovery after a restart and its queue of writes.
 pub struct RaftNode {
     me: ReplicaId,
     node: RawNode<Store>,
@@ -49,10 +52,10 @@ pub struct RaftNode {
     recovery: Recovery,
     acknowledged: Acknowledged,
     transfer: StateTransfer,
-    /// The last entry that was handed to the machine. It runs ahead of this replica's own disk: what is
-    /// committed is on a majority of disks, and a slow sync here should delay nobody.
+    /// The last entry that was delivered to the group's state machine. It can be ahead of this replica's own disk: a
+    /// committed entry is on a majority of disks, so a slow sync here need delay nobody.
     last_delivered: u64,
-    /// Free to leave. They have no timestamps yet.
+    /// Messages that may be sent now. They have no timestamps yet.
     outgoing: Vec<(ReplicaId, PeerEnvelope)>,
 }
 
@@ -110,7 +113,7 @@ impl RaftNode {
         convert::replica(self.node.raft.leader_id)
     }
 
-    /// Whether or not that is synced.
+    /// The end of the log, whether or not it is synced.
     pub fn last(&self) -> LogEnd {
         self.log_end(self.node.raft.raft_log.last_index())
     }
@@ -152,17 +155,17 @@ impl RaftNode {
     }
 }
 
-/// What comes from other replicas.
+/// Receiving messages from other replicas.
 impl RaftNode {
-    /// Takes in the crash vector of a message, and returns the replicas that have started again by it.
+    /// Merges the crash vector of a message, and returns the replicas that it shows to have restarted.
     pub fn merge(&mut self, from: ReplicaId, vector: &[Incarnation]) -> Vec<ReplicaId> {
         let restarted = self.recovery.merge(from, vector);
         restarted.iter().for_each(|&replica| self.disregard_past_of(replica));
         restarted
     }
 
-    /// Its new incarnation may not hold what its last one acknowledged, nor know whom that voted for. Nor is what
-    /// Raft has yet to send meant for it, or from it.
+    /// Forgets what a restarted replica promised. Its new incarnation may not hold what the old one acknowledged, nor
+    /// know whom that voted for. Unsent messages to or from the old incarnation are dropped too.
     fn disregard_past_of(&mut self, replica: ReplicaId) {
         let raft = &mut self.node.raft;
         raft.msgs.retain(|message| replica != self.me && message.to != raft_id(replica));
@@ -175,7 +178,7 @@ impl RaftNode {
         }
     }
 
-    /// Its vector must have been merged, now or earlier.
+    /// Handles a message, whose crash vector must have been given to [`RaftNode::merge`] first.
     pub fn receive(&mut self, from: ReplicaId, PeerEnvelope { vector, message, .. }: PeerEnvelope) {
         if !self.recovery.is_current(from, &vector) {
             return;
@@ -194,7 +197,8 @@ impl RaftNode {
         let Some(term) = self.recovery.hear(from, vector, recovery_report) else { return };
         let raft = &mut self.node.raft;
         raft.become_follower(term.max(raft.term), INVALID_ID);
-        // An earlier incarnation may have voted in this term. A vote for ourselves is one that nobody else gets.
+        // An earlier incarnation may have voted in this term. To vote for ourselves keeps us from voting for a second
+        // candidate.
         raft.vote = raft.id;
         // What was read at the start may have come from a cache. Every promise waits for this write.
         self.writes.next_write();
@@ -216,13 +220,13 @@ impl RaftNode {
         }
     }
 
-    /// Whether the roll call has found that nobody knows of a world.
+    /// Takes from the roll call whether this is the cluster's first start: nobody knows of a world.
     pub fn set_first_boot(&mut self, roll_call: &RollCall) {
         self.recovery.set_first_boot(roll_call.is_first_boot());
     }
 }
 
-/// What the choice of a leader may ask for.
+/// What `leadership` may ask for.
 impl RaftNode {
     pub fn may_campaign(&self) -> bool {
         let settled = self.applied() >= self.node.store().base_index() && self.node.snap().is_none();
@@ -243,7 +247,8 @@ impl RaftNode {
         self.node.ping();
     }
 
-    /// Does nothing unless Raft is still waiting to hear that a base has reached this follower.
+    /// Lets Raft send this follower a base again. It does nothing unless Raft is still waiting to hear that one
+    /// arrived.
     pub fn give_up_on_base(&mut self, follower: ReplicaId) {
         self.node.report_snapshot(raft_id(follower), SnapshotStatus::Failure);
     }
@@ -266,7 +271,7 @@ impl RaftNode {
         self.node.raft.raft_log.last_index()
     }
 
-    /// For a message that promises nothing.
+    /// Sends a message that is no promise, and so need not wait for the disk.
     pub fn send(&mut self, to: ReplicaId, message: PeerMessage) {
         self.outgoing.push(self.envelope(to, message));
     }
@@ -276,9 +281,9 @@ impl RaftNode {
     }
 }
 
-/// The disk.
+/// Writing to and reading from the disk.
 impl RaftNode {
-    /// Whether a base at any entry that has been learnt could be written now.
+    /// Whether the log could be compacted now, up to any entry that has been delivered.
     pub fn may_compact(&self) -> bool {
         self.writes.is_idle() && self.applied() == self.last_delivered
     }
@@ -397,7 +402,7 @@ impl RaftNode {
         self.promise(to, PeerMessage::Raft(convert::message_from_raft(message)))
     }
 
-    /// To Raft, one that may not be sent is lost.
+    /// Addresses a promise, unless recovery forbids sending one to that replica. To Raft it is then a lost message.
     fn promise(&self, to: ReplicaId, message: PeerMessage) -> Option<(ReplicaId, PeerEnvelope)> {
         self.recovery.may_promise(to).then(|| self.envelope(to, message))
     }

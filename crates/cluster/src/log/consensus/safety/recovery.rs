@@ -8,19 +8,20 @@
 use crate::address::ReplicaId;
 use crate::message::{Incarnation, LogEnd, RecoveryReport};
 
+/// One replica's way from suspect to trusted, and the crash vector by which it tells incarnations apart.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
     me: ReplicaId,
     /// The crash vector. By replica: the greatest incarnation of it that this one has heard of.
     vector: Vec<Incarnation>,
-    /// By replica: its present incarnation has named ours.
+    /// By replica: whether its present incarnation has shown that it knows ours.
     knows_me: Vec<bool>,
-    /// By replica: the last that it has said with exactly our vector.
+    /// By replica: the latest report that it sent with a crash vector equal to ours.
     recovery_reports: Vec<Option<RecoveryReport>>,
     phase: Phase,
     /// This replica has been trusted on this disk.
     recovered: bool,
-    /// Nobody knows of a world, so there is nothing that this group could have lost.
+    /// No part knows of a world, so there is nothing that this group could have lost.
     is_first_boot: bool,
 }
 
@@ -28,7 +29,8 @@ pub struct Recovery {
 pub enum Phase {
     /// It takes no part in Raft.
     Suspect,
-    /// It follows. A log that ends at the bar or later holds every entry that was committed on this replica's word.
+    /// It follows a leader, but does not vote. `bar` is where its log must reach: a log that ends there or later
+    /// holds every entry whose commit counted this replica's acknowledgement.
     CatchingUp {
         bar: LogEnd,
     },
@@ -71,7 +73,7 @@ impl Recovery {
         RecoveryReport { term, last, trusted: self.phase == Phase::Trusted, recovered: self.recovered }
     }
 
-    /// For the hard state of a write that takes in all that is in memory.
+    /// The `recovered` flag for the hard state, in a write that saves everything that is in memory.
     pub fn is_recovered_once_synced(&self) -> bool {
         self.recovered || self.phase == Phase::Syncing
     }
@@ -87,7 +89,8 @@ impl Recovery {
         for &replica in &restarted {
             let (known, told) = (&mut self.vector[replica.index()], theirs[replica.index()]);
             if replica == self.me {
-                // A dead incarnation outranks this one. No witness knows the next, so that is a new start.
+                // An earlier run of this replica had a greater incarnation. Take a greater one still, and recover
+                // again, since no witness knows it yet.
                 known.count = told.count + 1;
                 self.phase = Phase::Suspect;
                 self.knows_me.fill(false);
@@ -107,8 +110,9 @@ impl Recovery {
             && [from, self.me].iter().all(|end| theirs[end.index()] == self.vector[end.index()])
     }
 
-    /// Rule 2, for the sender. Whoever may count our promises knows our incarnation while we live, so our next
-    /// is sure to outrank it there, even if everybody else forgets it.
+    /// Rule 2, for the sender: promises go only to a replica that knows our incarnation. After a restart our next
+    /// incarnation is then sure to be greater than the one that it knows, even if everybody else has forgotten that
+    /// one.
     pub fn may_promise(&self, to: ReplicaId) -> bool {
         self.knows_me[to.index()]
     }
@@ -129,8 +133,8 @@ impl Recovery {
         let witnesses = self.witnesses()?;
         let bar = witnesses.iter().map(|witness| witness.last).max()?;
         if let Phase::CatchingUp { bar: earlier } = self.phase {
-            // Any set of witnesses gives a sound bar. Without the lowest, one that stood on entries which a crash
-            // then took from their only holder could never be met.
+            // Any set of witnesses gives a safe bar, so keep the lowest. An earlier bar may have counted entries that
+            // their only holder has since lost in a crash, and could then never be reached.
             self.phase = Phase::CatchingUp { bar: bar.min(earlier) };
             return None;
         }
@@ -158,7 +162,7 @@ impl Recovery {
         is_awaited
     }
 
-    /// The replicas whose logs, by their last word, reach this one's bar. The best is first.
+    /// The replicas whose logs, by their latest reports, reach this one's bar. The best is first.
     pub fn donors(&self) -> Vec<ReplicaId> {
         let Phase::CatchingUp { bar } = self.phase else { return Vec::new() };
         let last = |other: &ReplicaId| self.recovery_reports[other.index()].map(|it| it.last);
@@ -187,8 +191,8 @@ impl Recovery {
         self.is_first_boot = is_first_boot;
     }
 
-    /// Rule 3. Others among whom someone still holds whatever a majority once held: a majority's worth who are
-    /// trusted, or else all of them.
+    /// Rule 3. Reports from enough other replicas that one of them must still hold whatever a majority once held:
+    /// from a majority of the group who are trusted, or else from all the others.
     fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
         let heard = self.recovery_reports.iter().flatten().copied();
         let trusted = heard.clone().filter(|other| other.trusted);

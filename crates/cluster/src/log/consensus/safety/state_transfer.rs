@@ -59,8 +59,8 @@ impl RaftNode {
         self.send(to, PeerMessage::NewState(state));
     }
 
-    /// A log that ends later than ours holds whatever has been or will be committed on our word. That is the rule by
-    /// which Raft votes, so taking such a log breaks no promise.
+    /// Adopts part of the donor's log. A log that ends later than ours holds every entry that has been, or will be,
+    /// committed with our acknowledgement. Raft votes by the same rule, so to adopt such a log breaks no promise.
     pub(super) fn take_state(&mut self, NewState { end, commit, base, previous, entries }: NewState) {
         let is_needed = matches!(self.recovery.phase(), Phase::CatchingUp { .. });
         if !is_needed || end <= self.last() || self.writes.is_failing() {
@@ -90,8 +90,8 @@ impl RaftNode {
         }
     }
 
-    /// No entry may be of a later term than its holder. And a replica that `drops` entries leaves its term, whose
-    /// leader may believe that it holds them.
+    /// Raises our term if need be. A replica may hold no entry of a later term than its own. And one that `drops`
+    /// entries must leave its term, whose leader may believe that it holds them.
     fn prepare_for_log(&mut self, last_term: u64, drops: bool) {
         let term = last_term.max(self.term() + u64::from(drops));
         if term > self.term() {

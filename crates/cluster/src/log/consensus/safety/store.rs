@@ -10,7 +10,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use super::convert;
 use crate::log::{Base, Disk, DurableState, Entry, HardState, Settings, check_entry, disk};
 
-/// About two seconds of a shard's entries, so that a follower that merely stumbles needs no read.
+/// About two seconds of a shard's entries, so that a follower that stalls briefly needs no read from the disk.
 const CACHED_ENTRIES: usize = 256;
 
 pub struct Store {
@@ -25,7 +25,7 @@ pub struct Store {
     cached: VecDeque<Entry>,
     /// The last run of older entries that was read.
     fetched: VecDeque<Entry>,
-    /// An older entry that Raft has asked for in vain.
+    /// The first of some older entries that Raft has asked for, and that must be read from the disk.
     wanted: Cell<Option<u64>>,
 }
 

@@ -14,11 +14,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Messages to send, and what to tell Raft, once a write is on the disk.
 #[derive(Debug, Default)]
 pub struct AfterSync {
-    /// The last of Raft's readies that the write covers, or 0.
+    /// The number of the last of Raft's `Ready`s that the write covers, or 0.
     pub ready: u64,
-    /// They promise what the write makes true.
+    /// Votes and acknowledgements, which are true only once the write is synced.
     pub messages: Vec<(ReplicaId, PeerEnvelope)>,
-    /// It holds all that this incarnation needs in order to be trusted.
+    /// The incarnation that is trusted once this write is synced, if any.
     pub recovers: Option<Incarnation>,
 }
 
@@ -82,7 +82,7 @@ impl WriteQueue {
         entries.push(entry);
     }
 
-    /// Sees to it that there is a write, if only of the hard state.
+    /// The write that is being gathered. Calling this makes sure that there is one, if only of the hard state.
     pub fn next_write(&mut self) -> &mut Write {
         &mut self.next.get_or_insert_default().0
     }
@@ -91,7 +91,7 @@ impl WriteQueue {
         self.next.get_or_insert_default().1.recovers = Some(incarnation);
     }
 
-    /// What waits for the last write, unless all is synced.
+    /// What will be done once the latest write is synced. None if all is synced already.
     pub fn after_last_write(&mut self) -> Option<&mut AfterSync> {
         match (&mut self.next, &self.state) {
             (Some((_, after)), _) => Some(after),

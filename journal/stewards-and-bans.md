@@ -26,6 +26,8 @@ meters all stewards together, and a director keeps places for the operator's cal
 
 The notice is already repaired after any loss, so the count is too. The log also refuses a banned player's join, so a gate that is behind cannot let one in.
 
+That is how a gate hears quickly. It did not stop one that had heard nothing from serving: see [a-lease-on-the-ban-list.md](a-lease-on-the-ban-list.md).
+
 ## Moving a body
 
 A move could have been a leave and a join, which would have reset the body's input numbers, and needed a change wherever joins are counted. It is a *relocation*: the body arrives afresh as a joiner does, keeps

@@ -336,6 +336,12 @@ def a_gate_that_forgets_a_ban(record):
     record.knocks.append((player, gate, way, record.ended, record.ended, True, False))
 
 
+@caught_by(sessions.a_ban_holds)
+def a_gate_that_missed_a_ban(record):
+    player, _, done = record.bans[-1]
+    record.knocks.insert(0, (player, 0, "standby", done + SECOND, done + 2 * SECOND, True, False))
+
+
 @caught_by(sessions.a_ban_takes_at_most_a_second)
 def a_ban_late_by_a_millisecond(record):
     player, wait = next(ban for ban in sessions.calm_bans(record) if ban[1] <= SECOND)

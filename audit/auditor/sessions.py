@@ -56,13 +56,11 @@ def one_ticket_plays_in_one_place(record):
 
 
 def a_ban_holds(record):
-    """A join goes through the log. Standbys and spectators go by a gate's copy, which must never forget, even in a restart."""
-    bans, refused = {player: (asked, done) for player, asked, done in record.bans}, {}
-    for player, gate, way, sent, over, got_in, was_told in record.knocks:
-        if got_in and (way == "join" or refused.get((player, gate, way), sent) < sent):
+    """Every knock comes at least a second after its ban. No fault of a gate excuses letting one in, in any way."""
+    bans = {player: (asked, done) for player, asked, done in record.bans}
+    for player, gate, way, sent, _, got_in, _ in record.knocks:
+        if got_in:
             yield f"banned player {player} got in at {record.gates[gate]} by {way}, {(sent - bans[player][1]) / MS} ms after the ban"
-        if was_told:
-            refused.setdefault((player, gate, way), over)
     for session in record.sessions["banned"]:
         for _, player, _ in session.welcomes[:1]:
             if player in bans and (told(session, wire.BANNED) or 0) < bans[player][0]:
@@ -80,7 +78,6 @@ def calm_bans(record):
 def a_ban_takes_at_most_a_second(record):
     waits = dict(calm_bans(record))
     yield from (f"player {player} was served {wait / MS} ms after the ban" for player, wait in waits.items() if wait > SECOND)
-    yield from (f"a banned player got in: {knock}" for knock in record.knocks if knock[5] and knock[0] in waits)
 
 
 def silences(record):

@@ -39,7 +39,7 @@ def counts(record):
         "sessions of one ticket": (len(sessions.twins(record)), 3),
         "bans": (len(record.bans), 10 if record.timed else 2),
         "fresh tickets refused as banned": (len(refusals), 3 * len(record.gates)),
-        "standbys and spectators let in by a gate that had not heard of their ban": (sum(knock[5] for knock in record.knocks), 0),
+        "knocks that a failing gate left unanswered": (sum(not knock[5] and not knock[6] for knock in record.knocks), 0),
         "gates that refused the first ban after a power cut": (len(after_restart), 1 if restarts else 0),
         "intents seen to hold and then lapse": (sessions.lapses(record), 1 if record.timed else 0),
         "cues": (len(cues.confirmed(record)), 10),

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, PlayerId, TicketKey};
+use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, PlayerId, TicketKey, Time};
 use quayside_world::{BodyId, Tick, Venue, metres};
 use serde::{Deserialize, Serialize};
 
@@ -293,10 +293,23 @@ pub enum Sanction {
     Unbanned,
 }
 
-/// A gate to any control replica, when the notice counts more sanctions than the gate has heard of.
+/// A gate to every control replica, several times a second. Each replies with any [`Sanctions`] that the gate lacks, and then a [`LogPosition`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PullSanctions {
     pub heard: u64,
+    /// By the gate's clock.
+    pub asked: Time,
+}
+
+/// How far a replica's log had got when it read a gate's question.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub asked: Time,
+    /// The index of its last entry, committed or not.
+    pub last: u64,
+    /// The entries up to this one are committed, and hold no more than so many `sanctions`.
+    pub applied: u64,
+    pub sanctions: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -153,6 +153,23 @@ const _: () = {
     );
 };
 
+// Bans (`gate::sessions::ban_lease`).
+
+/// A gate serves players for this long after it last asked about bans and had a majority's answer.
+pub const BAN_LEASE: Duration = Duration::from_millis(880);
+pub const RENEW_BAN_LEASE_EVERY: Duration = Duration::from_millis(100);
+
+const _: () = {
+    assert!(
+        micros(BAN_LEASE) * 10 / 9 < 990_000,
+        "by a clock that is falling back by a tenth, a ban would take over a second"
+    );
+    assert!(
+        micros(BAN_LEASE) > 2 * micros(RENEW_BAN_LEASE_EVERY) + 2 * micros(QUORUM_PATIENCE),
+        "replacing the control group's leader would stop every gate"
+    );
+};
+
 // A player who falls silent (P6).
 
 /// How often a gate tells the shards whom it has heard.

@@ -31,6 +31,7 @@ fn a_stewards_calls_hold_under_every_fault() {
             sum(|it| it.faults)
         );
         assert!(bans > 10 && moves > 10, "the steward did little in {weather:?}");
+        assert!(sum(|show| show.gatecrasher_served) > 100, "the gatecrasher was hardly ever let in");
         assert!(weather != Weather::Calm || slowest < Duration::from_millis(200), "{slowest:?}");
     }
 }

@@ -35,6 +35,8 @@ pub enum Update {
     Snapshot(Snapshot),
     Peers(PeerTable),
     Sanctions(Arc<Sanctions>),
+    /// With the sanctions so far, the gate may serve until then.
+    BanLease(Time),
     Drain,
 }
 
@@ -207,6 +209,10 @@ impl Part for Backend {
             (Address::Gate(gate), Message::GateHeartbeat(beat)) => self.peers.hear_heartbeat(now, gate, beat),
             (_, Message::Sanctions(news)) => {
                 self.updates.extend(self.sanctions.hear(news).map(Update::Sanctions))
+            }
+            (Address::Log(_, replica), Message::LogPosition(position)) => {
+                let lease = self.sanctions.hear_position(replica, position, self.layout);
+                self.updates.extend(lease.map(Update::BanLease));
             }
             (_, Message::Partners(partners)) => self.peers.set_regulars(partners.gates),
             (_, Message::Relief(relief)) => {

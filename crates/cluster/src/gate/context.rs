@@ -14,6 +14,8 @@ pub struct Context {
     /// None until the control group has been heard.
     pub config: Option<Config>,
     pub announcements: Announcements,
+    /// Until then no ban that the gate lacks can be a second old. See `sessions::ban_lease`.
+    pub ban_lease: Time,
 }
 
 /// The control group's notice, and what players are told of it.
@@ -25,18 +27,24 @@ pub struct Config {
 }
 
 impl Context {
-    /// Returns the new terms, if players must be told of them.
-    pub fn hear_notice(&mut self, notice: Arc<Notice>) -> Option<Terms> {
+    /// A gate that may have missed a ban welcomes nobody and shows nobody anything. It still takes inputs to the log,
+    /// which knows, and answers them. Its partners see that it sends no final ticks, and step in.
+    pub fn may_serve(&self) -> bool {
+        self.now < self.ban_lease
+    }
+
+    /// Returns whether players must be told of new terms.
+    pub fn hear_notice(&mut self, notice: Arc<Notice>) -> bool {
         if let Some(config) = &mut self.config
             && config.notice.schedule == notice.schedule
             && config.notice.venue == notice.venue
         {
             config.notice = notice;
-            return None;
+            return false;
         }
         let venue = describe_venue(&notice.venue);
         let terms = Terms { version: notice.version, schedule: notice.schedule, venue: venue_tag(&venue) };
         self.config = Some(Config { notice, terms, venue });
-        Some(terms)
+        true
     }
 }

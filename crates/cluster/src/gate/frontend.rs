@@ -167,6 +167,7 @@ impl Frontend {
                 player.hear_partnered(serial, state, context.announcements.latest().next())
             }
             Up::AskExact { tick, body } => lookups.exact.ask(now, (tick, body), context, player, outgoing),
+            Up::Who(_) if !context.may_serve() => {}
             Up::Who(question) => lookups.people.hear_player(now, question, player, outgoing),
             Up::AskVenue { offset } => {
                 context
@@ -190,6 +191,10 @@ impl Frontend {
                 self.sessions.partners.peers = peers;
             }
             Update::Sanctions(news) => self.sessions.impose(&news, &self.context, &mut self.connections),
+            Update::BanLease(until) => {
+                self.context.ban_lease = until;
+                self.connections.send_waiting_welcomes(&self.context);
+            }
             Update::Drain => self.sessions.start_drain(),
         }
     }
@@ -200,10 +205,8 @@ impl Frontend {
         if let Some(old) = context.config.as_ref().filter(|old| old.notice.cast.id != notice.cast.id) {
             self.lookups.exact.recast(&old.notice.cast, &notice.cast, context.announcements.latest());
         }
-        if let Some(terms) = context.hear_notice(notice) {
-            for player in connections.players.iter_mut() {
-                player.send(context.now, player.welcome(terms), &mut connections.outgoing);
-            }
+        if context.hear_notice(notice) {
+            connections.welcome_all(context);
         }
     }
 
@@ -235,6 +238,7 @@ impl Frontend {
             (Address::Director(_), Message::Relief(relief)) => {
                 sessions.hear_relief(now, relief, egress.is_overloaded(), connections);
             }
+            (_, Message::People(_) | Message::ExactReply(_)) if !context.may_serve() => {}
             (_, Message::People(people)) => {
                 lookups.people.hear_control(now, people, &mut connections.players, &mut connections.outgoing);
             }
@@ -264,7 +268,7 @@ impl Frontend {
         );
 
         let Connections { players, outgoing, .. } = connections;
-        egress.wake(now, notice.schedule, players, &mut sessions.partners, outgoing);
+        egress.wake(now, notice.schedule, context.may_serve(), players, &mut sessions.partners, outgoing);
         if let players @ 1.. = sessions.take_sent_on() {
             out.note(Event::SentOn { players });
         }

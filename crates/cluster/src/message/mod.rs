@@ -19,7 +19,7 @@ pub use self::replica::*;
 pub use self::scene::*;
 pub use self::sim::*;
 pub use self::survey::*;
-use crate::calls::{Call, CallReply, PullSanctions, Sanctions};
+use crate::calls::{Call, CallReply, LogPosition, PullSanctions, Sanctions};
 use crate::control::Proposal;
 use crate::finality::Announcement;
 use crate::permissions::{Kind, Route};
@@ -73,6 +73,7 @@ messages! {
     CallReply: Control => Director;
     PullSanctions: Gate => Control;
     Sanctions: Control => Gate;
+    LogPosition: Control => Gate;
 
     // Within the log.
     PeerEnvelope: Control | Shard => Control | Shard;

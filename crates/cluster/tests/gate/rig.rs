@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
+use quayside_cluster::calls::{LogPosition, PullSanctions};
 use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
 use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
@@ -291,6 +292,11 @@ impl Rig {
                     bodies,
                 };
                 self.committing.push_back((self.now + COMMIT, to, people.into()));
+            }
+            (_, Message::PullSanctions(PullSanctions { asked, .. })) => {
+                let sanctions = self.notice.admission.sanctions;
+                let position = LogPosition { asked, last: sanctions, applied: sanctions, sanctions };
+                self.committing.push_back((self.now + COMMIT, to, position.into()));
             }
             (_, Message::Usher(usher)) => self.usher(to, usher),
             (_, Message::Subscribe(subscribe)) => {

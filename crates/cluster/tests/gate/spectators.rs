@@ -1,9 +1,12 @@
 //! Those who watch without a body.
 
-use quayside_cluster::Address;
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::calls::{Sanction, Sanctions};
 use quayside_cluster::gate::{Carrier, ConnectionId};
+use quayside_cluster::{Address, Message};
 use quayside_wire::{
     Area, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, Tier,
     Time, Turnaway, Up, VERSION, Watch,
@@ -13,7 +16,7 @@ use quayside_world::{BodyId, InputNumber, Place, PlayerRole};
 use crate::audience::{Line, Viewer, watch};
 use crate::crowd::Crowd;
 use crate::inputs::input;
-use crate::rig::{Rig, ms};
+use crate::rig::{Loss, Rig, ms};
 use crate::small_venue;
 
 /// The rig's log has no body for this player, and would turn them away.
@@ -156,4 +159,69 @@ fn a_banned_spectator_is_sent_nothing_more_and_can_neither_resume_nor_stand_by_u
     impose(&mut rig, 3, PLAYER, Sanction::Unbanned);
     come(&mut rig, 4, 2);
     assert_eq!((rig.gate.players(), rig.closes.len()), (1, 3));
+}
+
+fn is_served(rig: &Rig, connection: u32) -> bool {
+    rig.heard(connection).any(|(_, it)| matches!(it, Down::Welcome(_) | Down::Frame(_) | Down::Ready))
+}
+
+fn stand_by(rig: &mut Rig, connection: u32) {
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+    rig.say(connection, Seat(0), Up::StandBy { ticket: &ticket() });
+    rig.run(ms(50));
+}
+
+/// Scenes and announcements still come, so nothing else tells the gate that it is out of touch.
+#[test]
+fn a_gate_that_hears_only_a_minority_of_the_control_group_serves_nobody_until_it_hears_more() {
+    let mut rig = small_venue();
+    let lose_from = |first: u8| -> Loss {
+        Box::new(move |from, _| matches!(from, Address::Log(Group::Control, it) if it.0 >= first))
+    };
+    come(&mut rig, 1, 1);
+    for (first_lost, serves) in [(2, true), (1, false)] {
+        rig.lose = lose_from(first_lost);
+        rig.run(ms(1000));
+        rig.packets.clear();
+        rig.run(ms(100));
+        assert_eq!(is_served(&rig, 1), serves);
+    }
+    come(&mut rig, 2, 2);
+    stand_by(&mut rig, 3);
+    assert!(!is_served(&rig, 2) && !is_served(&rig, 3));
+
+    rig.lose = lose_from(2);
+    rig.run(ms(100));
+    assert!(rig.heard(2).any(|(_, it)| matches!(it, Down::Welcome(_))) && rig.scenes(2).count() > 0);
+}
+
+#[test]
+fn a_gate_that_wakes_from_a_pause_believes_no_answer_that_waited_for_it() {
+    let mut rig = small_venue();
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let queue = answers.clone();
+    rig.lose = Box::new(move |from, message| {
+        let waits = matches!(message, Message::LogPosition(_));
+        queue.borrow_mut().extend(waits.then(|| (from, message.clone())));
+        waits
+    });
+    rig.run(ms(150));
+    rig.paused_until = rig.now + ms(1000);
+    rig.run(ms(1000));
+    // A ban has been logged meanwhile, and the sanction itself is slow to come.
+    rig.notice.admission.sanctions = 1;
+    rig.lose = Box::new(|_, _| false);
+    assert!(answers.borrow().len() >= 3);
+    answers.take().into_iter().for_each(|(from, answer)| rig.tell(from, answer));
+    come(&mut rig, 1, 1);
+    stand_by(&mut rig, 2);
+    assert!(!is_served(&rig, 1) && !is_served(&rig, 2));
+
+    let sanctions = vec![(PlayerId(PLAYER.into()), Sanction::Banned(rig.tick()))];
+    let news = Sanctions { after: Some(0), sanctions, count: 1 };
+    rig.tell(Address::Log(Group::Control, ReplicaId(0)), news.into());
+    rig.run(ms(200));
+    assert!(!is_served(&rig, 1) && !is_served(&rig, 2));
+    rig.closes.sort_by_key(|&(connection, _)| connection);
+    assert_eq!(rig.closes, [1, 2].map(|nth| (ConnectionId(nth), Reason::Banned)));
 }

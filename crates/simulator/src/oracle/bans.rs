@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::calls::{Action, Call, CallId, CallRecord, CallReply, Reply, Request};
 use quayside_cluster::control::Orders;
-use quayside_wire::{Down, PlayerId, envelopes};
+use quayside_wire::{CueDown, Down, Finding, PlayerId, envelopes};
 use quayside_world::BodyId;
 
 use super::{Breach, Summary, promise};
@@ -19,7 +19,7 @@ pub struct Bans {
     /// When each was called for and when confirmed, until its unban is called for.
     in_force: BTreeMap<PlayerId, (Duration, Duration)>,
     unbanned: BTreeMap<PlayerId, CallId>,
-    /// The longest from a call to a gate's last frame or welcome for its player.
+    /// The longest from a call to a gate's last serving its player.
     slowest: Duration,
 }
 
@@ -52,19 +52,10 @@ impl Bans {
         Ok(expelled_by(record).map(|body| (body, *called)))
     }
 
-    /// `is_timed` unless a fault may have kept the ban from this gate.
-    pub fn sent(
-        &mut self,
-        now: Duration,
-        player: PlayerId,
-        packet: &[u8],
-        is_timed: impl Fn(Duration) -> bool,
-    ) -> Result<(), Breach> {
-        let Some(&(called, confirmed)) = self.in_force.get(&player).filter(|it| is_timed(it.1)) else {
-            return Ok(());
-        };
-        let serves = |envelope| matches!(Down::decode(envelope), Ok(Some(Down::Frame(_) | Down::Welcome(_))));
-        if envelopes(packet).flatten().any(serves) {
+    /// No fault excuses a gate, however long it has kept the ban from it.
+    pub fn sent(&mut self, now: Duration, player: PlayerId, packet: &[u8]) -> Result<(), Breach> {
+        let Some(&(called, confirmed)) = self.in_force.get(&player) else { return Ok(()) };
+        if serves(packet) {
             self.slowest = self.slowest.max(now - called);
             promise!(
                 11,
@@ -124,6 +115,16 @@ impl Bans {
         summary.slowest_ban = self.slowest;
         Ok(expelled)
     }
+}
+
+/// Whether the packet lets someone in, or shows them anything of the show.
+pub fn serves(packet: &[u8]) -> bool {
+    let mut messages = envelopes(packet).flatten().filter_map(|envelope| Down::decode(envelope).ok()?);
+    messages.any(|message| match message {
+        Down::Welcome(_) | Down::Ready | Down::Frame(_) | Down::Crowd(_) | Down::Who(_) => true,
+        Down::Cue(CueDown::Cues { .. }) | Down::Exact { finding: Finding::Found(..), .. } => true,
+        _ => false,
+    })
 }
 
 fn expelled_by(call: &CallRecord) -> Option<BodyId> {

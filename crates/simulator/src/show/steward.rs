@@ -10,7 +10,7 @@ use quayside_cluster::{Address, Message};
 use quayside_wire::{Area, PlayerId};
 use rand::RngExt;
 
-use super::Show;
+use super::{GATECRASHER, Show};
 use crate::agenda::Happening;
 use crate::concert;
 
@@ -21,6 +21,7 @@ const TOKEN: TokenHash = TokenHash([7; 32]);
 
 #[derive(Default)]
 pub struct Steward {
+    turns: u64,
     calls: u64,
     waiting: Option<Call>,
     /// Each with when they may come back.
@@ -43,6 +44,10 @@ impl Steward {
 impl Show {
     pub(super) fn stewards_turn(&mut self) {
         self.agenda.after(TURN, Happening::StewardsTurn);
+        self.steward.turns += 1;
+        if self.script.steward {
+            self.crash_a_gate(self.steward.turns);
+        }
         if self.steward.waiting.is_none()
             && let Some(action) = self.next_action()
         {
@@ -69,10 +74,12 @@ impl Show {
             return concert::operate(&mut self.dice).filter(|_| !*is_finishing);
         }
         let player = PlayerId(self.dice.random_range(0..self.script.players as u64));
-        match self.dice.random_range(0..10) {
+        let roll = self.dice.random_range(0..10);
+        let player = if roll == 5 { PlayerId(GATECRASHER as u64) } else { player };
+        match roll {
             _ if *is_finishing => None,
             _ if *calls == 0 => Some(Action::Appoint { name: "ada".into(), token: TOKEN }),
-            0 | 1 if banned.iter().all(|&(other, _)| other != player) => {
+            0 | 1 | 5 if banned.iter().all(|&(other, _)| other != player) => {
                 banned.push_back((player, now + BAN_LASTS));
                 Some(Action::Ban { player, reason: String::new() })
             }

@@ -30,6 +30,8 @@ pub struct Connections {
     /// Those whose number of players the shell has yet to be told.
     recounted: BTreeSet<ConnectionId>,
     holders: Holders,
+    /// Those whose welcome waits until the gate may serve again.
+    unwelcomed: BTreeSet<BodyId>,
     pub players: Players,
     pub outgoing: Outgoing,
 }
@@ -158,9 +160,20 @@ impl Connections {
     }
 
     pub fn welcome(&mut self, context: &Context, body: BodyId) {
-        if let (Some(player), Some(config)) = (self.players.get(body), &context.config) {
+        if !context.may_serve() {
+            self.unwelcomed.insert(body);
+        } else if let (Some(player), Some(config)) = (self.players.get(body), &context.config) {
             player.send(context.now, player.welcome(config.terms), &mut self.outgoing);
         }
+    }
+
+    pub fn welcome_all(&mut self, context: &Context) {
+        let bodies = Vec::from_iter(self.players.iter().map(|player| player.body));
+        bodies.into_iter().for_each(|body| self.welcome(context, body));
+    }
+
+    pub fn send_waiting_welcomes(&mut self, context: &Context) {
+        std::mem::take(&mut self.unwelcomed).into_iter().for_each(|body| self.welcome(context, body));
     }
 
     pub fn pong(&mut self, outlet: Outlet, seat: Seat, pong: Pong) {
@@ -282,6 +295,7 @@ impl Connections {
 
         self.holders.sweep(now, |connection| self.by_id.contains_key(&connection));
         self.players.forget_rested_meters(now);
+        self.unwelcomed.retain(|&body| self.players.get(body).is_some());
         self.players.iter_mut().for_each(|player| player.silent += 1);
         let idle = "this seat has sent nothing for 30 seconds; send a ping every second or two";
         self.close_players(Reason::Idle, idle, |player| player.silent > IDLE_SECONDS);

@@ -152,6 +152,7 @@ impl Egress {
         &mut self,
         now: Time,
         schedule: Schedule,
+        may_serve: bool,
         players: &mut Players,
         partners: &mut Matchmaker,
         outgoing: &mut Outgoing,
@@ -171,7 +172,7 @@ impl Egress {
         let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
         let (snapshots, slice) = (&self.snapshots, self.slice());
         let show = Show { now, schedule, pace, round: self.tick, snapshots };
-        let mut sender = Sender { show, frame: &mut self.frame, found: &mut self.found, outgoing };
+        let mut sender = Sender { show, may_serve, frame: &mut self.frame, found: &mut self.found, outgoing };
         self.cover.advance(players.slots(), slice, |slot| {
             let Some(player) = players.at(Slot(slot as u32)) else { return false };
             cover::aim(player, &partners.peers).is_some_and(|last| sender.send_finals(player, last))
@@ -249,6 +250,8 @@ impl Round {
 /// Writes frames, from one moment's snapshots.
 struct Sender<'a> {
     show: Show<'a>,
+    /// If not, rounds go on and send nothing, so partners hear that no final tick was sent.
+    may_serve: bool,
     frame: &'a mut FrameBuilder,
     found: &'a mut Neighbours,
     outgoing: &'a mut Outgoing,
@@ -258,6 +261,9 @@ impl Sender<'_> {
     /// If the player `may_be_covered`, what their partner would send is taken to have been sent. Returns whether their
     /// traffic had room for the frame.
     fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) -> bool {
+        if !self.may_serve {
+            return true;
+        }
         let Show { now, pace, .. } = self.show;
         self.offer_cues(player);
         let ticks = pace.period().div_duration_f32(TICK).round() as usize;
@@ -295,6 +301,9 @@ impl Sender<'_> {
 
     /// Sends the final ticks up to `last`, and nothing else. Returns whether there were any.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
+        if !self.may_serve {
+            return false;
+        }
         self.offer_cues(player);
         let first = player.sight.next_final;
         loop {

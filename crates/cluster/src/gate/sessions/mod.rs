@@ -1,5 +1,6 @@
 //! Who gets a seat, and who loses one: hellos, the control group's decisions, bans, and a gate that is leaving.
 
+mod ban_lease;
 mod bans;
 mod door;
 mod drain;
@@ -15,8 +16,8 @@ use quayside_wire::{
 };
 use quayside_world::{BodyId, PlayerRole};
 
+pub use self::ban_lease::SanctionFeed;
 use self::bans::BanList;
-pub use self::bans::SanctionFeed;
 pub use self::door::Hello;
 use self::door::{Arrival, Door};
 use self::drain::{DRAINING, Drain};
@@ -145,6 +146,7 @@ impl Sessions {
     pub fn impose(&mut self, news: &Sanctions, context: &Context, connections: &mut Connections) {
         self.bans.hear(news, context.announcements.latest());
         spectators::impose(&self.bans, connections);
+        self.standbys.impose(&self.bans, connections);
         let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
         let ended =
             connections.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
@@ -248,9 +250,7 @@ impl Sessions {
         connections: &mut Connections,
     ) {
         let (connection, seat) = (caller.outlet.connection, caller.seat);
-        let knows_bans =
-            context.config.as_ref().is_some_and(|it| !self.bans.is_unknown(it.notice.admission.sanctions));
-        if !self.door.has_room_for(connection) || !knows_bans {
+        if !self.door.has_room_for(connection) || context.config.is_none() {
             return;
         }
         connections.reserve(caller, arrived);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use quayside_wire::{Down, PlayerId, Reason, Seat, Time};
 
+use super::bans::BanList;
 use super::drain::DRAINING;
 use crate::gate::connections::{Caller, ConnectionId, Connections, Outlet, SeatState};
 use crate::gate::context::Context;
@@ -43,6 +44,14 @@ impl Standbys {
         self.0.retain(|_, &mut (connection, seat)| stands_by(connections, connection, seat));
     }
 
+    pub fn impose(&mut self, bans: &BanList, connections: &mut Connections) {
+        for (_, (connection, seat)) in self.0.extract_if(.., |&player, _| bans.has(player)) {
+            if stands_by(connections, connection, seat) {
+                connections.close_seat(connection, seat, Reason::Banned, Reason::Banned.ending());
+            }
+        }
+    }
+
     pub fn dismiss(&mut self, connections: &mut Connections) {
         self.sweep(connections);
         for (connection, seat) in std::mem::take(&mut self.0).into_values() {
@@ -52,7 +61,7 @@ impl Standbys {
 }
 
 pub fn say_ready(now: Time, outlet: Outlet, seat: Seat, context: &Context, connections: &mut Connections) {
-    let Some(config) = &context.config else { return };
+    let Some(config) = context.config.as_ref().filter(|_| context.may_serve()) else { return };
     if now < config.terms.schedule.start_of(context.announcements.latest()) + OUT_OF_TOUCH_AFTER {
         connections.outgoing.send(outlet, seat, Down::Ready);
     }

@@ -96,6 +96,11 @@ impl Consensus {
         self.is_trusted() && self.raft.committed() > 0 && self.raft.others().all(has_recovered)
     }
 
+    /// The indexes of an entry that the machine has applied, and of the last in the log.
+    pub fn applied_and_last(&self) -> (u64, u64) {
+        (self.raft.applied(), self.raft.last().index)
+    }
+
     pub fn term_led(&self) -> Option<u64> {
         (self.raft.role() == RaftRole::Leader).then_some(self.raft.term())
     }

@@ -1,8 +1,9 @@
 //! What operators and stewards ask of a running show, and what the log records of it. See `docs/stewards.md`.
 //!
-//! A call reaches the control group's leader through a director. An action is answered once it is committed, and a
-//! query from the leader's state. The log itself decides who may do what, so dismissing a steward takes effect at once.
+//! A call reaches the control group's leader through a director. An action or a search for a player is answered once it is
+//! committed, and any other query at once, from the leader's state. The log itself decides who may do what, so dismissing a steward takes effect at once.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
@@ -53,6 +54,17 @@ pub enum Request {
     Ask(Query),
 }
 
+impl Request {
+    /// None for one that only reads a list, as the console does all the time.
+    pub fn to_log(&self) -> Option<Cow<'_, Action>> {
+        match self {
+            Request::Act(action) => Some(Cow::Borrowed(action)),
+            Request::Ask(Query::Find(search)) => Some(Cow::Owned(Action::Find(search.clone()))),
+            Request::Ask(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     /// Ends the player's session and takes their body out. They may join again.
@@ -91,11 +103,13 @@ pub enum Action {
     Set(SetCommand),
     /// Only for the record, as of a drain, which does not go through the log.
     Note(String),
+    /// The record of a [`Query::Find`].
+    Find(Search),
 }
 
 impl Action {
     pub fn is_open_to_stewards(&self) -> bool {
-        self.player().is_some()
+        self.player().is_some() || matches!(self, Action::Find(_))
     }
 
     pub fn player(&self) -> Option<PlayerId> {
@@ -118,6 +132,7 @@ impl Action {
             Action::Remove { reason: text, .. }
             | Action::Ban { reason: text, .. }
             | Action::Note(text)
+            | Action::Find(Search::Name(text))
             | Action::Move { to: Area::Zone(text), .. }
                 if text.len() > MAX_TEXT_BYTES || text.chars().any(char::is_control) =>
             {
@@ -177,6 +192,9 @@ impl fmt::Display for Action {
             Action::Set(SetCommand::Skip) => write!(f, "skip to the next item of the set list"),
             Action::Set(SetCommand::Stop) => write!(f, "stop the set list"),
             Action::Note(text) => write!(f, "{text}"),
+            Action::Find(Search::Name(name)) => write!(f, "look for the name {name:?}"),
+            Action::Find(Search::Player(player)) => write!(f, "look up player {}", player.0),
+            Action::Find(Search::Body(body)) => write!(f, "look up body {}", body.0),
         }
     }
 }
@@ -259,7 +277,7 @@ pub enum CallError {
     UnknownCaller,
     #[error("only the operator may do that")]
     NotAllowed,
-    #[error("a reason or a note is one line of at most {MAX_TEXT_BYTES} bytes")]
+    #[error("a reason, a note or a name to look for is one line of at most {MAX_TEXT_BYTES} bytes")]
     BadText,
     #[error("a steward's name is 1 to {MAX_NAME_BYTES} letters, digits and -_.@, and is not `{OPERATOR}`")]
     BadName,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::address::{DirectorId, NodeId, numbered};
 use crate::archive::Head;
 use crate::calls::CallRecord;
-use crate::cues::PerformersCue;
+use crate::cues::{PerformersCue, SetChange};
 use crate::finality::Checkpoint;
 use crate::lineage::Lineage;
 
@@ -57,6 +57,8 @@ pub struct Orders {
     pub rules: Option<u32>,
     /// Those that the log has taken since the orders before, by number. Each is for a later tick, and moves no body.
     pub cues: Vec<Cue>,
+    /// If a command has changed the set list since the orders before.
+    pub set: Option<SetChange>,
     /// The digests that were announced for some earlier ticks, each recorded once, for replay to match.
     pub announced: Vec<(Tick, Digest)>,
     /// What operators and stewards have asked for since the tick before.

@@ -3,6 +3,7 @@
 //! The [`CueBook`] is logged state, so every replica numbers the same cues alike and runs the set list to the same
 //! tick. Gates and directors follow its public half, the [`CueSheet`].
 
+mod programme;
 mod set_list;
 mod sheet;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use quayside_wire::{Cue, CueDraft, CueNumber, CueRefusal, CueVerdict};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
+pub use self::programme::{Programme, SetChange};
 use self::set_list::Runner;
 pub use self::set_list::{BadSetList, Item, ItemCue, SetCommand, SetList, SetStatus};
 pub use self::sheet::{CueSheet, Posted};
@@ -30,8 +32,6 @@ const MOST_OPEN: usize = 64;
 const MOST_OPEN_FOR_PERFORMERS: usize = 48;
 /// Every cue costs every player a packet, so all performers together may give so many in so many ticks.
 const PERFORMERS_RATE: (usize, u64) = (8, 4 * TICKS_PER_SECOND);
-/// More than the log could ever take in a tick. A new generation's numbers start above all that came before.
-const NUMBERS_IN_A_TICK: u64 = 1000;
 
 /// A performer's cue, as their gate passes it on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,23 +47,20 @@ pub struct CueBook {
     runner: Option<Runner>,
     /// These go into the next orders, and so into history.
     unrecorded: Vec<Cue>,
+    set_change: Option<SetChange>,
 }
 
 impl CueBook {
-    /// Of a generation that opens after this tick.
-    pub fn opening(tick: Tick) -> CueBook {
-        CueBook {
-            sheet: CueSheet::numbered_after(CueNumber(tick.0 * NUMBERS_IN_A_TICK)).into(),
-            ..CueBook::default()
-        }
-    }
-
     pub fn sheet(&self) -> &Arc<CueSheet> {
         &self.sheet
     }
 
     pub fn unrecorded(&self) -> &[Cue] {
         &self.unrecorded
+    }
+
+    pub fn set_change(&self) -> Option<SetChange> {
+        self.set_change.clone()
     }
 
     /// Takes a cue from the operator, or `by` a performer, or changes nothing.
@@ -101,11 +98,17 @@ impl CueBook {
         let drafts = Runner::obey(&mut self.runner, command, tick)?;
         drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft));
         self.show_set(tick);
+        let change = self.set_change.get_or_insert_default();
+        change.playhead = self.runner.as_ref().map(|runner| runner.at);
+        if let SetCommand::Run(list) = command {
+            change.list = Some(list.clone());
+        }
         Ok(())
     }
 
     /// Called for every tick, with the cues that its orders have recorded and the bodies that leave in it.
     pub fn seal(&mut self, tick: Tick, recorded: &[Cue], leavers: impl Iterator<Item = BodyId>) {
+        self.set_change = None;
         self.unrecorded.retain(|cue| recorded.last().is_none_or(|last| cue.number > last.number));
         for body in leavers {
             if self.sheet.has_verdicts_for(body) {

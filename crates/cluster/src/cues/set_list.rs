@@ -111,9 +111,14 @@ impl Item {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Runner {
-    list: Arc<SetList>,
+    pub list: Arc<SetList>,
+    pub at: Playhead,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Playhead {
     item: usize,
     /// The item's cues before this many ticks have been given.
     position: u32,
@@ -128,19 +133,22 @@ impl Runner {
         tick: Tick,
     ) -> Result<Vec<CueDraft>, BadSetList> {
         let ending = |draft: CueDraft| CueDraft { tick, topic: draft.topic, ..CueDraft::default() };
-        let playing = slot.iter().filter(|runner| !runner.paused);
+        let playing = slot.iter().filter(|runner| !runner.at.paused);
         let mut drafts = Vec::from_iter(playing.flat_map(|runner| runner.holding(tick)).map(ending));
         match (command, slot.as_mut()) {
             (SetCommand::Run(list), _) => {
                 list.check()?;
-                *slot = Some(Runner { list: list.clone(), item: 0, position: 0, paused: false });
+                *slot = Some(Runner { list: list.clone(), at: Playhead::default() });
             }
             (_, None) => return Err(BadSetList::NoneRuns),
-            (SetCommand::Pause, Some(runner)) => runner.paused = true,
+            (SetCommand::Pause, Some(runner)) => runner.at.paused = true,
             (SetCommand::Resume, Some(runner)) => {
-                drafts = if std::mem::take(&mut runner.paused) { runner.holding(tick) } else { Vec::new() };
+                drafts =
+                    if std::mem::take(&mut runner.at.paused) { runner.holding(tick) } else { Vec::new() };
             }
-            (SetCommand::Skip, Some(runner)) => (runner.item, runner.position) = (runner.item + 1, 0),
+            (SetCommand::Skip, Some(runner)) => {
+                (runner.at.item, runner.at.position) = (runner.at.item + 1, 0)
+            }
             (SetCommand::Stop, Some(_)) => *slot = None,
         }
         slot.take_if(|runner| runner.is_over());
@@ -149,35 +157,36 @@ impl Runner {
 
     /// Goes on by a tick. Returns the cues for `tick`, and whether it is the last of its item.
     pub fn advance(&mut self, tick: Tick) -> (Vec<CueDraft>, bool) {
-        if self.paused {
+        if self.at.paused {
             return (Vec::new(), false);
         }
-        let (item, position) = (&self.list.items[self.item], self.position);
+        let (item, position) = (&self.list.items[self.at.item], self.at.position);
         let due = item.cues[item.cues.partition_point(|cue| cue.at < position)..].iter();
         let drafts =
             due.take_while(|cue| cue.at == position).map(|cue| item.draft(cue, position, tick)).collect();
         let is_last = position + 1 == item.ticks;
-        (self.item, self.position) = if is_last { (self.item + 1, 0) } else { (self.item, position + 1) };
+        (self.at.item, self.at.position) =
+            if is_last { (self.at.item + 1, 0) } else { (self.at.item, position + 1) };
         (drafts, is_last)
     }
 
     pub fn is_over(&self) -> bool {
-        self.item == self.list.items.len()
+        self.at.item == self.list.items.len()
     }
 
     pub fn status(&self, tick: Tick) -> SetStatus {
         let items = self.list.items.iter().map(|item| (item.title.clone(), item.ticks)).collect();
-        SetStatus { items, item: self.item, position: self.position, tick, paused: self.paused }
+        SetStatus { items, item: self.at.item, position: self.at.position, tick, paused: self.at.paused }
     }
 
     fn holding(&self, tick: Tick) -> Vec<CueDraft> {
-        let item = &self.list.items[self.item];
-        let given = item.cues.iter().take_while(|cue| cue.at < self.position);
+        let item = &self.list.items[self.at.item];
+        let given = item.cues.iter().take_while(|cue| cue.at < self.at.position);
         let mut latest = BTreeMap::new();
         given.for_each(|cue| _ = latest.insert(&cue.topic, cue));
         latest
             .into_values()
-            .map(|cue| item.draft(cue, self.position, tick))
+            .map(|cue| item.draft(cue, self.at.position, tick))
             .filter(|draft| draft.lasts > 0)
             .collect()
     }

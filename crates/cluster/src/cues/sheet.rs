@@ -14,6 +14,8 @@ const KEPT_TICKS: u64 = 90 * TICKS_PER_SECOND;
 const MOST_KEPT: usize = 128;
 /// For each performer.
 const MOST_VERDICTS: usize = 16;
+/// More than the log could ever take in a tick. A new generation's numbers start above all that came before.
+const NUMBERS_IN_A_TICK: u64 = 1000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CueSheet {
@@ -37,8 +39,8 @@ pub struct Posted {
 }
 
 impl CueSheet {
-    pub(super) fn numbered_after(last: CueNumber) -> CueSheet {
-        CueSheet { last, ..CueSheet::default() }
+    pub(super) fn numbered_from(opening: Tick) -> CueSheet {
+        CueSheet { last: CueNumber(opening.0 * NUMBERS_IN_A_TICK), ..CueSheet::default() }
     }
 
     pub fn last(&self) -> CueNumber {

@@ -1,6 +1,7 @@
 use quayside_wire::{PlayerId, SessionId};
 
 use super::*;
+use crate::control::Orders;
 
 const SINGER: BodyId = BodyId(1);
 
@@ -10,6 +11,8 @@ struct Log {
     book: CueBook,
     sealed: Tick,
     history: Vec<Cue>,
+    /// As `restore` would work it out from those orders.
+    followed: Programme,
 }
 
 impl Log {
@@ -19,6 +22,8 @@ impl Log {
             self.book = postcard::from_bytes(&postcard::to_stdvec(&self.book).unwrap()).unwrap();
             let recorded = self.book.unrecorded().to_vec();
             self.sealed = self.sealed.next();
+            let (cues, set) = (recorded.clone(), self.book.set_change());
+            self.followed.follow(&Orders { tick: self.sealed, cues, set, ..Orders::default() });
             self.book.seal(self.sealed, &recorded, std::iter::empty());
             self.history.extend(recorded);
         }
@@ -145,4 +150,60 @@ fn a_bad_set_list_leaves_the_one_that_runs_alone() {
     bad.items[1].cues[1].at = 300;
     assert_eq!(log.book.command(log.sealed, &SetCommand::Run(bad.into())), Err(BadSetList::Timing(2)));
     assert_eq!(*log.book.sheet(), before);
+}
+
+/// All that holds or is to come, with its tick counted from `origin`.
+fn ahead(log: &Log, origin: Tick) -> Vec<(i64, u32, u32, String, Option<BodyId>)> {
+    let open = log.book.sheet().posted().iter().filter(|posted| posted.ends > log.sealed);
+    let describe = |Posted { cue: Cue { by, says, .. }, .. }: &Posted| {
+        let text = format!("{} {}", says.topic, says.data);
+        (says.tick.0 as i64 - origin.0 as i64, says.lasts, says.elapsed, text, *by)
+    };
+    open.map(describe).collect()
+}
+
+#[test]
+fn a_generation_that_ends_in_any_tick_hands_on_a_show_that_goes_on_as_it_would_have() {
+    let play_to = |last: u64| {
+        let mut log = Log::default();
+        for tick in 0..last {
+            match tick {
+                3 => _ = log.give(Some(SINGER), draft("lights", 0, u32::MAX)).unwrap(),
+                5 => _ = log.give(None, draft("lights", 500, 100)).unwrap(),
+                10 | 470 => log.command_then_run(SetCommand::Run(two_songs().into()), 0),
+                100 => log.command_then_run(SetCommand::Pause, 0),
+                150 => log.command_then_run(SetCommand::Resume, 0),
+                400 => log.command_then_run(SetCommand::Skip, 0),
+                560 => log.command_then_run(SetCommand::Stop, 0),
+                _ => {}
+            }
+            log.run(1);
+        }
+        log
+    };
+    let opening = Tick(9000);
+    for last in (0..600).step_by(7).chain([11, 101, 151, 261, 360, 361, 401, 471]) {
+        let mut old = play_to(last);
+        let open = |programme: Programme| {
+            let followed = programme.moved_to(opening);
+            let book = CueBook::opening(opening, followed.clone());
+            Log { book, sealed: opening, followed, history: Vec::new() }
+        };
+        let mut heirs = [open(old.followed.clone()), open(old.book.programme(old.sealed))];
+        for _ in 0..8 {
+            let place = |log: &Log| log.book.sheet().set.as_ref().map(|set| (set.item, set.paused));
+            for heir in &mut heirs {
+                assert_eq!(ahead(heir, opening), ahead(&old, Tick(last)), "after tick {last}");
+                assert_eq!(place(heir), place(&old), "after tick {last}");
+                let again = Log {
+                    book: CueBook::opening(heir.sealed, heir.followed.clone()),
+                    sealed: heir.sealed,
+                    ..Log::default()
+                };
+                assert_eq!(ahead(&again, opening), ahead(heir, opening), "a second time, after tick {last}");
+                heir.run(70);
+            }
+            old.run(70);
+        }
+    }
 }

@@ -15,6 +15,7 @@ use crate::address::{DirectorId, Group, NodeId};
 use crate::archive::{Head, Link, Snapshot};
 use crate::calls::{CallRecord, TokenHash};
 use crate::control::{Admission, Cast, CastId, LotId, Notice, Orders, Role};
+use crate::cues::{CueBook, Programme};
 use crate::finality::{Chart, Checkpoint, HORIZON};
 use crate::lineage::Lineage;
 
@@ -24,7 +25,7 @@ const OPENED_AGO: Duration = Duration::from_secs(60);
 /// The control group waits for a shard that is half as far behind it.
 const MOST_TICKS_BEHIND: u64 = 90;
 
-/// Who is in the venue, apart from their bodies.
+/// Who is in the venue, apart from their bodies, and what is being played to them.
 #[derive(Clone, Debug, Default)]
 pub struct Residents {
     /// A body that is leaving has none.
@@ -38,6 +39,7 @@ pub struct Residents {
     pub banned: BTreeMap<PlayerId, CallRecord>,
     pub stewards: BTreeMap<String, TokenHash>,
     pub ticket_keys: Vec<TicketKey>,
+    pub programme: Programme,
 }
 
 /// What the logs of a stopped cluster hold.
@@ -91,6 +93,7 @@ impl Remains {
         self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
         (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);
         self.residents.ticket_keys = notice.admission.ticket_keys.clone();
+        self.residents.programme = state.cues.programme(state.sealed);
         self.residents.profiles = state.profiles;
         (self.residents.banned, self.residents.stewards) = (state.bans.banned, state.staff.stewards);
     }
@@ -205,6 +208,7 @@ impl Genesis {
         let mut state =
             control::State::opening(notice, members, residents.profiles.clone(), residents.last_body);
         (state.bans, state.staff.stewards) = (bans, residents.stewards.clone());
+        state.cues = CueBook::opening(tick, residents.programme.clone());
         (state, control::Minutes { orders: orders.into_iter().map(Arc::new).collect(), ..Default::default() })
     }
 

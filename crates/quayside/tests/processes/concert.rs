@@ -9,8 +9,10 @@ use quayside_server::launcher::Signal;
 use quayside_wire::{Cue, CueDraft, CueRefusal, PlayerId, View};
 use quayside_world::{BodyId, PlayerRole};
 
+use crate::generations::succeed;
 use crate::up::Up;
-use crate::{PATIENCE, quayside, take_turn};
+use crate::worlds::archived;
+use crate::{PATIENCE, quayside, take_turn, wait_until};
 
 const SET_LIST: &str = r#"
 item = [
@@ -71,7 +73,7 @@ fn with_up<T>(folder: &Path, story: impl AsyncFnOnce(&Up) -> T) -> T {
 }
 
 #[test]
-fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart() {
+fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an_upgrade_and_a_restore() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let (song, singer) = with_up(folder.path(), async |up| {
         let (band, singer) = join(up, "--player 1 --role performer --name Nina --look hat --zone pit").await;
@@ -114,6 +116,15 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart() 
         while next_cue(&mut latecomer).await != song {}
         let who = latecomer.who(singer).await.unwrap().unwrap().profile;
         assert_eq!((who.role, &*who.name, &*who.look), (PlayerRole::Performer, "Nina", "hat"));
+        wait_until("the set list is in history", || archived(&up.config) > song.says.tick);
+    });
+
+    succeed(folder.path(), "restore --store show/history --data again/show");
+    succeed(&folder.path().join("again"), "upgrade --data show --anew");
+    with_up(&folder.path().join("again"), async |up| {
+        let (mut latecomer, _) = join(up, "--player 4").await;
+        let again = next_cue(&mut latecomer).await;
+        assert_eq!(CueDraft { tick: song.says.tick, ..again.says }, song.says);
         said(run(up, "operate", "set-list skip"));
         assert_eq!(&*next_cue(&mut latecomer).await.says.data, "");
         assert_eq!(&*next_cue(&mut latecomer).await.says.data, "two");

@@ -95,7 +95,10 @@ fn a_steward_finds_moves_removes_and_bans_and_the_ban_outlives_a_kill_and_a_rest
     let tick = Tick(bans.split(' ').nth(1).unwrap().parse().unwrap());
     wait_until("the ban is in history", || archived(&up.config) > tick);
     up.stop(Signal::INT);
-    assert!(succeed(top.path(), "replay show --calls").contains("ada: ban player 7 (shoving)"));
+    let calls = succeed(top.path(), "replay show --calls");
+    assert!(
+        calls.contains("ada: ban player 7 (shoving)") && calls.contains("ada: look for the name \"GRIEF\"")
+    );
     succeed(top.path(), "replay show");
 
     succeed(top.path(), "restore --store show/history --data again/show");

@@ -37,7 +37,7 @@ paths:
     get:
       tags: [stewards]
       operationId: findPlayers
-      summary: Find players who have a body in the venue. Give exactly one parameter
+      summary: Find players who have a body in the venue. Give exactly one parameter. The search is recorded
       parameters:
         - { name: name, in: query, description: "Any part of it, in either case", schema: { type: string } }
         - { name: player, in: query, schema: { $ref: "#/components/schemas/PlayerNumber" } }

@@ -7,6 +7,7 @@ use std::io::Read;
 use quayside_cluster::archive::{Head, IdleSpan, Link, SEGMENT_TICKS, Snapshot};
 use quayside_cluster::calls::{CallRecord, TokenHash};
 use quayside_cluster::control::Cast;
+use quayside_cluster::cues::Programme;
 use quayside_cluster::lineage::{Lineage, WorldId};
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION, Tick};
@@ -108,6 +109,7 @@ pub struct Opening {
     pub stewards: BTreeMap<String, TokenHash>,
     /// Empty unless a call has set them.
     pub ticket_keys: Vec<TicketKey>,
+    pub programme: Programme,
     /// If it stands for deleted history, in the middle of a generation.
     pub pruned: Option<Cut>,
 }

@@ -53,6 +53,7 @@ impl Generation {
         let (world, tick) = (replayer.world(), Tick(horizon.next().0.next_multiple_of(LANDMARK_EVERY)));
         residents.players.retain(|&body, _| world.body(body).is_some());
         residents.profiles.retain(|body, _| residents.players.contains_key(body));
+        residents.programme = residents.programme.moved_to(tick);
         let at_rest = |body: &Body| {
             let intent = Intent { heading: body.facing(), facing: body.facing(), ..Intent::default() };
             Body::carried_over(body.id, body.place(), body.elevation(), intent, body.last_input())
@@ -82,6 +83,7 @@ impl Generation {
             doors_closed: residents.doors_closed,
             stewards: residents.stewards.clone(),
             ticket_keys: residents.ticket_keys.clone(),
+            programme: residents.programme.clone(),
             pruned: None,
         };
         let (opening, link) = StoredFile::opening(&header, &opening);

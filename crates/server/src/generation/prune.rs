@@ -83,6 +83,7 @@ fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Openin
         doors_closed: residents.doors_closed,
         stewards: residents.stewards,
         ticket_keys: residents.ticket_keys,
+        programme: residents.programme,
         pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), cast }),
     })
 }

@@ -25,6 +25,7 @@ impl Register {
             doors_closed: opening.doors_closed,
             stewards: opening.stewards,
             ticket_keys: opening.ticket_keys,
+            programme: opening.programme,
             ..Residents::default()
         };
         let (schedule, cast) = opening.pruned.map(|cut| (cut.schedule, cut.cast)).unzip();
@@ -53,6 +54,7 @@ impl Register {
                 _ => {}
             }
         }
+        residents.programme.follow(orders);
         self.schedule = orders.schedule.or(self.schedule);
         orders.cast.iter().for_each(|cast| self.cast.clone_from(cast));
     }

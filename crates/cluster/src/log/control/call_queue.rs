@@ -12,7 +12,7 @@ const MOST_IN_AN_ENTRY: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct CallQueue {
-    /// Actions for the next entry, and those in the one on its way, each with the director that waits.
+    /// Calls for the next entry, and those in the one on its way, each with the director that waits.
     waiting: Vec<(Address, Call)>,
     in_flight: Vec<(Address, Call)>,
     /// For all stewards together, so that none can make a tick late. An action sends every part a notice, and a

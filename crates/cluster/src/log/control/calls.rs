@@ -16,18 +16,19 @@ const MOST_CALLS: usize = 1000;
 const MOST_PLACES_TRIED: u32 = 1024;
 
 impl State {
-    /// None for an action that has yet to be logged.
+    /// None for a call that has yet to be logged.
     pub fn reply_to(&self, call: &Call) -> Option<Result<Reply, CallError>> {
         let reply = || {
             let by = self.staff.name_of(call.caller)?;
-            let action = match &call.request {
-                Request::Ask(query) => return Ok(Some(self.look_up(query, by))),
-                Request::Act(action) => action,
+            let answer = |record: Option<&CallRecord>| match &call.request {
+                Request::Ask(query) => Some(self.look_up(query, by)),
+                Request::Act(_) => record.cloned().map(Reply::Done),
             };
+            let Some(action) = call.request.to_log() else { return Ok(answer(None)) };
             action.validate()?;
             match self.staff.record_of(call.id) {
                 Some(first) if first.by != by || first.action != action.abridged() => Err(CallError::IdTaken),
-                Some(first) => first.refused.map_or(Ok(Some(Reply::Done(first.clone()))), Err),
+                Some(first) => first.refused.map_or_else(|| Ok(answer(Some(first))), Err),
                 None => Ok(None),
             }
         };
@@ -36,7 +37,7 @@ impl State {
 
     /// An earlier call of the same entry may have been this one, or have dismissed its caller.
     pub(super) fn apply_call(&mut self, call: &Call) {
-        let (None, Request::Act(action)) = (self.reply_to(call), &call.request) else { return };
+        let (None, Some(action)) = (self.reply_to(call), call.request.to_log()) else { return };
         let mut record = CallRecord {
             id: call.id,
             tick: self.sealed.next(),
@@ -47,7 +48,7 @@ impl State {
             refused: None,
         };
         record.refused = match call.caller == Caller::Operator || action.is_open_to_stewards() {
-            true => self.act(action, &mut record).err(),
+            true => self.act(&action, &mut record).err(),
             false => Some(CallError::NotAllowed),
         };
         self.agenda.calls.push(record.clone());
@@ -100,7 +101,7 @@ impl State {
                 record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
             }
             Action::Set(ref command) => self.cues.command(self.sealed, command)?,
-            Action::Note(_) => {}
+            Action::Find(_) | Action::Note(_) => {}
         }
         Ok(())
     }

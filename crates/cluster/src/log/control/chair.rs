@@ -97,6 +97,7 @@ impl State {
             relocations: relocations(self),
             venue: self.agenda.rebuilt.then(|| self.open_notice().venue.without_terrain()),
             cues: self.cues.unrecorded().to_vec(),
+            set: self.cues.set_change(),
             calls: self.agenda.calls.clone(),
             ..Orders::default()
         }

@@ -8,7 +8,7 @@ use crate::calls::{CallError, CallId, CallRecord, Caller, OPERATOR, TokenHash};
 
 const MOST_STEWARDS: usize = 1000;
 /// Over a minute of the most calls that stewards may make, which is longer than anyone repeats one.
-const MOST_REMEMBERED: usize = 4096;
+const MOST_REMEMBERED: usize = 5120;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Staff {

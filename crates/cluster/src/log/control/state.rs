@@ -130,7 +130,6 @@ impl State {
             rosters: lots.iter().map(|&(_, roster, _)| roster).collect(),
             members: members.map(member).collect(),
             profiles,
-            cues: CueBook::opening(since),
             last_body,
             notice: Some(notice.into()),
             ..State::default()

@@ -1,0 +1,78 @@
+//! The cues and the set list as of one tick, in the form in which they pass from one generation to the next.
+
+use std::sync::Arc;
+
+use quayside_wire::CueDraft;
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::set_list::{Playhead, Runner};
+use super::{CueBook, CueSheet, SetList, USUAL_LEAD};
+use crate::control::Orders;
+
+/// What commands have made of the set list, for the orders of the next tick. From these, history can run it again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SetChange {
+    /// If it is a new one.
+    pub(super) list: Option<Arc<SetList>>,
+    /// Where it is before that tick. None if it has stopped.
+    pub(super) playhead: Option<Playhead>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Programme {
+    sealed: Tick,
+    sheet: CueSheet,
+    /// Cues that are not in any orders yet, each with its performer.
+    unrecorded: Vec<(Option<BodyId>, CueDraft)>,
+    runner: Option<Runner>,
+}
+
+impl Programme {
+    /// Goes on by one tick of history.
+    pub fn follow(&mut self, orders: &Orders) {
+        self.sealed = orders.tick;
+        for cue in &orders.cues {
+            let known = self.unrecorded.iter().position(|(by, says)| (*by, says) == (cue.by, &cue.says));
+            known.into_iter().for_each(|at| _ = self.unrecorded.remove(at));
+            self.sheet.post(orders.tick, cue.by, cue.says.clone());
+        }
+        if orders.tick.0.is_multiple_of(TICKS_PER_SECOND) {
+            self.sheet.forget_stale(orders.tick);
+        }
+        if let Some(SetChange { list, playhead }) = orders.set.clone() {
+            let list = list.or(self.runner.take().map(|runner| runner.list));
+            self.runner = list.zip(playhead).map(|(list, at)| Runner { list, at });
+        }
+        if let Some(runner) = &mut self.runner {
+            let (drafts, _) = runner.advance(orders.tick + USUAL_LEAD);
+            self.unrecorded.extend(drafts.into_iter().map(|draft| (None, draft)));
+        }
+        self.runner.take_if(|runner| runner.is_over());
+    }
+
+    /// For a generation that opens after `tick`. The ticks in between never happened, so the show has stood still in them.
+    pub fn moved_to(self, tick: Tick) -> Programme {
+        let open = self.sheet.posted().iter().filter(|posted| posted.ends > self.sealed);
+        let cues = open.map(|posted| (posted.cue.by, posted.cue.says.clone())).chain(self.unrecorded);
+        let later = |says: CueDraft| CueDraft { tick: says.tick + tick.since(self.sealed), ..says };
+        let unrecorded = cues.map(|(by, says)| (by, later(says))).collect();
+        Programme { sealed: tick, sheet: CueSheet::default(), unrecorded, runner: self.runner }
+    }
+}
+
+impl CueBook {
+    pub fn programme(&self, sealed: Tick) -> Programme {
+        let (sheet, runner) = (CueSheet::clone(&self.sheet), self.runner.clone());
+        Programme { sealed, sheet, unrecorded: Vec::new(), runner }
+    }
+
+    /// Of a generation that opens after this tick. It gives the programme's cues again, under new numbers.
+    pub fn opening(tick: Tick, programme: Programme) -> CueBook {
+        let Programme { unrecorded, runner, .. } = programme.moved_to(tick);
+        let mut book = CueBook { sheet: CueSheet::numbered_from(tick).into(), runner, ..CueBook::default() };
+        unrecorded.into_iter().for_each(|(by, says)| _ = book.post(tick, by, says));
+        book.show_set(tick.next() + USUAL_LEAD);
+        book
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, Harm, Received, Script, Summary, Victim, Weather, play};
 use rayon::prelude::*;
 
 fn concerts(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
@@ -24,7 +24,7 @@ fn in_any_weather_every_cue_is_logged_once_and_heard_once_by_all() {
 }
 
 #[test]
-fn no_cue_is_late_for_anyone_when_a_gate_or_the_logs_leader_fails() {
+fn no_cue_is_late_and_the_band_stays_in_view_when_a_gate_or_the_logs_leader_fails() {
     let faults = [(Harm::Kill, Victim::Gate), (Harm::Pause, Victim::Gate), (Harm::Kill, Victim::Leader)];
     for (harm, victim) in faults {
         let shows = concerts(4, |seed| Script {
@@ -36,6 +36,11 @@ fn no_cue_is_late_for_anyone_when_a_gate_or_the_logs_leader_fails() {
         for show in shows {
             assert!(show.faults == 1 && show.cues_heard > 30, "the danger did not arise");
             assert_eq!(show.cues_late, 0, "{harm:?} {victim:?}");
+            let Received { longest_without_performers: gap, most_bits_in_a_second: bits, .. } = show.received;
+            assert!(
+                bits <= 300_000 && (victim != Victim::Gate || gap < Duration::from_millis(200)),
+                "{gap:?}, {bits}"
+            );
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use quayside_wire::{
-    FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, Tier, Time, View,
+    FOLLOWED_EVERY, FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, Tier, Time,
+    View,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -17,6 +18,8 @@ const ANSWER_BYTES: usize = 32;
 /// About what a view costs that is not a change from another, in a scene of the nearest and in one of the farther.
 const NEAR_VIEW_BYTES: usize = 6;
 const FARTHER_VIEW_BYTES: usize = 5;
+/// And in a scene of bodies that may be anywhere.
+const FOLLOWED_VIEW_BYTES: usize = 9;
 const SCENE_HEAD_BYTES: usize = 24;
 const NEAREST_BYTES: usize = SCENE_HEAD_BYTES + NEAREST * NEAR_VIEW_BYTES;
 /// Each run of the coarse grid has a heading, so its cells are saved up until there are this many.
@@ -84,6 +87,11 @@ impl FrameBuilder {
         player.outlet.carrier.overhead() + ANSWER_BYTES + HEADER_BYTES + NEAREST_BYTES
     }
 
+    /// What a partner adds to each such frame, in a venue with so many performers.
+    pub fn performers_bytes(performers: usize) -> usize {
+        performers.div_ceil(FOLLOWED_EVERY) * FOLLOWED_VIEW_BYTES + performers.min(1) * SCENE_HEAD_BYTES
+    }
+
     fn bytes(&self) -> usize {
         self.full.len() + self.writer.bytes()
     }
@@ -125,6 +133,12 @@ impl FrameBuilder {
             }
         }
         self.write_records(tick, Tier::Others);
+    }
+
+    /// The same in a frame that has no provisional scene of the nearest.
+    pub fn add_followed_alone(&mut self, tick: Tick, followed: impl Iterator<Item = Record>) {
+        self.provisional.clear();
+        self.add_followed(tick, followed);
     }
 
     /// For a frame that has no scene of the nearest. It begins with the tick, so that it is never empty.

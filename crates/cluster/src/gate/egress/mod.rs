@@ -270,7 +270,9 @@ impl Sender<'_> {
         if may_be_covered {
             let (present, overhead) = (self.show.schedule.tick_at(now), player.outlet.carrier.overhead());
             let cues = cues::partners_bytes(present, &self.show.snapshots.cues, overhead);
-            player.traffic.spend_for_a_partner(now, ticks, FrameBuilder::cover_bytes(player) + cues);
+            let band = self.show.snapshots.provisional(self.show.round).performers.len();
+            let frame = FrameBuilder::cover_bytes(player) + FrameBuilder::performers_bytes(band);
+            player.traffic.spend_for_a_partner(now, ticks, frame + cues);
         }
         let is_narrow = player.traffic.is_narrow() && !pace.is_thin();
         if is_narrow && self.show.may_wait(&player.sight) {

@@ -207,7 +207,7 @@ impl Show<'_> {
         }
     }
 
-    /// Nothing but final ticks, up to `last`: as many as fit a packet.
+    /// Nothing but final ticks, up to `last`: as many as fit a packet. A partner adds the performers whose turn it is.
     pub fn choose_only_finals(
         &self,
         player: &mut Player,
@@ -216,7 +216,12 @@ impl Show<'_> {
         found: &mut Neighbours,
     ) {
         let finals = self.snapshots.finals_from(player.sight.next_final).take_while(|view| view.tick <= last);
-        finals.take(SCENES_IN_A_PACKET).for_each(|view| add_final(player, view, frame, found));
+        let sent =
+            finals.take(SCENES_IN_A_PACKET).inspect(|view| add_final(player, view, frame, found)).last();
+        let view = self.snapshots.provisional(self.round);
+        if player.is_covered_only() && sent.is_some_and(|sent| sent.tick < view.tick) {
+            frame.add_followed_alone(view.tick, player.friends.next_share(view));
+        }
     }
 
     /// Passes over the ticks that are overdue and that the player's partner has sent. Fresh ones are sent all the same.

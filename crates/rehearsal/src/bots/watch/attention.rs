@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Cue, Frame, Time};
+use quayside_wire::{Cue, Frame, Scene, Tier, Time};
 use quayside_world::{Body, BodyId, TICKS_PER_SECOND, Tick};
 
 use super::Watch;
@@ -41,8 +41,10 @@ impl Attention {
 
     pub fn frame(&mut self, frame: Frame) {
         let first = Tick(self.second * TICKS_PER_SECOND);
-        for scene in frame.scenes().take_while(|_| self.looks).filter(|it| !it.is_final() && it.tick >= first)
-        {
+        // The farther bodies are not worth unpacking: they come at 5 Hz, so no performer may depend on being among them.
+        let counts =
+            |scene: &Scene| matches!(scene.tier, Tier::Own { .. } | Tier::Others) && scene.tick >= first;
+        for scene in frame.scenes().take_while(|_| self.looks).filter(counts) {
             let bit = u32::try_from(scene.tick.since(first))
                 .ok()
                 .and_then(|nth| 1u128.checked_shl(nth))

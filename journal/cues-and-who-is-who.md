@@ -43,3 +43,16 @@ The first version put an unanswered question back in the queue with every reply.
 name, as `tests/gate/show.rs` showed. Each question now has one turn.
 
 The control group does not know where anybody stands. So the gate says where the friend of a `beside` is, and is believed only within the ticket's area.
+
+## From one generation to the next
+
+`restore` and `upgrade` first dropped the cues and the set list. History had every cue, but of a set list only a note that one was run. The orders now hold the list when it is run, and its playhead after each
+command, so `restore` can run it again to history's last tick. The playhead is not in every tick's orders, as those go to every sim node.
+
+A new generation skips ticks, by up to a day's worth. Left at their ticks, a song would be over and the cues to come would be lost. So the show is moved on by the ticks that were skipped, which is what a plain
+restart does to it by restarting the schedule.
+
+## Performers from a partner
+
+While a gate was down, only 75% of players saw a performer in the worst second of `touring.toml`: they had final ticks from their partners, and nothing else. A partner has the same provisional view as any gate,
+so it now adds a third of the performers to each frame. Friends would need the player's list at the partner too, and are left out.

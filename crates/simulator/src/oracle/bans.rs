@@ -122,7 +122,8 @@ pub fn serves(packet: &[u8]) -> bool {
     let mut messages = envelopes(packet).flatten().filter_map(|envelope| Down::decode(envelope).ok()?);
     messages.any(|message| match message {
         Down::Welcome(_) | Down::Ready | Down::Frame(_) | Down::Crowd(_) | Down::Who(_) => true,
-        Down::Cue(CueDown::Cues { .. }) | Down::Exact { finding: Finding::Found(..), .. } => true,
+        Down::Cue(cue) => matches!(cue, CueDown::Cues { .. }),
+        Down::Exact { finding, .. } => matches!(finding, Finding::Found(..)),
         _ => false,
     })
 }

@@ -103,6 +103,14 @@ groups:
           summary: "History is over a minute behind, and the log grows on the replicas' disks"
           runbook: docs/operating.md#the-archive-is-behind
 
+      - alert: QuaysideHistoryHasHole
+        expr: max(quayside_store_hole) == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The object store has lost a file of history, and a restore would stop there"
+          runbook: docs/worlds.md#the-store-has-one-live-cluster
+
       - alert: QuaysideOverloaded
         expr: max(quayside_overloaded) == 1
         for: 30s

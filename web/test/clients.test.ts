@@ -30,6 +30,11 @@ test.each([
   expect(stdout).toMatch(/^a second later I am at \D?\d/);
 });
 
+test("the request in docs/clients.md gets an admission from the demo", async () => {
+  const admission = await (await fetch(`${demo.url}/api/admission`, { method: "POST" })).json();
+  await (await Client.join(admission)).leave();
+});
+
 test("a ticket from the example login service lets its holder in, where it says", async () => {
   const key = readFileSync(join(demo.folder, "keys/tickets.key"), "utf8");
   const client = await Client.join({ ...(await demo.admit(0)), ticket: issueTicket(key, 7n, "west") });

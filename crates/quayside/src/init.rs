@@ -59,6 +59,13 @@ impl Options {
             "Keep {} off those machines: it can add parts, issue tickets and stop the show.",
             keys.display()
         );
+        if self.store.is_none() {
+            eprintln!(
+                "warning: without --store, each archive keeps its part of the history on its own machine, and a lost \
+                 disk loses that part. For a real show, set `store` in {file} to s3://bucket/prefix or to a folder that \
+                 the machines share, and run `quayside keys --config {file}`."
+            );
+        }
         Ok(ExitCode::SUCCESS)
     }
 

@@ -3,7 +3,7 @@
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::director::Director;
-use quayside_cluster::placement::Planner;
+use quayside_cluster::placement::{Planner, Sizing};
 use quayside_cluster::sim::{Rollback, Sim};
 
 use crate::files::{Files, is_out_of_space};
@@ -32,7 +32,9 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         }
 
         Address::Director(id) => {
-            drive(shell, Director::new(layout, id), Planner::default(), Precedence::Spare)
+            let lot = shell.launch.config.bodies_per_node;
+            let sizing = lot.map_or_else(Sizing::default, |bodies| Sizing { usual_lot: bodies.get().into() });
+            drive(shell, Director::new(layout, id).with_sizing(sizing), Planner::default(), Precedence::Spare)
         }
 
         Address::Gate(id) => crate::gate::run(shell, id),

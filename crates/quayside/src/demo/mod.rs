@@ -27,6 +27,8 @@ use crate::status::Survey;
 /// Cluster and bots together leave about half of the computer to the browser.
 const PLAYERS_PER_CORE: u32 = 400;
 const MOST_PLAYERS_UNASKED: u32 = 5_000;
+/// For that many players. A smaller computer's crowd gets smaller lots, so that its pit is cut among nodes too.
+const BODIES_PER_NODE: u32 = 1_500;
 /// Long enough to see the show go on without it.
 const KILLED_FOR: Duration = Duration::from_secs(10);
 
@@ -133,6 +135,9 @@ impl Options {
         let nodes = self.nodes.unwrap_or(4 + (players / 1_000) as u16);
         let size = Size::for_this_computer(nodes, players);
         let mut config = Config { venue, ..Config::new(home.config(), size.layout()) };
+        if self.players.is_none() {
+            config.bodies_per_node = NonZero::new((players * BODIES_PER_NODE / MOST_PLAYERS_UNASKED) as u16);
+        }
         config.place(size, Ports::local())?;
         for public in config.parts.values_mut().filter_map(|post| post.public.as_mut()) {
             let port = public.parse::<SocketAddr>()?.port();

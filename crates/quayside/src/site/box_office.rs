@@ -50,6 +50,7 @@ impl BoxOffice {
     }
 
     fn admit(&self, request: &[u8]) -> Result<Reply, String> {
+        let request = if request.is_empty() { b"{}" } else { request };
         let visitor: Visitor = serde_json::from_slice(request).map_err(|error| error.to_string())?;
         let is_asked = |role: &PlayerRole| role.name() == visitor.role.as_deref().unwrap_or("fan");
         let role =

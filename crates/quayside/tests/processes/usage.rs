@@ -12,7 +12,8 @@ fn bad_usage_exits_2_and_says_what_to_change() {
     // Not the usual ports, which a cluster on this computer may have.
     let init =
         format!("init --hosts localhost,b,c --out show --first-port {}", 8000 + std::process::id() % 8000);
-    assert!(quayside(folder.path(), &init).status.success());
+    let made = quayside(folder.path(), &init);
+    assert!(made.status.success() && String::from_utf8_lossy(&made.stderr).contains("without --store"));
     let mut config = Config::load(&folder.path().join("show/cluster.toml")).unwrap();
     config.parts.get_mut(&"sim-0".parse().unwrap()).unwrap().inner = taken.local_addr().unwrap().to_string();
     config.save().unwrap();

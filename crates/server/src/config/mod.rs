@@ -5,7 +5,7 @@ mod venue;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU16};
 use std::path::{Path, PathBuf};
 
 use quayside_cluster::address::{Group, MachineId};
@@ -29,6 +29,8 @@ pub struct Config {
     pub store: String,
     /// Joins are refused past this many bodies.
     pub capacity: Option<u32>,
+    /// How many bodies a sim node is given while there are nodes enough. Without it, 1,500.
+    pub bodies_per_node: Option<NonZeroU16>,
     /// What every ticket's `aud` must name. Without it, no ticket may have one.
     pub audience: Option<String>,
     pub layout: Layout,
@@ -73,6 +75,7 @@ impl Config {
             keys,
             store,
             capacity: None,
+            bodies_per_node: None,
             audience: None,
             layout,
             venue: Venue::plaza(),

@@ -132,7 +132,7 @@ impl Metrics {
 /// A gauge's name, help and value.
 type Reading = (&'static str, &'static str, i64);
 
-fn own_gauges(status: &Status) -> [Reading; 12] {
+fn own_gauges(status: &Status) -> [Reading; 13] {
     let tick = status.tick.unwrap_or_default().0 as i64;
     [
         ("healthy", "1 if its loop turns", status.healthy.into()),
@@ -142,6 +142,11 @@ fn own_gauges(status: &Status) -> [Reading; 12] {
             status.ready.into(),
         ),
         ("disk_refuses", "1 if this part's disk is full or failing", status.disk_refuses.into()),
+        (
+            "store_hole",
+            "1 if this archive has found older history to be missing",
+            status.store_hole.is_some().into(),
+        ),
         ("unproven", "1 if this replica has yet to show that its disk lacks nothing", status.unproven.into()),
         ("draining", "1 if it has been asked to hand its work over", status.draining.into()),
         ("leads", "1 if it leads its group, or places the islands", status.leads.into()),

@@ -172,7 +172,7 @@ typedef struct QuaysideIntent {
   float facing;
   // Metres a second, up to a sprint of 4. When pressing, the effort from 0 to 1.
   float pace;
-  // 0 walks, 1 presses into whatever is ahead, 2 surfs.
+  // As the protocol numbers them: 0 walks, 1 presses into whatever is ahead, 2 surfs.
   uint8_t stance;
   // Not 0 to jump.
   uint8_t jump;

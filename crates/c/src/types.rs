@@ -45,7 +45,7 @@ pub struct Intent {
     pub facing: f32,
     /// Metres a second, up to a sprint of 4. When pressing, the effort from 0 to 1.
     pub pace: f32,
-    /// 0 walks, 1 presses into whatever is ahead, 2 surfs.
+    /// As the protocol numbers them: 0 walks, 1 presses into whatever is ahead, 2 surfs.
     pub stance: u8,
     /// Not 0 to jump.
     pub jump: u8,
@@ -57,12 +57,12 @@ pub struct Intent {
 
 impl Intent {
     pub(crate) fn packed(self) -> Option<world::Intent> {
-        use world::Stance::{Press, Surf, Walk};
-        let stance = *[Walk, Press, Surf].get(usize::from(self.stance))?;
+        let stance = world::Stance::numbered(self.stance)?;
         let is_sound =
             [self.heading, self.facing, self.pace].iter().all(|it| it.is_finite()) && self.emote < 16;
         let steps = |radians: f32| (radians * STEPS_PER_RADIAN).round() as i64 as u8;
-        let scale = if stance == Press { 255.0 } else { world::Intent::PACE_PER_METRE_A_SECOND };
+        let scale =
+            if stance == world::Stance::Press { 255.0 } else { world::Intent::PACE_PER_METRE_A_SECOND };
         let intent = world::Intent::new(stance, steps(self.heading), (self.pace * scale).round() as u8);
         let intent = if self.jump != 0 { intent.and_jump() } else { intent };
         let intent = if self.shove != 0 { intent.and_shove() } else { intent };

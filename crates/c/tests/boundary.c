@@ -49,7 +49,7 @@ static void bad_arguments_are_refused(void) {
   QuaysideStatus statuses[] = {
       quayside_poll(NULL, &event), quayside_poll(client, NULL), quayside_frame(client, NULL),
       quayside_act(client, NULL, 0), quayside_act(client, &(QuaysideIntent){.pace = NAN}, 0),
-      quayside_act(client, &(QuaysideIntent){.stance = 3}, 0), quayside_act(client, &(QuaysideIntent){.emote = 16}, 0),
+      quayside_act(client, &(QuaysideIntent){.stance = 4}, 0), quayside_act(client, &(QuaysideIntent){.emote = 16}, 0),
       quayside_view(client, &(QuaysideViewing){.budget_kbit = 1}), quayside_follow(client, NULL, 1),
       quayside_follow(client, (uint64_t[9]){0}, 9), quayside_cue(client, NULL, 0), quayside_renew(client, NULL)};
   for (size_t i = 0; i < sizeof statuses / sizeof *statuses; i++) assert(statuses[i] == QUAYSIDE_STATUS_BAD_ARGUMENT);

@@ -61,6 +61,18 @@ pub enum Stance {
     Surf = 2,
 }
 
+impl Stance {
+    /// The one that has this number in an intent's `deeds`.
+    pub fn numbered(number: u8) -> Option<Stance> {
+        match number {
+            0 => Some(Stance::Walk),
+            1 => Some(Stance::Press),
+            2 => Some(Stance::Surf),
+            _ => None,
+        }
+    }
+}
+
 impl Intent {
     const STANCE: u8 = 0b0011;
     const JUMP: u8 = 0b0100;
@@ -86,11 +98,7 @@ impl Intent {
     }
 
     pub fn stance(self) -> Stance {
-        match self.deeds & Self::STANCE {
-            1 => Stance::Press,
-            2 => Stance::Surf,
-            _ => Stance::Walk,
-        }
+        Stance::numbered(self.deeds & Self::STANCE).unwrap_or(Stance::Walk)
     }
 
     pub fn jumps(self) -> bool {

@@ -24,6 +24,7 @@ export interface Wish {
 }
 
 const STEPS_PER_RADIAN = 256 / (2 * Math.PI);
+const stanceOf = (deeds: number): Stance => STANCES[deeds & 3] ?? "walk";
 const paceScale = (stance: Stance) => (stance === "press" ? 255 : 50);
 
 export const radians = (angle: number): number => angle / STEPS_PER_RADIAN;
@@ -32,7 +33,7 @@ export const radians = (angle: number): number => angle / STEPS_PER_RADIAN;
 export const held = (intent: Intent): Intent => ({ ...intent, deeds: intent.deeds & 3 });
 
 /** Whether it asks for anything but to stand still, once its jump, shove and emote are over. */
-export const isActive = ({ pace, deeds }: Intent): boolean => pace !== 0 || [1, 2].includes(deeds & 3);
+export const isActive = ({ pace, deeds }: Intent): boolean => pace !== 0 || stanceOf(deeds) !== "walk";
 
 export function intentOf(wish: Wish): Intent {
   const { stance = "walk", heading = 0, facing = heading, pace = 0, jump, shove, emote = 0 } = wish;
@@ -45,7 +46,7 @@ export function intentOf(wish: Wish): Intent {
 }
 
 export function wishOf({ heading, facing, pace, deeds }: Intent): Required<Wish> {
-  const stance = STANCES[deeds & 3] ?? "walk";
+  const stance = stanceOf(deeds);
   return {
     stance,
     heading: radians(heading),

@@ -59,8 +59,6 @@ pub enum Stance {
     Press = 1,
     /// Climb onto the crowd, and ask to be carried along the heading.
     Surf = 2,
-    /// Creep along, keeping low.
-    Crouch = 3,
 }
 
 impl Stance {
@@ -70,7 +68,6 @@ impl Stance {
             0 => Some(Stance::Walk),
             1 => Some(Stance::Press),
             2 => Some(Stance::Surf),
-            3 => Some(Stance::Crouch),
             _ => None,
         }
     }

@@ -1,8 +1,8 @@
 //! Which rules these are.
 
 /// Changes whenever the same log would give other bits. The log records it.
-pub const RULES_VERSION: u32 = 5;
+pub const RULES_VERSION: u32 = 4;
 
 /// Where these rules take the scene of the `pinned` test, in every build and on every processor. Whoever has to
 /// change it, other than for a change to that scene, has changed the rules, and raises their version too.
-pub const PINNED_DIGEST: &str = "38dcef7faa334ac8";
+pub const PINNED_DIGEST: &str = "74176f352d6de007";

@@ -6,7 +6,7 @@ export interface Intent {
   deeds: number;
 }
 
-const STANCES = ["walk", "press", "surf", "crouch"] as const;
+const STANCES = ["walk", "press", "surf"] as const;
 export type Stance = (typeof STANCES)[number];
 
 /** An intent in everyday units. Angles are radians, anticlockwise from east. */

@@ -2,7 +2,6 @@ import { intentOf, type Wish } from "quayside-client";
 import { clamp } from "../maths.js";
 import type { Look } from "../play/eye.js";
 
-const CREEP = 0.5;
 const WALK = 1.6;
 const RUN = 4;
 /** Once a tick is as often as it is worth steering. */
@@ -113,7 +112,6 @@ export class Controls {
     if (push > 0 || presses || shoves || this.#surfs) this.#facing = heading;
     const way = { heading: this.#facing, facing: this.#facing };
     if (this.#surfs) return { ...way, stance: "surf", pace: push > 0 ? 1 : 0.4 };
-    if (this.#held.has("KeyC")) return { ...way, stance: "crouch", pace: push * CREEP };
     return presses
       ? { ...way, stance: "press", pace: 1 }
       : { ...way, pace: push * (this.#runs ? RUN : WALK) };

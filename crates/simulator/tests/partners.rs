@@ -168,3 +168,36 @@ fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
         );
     }
 }
+
+/// `PARTNER_SEEDS` plays more than the few that a test has time for.
+fn seeds(few: u64) -> u64 {
+    std::env::var("PARTNER_SEEDS").map_or(few, |count| count.parse().expect("a number of seeds"))
+}
+
+#[test]
+fn a_gate_that_is_behind_is_relieved_or_drained_without_a_late_tick() {
+    for (harm, few) in [(Harm::Press, 5), (Harm::Drain, 3)] {
+        let faults = |seed| {
+            let lag = Harm::Congest { ms: 60 + 40 * (seed % 5) };
+            vec![strike(seed, lag, 1, 4500, 4000), strike(seed, harm, 1, 5000, 3500)]
+        };
+        assert_final_state_was_on_time(
+            &format!("{harm:?}"),
+            &shows(seeds(few), |seed| steady(seed, faults(seed))),
+        );
+    }
+}
+
+#[test]
+fn a_gate_that_loses_some_sim_nodes_and_some_gates_costs_no_final_tick() {
+    let faults = |seed| vec![strike(seed, Harm::FraySimsAndGates, 1, 5000, 4000)];
+    assert_final_state_was_on_time("frayed", &shows(seeds(6), |seed| steady(seed, faults(seed))));
+}
+
+/// Those who have yet to reach their partner get some of them late.
+#[test]
+fn newcomers_whose_gate_dies_are_sent_every_final_tick() {
+    let faults = |seed| vec![strike(seed, Harm::Kill, 1, 1500 + 100 * (seed % 10), 4000)];
+    let shows = shows(seeds(6), |seed| steady(seed, faults(seed)));
+    assert_eq!(Vec::from_iter(shows.iter().map(|show| show.received.skipped)), vec![0; shows.len()]);
+}

@@ -9,6 +9,7 @@ mod crowd;
 mod cue;
 mod down;
 mod frame;
+mod missed;
 mod packet;
 mod profile;
 mod ticket;
@@ -33,6 +34,7 @@ pub use down::{
 pub use frame::{
     Cell, FAR_EVERY, FARTHER, Frame, FrameWriter, Grid, GridShape, MOST_VIEWS, NEAREST, Scene, Section, Tier,
 };
+pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
 pub use ticket::{

@@ -5,7 +5,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
-use crate::{CueUp, Envelope, Malformed, Seat, SessionId, Watch, WhoUp};
+use crate::{CueUp, Envelope, Malformed, Missed, Seat, SessionId, Watch, WhoUp};
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
 pub const MAX_INPUTS: usize = 64;
@@ -63,6 +63,8 @@ pub enum Up<'a> {
         serial: u32,
         state: PartnerState,
     },
+    /// Asks for these final ticks, in place of any that were asked for before. They come with the next frames.
+    Missed(Missed),
     Cue(CueUp),
     Who(WhoUp),
     /// What the player wants to be sent, and what has come. No reply.
@@ -154,6 +156,7 @@ const STAND_BY: u8 = 8;
 const HUSH: u8 = 9;
 const PARTNERED: u8 = 10;
 const WATCH: u8 = 11;
+const MISSED: u8 = 12;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -177,6 +180,7 @@ impl<'a> Up<'a> {
             Up::Bye { attempt } => enclose(BYE, seat, out, |out| attempt.put(out)),
             Up::StandBy { ticket } => enclose(STAND_BY, seat, out, |out| out.extend(ticket.bytes())),
             Up::Watch(watch) => enclose(WATCH, seat, out, |out| watch.put(out)),
+            Up::Missed(missed) => enclose(MISSED, seat, out, |out| missed.put(out)),
             Up::Hush { attempt } => enclose(HUSH, seat, out, |out| attempt.put(out)),
             Up::Partnered { serial, state } => enclose(PARTNERED, seat, out, |out| {
                 serial.put(out);
@@ -217,6 +221,7 @@ impl<'a> Up<'a> {
             BYE => Up::Bye { attempt: from.get()? },
             STAND_BY => Up::StandBy { ticket: from.text()? },
             WATCH => Up::Watch(from.get()?),
+            MISSED => Up::Missed(from.get()?),
             HUSH => Up::Hush { attempt: from.get()? },
             PARTNERED => Up::Partnered { serial: from.get()?, state: from.get()? },
             kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),

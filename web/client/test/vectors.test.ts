@@ -14,7 +14,7 @@ const vectors: Record<"up" | "down" | "malformed", Vector[]> & { venue: any; cro
   JSON.parse(
     text.replace(/_([a-z])(?=\w*":)/g, (_, letter) => letter.toUpperCase()),
     (name, value) => {
-      if (["player", "digest", "echo", "session", "heard"].includes(name)) return BigInt(value);
+      if (["player", "digest", "echo", "session", "heard", "lacks"].includes(name)) return BigInt(value);
       if (name === "players") return value.map(BigInt);
       return !/hex$/i.test(name) && typeof value === "string" && /^\d+$/.test(value) ? Number(value) : value;
     },

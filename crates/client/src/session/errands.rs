@@ -21,7 +21,7 @@ const STILL_HEARD_FOR: Duration = Duration::from_millis(200);
 pub enum Errand {
     /// Hang up the present connection, if there is one, and dial another.
     Dial,
-    /// To [`Session::partner_address`], if there is one.
+    /// To [`Session::partner_address`], if there is one. Hang up any standby that there was.
     DialStandby,
     DropStandby,
     /// Hang up the present connection. The standby becomes the present one.
@@ -160,9 +160,12 @@ impl Session {
             match Down::decode(envelope?)? {
                 Some(Down::Ready | Down::Welcome(_) | Down::Pong(_)) => self.standby.on_ready(now),
                 Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
-                Some(Down::Frame(frame)) if self.inputs.is_some() => {
+                Some(Down::Frame(frame)) => {
                     self.standby.on_frame(now);
-                    tell(Event::Frame(frame));
+                    if self.inputs.is_some() {
+                        self.finals.on_frame(now, frame);
+                        tell(Event::Frame(frame));
+                    }
                 }
                 Some(Down::Cue(message)) if self.inputs.is_some() => self.cues.hear(now, message, &mut tell),
                 Some(Down::Answers(body, answers)) => {
@@ -212,6 +215,12 @@ impl Session {
             (Line::Seated, ready) if self.asked_to_move.is_some_and(|asked| ready > Some(asked)) => {
                 (Duration::ZERO, Errand::Move)
             }
+            // A body's first provisional state comes long before its first final tick.
+            (Line::Seated | Line::Greeting { .. }, Some(_))
+                if call.has_covered() && !self.watch.has_shown() =>
+            {
+                (Duration::ZERO, Errand::Switch)
+            }
             // Of two that race, the first to open wins.
             (Line::Greeting { is_open, .. }, _) if call.is_open && self.watch.heard().is_none() => {
                 (if *is_open { doubt } else { Duration::ZERO }, Errand::Switch)
@@ -227,7 +236,9 @@ impl Session {
             }
             _ => (give_up, Errand::Switch),
         };
-        [(drop, Errand::DropStandby), change].into_iter()
+        let redial = self.standby.redial_due(self.round_trip(), self.watch.cut_off_since());
+        let first = if redial < drop { (redial, Errand::DialStandby) } else { (drop, Errand::DropStandby) };
+        [first, change].into_iter()
     }
 
     fn deadlines(&self) -> Deadlines {

@@ -4,6 +4,7 @@ mod clock;
 mod cues;
 mod distance;
 mod errands;
+mod finals;
 mod holding;
 mod inputs;
 mod offset;
@@ -28,6 +29,7 @@ use self::clock::Clock;
 use self::cues::Cues;
 pub use self::errands::Errand;
 use self::errands::OldSeat;
+use self::finals::Finals;
 use self::inputs::Inputs;
 pub use self::inputs::{Acted, CannotAct};
 use self::questions::Questions;
@@ -87,6 +89,7 @@ pub struct Session {
     inputs: Option<Inputs>,
     /// The last body that the player has left. No welcome to it is believed.
     gone: Option<BodyId>,
+    finals: Finals,
     questions: Questions,
     cues: Cues,
     /// Once the player has asked.
@@ -118,7 +121,7 @@ enum Line {
     Greeting {
         /// Whether the handshake is known to be over.
         is_open: bool,
-        /// It was the player's partner, and so takes inputs before its welcome.
+        /// It was the player's partner, and so takes inputs and `Missed` before its welcome.
         takes_inputs: bool,
         hello_due: Duration,
         welcome: Option<Box<Welcome>>,
@@ -147,6 +150,7 @@ impl Session {
             old_seat: None,
             inputs: None,
             gone: None,
+            finals: Finals::after(Tick::OPENING),
             questions: Questions::default(),
             cues: Cues::default(),
             who: None,
@@ -354,6 +358,7 @@ impl Session {
         if let (Line::Greeting { takes_inputs: true, .. }, true) = (&self.line, out.len() == start) {
             let round_trip = self.round_trip();
             self.inputs.iter_mut().for_each(|inputs| inputs.write(now, round_trip, false, seat, out));
+            self.finals.write(now, now + round_trip + ASK_AGAIN_AFTER, seat, out);
         }
         if out.len() == start && self.keepalive_due() <= now {
             self.ping_due = now;
@@ -384,6 +389,7 @@ impl Session {
         (self.ping_due, self.asked_to_move) = (AT_ONCE, None);
         self.watch.on_new_gate(word_due);
         self.standby.on_new_gate();
+        self.finals.on_new_gate();
         self.viewing.on_new_gate();
     }
 
@@ -396,13 +402,14 @@ impl Session {
     fn next_packet(&self) -> Duration {
         match (&self.line, &self.inputs) {
             (Line::Greeting { hello_due, takes_inputs, .. }, inputs) => {
-                let inputs = inputs.as_ref().filter(|_| *takes_inputs).map_or(NEVER, Inputs::due);
-                self.ping_due.min(*hello_due).min(inputs)
+                let inputs = inputs.as_ref().filter(|_| *takes_inputs);
+                self.ping_due.min(*hello_due).min(inputs.map_or(NEVER, |it| it.due().min(self.finals.due())))
             }
             (Line::Seated, Some(inputs)) => self
                 .ping_due
                 .min(self.keepalive_due())
                 .min(inputs.due())
+                .min(self.finals.due())
                 .min(self.questions.due())
                 .min(self.cues.due())
                 .min(self.who.as_ref().map_or(NEVER, |who| who.due()))
@@ -438,6 +445,7 @@ impl Session {
         let inputs = self.inputs.as_mut().expect("a seated player has a body");
         let start = out.len();
         inputs.write(now, round_trip, self.standby.takes_copies(), seat, out);
+        self.finals.write(now, again_at, seat, out);
         self.questions.write(now, again_at, seat, out);
         // If inputs have filled the packet, these are still due, and make another.
         if out.len() - start < ROOM_FOR_THE_SHOW {

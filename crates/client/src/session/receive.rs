@@ -8,6 +8,7 @@ use quayside_wire::{
 };
 use quayside_world::{BodyId, InputNumber, Tick, Venue};
 
+use super::finals::Finals;
 use super::inputs::Inputs;
 use super::{HURRIED_PING_EVERY, Line, Session, Wish};
 
@@ -166,12 +167,16 @@ impl Session {
             let provisional =
                 first.filter(|(_, tier)| matches!(tier, Tier::Own { .. })).map(|(tick, _)| tick);
             self.watch.on_frame(now, provisional, self.unanswered() == 0);
+            if frame.scenes().any(|scene| scene.is_final()) {
+                self.watch.on_final(now);
+            }
         }
         if self.clock.heeds_frames()
             && let (Some(schedule), Some((tick, _))) = (self.schedule(), first)
         {
             self.clock.on_frame(now, schedule.start_of(tick));
         }
+        self.finals.on_frame(now, frame);
         tell(Event::Frame(frame));
     }
 
@@ -231,6 +236,7 @@ impl Session {
             return tell(Event::Resumed);
         }
         self.abandon(tell);
+        self.finals = Finals::after(welcome.since - 1);
         self.inputs = Some(Inputs::new(&welcome));
         tell(Event::Joined(welcome));
     }

@@ -33,6 +33,12 @@ const HEAD_START: Duration = Duration::from_millis(150);
 const REST: Duration = Duration::from_millis(100);
 /// Three frames.
 const COVERS_FOR: Duration = Duration::from_millis(100);
+/// A few lost frames must not pass for the end of its covering.
+const KEPT_AFTER_COVERING: Duration = Duration::from_millis(400);
+/// QUIC sends a handshake's first packet again after 300 and 900 ms, and then not for 1.2 s.
+const REDIAL_AFTER: Duration = Duration::from_millis(950);
+/// After a longer outage a player has 5 s to be back.
+const SHORT_OUTAGE: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 7;
 
 #[derive(Debug, Default)]
@@ -44,6 +50,8 @@ pub struct Standby {
     /// Dialled since one was last ready.
     tries: u32,
     rests_until: Duration,
+    /// The quickest so far.
+    handshake: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +80,11 @@ impl Call {
     /// Whether its gate has welcomed the player.
     pub fn is_seated(&self) -> bool {
         self.kind != Kind::AnyGate && self.ready.is_some()
+    }
+
+    /// Whether it has stepped in for the present gate.
+    pub fn has_covered(&self) -> bool {
+        self.kind == Kind::Partner && self.covered.is_some()
     }
 
     /// Until when it is believed to be covering for the player's own gate.
@@ -160,17 +173,25 @@ impl Standby {
     pub fn drop_due(&self, round_trip: Duration, served: Option<Duration>) -> Duration {
         let Some(call) = self.call else { return NEVER };
         let is_needless = call.kind == Kind::AnyGate && self.far_from.is_none();
-        if call.is_over || (is_needless && served > Some(call.dialled + KEPT_FOR)) {
-            return Duration::ZERO;
-        }
-        match call.ready {
+        let due = match call.ready {
+            _ if call.is_over || (is_needless && served > Some(call.dialled + KEPT_FOR)) => Duration::ZERO,
             Some(ready) if call.kind == Kind::Partner => {
                 ready + ASK_EVERY + round_trip + PARTNER_READY_WITHIN
             }
             Some(ready) => ready + ASK_EVERY + round_trip + READY_WITHIN,
             // A WebSocket's handshake takes three.
             None => call.dialled + 4 * round_trip + FIRST_READY_WITHIN,
-        }
+        };
+        // One that is covering stays, whoever has been named since: the gate that named them is failing.
+        due.max(call.covered.map_or(Duration::ZERO, |covered| covered + KEPT_AFTER_COVERING))
+    }
+
+    /// A far player whose line may be down has no time to wait for a handshake that has backed off. So the standby is
+    /// dialled afresh, while the present connection keeps its place in any queue.
+    pub fn redial_due(&self, round_trip: Duration, cut_off_since: Option<Duration>) -> Duration {
+        let Some((call, since)) = self.call.zip(cut_off_since) else { return NEVER };
+        let due = call.dialled + REDIAL_AFTER + self.handshake.unwrap_or(3 * round_trip).max(round_trip);
+        if !call.is_open && round_trip > URGENT_ABOVE && due < since + SHORT_OUTAGE { due } else { NEVER }
     }
 
     /// It becomes the player's own connection, and a far player dials the next at once. Not so if it has won
@@ -201,11 +222,13 @@ impl Standby {
     }
 
     pub fn on_open(&mut self, now: Duration) {
-        self.call.iter_mut().for_each(|call| (call.is_open, call.ask_due) = (true, now));
+        let Some(call) = &mut self.call else { return };
+        (call.is_open, call.ask_due) = (true, now);
+        self.handshake = Some(now.saturating_sub(call.dialled).min(self.handshake.unwrap_or(NEVER)));
     }
 
     pub fn on_refused(&mut self) {
-        self.call.iter_mut().for_each(|call| call.is_over = true);
+        self.call.iter_mut().for_each(|call| (call.is_over, call.covered) = (true, None));
     }
 
     pub fn on_frame(&mut self, now: Duration) {

@@ -62,11 +62,20 @@ pub struct Watch {
     /// The provisional tick of the last frame to arrive, and when that was.
     shown: Tick,
     shown_at: Duration,
+    /// When it last sent a final tick.
+    final_at: Duration,
+    /// When any gate last sent a frame.
+    served: Option<Duration>,
 }
 
 impl Watch {
     pub fn on_new_gate(&mut self, word_due: Duration) {
-        *self = Watch { tried: self.tried.saturating_add(1), answered: word_due, ..Watch::default() };
+        *self = Watch {
+            tried: self.tried.saturating_add(1),
+            answered: word_due,
+            served: self.served,
+            ..Watch::default()
+        };
     }
 
     /// However long the handshake took, nothing could be said before it was over. To change gate while the
@@ -86,7 +95,7 @@ impl Watch {
     pub fn on_welcome(&mut self, now: Duration) {
         (self.answered, self.welcomed) = (now, now);
         self.shown_at = now + FIRST_FRAME_WITHIN - SILENT.give_up;
-        self.heard = Some(self.shown_at);
+        (self.heard, self.final_at) = (Some(self.shown_at), self.shown_at);
     }
 
     /// Being turned away is an answer too.
@@ -99,20 +108,34 @@ impl Watch {
         if provisional.is_some_and(|tick| tick < std::mem::replace(&mut self.shown, tick)) {
             return;
         }
-        self.heard = Some(now);
+        (self.heard, self.served) = (Some(now), Some(now));
         self.shown_at = provisional.map_or(self.shown_at, |_| now);
         if all_answered {
             self.tried = 0;
         }
     }
 
+    pub fn on_final(&mut self, now: Duration) {
+        self.final_at = now;
+    }
+
     pub fn heard(&self) -> Option<Duration> {
         self.heard
     }
 
-    /// From when the gate seems to have lost sight of the player's body, whatever else it sends.
+    /// Since when no gate has served, unless the present one has said anything.
+    pub fn cut_off_since(&self) -> Option<Duration> {
+        self.served.filter(|_| self.heard.is_none())
+    }
+
+    /// Whether this gate has ever shown the player their body.
+    pub fn has_shown(&self) -> bool {
+        self.shown > Tick::OPENING
+    }
+
+    /// From when the gate seems to have lost sight of the player's body in either lane, whatever else it sends.
     pub fn blind_from(&self) -> Duration {
-        self.shown_at + BLIND_AFTER
+        self.shown_at.min(self.final_at) + BLIND_AFTER
     }
 
     pub fn for_welcome(&self, round_trip: Duration) -> Deadlines {

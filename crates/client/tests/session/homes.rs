@@ -179,7 +179,20 @@ fn a_player_is_back_within_2_s_of_their_line_and_within_5_s_after_an_outage_of_o
         let short = (500..=10_000).step_by(97).map(time_to_return).max().unwrap();
         let long = (10_000..=80_000).step_by(997).map(time_to_return).max().unwrap();
         println!("{handshake} round trips to connect, {delay_ms} ms: {short:?} and {long:?}");
-        // From 300 ms the handshake and the hello alone take 1.2 s, and the 2 s are missed: docs/connections.md says so.
-        assert!(short <= if delay_ms < 300 { seconds(2) } else { ms(2_500) } && long <= seconds(5));
+        assert!(short <= seconds(2) && long <= seconds(5));
+    }
+}
+
+#[test]
+fn a_player_gets_every_final_tick_over_a_lossy_line_and_through_a_short_outage() {
+    for (seed, delay_ms) in (0..12).zip([15, 100, 300].into_iter().cycle()) {
+        let mut stage = Stage::with_partner(seed, usual(delay_ms), 1);
+        let first = stage.terms.schedule.tick_at(stage.venue_time());
+        stage.link.loss = 0.05;
+        stage.play(seconds(10), seed as u32 % 2 * 10);
+        stage.link.loss = 0.0;
+        stage.line_down_until = stage.now + ms(400);
+        stage.play(seconds(4), 0);
+        assert_eq!(stage.finals.range(first..first + 360).count(), 360, "seed {seed}, {delay_ms} ms");
     }
 }

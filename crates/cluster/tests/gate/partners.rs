@@ -4,10 +4,10 @@ use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::GateHeartbeat;
-use quayside_wire::{PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
+use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
 use quayside_world::{InputNumber, Tick};
 
-use crate::rig::{ms, ticket};
+use crate::rig::{Rig, ms, ticket};
 use crate::small_venue;
 
 /// Partners step in for all of a gate's players at once, which doubles their final frames and thins all else.
@@ -52,4 +52,37 @@ fn a_gate_that_claims_to_have_sent_the_future_does_not_starve_the_players_who_le
     rig.say(1, Seat(0), hello(2, Purpose::Resume { last_input: InputNumber(0) }));
     rig.run(ms(1000));
     assert!(rig.scenes(1).filter(|(_, scene)| scene.is_final()).count() >= 29);
+}
+
+#[test]
+fn a_player_is_sent_the_final_ticks_that_they_ask_for_in_the_packets_that_they_get_anyway() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    rig.run(ms(2000));
+    let finals = |rig: &Rig, player| {
+        Vec::from_iter(
+            rig.scenes(player)
+                .map(|(_, it)| it)
+                .filter(|it| it.is_final())
+                .map(|it| (it.tick, Vec::from_iter(it.views()))),
+        )
+    };
+    let before = finals(&rig, 1);
+    let newest = before.last().unwrap().0;
+    rig.packets.clear();
+    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 1 << 60 | 0b1_0110 }));
+    rig.say(2, Seat(0), Up::Missed(Missed { newest: Tick(u64::MAX), lacks: u64::MAX }));
+    rig.run(ms(500));
+
+    let again = Vec::from_iter(finals(&rig, 1).into_iter().filter(|(tick, _)| *tick <= newest));
+    assert_eq!(Vec::from_iter(again.iter().map(|(tick, _)| newest.since(*tick))), [61, 5, 3, 2]);
+    let sorted = |mut views: Vec<quayside_wire::View>| {
+        views.sort_by_key(|view| view.body);
+        views
+    };
+    for (tick, views) in again {
+        assert_eq!(sorted(views), sorted(before.iter().find(|it| it.0 == tick).unwrap().1.clone()));
+    }
+    let packets = |player| rig.packets.iter().filter(|it| it.1 == ConnectionId(player)).count();
+    assert_eq!((packets(1), finals(&rig, 1).len()), (packets(2), finals(&rig, 2).len() + 4));
 }

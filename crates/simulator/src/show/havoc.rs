@@ -133,7 +133,10 @@ impl Show {
                 Harm::Skew { ms } => host.skew += ms * 1000,
                 Harm::Full => host.disk.set_full(true),
                 Harm::Drain => host.ask_to_leave(now),
-                Harm::Fray => self.fray(index, address),
+                Harm::Fray => self.fray(index, address, |_| true),
+                Harm::FraySimsAndGates => {
+                    self.fray(index, address, |other| matches!(other, Address::Sim(_) | Address::Gate(_)))
+                }
                 Harm::Estrange => self.part(index, address, |other| is_of_another_group(address, other)),
                 Harm::Schism => self.split(index, address),
                 Harm::LosePartners { hears, is_heard } => {
@@ -180,8 +183,8 @@ impl Show {
         self.havoc.damaged.insert(victim);
     }
 
-    fn fray(&mut self, fault: usize, victim: Address) {
-        for &other in self.hosts.keys() {
+    fn fray(&mut self, fault: usize, victim: Address, from: impl Fn(Address) -> bool) {
+        for other in self.hosts.keys().copied().filter(|&other| from(other)) {
             let ways = [(fault, victim, other), (fault, other, victim)];
             let lost = [&[][..], &[], &[], &ways, &ways[..1], &ways[1..]];
             self.havoc.frayed.extend(*lost.choose(&mut self.dice).expect("some ways"));
@@ -234,7 +237,7 @@ impl Show {
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
                 Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
                 Harm::Estrange | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
-                Harm::LosePartners { .. } | Harm::LoseSims | Harm::LoseLog => {}
+                Harm::LosePartners { .. } | Harm::LoseSims | Harm::LoseLog | Harm::FraySimsAndGates => {}
                 Harm::Press => host.note_busy(self.agenda.now, 0),
             }
             self.schedule(address, self.agenda.now);

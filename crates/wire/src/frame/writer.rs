@@ -46,18 +46,7 @@ impl FrameWriter {
     pub fn scene_within(&mut self, most_bytes: usize, tick: Tick, tier: Tier, views: &[View]) -> bool {
         assert!(views.len() <= MOST_VIEWS);
         let (start, out) = (self.contents.len(), &mut self.contents);
-        match tier {
-            Tier::Own { last_input } => {
-                OWN.put(out);
-                Step(last_input.0.into()).put(out);
-            }
-            Tier::Others => OTHERS.put(out),
-            Tier::Farther => FARTHER_TAG.put(out),
-            Tier::Final { digest } => {
-                FINAL.put(out);
-                digest.put(out);
-            }
-        }
+        put_tier(tier, out);
         Step(tick.0.wrapping_sub(self.tick.0) as i64).put(out);
         out.push(views.len() as u8);
         let (mut lead, mut rest) = (self.lead, views);
@@ -102,19 +91,32 @@ impl FrameWriter {
         self.clear();
     }
 
-    /// Appends a frame that names a tick and shows nobody, for those who need only to know that a frame has come,
-    /// and whether it began with the player's own provisional state.
-    pub fn write_blank(seat: Seat, tick: Tick, is_own: bool, out: &mut Vec<u8>) {
+    /// Appends a frame whose scenes show nobody, for those who need only to know which have come.
+    pub fn write_blank(seat: Seat, scenes: impl IntoIterator<Item = (Tick, Tier)>, out: &mut Vec<u8>) {
         packet::enclose(FRAME, seat, out, |out| {
-            if is_own {
-                OWN.put(out);
-                Step(0).put(out);
-            } else {
-                OTHERS.put(out);
+            let mut last = Tick(0);
+            for (tick, tier) in scenes {
+                put_tier(tier, out);
+                Step(tick.0.wrapping_sub(std::mem::replace(&mut last, tick).0) as i64).put(out);
+                out.extend([0, 0]);
             }
-            Step(tick.0 as i64).put(out);
-            out.extend([0, 0]);
         });
+    }
+}
+
+#[inline]
+fn put_tier(tier: Tier, out: &mut Vec<u8>) {
+    match tier {
+        Tier::Own { last_input } => {
+            OWN.put(out);
+            Step(last_input.0.into()).put(out);
+        }
+        Tier::Others => OTHERS.put(out),
+        Tier::Farther => FARTHER_TAG.put(out),
+        Tier::Final { digest } => {
+            FINAL.put(out);
+            digest.put(out);
+        }
     }
 }
 

@@ -67,6 +67,7 @@ pub fn up() -> Examples {
         one("ask for the venue", Up::AskVenue { offset: 1024 }),
         one("bye", Up::Bye { attempt: 2 }),
         one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
+        one("missed", Up::Missed(quayside_wire::Missed { newest: TICK, lacks: 1 << 63 | 6 })),
         one("hush", Up::Hush { attempt: 2 }),
         one("partnered", Up::Partnered { serial: 3, state: PartnerState::Ready }),
         ("two seats in one packet", shared),

@@ -33,6 +33,8 @@ export interface Standing extends Deadlines {
   heard: number | undefined;
   askedToMove: number | undefined;
   blindFrom: number;
+  hasShown: boolean;
+  cutOffSince: number | undefined;
   roundTrip: number;
 }
 
@@ -48,7 +50,9 @@ export function errands(standing: Standing): [number, Errand][] {
     ];
   }
   const served = line.is === "seated" && askedToMove === undefined ? heard : undefined;
-  return [[wantsGate ? standby.dropDue(roundTrip, served) : 0, "dropStandby"], change(standing)];
+  const drop = wantsGate ? standby.dropDue(roundTrip, served) : 0;
+  const redial = standby.redialDue(roundTrip, standing.cutOffSince);
+  return [redial < drop ? [redial, "dialStandby"] : [drop, "dropStandby"], change(standing)];
 }
 
 export function dueErrand(now: number, standing: Standing, handshakeTrips: number): Errand | undefined {
@@ -63,10 +67,13 @@ export function dueErrand(now: number, standing: Standing, handshakeTrips: numbe
 
 function change(standing: Standing): [number, Errand] {
   const { line, standby, heard, askedToMove = NEVER, blindFrom, doubt, giveUp } = standing;
-  const { ready, isOpen, coversUntil } = standby.call!;
+  const { ready, isOpen, coversUntil, hasCovered } = standby.call!;
+  // A gate that is leaving still serves, so there is time to hear that the other is sound.
+  if (line.is === "seated" && ready !== undefined && ready > askedToMove) return [0, "move"];
+  // A body's first provisional state comes long before its first final tick.
+  const isInUse = line.is === "seated" || line.is === "greeting";
+  if (isInUse && ready !== undefined && hasCovered && !standing.hasShown) return [0, "switch"];
   if (line.is === "seated") {
-    // A gate that is leaving still serves, so there is time to hear that the other is sound.
-    if (ready !== undefined && ready > askedToMove) return [0, "move"];
     // A gate that answers and shows nothing is at fault if its partner has something to show.
     if (blindFrom < Math.min(coversUntil, giveUp)) return [blindFrom, "switch"];
     // While its partner covers, a gate that has only stalled is given time to come back.

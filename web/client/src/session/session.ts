@@ -9,16 +9,15 @@ import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
 import { type CueEvent, Cues } from "./cues.js";
 import { dueErrand, type Errand, errands, type Line, type Standing } from "./errands.js";
+import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { Questions } from "./questions.js";
 import { ASK_AGAIN_AFTER, Standby } from "./standby.js";
-import { divide, MS, NEVER, type Platform } from "./units.js";
+import { AT_ONCE, divide, MS, NEVER, type Platform } from "./units.js";
 import { Viewing } from "./viewing.js";
 import { type Deadlines, Watch, WORD_WITHIN } from "./watch.js";
 import { Who, type WhoEvent } from "./who.js";
 
-/** As soon as there is a connection, which is no promise of any time. */
-const AT_ONCE = 0;
 const TICK = divide(1000 * MS, TICKS_PER_SECOND);
 const HUSH_EVERY = 20 * MS;
 const PING_EVERY = 1500 * MS;
@@ -85,6 +84,7 @@ export class Session {
   #askedToMove: number | undefined;
   #oldSeat: { attempt: number; hushDue: number } | undefined;
   #inputs: Inputs | undefined;
+  #finals = new Finals(0);
   /** The last body that the player has left. No welcome to it is believed. */
   #gone: number | undefined;
 
@@ -197,6 +197,7 @@ export class Session {
     } else if (line.is === "greeting" && line.takesInputs) {
       // In a packet of their own, as a hello may fill one.
       messages.push(...(this.#inputs?.take(now, this.roundTrip, false) ?? []));
+      messages.push(...this.#finals.takeDue(now, now + this.roundTrip + ASK_AGAIN_AFTER));
     }
     if (messages.length === 0 && this.#keepaliveDue <= now) this.#pingDue = now;
     const ping = this.#ping(now, due === AT_ONCE ? 0 : now - due - this.platform.pumpEvery);
@@ -243,8 +244,9 @@ export class Session {
       const [{ kind }, inputs] = [message, this.#inputs];
       if (kind === "Ready" || kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
+      if (kind === "Frame") this.standby.onFrame(now);
       if (message.kind === "Frame" && inputs) {
-        this.standby.onFrame(now);
+        this.#finals.onFrame(now, message.sections);
         return [{ kind: "frame", sections: message.sections }];
       }
       if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
@@ -260,8 +262,9 @@ export class Session {
 
   get #standing(): Standing {
     const [line, askedToMove, { standby, roundTrip }] = [this.#line, this.#askedToMove, this];
-    const { heard, blindFrom } = this.#watch;
-    return { ...this.#deadlines, line, standby, heard, blindFrom, askedToMove, roundTrip };
+    const { heard, cutOffSince, blindFrom, hasShown } = this.#watch;
+    const watched = { ...this.#deadlines, heard, cutOffSince, blindFrom, hasShown };
+    return { ...watched, line, standby, askedToMove, roundTrip };
   }
 
   get #deadlines(): Deadlines {
@@ -280,9 +283,19 @@ export class Session {
   get #nextPacket(): number {
     const [line, inputs] = [this.#line, this.#inputs?.due ?? NEVER];
     if (line.is === "greeting")
-      return Math.min(this.#pingDue, line.helloDue, line.takesInputs ? inputs : NEVER);
+      return Math.min(
+        this.#pingDue,
+        line.helloDue,
+        line.takesInputs && this.#inputs ? Math.min(inputs, this.#finals.due) : NEVER,
+      );
     if (line.is !== "seated") return NEVER;
-    const others = [this.#keepaliveDue, this.questions.due, this.#leaveDue, this.#reportDue];
+    const others = [
+      this.#keepaliveDue,
+      this.#finals.due,
+      this.questions.due,
+      this.#leaveDue,
+      this.#reportDue,
+    ];
     return Math.min(this.#pingDue, inputs, this.#cues.due, this.who.due, this.viewing.due, ...others);
   }
 
@@ -307,6 +320,7 @@ export class Session {
     [this.#attempt, this.#pingDue, this.#askedToMove] = [this.#attempt + 1, AT_ONCE, undefined];
     this.#watch.onNewGate(wordDue);
     this.standby.onNewGate();
+    this.#finals.onNewGate();
     this.viewing.onNewGate();
   }
 
@@ -323,7 +337,7 @@ export class Session {
     const [inputs, { roundTrip }] = [this.#inputs!, this];
     const messages = inputs.take(now, roundTrip, this.standby.takesCopies);
     const againAt = now + roundTrip + ASK_AGAIN_AFTER;
-    messages.push(...this.questions.takeDue(now, againAt));
+    messages.push(...this.#finals.takeDue(now, againAt), ...this.questions.takeDue(now, againAt));
     // If inputs have filled the packet, these are still due, and make another.
     if (Math.min(this.#cues.due, this.who.due) < NEVER && encode(messages).length < ROOM_FOR_THE_SHOW)
       messages.push(...this.#cues.takeDue(now, inputs.body), ...this.who.takeDue(now, againAt));
@@ -407,8 +421,12 @@ export class Session {
   #onFrame(now: number, sections: Section[]): Event[] {
     const [first] = sections;
     const provisional = first?.section === "Own" ? first.tick : undefined;
-    if (this.#line.is !== "greeting") this.#watch.onFrame(now, provisional, this.#isAnswered);
+    if (this.#line.is !== "greeting") {
+      this.#watch.onFrame(now, provisional, this.#isAnswered);
+      if (sections.some((it) => it.section === "Final")) this.#watch.onFinal(now);
+    }
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
+    this.#finals.onFrame(now, sections);
     return [{ kind: "frame", sections }];
   }
 
@@ -439,8 +457,11 @@ export class Session {
     if (!welcome || !this.path) return [];
     const resumed = welcome.body === this.body;
     this.who.onNewGate();
-    if (!resumed) this.#cues.abandon();
-    if (!resumed) this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
+    if (!resumed) {
+      this.#cues.abandon();
+      this.#finals = new Finals(Math.max(welcome.since - 1, 0));
+      this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
+    }
     this.#takeSeat(now);
     this.viewing.onWelcome();
     this.#seeLeaveThrough(now);

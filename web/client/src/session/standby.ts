@@ -25,6 +25,12 @@ const HEAD_START = 150 * MS;
 const REST = 100 * MS;
 /** Three frames. */
 const COVERS_FOR = 100 * MS;
+/** A few lost frames must not pass for the end of its covering. */
+const KEPT_AFTER_COVERING = 400 * MS;
+/** QUIC sends a handshake's first packet again after 300 and 900 ms, and then not for 1.2 s. */
+const REDIAL_AFTER = 950 * MS;
+/** After a longer outage a player has 5 s to be back. */
+const SHORT_OUTAGE = 10_000 * MS;
 const MOST_DOUBLINGS = 7;
 
 export class Call {
@@ -50,6 +56,11 @@ export class Call {
     return this.kind !== "anyGate" && this.ready !== undefined;
   }
 
+  /** Whether it has stepped in for the present gate. */
+  get hasCovered(): boolean {
+    return this.kind === "partner" && this.coversUntil > 0;
+  }
+
   /** When a sound gate should have replied to something that is sent `now`. */
   wordDue(now: number, roundTrip: number, handshakeTrips: number): number {
     return (this.isOpen ? now : this.dialled + handshakeTrips * roundTrip) + roundTrip + WORD_WITHIN;
@@ -69,6 +80,8 @@ export class Standby {
   /** Dialled since one was last ready. */
   #tries = 0;
   #restsUntil = 0;
+  /** The quickest so far. */
+  #handshake: number | undefined;
 
   get hasFormerPartner(): boolean {
     return this.call?.kind === "formerPartner";
@@ -121,12 +134,25 @@ export class Standby {
 
   /** `served` is when the present gate last gave no cause to keep it. */
   dropDue(roundTrip: number, served = -Infinity): number {
-    const { dialled, ready, kind, isOver } = this.call!;
+    const { dialled, ready, kind, isOver, coversUntil } = this.call!;
     const isNeedless = kind === "anyGate" && this.#farFrom === NEVER;
-    if (isOver || (isNeedless && served > dialled + KEPT_FOR)) return 0;
     // A WebSocket's handshake takes three.
-    if (ready === undefined) return dialled + 4 * roundTrip + FIRST_READY_WITHIN;
-    return ready + ASK_EVERY + roundTrip + (kind === "partner" ? PARTNER_READY_WITHIN : READY_WITHIN);
+    const silent =
+      ready === undefined
+        ? dialled + 4 * roundTrip + FIRST_READY_WITHIN
+        : ready + ASK_EVERY + roundTrip + (kind === "partner" ? PARTNER_READY_WITHIN : READY_WITHIN);
+    // One that is covering stays, whoever has been named since: the gate that named them is failing.
+    const keptUntil = coversUntil && coversUntil - COVERS_FOR + KEPT_AFTER_COVERING;
+    return Math.max(isOver || (isNeedless && served > dialled + KEPT_FOR) ? 0 : silent, keptUntil);
+  }
+
+  /**
+   * A far player whose line may be down has no time to wait for a handshake that has backed off. So the standby is
+   * dialled afresh, while the present connection keeps its place in any queue.
+   */
+  redialDue(roundTrip: number, cutOffSince = -Infinity): number {
+    const due = this.call!.dialled + REDIAL_AFTER + Math.max(this.#handshake ?? 3 * roundTrip, roundTrip);
+    return !this.call!.isOpen && roundTrip > URGENT_ABOVE && due < cutOffSince + SHORT_OUTAGE ? due : NEVER;
   }
 
   /**
@@ -154,11 +180,13 @@ export class Standby {
   }
 
   onOpen(now: number): void {
-    if (this.call) [this.call.isOpen, this.call.askDue] = [true, now];
+    if (!this.call) return;
+    [this.call.isOpen, this.call.askDue] = [true, now];
+    this.#handshake = Math.min(now - this.call.dialled, this.#handshake ?? NEVER);
   }
 
   onRefused(): void {
-    if (this.call) this.call.isOver = true;
+    if (this.call) [this.call.isOver, this.call.coversUntil] = [true, 0];
   }
 
   onFrame(now: number): void {

@@ -3,6 +3,8 @@
 import { INPUT_WINDOW_MS } from "../wire/time.js";
 
 export const MS = 1000;
+/** As soon as there is a connection, which is no promise of any time. */
+export const AT_ONCE = 0;
 export const NEVER = Infinity;
 export const INPUT_WINDOW = INPUT_WINDOW_MS * MS;
 

@@ -33,10 +33,14 @@ export class Watch {
   /** The provisional tick of the last frame to arrive, and when that was. */
   #shown = 0;
   #shownAt = 0;
+  /** When it last sent a final tick. */
+  #finalAt = 0;
+  /** When any gate last sent a frame. */
+  #served: number | undefined;
 
   onNewGate(wordDue: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
-    [this.#shown, this.#shownAt] = [0, 0];
+    [this.#shown, this.#shownAt, this.#finalAt] = [0, 0, 0];
   }
 
   /** However long the handshake took, nothing could be said before it was over. */
@@ -50,7 +54,7 @@ export class Watch {
   }
 
   onWelcome(now: number): void {
-    this.#shownAt = now + FIRST_FRAME_WITHIN - SILENT.giveUp;
+    this.#shownAt = this.#finalAt = now + FIRST_FRAME_WITHIN - SILENT.giveUp;
     [this.#answered, this.#welcomed, this.heard] = [now, now, this.#shownAt];
   }
 
@@ -64,14 +68,28 @@ export class Watch {
     const before = this.#shown;
     this.#shown = provisional ?? before;
     if (this.#shown < before) return;
-    this.heard = now;
+    this.heard = this.#served = now;
     if (provisional !== undefined) this.#shownAt = now;
     if (allAnswered) this.#tried = 0;
   }
 
-  /** From when the gate seems to have lost sight of the player's body, whatever else it sends. */
+  onFinal(now: number): void {
+    this.#finalAt = now;
+  }
+
+  /** Since when no gate has served, unless the present one has said anything. */
+  get cutOffSince(): number | undefined {
+    return this.heard === undefined ? this.#served : undefined;
+  }
+
+  /** Whether this gate has ever shown the player their body. */
+  get hasShown(): boolean {
+    return this.#shown > 0;
+  }
+
+  /** From when the gate seems to have lost sight of the player's body in either lane, whatever else it sends. */
   get blindFrom(): number {
-    return this.#shownAt + BLIND_AFTER;
+    return Math.min(this.#shownAt, this.#finalAt) + BLIND_AFTER;
   }
 
   forWelcome(roundTrip: number): Deadlines {

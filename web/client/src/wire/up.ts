@@ -29,6 +29,8 @@ export type Up =
   | { kind: "AskVenue"; offset: number }
   | { kind: "Bye" | "Hush"; attempt: number }
   | { kind: "Partnered"; serial: number; state: PartnerState }
+  /** Bit `n` of `lacks` stands for the final tick `newest - 1 - n`. */
+  | { kind: "Missed"; newest: number; lacks: bigint }
   | ({ kind: "Watch" } & Watch)
   | { kind: "StandBy"; ticket: string };
 
@@ -44,6 +46,7 @@ const KINDS = {
   Hush: 9,
   Partnered: 10,
   Watch: 11,
+  Missed: 12,
   ...SHOW_KINDS,
 };
 
@@ -78,6 +81,8 @@ function contents(message: Up): number[] {
       return unsigned(4, message.attempt);
     case "Partnered":
       return [...unsigned(4, message.serial), PARTNER_STATES.indexOf(message.state)];
+    case "Missed":
+      return [...unsigned(8, message.newest), ...unsigned(8, message.lacks)];
     case "Watch":
       return watchContents(message);
     case "StandBy":

@@ -1,7 +1,9 @@
 //! Choosing whom one player sees in one frame.
 
-use quayside_wire::{FAR_EVERY, FARTHER, NEAREST, Record, STEPS_PER_METRE, Schedule, TICK, Tier, Time};
-use quayside_world::Tick;
+use quayside_wire::{
+    FAR_EVERY, FARTHER, Missed, NEAREST, Record, STEPS_PER_METRE, Schedule, TICK, Tier, Time,
+};
+use quayside_world::{BodyId, Tick};
 
 use super::frame::FrameBuilder;
 use super::overload::Pace;
@@ -17,6 +19,8 @@ const FAR_HOLDS_FOR: f32 = 0.04;
 /// It also takes one more once there has been one to spare for this many frames, as after a hiccup.
 const CATCH_UP_AFTER: u8 = 15;
 const MOST_FINALS: usize = 4;
+/// Of those that a player has asked for. So many more still fit the frame's packet.
+const MOST_MISSED: usize = 2;
 /// An overloaded gate is short of packets above all, so it catches up in full ones. This many scenes fill one.
 const SCENES_IN_A_PACKET: usize = 3;
 /// Provisional state gives up its place to final ticks (P9), but not in more frames in a row than this,
@@ -62,6 +66,8 @@ pub struct Sight {
     /// The serial of the last provisional view that the player was shown.
     shown: u64,
     pub next_final: Option<Tick>,
+    /// The earlier final ticks that the player has asked for.
+    pub missed: Missed,
     /// On a narrow line, the round of the last frame.
     paired_in: Tick,
     /// For how many frames in a row a final tick has been left waiting.
@@ -205,6 +211,23 @@ impl Show<'_> {
             }
             add_final(player, drawn, frame, found);
         }
+        if player.sight.missed.lacks != 0 && !self.pace.is_thin() {
+            self.choose_missed(player, frame, found);
+        }
+    }
+
+    /// They are late already, so they take only the room that fresh ones have left.
+    #[cold]
+    fn choose_missed(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
+        let Sight { missed, finals, .. } = &mut player.sight;
+        let mut views = std::iter::from_fn(|| missed.take_oldest())
+            .filter_map(|tick| self.snapshots.whole_final(tick))
+            .take(MOST_MISSED);
+        while frame.affords_more()
+            && let Some(view) = views.next()
+        {
+            add_final_scene(player.body, &mut finals.clone(), view, frame, found);
+        }
     }
 
     /// Nothing but final ticks, up to `last`: as many as fit a packet. A partner adds the performers whose turn it is.
@@ -281,13 +304,26 @@ fn choose_farther(
 fn add_final(player: &mut Player, view: &FinalView, frame: &mut FrameBuilder, found: &mut Neighbours) {
     let sight = &mut player.sight;
     sight.next_final = Some(view.tick.next());
-    if let Some(own) = view.everyone.find(player.body, sight.finals.at.take()) {
+    if add_final_scene(player.body, &mut sight.finals, view, frame, found) {
         sight.missing = 0;
-        let index = &view.everyone.index;
-        let (own, _) = sight.finals.look(own, index, found);
-        frame.add_nearest(view.tick, Tier::Final { digest: view.digest }, own, found, index);
     } else {
         sight.missing =
             sight.missing.saturating_add((view.complete && view.tick >= player.answers.since).into());
     }
+}
+
+/// Returns whether the body is in that tick.
+#[inline]
+fn add_final_scene(
+    body: BodyId,
+    range: &mut Range,
+    view: &FinalView,
+    frame: &mut FrameBuilder,
+    found: &mut Neighbours,
+) -> bool {
+    let Some(own) = view.everyone.find(body, range.at.take()) else { return false };
+    let index = &view.everyone.index;
+    let (own, _) = range.look(own, index, found);
+    frame.add_nearest(view.tick, Tier::Final { digest: view.digest }, own, found, index);
+    true
 }

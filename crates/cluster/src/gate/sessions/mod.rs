@@ -14,7 +14,7 @@ mod standby;
 use quayside_wire::{
     NO_BODY, PlayerId, Purpose, Reason, Seat, TicketChecker, Time, Turnaway, TurnedAway, VERSION,
 };
-use quayside_world::{BodyId, PlayerRole};
+use quayside_world::{BodyId, PlayerRole, Tick};
 
 pub use self::ban_lease::SanctionFeed;
 use self::bans::BanList;
@@ -32,6 +32,7 @@ use crate::Layout;
 use crate::address::GateId;
 use crate::calls::Sanctions;
 use crate::message::{Admitted, Relief, SessionEnd, SessionKey, Ushered};
+use crate::timeouts::SENT_BY;
 
 #[derive(Debug)]
 pub struct Sessions {
@@ -215,7 +216,7 @@ impl Sessions {
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
         let unsent =
             self.partners.peers.get(former).map(|peer| peer.sent.min(context.announcements.latest()).next());
-        player.sight.next_final = player.sight.next_final.max(unsent).filter(|_| unsent.is_some());
+        player.sight.next_final = player.sight.next_final.max(unsent.or(first_timely_tick(context)));
         player.traffic.take_over(context.now);
         player.answers.resume_at(last_input);
         player.attempt = attempt;
@@ -337,9 +338,7 @@ impl Sessions {
             player.cues = CueCursor::of_newcomer(context.announcements.latest().max(since));
         }
         player.heard.note(context.now);
-        if player.is_covered_only() {
-            player.sight.next_final = Some(context.announcements.latest());
-        }
+        player.sight.next_final = first_timely_tick(context).max(Some(since));
         self.welcome(body, purpose, context, connections);
     }
 
@@ -375,6 +374,13 @@ impl Sessions {
             self.retired.seat(had, player, outlet, seat);
         }
     }
+}
+
+/// Where final ticks begin for a player whose other gate may be behind or dead: the oldest that can still be sent in
+/// time. The player asks for any before it.
+fn first_timely_tick(context: &Context) -> Option<Tick> {
+    let schedule = context.config.as_ref()?.terms.schedule;
+    Some(schedule.tick_at(context.now - SENT_BY).min(context.announcements.latest()))
 }
 
 /// It differs among players, so that those who were turned away together do not come back together.

@@ -23,8 +23,8 @@ const ASK_AFTER: Duration = Duration::from_millis(15);
 const SCENE_PATIENCE: Duration = Duration::from_millis(60);
 /// How long a tick waits for an announcement that has been overtaken by a later one.
 const GAP_PATIENCE: Duration = Duration::from_millis(100);
-/// A player who is further behind than this skips ticks. It happens only after a stall that no partner covered.
-pub const KEPT_FINALS: u64 = 12;
+/// Fresh ticks must not wait for old ones, so a gate or a player that is further behind than this skips some.
+pub const MOST_FINALS_BEHIND: u64 = 12;
 /// Lanes cannot run further ahead of the announcements than the horizon, so this is only a bound on memory.
 const MOST_UNSHOWN: usize = 32;
 
@@ -54,7 +54,7 @@ impl Finals {
     pub fn hear_announcement(&mut self, now: Time, announcement: &Announcement) -> bool {
         let is_news = self.announcements.hear(now, announcement);
         if is_news {
-            self.next = Some(self.next.unwrap_or(announcement.tick).max(self.latest() - KEPT_FINALS));
+            self.next = Some(self.next.unwrap_or(announcement.tick).max(self.latest() - MOST_FINALS_BEHIND));
             self.unchecked.push_back((now + ASK_AFTER, announcement.tick));
         }
         is_news

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use quayside_wire::Missed;
+
 /// More than the frontends hold on to, unless one of them has stalled.
-const MOST_KEPT: usize = 20;
+const MOST_KEPT: usize = Missed::REACH as usize + 8;
 
 #[derive(Debug, Default)]
 pub struct Pool<T>(Vec<Arc<T>>);

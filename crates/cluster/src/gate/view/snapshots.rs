@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use quayside_wire::Pieces;
+use quayside_wire::{Missed, Pieces};
 use quayside_world::{BodyId, Place, Tick};
 
 use super::coarse::CoarseGrid;
-use super::finals::{FinalView, KEPT_FINALS};
+use super::finals::{FinalView, MOST_FINALS_BEHIND};
 use super::pieces::PieceRing;
 use super::provisional::ProvisionalView;
 use crate::cues::CueSheet;
@@ -42,7 +42,7 @@ impl Snapshots {
                 self.provisional[0] = view;
             }
             Snapshot::Final(view) => {
-                while self.finals.pop_front_if(|old| old.tick < view.tick - KEPT_FINALS).is_some() {}
+                while self.finals.pop_front_if(|old| old.tick < view.tick - Missed::REACH).is_some() {}
                 self.finals.push_back(view);
             }
             Snapshot::Grid(grid) => self.grid = grid,
@@ -67,10 +67,18 @@ impl Snapshots {
         Some(everyone.index.records()[everyone.find(body, None)? as usize].view().place())
     }
 
-    /// Those from `tick` on, or just the newest.
+    /// If it is still kept, and no lot is missing from it.
+    pub fn whole_final(&self, tick: Tick) -> Option<&FinalView> {
+        let at = self.finals.binary_search_by_key(&tick, |view| view.tick).ok()?;
+        Some(&*self.finals[at]).filter(|view| view.complete)
+    }
+
+    /// Those from `tick` on that are not too far behind, or just the newest.
     pub fn finals_from(&self, tick: Option<Tick>) -> impl Iterator<Item = &FinalView> {
         let first = match tick {
             Some(tick) => {
+                let tick =
+                    self.finals.back().map_or(tick, |newest| tick.max(newest.tick - MOST_FINALS_BEHIND));
                 self.finals.iter().rposition(|view| view.tick < tick).map_or(0, |before| before + 1)
             }
             None => self.finals.len().saturating_sub(1),

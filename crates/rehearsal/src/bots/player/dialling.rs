@@ -92,6 +92,7 @@ impl Player {
                     Some(address) => backstage.performance.gate_at(address),
                     None => Some(self.other_gate(gates)),
                 };
+                hang_up(&mut self.standby, board);
                 let Some(gate) = gate else {
                     self.session.standby_disconnected();
                     return Ok(());
@@ -112,8 +113,8 @@ impl Player {
             }
             Errand::Switch | Errand::Move => self.standby.take(),
         };
-        hang_up(&mut self.old_call, board);
         if errand == Errand::Move {
+            hang_up(&mut self.old_call, board);
             self.old_call = self.call.take();
         } else {
             self.attendance.lost_own_line |= self.is_misled_by_own_line(now);

@@ -3,7 +3,7 @@
 use quayside_client::transport::Transport;
 use quayside_client::{Event, Session};
 use quayside_wire::{
-    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Seat, Tier, Time, Up, envelopes,
+    Answer, Down, Finding, Frame, FrameWriter, MAX_DATAGRAM, Malformed, Seat, Time, Up, envelopes,
 };
 use quayside_world::{BodyId, InputNumber, StateSum};
 
@@ -25,9 +25,8 @@ fn overhead_bytes(transport: Transport) -> usize {
 }
 
 fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
-    if let Some(scene) = frame.scenes().next() {
-        FrameWriter::write_blank(seat, scene.tick, matches!(scene.tier, Tier::Own { .. }), out);
-    }
+    let heeded = frame.scenes().enumerate().filter(|(nth, scene)| *nth == 0 || scene.is_final());
+    FrameWriter::write_blank(seat, heeded.map(|(_, scene)| (scene.tick, scene.tier)), out);
 }
 
 impl Player {
@@ -87,7 +86,7 @@ impl Player {
     }
 
     /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
-    /// Of a frame the session needs only that it came and of which tick, so an empty one goes in its place. So it does for
+    /// Of a frame the session needs only that it came and of which ticks, so an empty one goes in its place. So it does for
     /// the whole crowd, unless this player decodes that.
     pub fn overhear(
         &mut self,

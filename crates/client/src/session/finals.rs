@@ -1,0 +1,61 @@
+//! Which final ticks have come, from any gate, and asking for those that have not. It does not matter why one is
+//! lacking: a packet was lost, a queue was full, or it fell between two gates.
+
+use std::time::Duration;
+
+use quayside_wire::{Frame, Missed, Seat, Up};
+use quayside_world::Tick;
+
+use super::{AT_ONCE, NEVER};
+
+/// One that has only been overtaken comes within this.
+const ASK_AFTER: Duration = Duration::from_millis(70);
+/// The question waits this much longer for a packet to ride in.
+const RIDES_FOR: Duration = Duration::from_millis(100);
+const FRAME_EVERY: Duration = Duration::from_millis(33);
+
+#[derive(Debug)]
+pub struct Finals {
+    missed: Missed,
+    ask_from: Duration,
+    /// When what was last asked for should have come.
+    awaited_until: Duration,
+}
+
+impl Finals {
+    /// The player is to have every tick after this one.
+    pub fn after(newest: Tick) -> Finals {
+        Finals { missed: Missed { newest, lacks: 0 }, ask_from: NEVER, awaited_until: Duration::ZERO }
+    }
+
+    /// Only a frame leads to a question, so a venue that has stopped is not asked over and over.
+    pub fn on_frame(&mut self, now: Duration, frame: Frame) {
+        let newest = self.missed.newest;
+        frame.scenes().filter(|scene| scene.is_final()).for_each(|scene| self.missed.receive(scene.tick));
+        if self.missed.lacks == 0 {
+            (self.ask_from, self.awaited_until) = (NEVER, Duration::ZERO);
+        } else if self.missed.newest > newest {
+            self.ask_from = self.ask_from.min(self.awaited_until.max(now + ASK_AFTER));
+        }
+    }
+
+    /// It knows nothing of what an earlier one was asked for.
+    pub fn on_new_gate(&mut self) {
+        if self.missed.lacks != 0 {
+            self.ask_from = AT_ONCE;
+        }
+    }
+
+    pub fn due(&self) -> Duration {
+        if self.ask_from == AT_ONCE { AT_ONCE } else { self.ask_from.saturating_add(RIDES_FOR) }
+    }
+
+    /// A reply is due by `replied_by`, and then two ticks come in each frame.
+    pub fn write(&mut self, now: Duration, replied_by: Duration, seat: Seat, out: &mut Vec<u8>) {
+        if now >= self.ask_from {
+            self.ask_from = NEVER;
+            self.awaited_until = replied_by + FRAME_EVERY * (self.missed.lacks.count_ones() / 2);
+            Up::Missed(self.missed).encode(seat, out);
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! Players who open a second tab, vanish, or play on through an outage.
+//! Players who open a second tab, vanish, come and go, or play on through an outage.
 
 use std::time::Duration;
 
@@ -30,4 +30,11 @@ fn an_input_from_an_outage_does_not_undo_a_newer_one() {
         ..Script::in_weather(Weather::Calm, seed)
     });
     assert!(shows.iter().all(|show| show.overtaken > 100), "the danger did not arise");
+}
+
+/// The oracle looks for each input in every frame. Those who come back know the time, and act before their first tick is final.
+#[test]
+fn a_newcomers_first_inputs_show_as_soon_as_anyones() {
+    let shows = shows(20, |seed| Script { revolving: true, ..Script::in_weather(Weather::Calm, seed) });
+    assert!(shows.iter().map(|show| show.newcomers_inputs).sum::<u64>() > 40, "the danger did not arise");
 }

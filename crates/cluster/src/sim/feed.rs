@@ -80,7 +80,7 @@ impl Feed {
     pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], stage: &Stage) {
         self.aim = Some(tick);
         self.batches = self.batches.split_off(&(tick - 1));
-        if own.is_empty() {
+        if own.is_empty() && rim.is_empty() {
             return;
         }
         let far_behind = stage.notice.schedule.tick_at(stage.now) > tick + PORTION_TICKS;

@@ -141,14 +141,8 @@ impl Lane {
     fn step(&mut self, orders: &Orders, stage: &mut Stage) -> bool {
         let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
         if !self.feed.is_aimed_at(orders.tick) {
-            let mut rim: Vec<BodyId> =
-                self.duties.iter().flat_map(|duties| duties.provisional.rim()).collect();
-            // A lane that is replaying knows who will come, and need not ask the log again for each of them.
-            if stage.control.orders(orders.tick + PORTION / 2).is_some() {
-                let later =
-                    orders.tick.through(orders.tick + PORTION).filter_map(|tick| stage.control.orders(tick));
-                rim.extend(later.flat_map(|later| crowd::arrivals(self.lot, later)));
-            }
+            let rim = self.duties.iter().flat_map(|duties| duties.provisional.rim());
+            let rim = Vec::from_iter(rim.chain(self.expected(orders.tick, stage)));
             self.feed.aim(orders.tick, &crowd::members(self.lot, orders, &held), &rim, stage);
         }
         self.feed.wake(stage);
@@ -176,6 +170,17 @@ impl Lane {
             });
         }
         true
+    }
+
+    /// Those who come after `tick`, and whose inputs are wanted already. A newcomer is predicted, and acts, for some ticks
+    /// before the final lane gets to their first. And a lane that is replaying need not ask the log again for each who comes.
+    fn expected(&self, tick: Tick, stage: &Stage) -> Vec<BodyId> {
+        let later = (1..=PORTION).map_while(|ahead| stage.control.orders(tick + ahead));
+        if stage.control.orders(tick + PORTION / 2).is_some() {
+            later.flat_map(|orders| crowd::arrivals(self.lot, orders)).collect()
+        } else {
+            later.flat_map(|orders| crowd::newcomers(self.lot, orders)).collect()
+        }
     }
 
     /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.

@@ -260,6 +260,22 @@ fn no_final_tick_is_skipped_or_shown_early_when_announcements_are_uneven_or_lost
     assert_eq!(heard.count(), 1);
 }
 
+/// Announcements fall on both sides of the moment at which frames go, so some frames have two final ticks.
+#[test]
+fn a_final_tick_goes_with_the_next_frame_and_costs_no_packet() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.announce_after = |tick| ms(316 + tick.0 * 37 % 25);
+    rig.packets.clear();
+    rig.run(ms(5000));
+
+    assert!(rig.packets.len() <= 151, "{}", rig.packets.len());
+    for (at, scene) in rig.scenes(1).filter(|(_, scene)| scene.is_final()) {
+        let announced = SCHEDULE.start_of(scene.tick) + (rig.announce_after)(scene.tick);
+        assert!(at.since(announced) <= ms(35), "tick {} waited for {:?}", scene.tick, at.since(announced));
+    }
+}
+
 #[test]
 fn a_deposed_owner_is_not_shown_to_anyone() {
     let mut rig = small_venue();

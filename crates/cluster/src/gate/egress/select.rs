@@ -16,8 +16,6 @@ use crate::timeouts::FINAL_SENT_BY;
 const FAR_SPARE: usize = 10;
 /// And again as soon as the player has moved this share of it: a runner soon has another crowd around them.
 const FAR_HOLDS_FOR: f32 = 0.04;
-/// It also takes one more once there has been one to spare for this many frames, as after a hiccup.
-const CATCH_UP_AFTER: u8 = 15;
 const MOST_FINALS: usize = 4;
 /// Of those that a player has asked for. So many more still fit the frame's packet.
 const MOST_MISSED: usize = 2;
@@ -70,8 +68,6 @@ pub struct Sight {
     pub missed: Missed,
     /// On a narrow line, the round of the last frame.
     paired_in: Tick,
-    /// For how many frames in a row a final tick has been left waiting.
-    behind_for: u8,
     /// For how many frames in a row provisional state has been left out to catch up.
     gave_way_for: u8,
     missing: u8,
@@ -201,12 +197,8 @@ impl Show<'_> {
         frame: &mut FrameBuilder,
         found: &mut Neighbours,
     ) {
-        let sight = &mut player.sight;
-        let behind_for = std::mem::take(&mut sight.behind_for);
-        for (nth, drawn) in (0..).zip(self.snapshots.finals_from(sight.next_final).take(most)) {
-            let catch_up = self.is_overdue(drawn.tick) || (nth == usual && behind_for >= CATCH_UP_AFTER);
-            if nth >= usual && !(catch_up && frame.affords_more()) {
-                player.sight.behind_for = if nth == usual { behind_for.saturating_add(1) } else { 0 };
+        for (nth, drawn) in (0..).zip(self.snapshots.finals_from(player.sight.next_final).take(most)) {
+            if nth >= usual && !frame.affords_more() {
                 break;
             }
             add_final(player, drawn, frame, found);

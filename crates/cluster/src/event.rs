@@ -106,6 +106,8 @@ pub struct Verdicts {
     pub unfit: u32,
     /// Joins that were refused.
     pub turned_away: u32,
+    /// Inputs that came to this gate in their window, and to the log after the seal.
+    pub missed_seal: u32,
 }
 
 impl Verdicts {
@@ -114,6 +116,7 @@ impl Verdicts {
         self.late += more.late;
         self.unfit += more.unfit;
         self.turned_away += more.turned_away;
+        self.missed_seal += more.missed_seal;
     }
 
     pub fn count(&mut self, answer: Answer) {

@@ -10,6 +10,8 @@ use quayside_world::TICKS_PER_SECOND;
 
 // A tick's last inputs: from a gate to the seal.
 
+/// A gate calls an input late only if it is sure, so it allows for what its clock may be ahead by, up to this much.
+pub const MOST_CLOCK_DOUBT: Duration = Duration::from_millis(1);
 /// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.
 pub const GATHER_FOR: Duration = Duration::from_micros(700);
 /// A batch does not wait for the gap between batches, once a window closes within this long.
@@ -19,7 +21,7 @@ pub const GRACE: Duration = Duration::from_millis(8);
 
 const _: () = {
     assert!(
-        2 * micros(GATHER_FOR) < micros(GRACE),
+        2 * (micros(MOST_CLOCK_DOUBT) + micros(GATHER_FOR)) < micros(GRACE),
         "gathering would use up the time that an input has to reach the log"
     );
     assert!(micros(GATHER_FOR) < micros(LAST_CALL), "a last call would be gathered until after the window");
@@ -39,9 +41,8 @@ pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
 pub const QUIET_FOR: Duration = Duration::from_millis(75);
 /// A partner that is silent for this long is replaced. Sooner, and each stall would cost its players a handshake.
 pub const LOST_AFTER: Duration = Duration::from_millis(1_200);
-/// Announcements jitter against a player's frames. If every frame took all the final ticks that it could,
-/// some would hold none and the next two, which does not fit a packet. So a frame takes one, and more only
-/// of those that would be older than this by the next frame. The guard is 450 ms.
+/// A final tick that would be older than this by a player's next frame is overdue. A narrow line then gets a frame out of
+/// turn, and an overloaded gate leaves out provisional state. The guard is 450 ms.
 pub const FINAL_SENT_BY: Duration = Duration::from_millis(400);
 
 const _: () = {

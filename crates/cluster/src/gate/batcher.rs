@@ -9,7 +9,7 @@ use quayside_wire::{Schedule, Time};
 use super::Out;
 use crate::Address;
 use crate::message::{Submit, Submitted};
-use crate::timeouts::{GATHER_FOR, LAST_CALL};
+use crate::timeouts::{GATHER_FOR, LAST_CALL, MOST_CLOCK_DOUBT};
 
 /// A batch also waits until this long after the last one.
 const BATCH_EVERY: Duration = Duration::from_millis(4);
@@ -36,12 +36,16 @@ impl Batch {
 impl Batcher {
     pub fn add(&mut self, now: Time, to: Address, submit: Submit, schedule: Schedule) {
         let batch = self.0.entry(to).or_default();
-        let in_time = submit.inputs.iter().filter(|submitted| submitted.objection.is_none());
-        if let Some(soonest) = in_time.map(|submitted| submitted.tick).min() {
-            batch.due = batch.due.min(schedule.window_closes(soonest) - LAST_CALL);
-        }
         if batch.inputs.is_empty() {
             batch.gathered = now + GATHER_FOR;
+        }
+        let in_time = submit.inputs.iter().filter(|submitted| submitted.objection.is_none());
+        if let Some(closes) =
+            in_time.map(|submitted| submitted.tick).min().map(|it| schedule.window_closes(it))
+        {
+            batch.due = batch.due.min(closes - LAST_CALL);
+            // A backend that comes to them late has had the others' by now, and might be busy again after a wait.
+            batch.gathered = batch.gathered.min(closes + MOST_CLOCK_DOUBT + GATHER_FOR);
         }
         batch.inputs.extend(submit.inputs);
     }
@@ -59,5 +63,28 @@ impl Batcher {
 
     pub fn next_wake(&self) -> Time {
         self.0.values().map(Batch::leaves).min().unwrap_or(Time::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
+
+    use super::*;
+    use crate::address::{Group, ReplicaId, ShardId};
+    use crate::message::Epoch;
+
+    #[test]
+    fn inputs_that_have_waited_past_their_window_are_not_kept_for_others() {
+        let (schedule, tick) = (Schedule { tick: Tick(1), starts: Time(1 << 50) }, Tick(5));
+        let input = Input { body: BodyId(1), number: InputNumber(1), intent: Intent::default() };
+        let waits = [0, 3].map(|ms| {
+            let (mut batcher, now) =
+                (Batcher::default(), schedule.window_closes(tick) + Duration::from_millis(ms));
+            let submit = Submit { inputs: vec![Submitted { tick, input, epoch: Epoch(0), objection: None }] };
+            batcher.add(now, Address::Log(Group::Shard(ShardId(0)), ReplicaId(0)), submit, schedule);
+            batcher.next_wake().since(now)
+        });
+        assert_eq!(waits, [GATHER_FOR, Duration::ZERO]);
     }
 }

@@ -232,6 +232,7 @@ impl Frontend {
                 sessions.hear_ushered(ushered, context, connections);
             }
             (_, Message::WallOffset(offset)) => sessions.door.tickets.set_wall_offset(offset.micros),
+            (_, Message::ClockDoubt(doubt)) => ingress.clock_doubt = doubt.0,
             (_, Message::Bulletin(bulletin)) => {
                 bulletin.leader.into_iter().for_each(|leader| sessions.door.follow(leader));
             }
@@ -248,9 +249,14 @@ impl Frontend {
         }
     }
 
-    pub fn wake(&mut self, now: Time, out: &mut Out) {
+    /// The part of a wake that is urgent, and takes no time: a tick's seal will not wait for inputs, and a frame can.
+    pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.context.now = self.context.now.max(now);
         self.ingress.wake(now, &mut self.connections.players, out);
+    }
+
+    pub fn wake(&mut self, now: Time, out: &mut Out) {
+        self.hurry(now, out);
         if now >= self.next_sweep {
             self.sweep(now, out);
         }
@@ -269,6 +275,7 @@ impl Frontend {
         );
 
         let Connections { players, outgoing, .. } = connections;
+        egress.free_for = ingress.next_close(now, notice.schedule).since(now);
         egress.wake(now, notice.schedule, context.may_serve(), players, &mut sessions.partners, outgoing);
         if let players @ 1.. = sessions.take_sent_on() {
             out.note(Event::SentOn { players });
@@ -297,9 +304,9 @@ impl Frontend {
         let Some(schedule) = self.context.config.as_ref().map(|config| config.terms.schedule) else {
             return last + LOOK_EVERY;
         };
-        let next_tick = schedule.start_of(schedule.tick_at(last).next());
-        let looks_between = next_tick.since(last).as_micros().saturating_sub(1) / LOOK_EVERY.as_micros();
-        let look = next_tick - LOOK_EVERY * looks_between as u32;
+        let close = self.ingress.next_close(last, schedule);
+        let looks_between = close.since(last).as_micros().saturating_sub(1) / LOOK_EVERY.as_micros();
+        let look = close - LOOK_EVERY * looks_between as u32;
         look.min(self.ingress.next_answer_due()).min(self.egress.next_wake(schedule))
     }
 

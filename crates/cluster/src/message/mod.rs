@@ -121,4 +121,5 @@ messages! {
     AskTime: Any => Control;
     TellTime: Control => Any;
     WallOffset: Any => Any;
+    ClockDoubt: Gate => Gate;
 }

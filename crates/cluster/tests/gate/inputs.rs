@@ -1,6 +1,9 @@
+use std::time::Duration;
+
 use quayside_cluster::Address;
-use quayside_cluster::address::ReplicaId;
+use quayside_cluster::address::{GateId, ReplicaId};
 use quayside_cluster::gate::ConnectionId;
+use quayside_cluster::message::ClockDoubt;
 use quayside_wire::{Answer, Down, Refusal, Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
@@ -50,6 +53,25 @@ fn the_window_is_judged_by_arrival_and_not_by_when_the_gate_reads() {
         let mut packet = Vec::new();
         input(1, number, tick).encode(Seat(0), &mut packet);
         rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
+    }
+    rig.run(ms(100));
+    assert_eq!(answers(&rig, 1, 1)[0].1, Answer::Accepted(tick));
+    assert_eq!(answers(&rig, 1, 2)[0].1, Answer::Refused(Refusal::Late));
+}
+
+#[test]
+fn a_gate_calls_an_input_late_only_if_it_is_sure_and_looks_for_inputs_when_it_would_be() {
+    let (mut rig, doubt) = (small_venue(), Duration::from_micros(600));
+    rig.admit([1]);
+    rig.tell(Address::Gate(GateId(0)), ClockDoubt(doubt).into());
+    let tick = rig.tick() - 5;
+    let surely_closed = SCHEDULE.window_closes(tick) + doubt;
+    rig.run(SCHEDULE.window_closes(tick).since(rig.now) - ms(2));
+    let look = rig.gate.frontends[0].next_look(SCHEDULE.window_closes(tick));
+    assert!(look.0.abs_diff(surely_closed.0) <= 1);
+    for (number, arrived) in [(1, surely_closed), (2, Time(surely_closed.0 + 1))] {
+        rig.now = arrived;
+        rig.say(1, Seat(0), input(1, number, tick));
     }
     rig.run(ms(100));
     assert_eq!(answers(&rig, 1, 1)[0].1, Answer::Accepted(tick));

@@ -41,6 +41,10 @@ fn sent_on(event: &Event) -> u64 {
     if let Event::SentOn { players } = *event { players.into() } else { 0 }
 }
 
+fn missed_seal(event: &Event) -> u64 {
+    if let Event::Served { verdicts, .. } = event { verdicts.missed_seal.into() } else { 0 }
+}
+
 /// Over the whole run.
 pub fn inputs(evidence: &Evidence) -> Inputs {
     let total = evidence.record.total(|_, _| true);
@@ -62,6 +66,8 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
         in_window_accepted_share: share(all.in_window_accepted, all.in_window),
         too_old_to_tell: all.too_old_to_tell,
         by_delay: Band::all().zip(total.inputs).map(band).collect(),
+        refused_with_ms_to_spare: (&total.refused_with_ms_to_spare).into(),
+        missed_seal: evidence.events.values().flatten().map(|recorded| missed_seal(&recorded.event)).sum(),
     }
 }
 

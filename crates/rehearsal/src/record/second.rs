@@ -13,6 +13,8 @@ pub struct Second {
     /// Inputs that were accepted, though they went onto the socket more than [`Second::CLOCK_SLACK_MS`]
     /// after their window had closed. Only a wrong clock in the venue excuses one.
     pub accepted_late: u64,
+    /// How long before their window closed those went onto the socket that were refused all the same.
+    pub refused_with_ms_to_spare: Samples,
     /// From an input's first going onto the socket to its first answer, accepted or refused.
     pub ack_extra_ms: Samples,
     /// From the start of a tick to a frame with its provisional state.
@@ -77,6 +79,7 @@ impl Second {
     pub fn join(&mut self, other: &Second) {
         self.inputs.iter_mut().zip(other.inputs).for_each(|(ours, theirs)| *ours += theirs);
         self.accepted_late += other.accepted_late;
+        self.refused_with_ms_to_spare.join(&other.refused_with_ms_to_spare);
         self.ack_extra_ms.join(&other.ack_extra_ms);
         self.provisional_age_ms.join(&other.provisional_age_ms);
         self.final_age_ms.join(&other.final_age_ms);

@@ -189,6 +189,10 @@ pub struct Inputs {
     pub in_window_accepted_share: Option<f64>,
     pub too_old_to_tell: u64,
     pub by_delay: Vec<DelayBand>,
+    /// Of those that were in their window and refused as late. A millisecond or less points to clocks or the network.
+    pub refused_with_ms_to_spare: Spread,
+    /// Copies that a gate found in time, and that reached the log after the seal. They point to a busy gate.
+    pub missed_seal: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]

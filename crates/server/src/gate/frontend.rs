@@ -95,8 +95,9 @@ impl Server {
             let packets = inbox.hear(began, &self.shared, &mut self.hub, &mut self.frontend);
             pacer.count(packets).into_iter().for_each(|percent| self.frontend.note_busy(percent));
             let now = self.now();
+            self.frontend.hurry(now, &mut said);
+            self.report(&mut said)?;
             self.frontend.wake(now, &mut said);
-            // The log first: a tick's seal will not wait for these inputs, and a frame can.
             self.report(&mut said)?;
             self.tell_players();
             let now = self.now();

@@ -13,7 +13,7 @@ use std::sync::mpsc;
 
 use anyhow::Context;
 use quayside_cluster::address::GateId;
-use quayside_cluster::gate::{Backend, Frontend, Identity};
+use quayside_cluster::gate::{Backend, Frontend, Identity, Out};
 use quayside_cluster::{Outbox, Part};
 use quayside_transport::{Hub, MAX_DATAGRAM_BYTES, MAX_WEBSOCKET_BYTES, Page, Pages, Port};
 
@@ -42,17 +42,15 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     let mut out = Outbox::default();
     loop {
         shared.follow(&shell);
+        // Decoding the crowd takes milliseconds, and so does indexing it. Inputs wait for one of those at most, and
+        // answers and the word that a tick is final do not wait for the index.
+        hurry(&mut shell, &mut backend, &reports, &threads, &mut out)?;
         let now = shell.now();
-        for Report { nth, status, mut said } in reports.try_iter() {
-            backend.hear_frontend(now, nth, status, &mut said, &mut out);
-        }
         shell.arrivals().for_each(|(from, message)| backend.handle(now, from, message, &mut out));
         if shell.is_draining() {
             backend.drain();
         }
-        // Indexing the crowd takes milliseconds. Inputs, answers and the word that a tick is final do not wait for it.
-        backend.hurry(now, &mut out);
-        pass_on(&mut shell, &mut backend, &threads, &mut out)?;
+        hurry(&mut shell, &mut backend, &reports, &threads, &mut out)?;
         backend.wake(shell.now(), &mut out);
         pass_on(&mut shell, &mut backend, &threads, &mut out)?;
         if shell.may_leave(backend.is_drained()) {
@@ -62,11 +60,26 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     }
 }
 
+fn hurry(
+    shell: &mut Shell,
+    backend: &mut Backend,
+    reports: &mpsc::Receiver<Report>,
+    threads: &[FrontendThread],
+    out: &mut Out,
+) -> anyhow::Result<()> {
+    let now = shell.now();
+    for Report { nth, status, mut said } in reports.try_iter() {
+        backend.hear_frontend(now, nth, status, &mut said, out);
+    }
+    backend.hurry(now, out);
+    pass_on(shell, backend, threads, out)
+}
+
 fn pass_on(
     shell: &mut Shell,
     backend: &mut Backend,
     threads: &[FrontendThread],
-    out: &mut quayside_cluster::gate::Out,
+    out: &mut Out,
 ) -> anyhow::Result<()> {
     shell.dispatch(out);
     let updates: Vec<_> = backend.updates().collect();

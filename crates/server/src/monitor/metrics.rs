@@ -29,6 +29,7 @@ pub struct Metrics {
     restores: Counter,
     handoffs: Counter,
     answers: Family<[(&'static str, &'static str); 1], Counter>,
+    missed_seal: Counter,
     joins_refused: Counter,
     sent_on: Counter,
 }
@@ -46,6 +47,7 @@ impl Default for Metrics {
             restores: Counter::default(),
             handoffs: Counter::default(),
             answers: Family::default(),
+            missed_seal: Counter::default(),
             joins_refused: Counter::default(),
             sent_on: Counter::default(),
         }
@@ -70,6 +72,7 @@ impl Metrics {
                 {
                     self.answers.get_or_create(&[("answer", answer)]).inc_by(count.into());
                 }
+                self.missed_seal.inc_by(told.missed_seal.into());
                 self.joins_refused.inc_by(told.turned_away.into());
             }
             _ => {}
@@ -84,6 +87,11 @@ impl Metrics {
             ("messages_received", "Messages from other parts", &self.messages_received),
             ("messages_denied", "Messages that their sender had no right to send", &self.messages_denied),
             ("late_ticks", "Ticks that were final later than 400 ms after their start", &self.late_ticks),
+            (
+                "inputs_missed_seal",
+                "Inputs that came in time, but reached the log too late",
+                &self.missed_seal,
+            ),
             ("plans", "Plans with handoffs that this director proposed", &self.plans),
             ("restores", "Lots that this node started from a checkpoint", &self.restores),
             (

@@ -64,6 +64,11 @@ pub struct Egress {
     halvings: u32,
     /// How long the last packet that was read in this turn had waited.
     pub queue: Duration,
+    /// How long it is until inputs must be read. A slice ends by then.
+    pub free_for: Duration,
+    /// What the last whole slice took, and whether the one after it was cut short.
+    whole_slice_took: Duration,
+    was_cut_short: bool,
     strain: Strain,
     frame: FrameBuilder,
     found: Neighbours,
@@ -88,7 +93,9 @@ impl Egress {
     /// The last slice has been sent.
     pub fn fit_slices(&mut self, now: Time) {
         let longest = if self.queue > A_QUEUE { LONGEST_SLICE_WITH_A_QUEUE } else { LONGEST_SLICE };
-        match self.under_way.map(|round| now.since(round.last_slice)) {
+        let took = self.under_way.filter(|_| !self.was_cut_short).map(|round| now.since(round.last_slice));
+        self.whole_slice_took = took.unwrap_or(self.whole_slice_took);
+        match took {
             Some(took) if took > longest && self.slice() > LEAST_SLICE => self.halvings += 1,
             Some(took) if took < longest / 2 => self.halvings = self.halvings.saturating_sub(1),
             _ => {}
@@ -98,6 +105,14 @@ impl Egress {
 
     fn slice(&self) -> usize {
         MOST_SLICE >> self.halvings
+    }
+
+    /// How many frames there is time for in this turn.
+    fn next_slice(&mut self) -> usize {
+        self.was_cut_short = self.free_for < self.whole_slice_took;
+        let share =
+            if self.was_cut_short { self.free_for.div_duration_f32(self.whole_slice_took) } else { 1.0 };
+        ((self.slice() as f32 * share) as usize).max(LEAST_SLICE)
     }
 
     /// How many players may be sent a packet with nothing but answers in this turn. A gate that is behind has
@@ -170,7 +185,7 @@ impl Egress {
             self.start_round(now, next, players);
         }
         let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
-        let (snapshots, slice) = (&self.snapshots, self.slice());
+        let (slice, snapshots) = (self.next_slice(), &self.snapshots);
         let show = Show { now, schedule, pace, round: self.tick, snapshots };
         let mut sender = Sender { show, may_serve, frame: &mut self.frame, found: &mut self.found, outgoing };
         self.cover.advance(players.slots(), slice, |slot| {

@@ -42,6 +42,8 @@ pub struct Ingress {
     /// No player's answers stop waiting for a frame before this.
     answers_due: Time,
     verdicts: Verdicts,
+    /// How far ahead this gate's clock may be.
+    pub clock_doubt: Duration,
 }
 
 impl Ingress {
@@ -52,6 +54,7 @@ impl Ingress {
             heard: HeardReports::default(),
             answers_due: Time::NEVER,
             verdicts: Verdicts::default(),
+            clock_doubt: Duration::ZERO,
         }
     }
 
@@ -62,6 +65,11 @@ impl Ingress {
 
     pub fn follow(&mut self, shard: ShardId, leader: ReplicaId) {
         self.relays[shard.index()].follow(leader);
+    }
+
+    /// When a window next closes, after `time`. What has come by then has the least time to reach the log.
+    pub fn next_close(&self, time: Time, schedule: Schedule) -> Time {
+        schedule.start_of(schedule.tick_at(time - self.clock_doubt).next()) + self.clock_doubt
     }
 
     /// The answers that have come since this was last asked.
@@ -96,7 +104,7 @@ impl Ingress {
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
         for Stamped { number, tick, intent } in inputs {
             // After an outage a client has a backlog of inputs that can only be refused. New ones go first.
-            let objection = || objection(schedule, tick, arrived);
+            let objection = || objection(schedule, tick, arrived, self.clock_doubt);
             let has_tokens = |player: &Player| {
                 objection().is_none() || player.meter.new_inputs.left(now) > KEPT_FOR_NEW_INPUTS
             };
@@ -163,7 +171,9 @@ impl Ingress {
         let ours: Vec<_> = answers.into_iter().filter_map(settle).collect();
         let slots = ours.iter().filter_map(|&(.., slot)| slot);
         slots.for_each(|slot| players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
-        for (body, number, answer, (arrived, epoch), slot) in ours {
+        for (body, number, answer, (arrived, Submitted { epoch, objection, .. }), slot) in ours {
+            self.verdicts.missed_seal +=
+                u32::from(objection.is_none() && answer == Answer::Refused(Refusal::Late));
             let seated = slot.and_then(|slot| Some((slot, players.at(slot)?)));
             let Some((slot, player)) = seated.filter(|(_, player)| player.epoch == epoch) else {
                 self.verdicts.count(answer);
@@ -231,8 +241,8 @@ fn answer_by(now: Time, arrived: Time, player: &Player) -> Time {
 
 /// What is wrong with a stamp, judged by when it first arrived (P3). A tick from before the schedule
 /// restarted began by the old one, before the outage, however recent the new one would make it seem.
-fn objection(schedule: Schedule, tick: Tick, arrived: Time) -> Option<Refusal> {
-    if tick < schedule.tick || arrived > schedule.window_closes(tick) {
+fn objection(schedule: Schedule, tick: Tick, arrived: Time, clock_doubt: Duration) -> Option<Refusal> {
+    if tick < schedule.tick || arrived - clock_doubt > schedule.window_closes(tick) {
         Some(Refusal::Late)
     } else {
         (tick > schedule.tick_at(arrived) + MAX_LEAD_TICKS).then_some(Refusal::Early)
@@ -246,7 +256,8 @@ mod tests {
     #[test]
     fn a_restart_of_the_schedule_opens_no_window_again() {
         let restarted = Schedule { tick: Tick(100), starts: Time(1 << 50) };
-        let objections = [99, 100].map(|tick| objection(restarted, Tick(tick), restarted.starts));
+        let objections =
+            [99, 100].map(|tick| objection(restarted, Tick(tick), restarted.starts, Duration::ZERO));
         assert_eq!(objections, [Some(Refusal::Late), None]);
     }
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::address::{Group, ReplicaId, ShardId};
 use crate::gate::Out;
-use crate::message::{Epoch, Submit, Submitted};
+use crate::message::{Submit, Submitted};
 use crate::{Address, Layout};
 
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
@@ -96,12 +96,12 @@ impl Relay {
         self.batch.push(submitted);
     }
 
-    /// Returns when the input first arrived and from which session, unless it had been answered already.
-    pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<(Time, Epoch)> {
+    /// Returns when the input first arrived and what was submitted, unless it had been answered already.
+    pub fn settle(&mut self, now: Time, body: BodyId, number: InputNumber) -> Option<(Time, Submitted)> {
         (self.waiting_since, self.last_answer) = (now, now);
         let input = self.unanswered.remove(&(body, number))?;
         release(&mut self.shares, body);
-        Some((input.arrived, input.submitted.epoch))
+        Some((input.arrived, input.submitted))
     }
 
     pub fn follow(&mut self, leader: ReplicaId) {

@@ -379,6 +379,9 @@ impl Watch {
         let closes = self.start_of(entry.stamp) + INPUT_WINDOW;
         let accepted = entry.outcome == Some(Outcome::Accepted);
         let in_window = entry.was_held_up || entry.arrived && entry.at <= closes;
+        if honest && entry.at <= closes && entry.outcome == Some(Outcome::Refused(Refusal::Late)) {
+            self.samplers.refused_with_ms_to_spare.record(millis_between(entry.at, closes));
+        }
         let (bands, accepted_late) =
             self.inputs_at(if entry.was_held_up { entry.at.min(closes) } else { entry.at });
         *accepted_late +=

@@ -51,6 +51,7 @@ impl Scribe {
 
 #[derive(Debug, Default)]
 struct Samplers {
+    refused_with_ms_to_spare: Sampler,
     ack_extra_ms: Sampler,
     provisional_age_ms: Sampler,
     final_age_ms: Sampler,
@@ -189,6 +190,7 @@ impl Watch {
     fn report(&mut self) {
         let samplers = &mut self.samplers;
         let second = Second {
+            refused_with_ms_to_spare: samplers.refused_with_ms_to_spare.take(),
             ack_extra_ms: samplers.ack_extra_ms.take(),
             provisional_age_ms: samplers.provisional_age_ms.take(),
             final_age_ms: samplers.final_age_ms.take(),

@@ -177,6 +177,11 @@ impl Hub {
         Waker::new(self.poll.registry(), WAKER)
     }
 
+    /// Whether the last [`Hub::receive`] ran out of time before it had read everything.
+    pub fn has_unread(&self) -> bool {
+        self.webtransports.has_unread() || self.websockets.has_unread()
+    }
+
     /// How long the hub can be left alone if nothing arrives.
     pub fn patience(&self) -> Duration {
         if self.webtransports.has_work() || self.websockets.has_work() {

@@ -122,12 +122,12 @@ impl Performance {
         if self.transport_to(gate) == Transport::WebSocket && self.sharing_to(gate) == 1 { 3 } else { 1 }
     }
 
-    /// How many players share a connection to this gate.
     /// Whether a gate is known to be on another machine than these bots.
     fn is_elsewhere(&self, gate: usize) -> bool {
         self.far_sharing.as_ref().is_some_and(|(near, _)| !near.contains(&gate))
     }
 
+    /// How many players share a connection to this gate.
     fn sharing_to(&self, gate: usize) -> u16 {
         match &self.far_sharing {
             Some((near, players)) if !near.contains(&gate) => players.get(),
@@ -163,7 +163,7 @@ impl Performance {
 
     /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
     fn threads_for(&self, players: usize) -> usize {
-        let players_per_thread = if self.shares_packets() { 2000 } else { 400 };
+        let players_per_thread = if self.shares_packets() { 2000 } else { 250 };
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         self.threads.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
     }

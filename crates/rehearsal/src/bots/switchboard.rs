@@ -212,6 +212,10 @@ impl<'a> Switchboard<'a> {
         self.hub.flush();
     }
 
+    pub fn has_unread(&self) -> bool {
+        self.hub.has_unread()
+    }
+
     pub fn has_work(&self) -> bool {
         self.hub.patience().is_zero()
     }

@@ -22,6 +22,8 @@ const LISTEN_AT_LEAST: Duration = Duration::from_secs(1);
 const LISTEN_AT_MOST: Duration = Duration::from_secs(30);
 /// A thread that is behind reads its sockets again after this many milliseconds of script.
 const MOST_SCRIPT_IN_A_TURN: u64 = 8;
+/// And goes back to its script after this much reading, so that players are not taken for silent.
+const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
 
 /// What a thread's players share, apart from their connections.
 pub struct Backstage<'a> {
@@ -101,7 +103,7 @@ impl<'a> Troupe<'a> {
     pub fn perform(mut self) -> io::Result<()> {
         let (mut slot, turn) = (Slot::default(), u64::from(self.backstage.performance.turn_ms()) * 1000);
         while !self.is_over() {
-            self.read()?;
+            self.read_all()?;
             let caught_up = self.do_what_is_due(&mut slot)?;
             self.board.flush();
             // Waking for each packet would cost us, and the gate that wakes us, more than reading it does.
@@ -118,6 +120,16 @@ impl<'a> Troupe<'a> {
     fn is_over(&self) -> bool {
         let after = self.clock.now().since(self.backstage.end);
         after >= LISTEN_AT_MOST || (after >= LISTEN_AT_LEAST && self.players.iter().all(Player::is_settled))
+    }
+
+    /// Reading comes first. What waits in a socket is counted against the venue, and a script that waits against the bots.
+    fn read_all(&mut self) -> io::Result<()> {
+        let until = self.clock.now() + MOST_READING_IN_A_TURN;
+        self.read()?;
+        while self.board.has_unread() && self.clock.now() < until {
+            self.read()?;
+        }
+        Ok(())
     }
 
     fn read(&mut self) -> io::Result<()> {

@@ -146,6 +146,10 @@ impl WebSockets {
         self.connections.len() + self.waiting.count()
     }
 
+    pub fn has_unread(&self) -> bool {
+        !self.to_read.is_empty()
+    }
+
     pub fn has_work(&self) -> bool {
         [&self.to_read, &self.strangers_to_read, &self.to_greet].iter().any(|queue| !queue.is_empty())
             || !(self.to_flush.is_empty() && self.broken.is_empty())

@@ -175,8 +175,12 @@ impl WebTransports {
         self.connections.len() + self.waiting.count()
     }
 
-    pub fn has_work(&self) -> bool {
+    pub fn has_unread(&self) -> bool {
         self.sockets.iter().flatten().any(|socket| socket.readable)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_unread()
             || !(self.to_flush.is_empty() && self.outbox.is_empty())
             || self.waiting.has_next(|prefix| self.strangers.may_enter(Instant::now(), prefix))
     }

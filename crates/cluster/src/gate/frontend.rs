@@ -21,8 +21,9 @@ use crate::message::NotLeader;
 use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use crate::{Address, Event, Layout, Message};
 
-/// Six times in a tick.
-const LOOK_EVERY: Duration = Duration::from_micros(5_556);
+/// Six times in a tick, but the last gap before a window closes is short, so that what has come by then is quickly read.
+const LOOK_EVERY: Duration = Duration::from_micros(6_267);
+const LAST_GAP: Duration = Duration::from_millis(2);
 
 /// One thread's players. Its shell hands over all that has arrived from them and from the backend, calls
 /// [`Frontend::wake`], gives the outbox to the backend, and then empties [`Frontend::poll_transmit`].
@@ -305,8 +306,9 @@ impl Frontend {
             return last + LOOK_EVERY;
         };
         let close = self.ingress.next_close(last, schedule);
-        let looks_between = close.since(last).as_micros().saturating_sub(1) / LOOK_EVERY.as_micros();
-        let look = close - LOOK_EVERY * looks_between as u32;
+        let ahead = close.since(last).saturating_sub(LAST_GAP).as_micros().checked_sub(1);
+        let look = ahead
+            .map_or(close, |ahead| close - LAST_GAP - LOOK_EVERY * (ahead / LOOK_EVERY.as_micros()) as u32);
         look.min(self.ingress.next_answer_due()).min(self.egress.next_wake(schedule))
     }
 

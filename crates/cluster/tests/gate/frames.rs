@@ -314,6 +314,19 @@ fn a_lot_that_falls_behind_is_shown_under_its_own_tick_and_holds_up_nobody() {
     }
 }
 
+/// An owner waits up to 30 ms for a seal. On a slow machine its pass and the scene's way take over 15 more.
+#[test]
+fn no_provisional_tick_is_skipped_when_a_seal_is_slow() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.predict_after = |tick| ms(if tick.0.is_multiple_of(5) { 48 } else { 35 });
+    rig.packets.clear();
+    rig.run(ms(1000));
+
+    let own = rig.scenes(1).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
+    assert_consecutive(&own.map(|(_, scene)| scene.tick).collect::<Vec<_>>(), 28);
+}
+
 #[test]
 fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
     let mut rig = small_venue();

@@ -63,6 +63,7 @@ pub struct Rig {
     pub paused_until: Time,
     /// After each tick's start.
     pub announce_after: fn(Tick) -> Duration,
+    pub predict_after: fn(Tick) -> Duration,
 
     pub packets: Vec<(Time, ConnectionId, Vec<u8>)>,
     pub keep_packets: bool,
@@ -117,6 +118,7 @@ impl Rig {
             packet_cost: Duration::ZERO,
             paused_until: Time::default(),
             announce_after: |_| ms(320),
+            predict_after: |_| ms(20),
             packets: Vec::new(),
             keep_packets: true,
             bytes: [0; 2],
@@ -214,7 +216,9 @@ impl Rig {
         while let Some((_, from, message)) = self.committing.pop_front_if(|(due, ..)| *due <= self.now) {
             self.tell(from, message);
         }
-        while self.now >= SCHEDULE.start_of(self.next_provisional) + ms(20) {
+        while self.now
+            >= SCHEDULE.start_of(self.next_provisional) + (self.predict_after)(self.next_provisional)
+        {
             self.show(self.next_provisional, Lane::Provisional);
             self.next_provisional = self.next_provisional.next();
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_simulator::{Script, Summary, Weather, play};
+use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
 use rayon::prelude::*;
 
 /// A player was banned just as their shard lost its majority for 10 s, and their client gave up an answer.
@@ -34,4 +34,36 @@ fn a_stewards_calls_hold_under_every_fault() {
         assert!(sum(|show| show.gatecrasher_served) > 100, "the gatecrasher was hardly ever let in");
         assert!(weather != Weather::Calm || slowest < Duration::from_millis(200), "{slowest:?}");
     }
+}
+
+fn one_gate_suffers(harm: Harm, seed: u64) -> Script {
+    let faults = vec![Fault::plain(Duration::from_secs(4), harm, Victim::Gate, Duration::from_secs(5))];
+    Script {
+        weather: Weather::Squalls,
+        capacity: u32::MAX,
+        faults,
+        ..Script::in_weather(Weather::Calm, seed)
+    }
+}
+
+/// The fault lasts long enough for the gatecrasher to be banned during it, which few of those above do.
+#[test]
+fn a_ban_holds_at_a_gate_that_has_lost_the_log_is_paused_or_hears_everything_late() {
+    let harms = [Harm::LoseLog, Harm::Pause, Harm::Stutter { ms: 1500 }, Harm::Congest { ms: 1500 }];
+    (0..16).into_par_iter().for_each(|seed| {
+        let harm = harms[seed as usize % harms.len()];
+        let show = play(&Script { steward: true, ..one_gate_suffers(harm, seed) });
+        let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {harm:?}: {breach}"));
+        assert!(show.faults == 1 && show.bans > 5 && show.gatecrasher_served > 0, "the danger did not arise");
+    });
+}
+
+#[test]
+fn a_gate_that_stops_serving_for_want_of_the_ban_list_costs_no_final_tick() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let received =
+            play(&Script { steady: true, ..one_gate_suffers(Harm::LoseLog, seed) }).unwrap().received;
+        let is_on_time = received.skipped == 0 && received.worst_age <= Duration::from_millis(500);
+        assert!(is_on_time && received.covered > 0, "seed {seed}: {received:?}");
+    });
 }

@@ -26,3 +26,11 @@ players that is. So it serves none of them. That would have been a high price be
 It still passes inputs on, so none is lost to this.
 
 Tickets are still checked and seats taken meanwhile, and only the welcome waits. Otherwise all who came during an outage would be hung up on as strangers, and would queue again when it ended.
+
+## How it is checked
+
+The simulator now excuses no gate, in any weather, and its steward also bans a gatecrasher who keeps coming to every gate. **That alone could not fail:** with the lease taken out, its 21 random shows still passed, as
+none had a gate fail for over a second just after a ban. So there are now 16 shows in which one gate loses the log, is paused, stutters or hears everything 1.5 s late, for 5 s. Without the lease at least seven of them break P11, and
+two do if the lease counts from an answer's arrival. Believing a minority is caught by a test of one gate.
+
+`audit/run --safety` (seed 421468) passed with the stricter check: 15 bans, 321 fresh tickets refused, and 3 that a failing gate left unanswered.

@@ -1,5 +1,7 @@
 //! How a lot's bodies travel from its owner to the gates: as differences from an earlier scene, compressed.
 //!
+//! A body mostly moves as it did in the tick before, so a place is sent as how far it is from that guess.
+//!
 //! A scene names its base by checksum, not by tick or sender. So a difference can never be applied to the
 //! wrong base, whoever has restarted or taken over, and a scene that stands alone is simply one whose base is empty.
 
@@ -13,10 +15,14 @@ use crate::packed::Packed;
 
 /// Bounds what a damaged or hostile scene can make a gate allocate.
 const MOST_BODIES: usize = 1 << 20;
-/// For each body of the base: whether it is gone, and then the change in each of its [`fields`].
-const PLANES: usize = 1 + FIELDS;
-const FIELDS: usize = 7;
+/// For each body of the base: whether it is gone, two bytes of [`surprise`], and then its [`changes`].
+const PLANES: usize = 3 + FIELDS;
+const FIELDS: usize = 5;
 const RECORD_BYTES: usize = size_of::<Record>();
+const WHOLE_BYTES: usize = RECORD_BYTES + size_of::<Stride>();
+
+/// How far a body has gone east and north since the scene before, wrapping round.
+type Stride = [u8; 2];
 /// How many scenes a [`Decoder`] keeps as bases, and how many that have overtaken theirs.
 const KEPT: usize = 4;
 
@@ -69,19 +75,36 @@ fn input_note(record: &Record) -> u16 {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Bodies {
     pub records: Packed<Record>,
+    /// One for each record.
+    strides: Packed<Stride>,
     /// Zero for no bodies.
     checksum: u64,
 }
 
 impl Bodies {
-    pub fn new(records: Vec<Record>) -> Bodies {
-        let mix = |sum: u64, record: &Record| {
+    /// The scene that follows this one.
+    pub fn then(&self, records: Vec<Record>) -> Bodies {
+        let mut before = self.records.iter().peekable();
+        let stride = |new: &Record| {
+            while before.next_if(|old| old.body() < new.body()).is_some() {}
+            let ([x, y], old) = (new.at(), before.next_if(|old| old.body() == new.body()));
+            let [was_x, was_y] = old.map_or([x, y], Record::at);
+            [x.wrapping_sub(was_x) as u8, y.wrapping_sub(was_y) as u8]
+        };
+        let strides = records.iter().map(stride).collect();
+        Bodies::new(records, strides)
+    }
+
+    fn new(records: Vec<Record>, strides: Vec<Stride>) -> Bodies {
+        let mix = |sum: u64, (record, &stride): (&Record, &Stride)| {
             let [low, high]: [u64; 2] = bytemuck::cast(record.0);
             let word = low.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
-                ^ (!high).wrapping_mul(0xc2b2_ae3d_27d4_eb4f);
+                ^ (!high).wrapping_mul(0xc2b2_ae3d_27d4_eb4f)
+                ^ u64::from(u16::from_le_bytes(stride));
             (sum.rotate_left(23) ^ word).wrapping_mul(0xff51_afd7_ed55_8ccd)
         };
-        Bodies { checksum: records.iter().fold(0, mix), records: records.into() }
+        let checksum = records.iter().zip(&strides).fold(0, mix);
+        Bodies { records: records.into(), strides: strides.into(), checksum }
     }
 }
 
@@ -110,13 +133,29 @@ impl Delta {
     }
 }
 
-/// From one record to another, as a byte for each field. It holds only if [`changed`] agrees.
+/// How a stride differs from the one before. Both axes' low halves share the first byte, so that the compressor codes
+/// them together, and the second byte is nearly always zero.
+#[inline]
+fn surprise(old: Stride, new: Stride) -> [u8; 2] {
+    swap_halves([0, 1].map(|axis| new[axis].wrapping_sub(old[axis]).wrapping_add(8)))
+}
+
+#[inline]
+fn surprised(old: Stride, surprise: [u8; 2]) -> Stride {
+    let [east, north] = swap_halves(surprise);
+    [old[0].wrapping_add(east).wrapping_sub(8), old[1].wrapping_add(north).wrapping_sub(8)]
+}
+
+#[inline]
+fn swap_halves([a, b]: [u8; 2]) -> [u8; 2] {
+    [a & 15 | b << 4, a >> 4 | b & 0xf0]
+}
+
+/// From one record to another, as a byte for each field but its place. It holds only if [`changed`] agrees.
 #[inline]
 fn changes(old: &Record, new: &Record) -> [u8; FIELDS] {
     let (was, is) = (old.view(), new.view());
     [
-        is.x.wrapping_sub(was.x) as u8,
-        is.y.wrapping_sub(was.y) as u8,
         is.z.wrapping_sub(was.z) as u8,
         is.facing.wrapping_sub(was.facing),
         is.pose ^ was.pose,
@@ -127,7 +166,7 @@ fn changes(old: &Record, new: &Record) -> [u8; FIELDS] {
 
 /// Every gate does this for every body, twice in a tick, so it adds to the fields where they lie in the record's two words.
 #[inline]
-fn changed(old: &Record, [x, y, z, facing, pose, input, age]: [u8; FIELDS]) -> Record {
+fn changed(old: &Record, [x, y]: Stride, [z, facing, pose, input, age]: [u8; FIELDS]) -> Record {
     let at = |change: u8, bit: u32| i64::from(change as i8) << bit;
     let [low, high]: [i64; 2] = bytemuck::cast(old.0);
     let low = low.wrapping_add(at(x, 0) + at(y, 22) + at(z, 44)).wrapping_add(at(facing, 56));
@@ -164,17 +203,21 @@ impl Codec {
         let (count, planes) = (base.records.len(), &mut self.planes);
         planes.clear();
         planes.resize(PLANES * count, 0);
-        let (mut new, mut whole) = (bodies.records.iter().peekable(), Vec::<&Record>::new());
-        for (nth, old) in base.records.iter().enumerate() {
-            whole.extend(std::iter::from_fn(|| new.next_if(|new| new.body() < old.body())));
-            let changes = new.peek().map(|new| changes(old, new));
-            match changes.filter(|&changes| new.next_if(|&new| *new == changed(old, changes)).is_some()) {
-                Some(changes) => (1..).zip(changes).for_each(|(plane, by)| planes[plane * count + nth] = by),
+        let mut new = bodies.records.iter().zip(bodies.strides.iter().copied()).peekable();
+        let mut whole = Vec::new();
+        for (nth, (old, &old_stride)) in base.records.iter().zip(base.strides.iter()).enumerate() {
+            whole.extend(std::iter::from_fn(|| new.next_if(|(new, _)| new.body() < old.body())));
+            match new.next_if(|&(new, stride)| *new == changed(old, stride, changes(old, new))) {
+                Some((new, stride)) => {
+                    let bytes = surprise(old_stride, stride).into_iter().chain(changes(old, new));
+                    (1..).zip(bytes).for_each(|(plane, byte)| planes[plane * count + nth] = byte);
+                }
                 None => planes[nth] = 1,
             }
         }
         whole.extend(new);
-        (0..RECORD_BYTES).for_each(|byte| planes.extend(whole.iter().map(|record| record.0[byte])));
+        (0..RECORD_BYTES).for_each(|byte| planes.extend(whole.iter().map(|(record, _)| record.0[byte])));
+        (0..2).for_each(|axis| planes.extend(whole.iter().map(|(_, stride)| stride[axis])));
         let bytes = match planes.is_empty() {
             true => Vec::new(),
             false => self.compressor.compress(planes).expect("there is room for any outcome"),
@@ -193,39 +236,55 @@ impl Codec {
         if count + wholes > MOST_BODIES {
             return None;
         }
-        self.planes.resize(PLANES * count + RECORD_BYTES * wholes, 0);
+        self.planes.resize(PLANES * count + WHOLE_BYTES * wholes, 0);
         let room = &mut self.planes[..];
         if !room.is_empty() && self.decompressor.decompress_to_buffer(&delta.bytes, room).ok()? != room.len()
         {
             return None;
         }
         let (planes, whole) = self.planes.split_at(PLANES * count);
-        let [gone, x, y, z, facing, pose, input, age]: [&[u8]; PLANES] =
+        let [gone, low, high, z, facing, pose, input, age]: [&[u8]; PLANES] =
             std::array::from_fn(|plane| &planes[plane * count..][..count]);
-        let mut records = Vec::with_capacity(count + wholes);
-        records.extend(base.records.iter().enumerate().map(|(nth, old)| {
-            changed(old, [x[nth], y[nth], z[nth], facing[nth], pose[nth], input[nth], age[nth]])
+        let (mut records, mut strides) =
+            (Vec::with_capacity(count + wholes), Vec::with_capacity(count + wholes));
+        let surprises = low.iter().zip(high).map(|(&low, &high)| [low, high]);
+        strides.extend(base.strides.iter().zip(surprises).map(|(&old, surprise)| surprised(old, surprise)));
+        records.extend(base.records.iter().zip(&strides).enumerate().map(|(nth, (old, &stride))| {
+            changed(old, stride, [z[nth], facing[nth], pose[nth], input[nth], age[nth]])
         }));
         if gone.iter().fold(0, |any, gone| any | gone) != 0 {
-            let mut gone = gone.iter();
-            records.retain(|_| gone.next() == Some(&0));
+            remove(&mut records, gone);
+            remove(&mut strides, gone);
         }
-        merge(
-            &mut records,
-            (0..wholes).map(|nth| Record(std::array::from_fn(|byte| whole[byte * wholes + nth]))),
-        );
-        Some(Bodies::new(records)).filter(|bodies| bodies.checksum == delta.checksum)
+        let byte = |nth, byte: usize| whole[byte * wholes + nth];
+        let newcomer = |nth| {
+            let stride = [byte(nth, RECORD_BYTES), byte(nth, RECORD_BYTES + 1)];
+            (Record(std::array::from_fn(|at| byte(nth, at))), stride)
+        };
+        merge(&mut records, &mut strides, (0..wholes).map(newcomer));
+        Some(Bodies::new(records, strides)).filter(|bodies| bodies.checksum == delta.checksum)
     }
 }
 
-/// Both are by id. It works from the end, so that no record moves twice.
-fn merge(records: &mut Vec<Record>, more: impl ExactSizeIterator<Item = Record> + DoubleEndedIterator) {
+fn remove<T>(values: &mut Vec<T>, gone: &[u8]) {
+    let mut gone = gone.iter();
+    values.retain(|_| gone.next() == Some(&0));
+}
+
+/// All are by id. It works from the end, so that no record moves twice.
+fn merge(
+    records: &mut Vec<Record>,
+    strides: &mut Vec<Stride>,
+    more: impl ExactSizeIterator<Item = (Record, Stride)> + DoubleEndedIterator,
+) {
     let mut unmoved = records.len();
     records.resize(unmoved + more.len(), Record::default());
-    for (nth, new) in more.enumerate().rev() {
+    strides.resize(records.len(), Stride::default());
+    for (nth, (new, stride)) in more.enumerate().rev() {
         let place = records[..unmoved].partition_point(|old| old.body() <= new.body());
         records.copy_within(place..unmoved, place + nth + 1);
-        (records[place + nth], unmoved) = (new, place);
+        strides.copy_within(place..unmoved, place + nth + 1);
+        (records[place + nth], strides[place + nth], unmoved) = (new, stride, place);
     }
 }
 
@@ -276,7 +335,7 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut views: Vec<_> =
             (0..200).map(|id| View { body: BodyId(id * 77), x: 65_500, y: 30, ..View::default() }).collect();
-        let scene = |_| {
+        let scene = |before: &mut Bodies, _| {
             for view in &mut views {
                 let reach = if random.u8(..20) == 0 { 300 } else { 20 };
                 view.x = view.x.saturating_add_signed(random.i32(-reach..=reach));
@@ -285,11 +344,11 @@ mod tests {
             }
             let mut present = views.clone();
             present.retain(|_| random.u8(..10) > 0);
-            Bodies::new(
-                present.iter().map(|&view| with_notes(view, random.u16(..150), random.u8(..3))).collect(),
-            )
+            let record = |&view| with_notes(view, random.u16(..150), random.u8(..3));
+            *before = before.then(present.iter().map(record).collect());
+            Some(before.clone())
         };
-        (0..count).map(scene).collect()
+        (0..count).scan(Bodies::default(), scene).collect()
     }
 
     fn deltas(scenes: &[Bodies]) -> Vec<Delta> {
@@ -300,6 +359,16 @@ mod tests {
             .zip(scenes)
             .map(|(base, scene)| codec.encode(base, scene))
             .collect()
+    }
+
+    #[test]
+    fn bodies_that_keep_their_speed_cost_next_to_nothing() {
+        let at = |tick: u32| {
+            let view = |id| View { body: BodyId(id), x: tick * (id * 7919 % 41), y: 9, ..View::default() };
+            Vec::from_iter((0..1000).map(view).map(Record::new))
+        };
+        let base = Bodies::default().then(at(0)).then(at(1));
+        assert!(Codec::default().encode(&base, &base.then(at(2))).len() < 40);
     }
 
     proptest! {

@@ -53,3 +53,73 @@ impl<'de, T: Pod> Deserialize<'de> for Packed<T> {
         Ok(bytemuck::pod_collect_to_vec(bytes).into())
     }
 }
+
+/// For `#[serde(with)]`: values that are much like each other cross the network compressed. All their first bytes go
+/// together, then all their second bytes, and so on, as like bytes side by side compress well.
+pub mod compressed {
+    use std::cell::RefCell;
+
+    use zstd::bulk::{Compressor, Decompressor};
+
+    use super::*;
+
+    /// Bounds what a damaged or hostile message can make a part allocate.
+    const MOST_VALUES: usize = 1 << 20;
+
+    thread_local! {
+        static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(1).expect("1 is a level").into();
+        static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    }
+
+    pub fn serialize<T: Pod, S: Serializer>(values: &Packed<T>, serializer: S) -> Result<S::Ok, S::Error> {
+        let planes = transposed(bytemuck::cast_slice(values), size_of::<T>());
+        let bytes = match planes.is_empty() {
+            true => Vec::new(),
+            false => {
+                COMPRESSOR.with_borrow_mut(|it| it.compress(&planes)).map_err(serde::ser::Error::custom)?
+            }
+        };
+        (values.len(), Packed::from(bytes)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, T: Pod, D: Deserializer<'de>>(deserializer: D) -> Result<Packed<T>, D::Error> {
+        let (count, bytes) = <(usize, &[u8])>::deserialize(deserializer)?;
+        if count == 0 {
+            return Ok(Packed::default());
+        }
+        let length = count.min(MOST_VALUES) * size_of::<T>();
+        let planes =
+            DECOMPRESSOR.with_borrow_mut(|it| it.decompress(bytes, length)).map_err(de::Error::custom)?;
+        if count > MOST_VALUES || planes.len() != length {
+            return Err(de::Error::custom("compressed values are not as many as they say"));
+        }
+        Ok(bytemuck::pod_collect_to_vec(&transposed(&planes, count)).into())
+    }
+
+    fn transposed(rows: &[u8], width: usize) -> Vec<u8> {
+        let mut columns = Vec::with_capacity(rows.len());
+        (0..width).for_each(|column| columns.extend(rows.chunks_exact(width).map(|row| row[column])));
+        columns
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Wrapped(#[serde(with = "compressed")] Packed<[u16; 3]>);
+
+    proptest! {
+        #[test]
+        fn compressed_values_come_back_whole_and_a_wrong_count_is_refused(values: Vec<[u16; 3]>, wrong in 1..128u8) {
+            let wrapped = Wrapped(values.into());
+            let mut bytes = postcard::to_allocvec(&wrapped).unwrap();
+            prop_assert_eq!(postcard::from_bytes(&bytes), Ok(wrapped));
+            prop_assume!(std::mem::replace(&mut bytes[0], wrong) != wrong);
+            prop_assert!(postcard::from_bytes::<Wrapped>(&bytes).is_err());
+        }
+    }
+}

@@ -17,6 +17,7 @@ pub struct Halo {
     pub holder: LotId,
     pub needer: LotId,
     /// By id.
+    #[serde(with = "crate::packed::compressed")]
     pub bodies: Packed<Body>,
 }
 

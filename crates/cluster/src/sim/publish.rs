@@ -59,10 +59,10 @@ impl Publisher {
             return;
         }
         let base = self.last_shown.remove(&(lot, lane)).unwrap_or_default();
-        let bodies = match lane {
+        let bodies = base.bodies.then(match lane {
             Lane::Provisional => with_lingerers(bodies, &base.bodies.records, tick.since(base.tick)),
             Lane::Final => final_views(bodies),
-        };
+        });
         let scene = Scene { lot, cast, tick, lane, delta: self.codec.encode(&base.bodies, &bodies) };
         self.gates.keys().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
         self.last_shown.insert((lot, lane), Shown { cast, tick, bodies });
@@ -88,7 +88,11 @@ impl Publisher {
             (Lane::Final, Some(last)) if (last.lot, last.tick, last.lane) == (lot, tick, lane) => {
                 Some(last.clone())
             }
-            (Lane::Final, _) => history(lot, tick).map(|it| alone(CastId::default(), tick, &final_views(it))),
+            (Lane::Final, _) => history(lot, tick).map(|bodies| {
+                // With the tick before, it is the very base that the owner's next scene names.
+                let before = Bodies::default().then(final_views(history(lot, tick - 1).unwrap_or_default()));
+                alone(CastId::default(), tick, &before.then(final_views(bodies)))
+            }),
             (Lane::Provisional, _) => {
                 self.last_shown.get(&(lot, lane)).map(|shown| alone(shown.cast, shown.tick, &shown.bodies))
             }
@@ -119,12 +123,12 @@ impl Publisher {
     }
 }
 
-fn final_views(bodies: &[Body]) -> Bodies {
-    Bodies::new(bodies.iter().map(View::of).map(Record::new).collect())
+fn final_views(bodies: &[Body]) -> Vec<Record> {
+    bodies.iter().map(View::of).map(Record::new).collect()
 }
 
 /// Adds those of the scene from `ticks_ago` who have left the lot since.
-fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Bodies {
+fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Vec<Record> {
     let before = before.iter().map(|record| record.aged(ticks_ago));
     let mut before = before.filter(|record| u64::from(record.age()) <= LINGER_TICKS).peekable();
     let mut records = Vec::with_capacity(bodies.len());
@@ -135,5 +139,5 @@ fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Bodies 
         records.push(Record::provisional(body));
     }
     records.extend(before);
-    Bodies::new(records)
+    records
 }

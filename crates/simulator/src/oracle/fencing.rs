@@ -51,7 +51,8 @@ impl Fencing {
                 if deposed && scene.cast < cast.id {
                     let dyed =
                         bodies.records.iter().map(|record| Record::new(View { z: DYE, ..record.view() }));
-                    scene.delta = self.codec.encode(&Bodies::default(), &Bodies::new(dyed.collect()));
+                    scene.delta =
+                        self.codec.encode(&Bodies::default(), &Bodies::default().then(dyed.collect()));
                 }
             }
             _ => {}

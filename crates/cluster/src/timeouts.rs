@@ -31,6 +31,37 @@ const _: () = {
     );
 };
 
+// A shard that is sent more than it can do (P9).
+
+/// The longest that a seal waits for inputs which have reached the leader, and which it has had no time for.
+pub const SEAL_WAITS_FOR: Duration = Duration::from_millis(30);
+/// A gate whose inputs have been left over in every wake for this long is told that the shard is backlogged, and as often again.
+pub const BACKLOGGED_AFTER: Duration = Duration::from_millis(100);
+/// An input that has waited this long at a replica is dropped. It is longer than a first election takes, with a second candidate.
+pub const INTAKE_KEEPS_FOR: Duration = Duration::from_millis(200);
+/// A backlogged shard is sent no input again sooner than this.
+pub const BACKLOGGED_RESEND_AFTER: Duration = Duration::from_millis(400);
+/// For this long after the shard last said so, a gate tells its players.
+pub const BACKLOG_BELIEVED_FOR: Duration = Duration::from_millis(350);
+/// And for this long it limits its retries.
+pub const RETRIES_LIMITED_FOR: Duration = Duration::from_secs(1);
+
+const _: () = {
+    assert!(
+        micros(INPUT_WINDOW) + micros(GRACE) + micros(SEAL_WAITS_FOR) + micros(TICK) < micros(FINAL_WITHIN),
+        "a seal that has waited would make its tick late"
+    );
+    assert!(micros(BACKLOGGED_AFTER) < micros(INTAKE_KEEPS_FOR), "inputs would be dropped without a warning");
+    assert!(
+        micros(INTAKE_KEEPS_FOR) < micros(BACKLOGGED_RESEND_AFTER),
+        "a backlogged shard would be sent what it still has"
+    );
+    assert!(
+        outlasts(BACKLOG_BELIEVED_FOR, BACKLOGGED_AFTER, 2),
+        "two lost warnings would have players copy every input to their partners"
+    );
+};
+
 // Partners (`gate::peers`).
 
 /// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.

@@ -27,6 +27,11 @@ pub enum Down<'a> {
     SlowDown {
         retry_ms: u16,
     },
+    /// The log is behind with this player's inputs. Their gate is in touch with it, so no other would do better, and a copy
+    /// or a repeat would only add to its work.
+    Backlogged {
+        for_ms: u16,
+    },
     Frame(Frame<'a>),
     Crowd(CrowdPacket<'a>),
     /// The leaving is committed.
@@ -204,6 +209,7 @@ const MOVE: u8 = 138;
 const READY: u8 = 139;
 const PARTNER: u8 = 140;
 pub(crate) const CROWD: u8 = 141;
+const BACKLOGGED: u8 = 150;
 
 impl<'a> Down<'a> {
     /// Appends this message to a packet.
@@ -214,6 +220,7 @@ impl<'a> Down<'a> {
             Down::Pong(pong) => enclose(PONG, seat, out, |out| pong.put(out)),
             Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
+            Down::Backlogged { for_ms } => enclose(BACKLOGGED, seat, out, |out| for_ms.put(out)),
             Down::Frame(frame) => enclose(FRAME, seat, out, |out| out.extend_from_slice(frame.contents())),
             Down::Crowd(packet) => enclose(CROWD, seat, out, |out| packet.put(out)),
             Down::Left { body } => enclose(LEFT, seat, out, |out| body.put(out)),
@@ -291,6 +298,7 @@ impl<'a> Down<'a> {
             PONG => Down::Pong(from.get()?),
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
+            BACKLOGGED => Down::Backlogged { for_ms: from.get()? },
             FRAME => Down::Frame(Frame::read(from.rest())?),
             CROWD => Down::Crowd(CrowdPacket::read(&mut from)?),
             LEFT => Down::Left { body: from.get()? },

@@ -148,6 +148,7 @@ fn down(message: Down) -> Value {
             });
             json!({ "kind": "Answers", "body": body, "answers": answers.collect::<Value>() })
         }
+        Down::Backlogged { for_ms } => json!({ "kind": "Backlogged", "for_ms": for_ms }),
         Down::SlowDown { retry_ms } => json!({ "kind": "SlowDown", "retry_ms": retry_ms }),
         Down::Frame(frame) => {
             json!({ "kind": "Frame", "sections": frame.sections().map(section).collect::<Value>() })

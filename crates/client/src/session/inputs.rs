@@ -31,6 +31,8 @@ const MOST_UNANSWERED: usize = 1_024;
 /// Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due.
 const MOST_IN_A_PACKET: usize = 48;
 const _: () = assert!(MOST_IN_A_PACKET <= MAX_INPUTS);
+/// While the log is behind, only so many of the oldest are asked for again. A gate would take no more.
+const MOST_ASKED_OF_A_SLOW_LOG: usize = 32;
 /// The least time between an input and its being made again, in case that is refused too.
 const REMAKE_GAP: Duration = Duration::from_millis(100);
 
@@ -76,6 +78,7 @@ pub struct Inputs {
     last: Stamped,
     last_acted: Duration,
     holding: Holding,
+    highest_answered: InputNumber,
     /// By number.
     unanswered: VecDeque<Unanswered>,
     /// The last moment at which a repeat of the unsent ones would still be in time.
@@ -85,6 +88,8 @@ pub struct Inputs {
     /// When the partner is to be sent the latest copies again.
     copy_again_at: Duration,
     wary_until: Duration,
+    /// The gate has said that the log is behind.
+    backlogged_until: Duration,
     /// How long an answer may take before it is overdue.
     patience: Duration,
     due: Duration,
@@ -100,11 +105,13 @@ impl Inputs {
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             last_acted: Duration::ZERO,
             holding: Holding::new(welcome.last_input),
+            highest_answered: welcome.last_input,
             unanswered: VecDeque::new(),
             last_chance: NEVER,
             repeat_at: NEVER,
             copy_again_at: NEVER,
             wary_until: Duration::ZERO,
+            backlogged_until: Duration::ZERO,
             patience: NEVER,
             due: NEVER,
         }
@@ -198,6 +205,7 @@ impl Inputs {
         answer: Answer,
     ) -> Option<(Stamped, Duration)> {
         let (input, acted) = self.cross_off(number)?;
+        self.highest_answered = self.highest_answered.max(number);
         if now >= acted.saturating_add(self.patience) {
             self.wary_until = now + WARY_FOR;
         }
@@ -220,6 +228,11 @@ impl Inputs {
         let at = self.unanswered.iter().position(|it| it.input.number >= number)?;
         let at = Some(at).filter(|&at| self.unanswered[at].input.number == number)?;
         self.unanswered.remove(at).map(|it| (it.input, it.acted))
+    }
+
+    /// Makes no copies before `until`, and few repeats.
+    pub fn spare_the_log(&mut self, until: Duration) {
+        self.backlogged_until = until;
     }
 
     /// Repeats nothing of its own accord before `until`.
@@ -246,15 +259,17 @@ impl Inputs {
     ) {
         let Some(oldest) = self.waiting_since() else { return };
         let backoff = (now.saturating_sub(oldest) / 8).clamp(OVERDUE_AFTER, 8 * OVERDUE_AFTER);
-        let send = |it: &mut Unanswered| {
+        let most_asked = if now < self.backlogged_until { MOST_ASKED_OF_A_SLOW_LOG } else { usize::MAX };
+        let send = |(nth, it): (usize, &mut Unanswered)| {
             let age = now.saturating_sub(it.acted);
             let asks_again = || (round_trip + backoff).min(ASK_AT_LEAST_EVERY);
             it.again = now + if age < INPUT_WINDOW { age.max(REPEAT_GAP) } else { asks_again() };
-            it.input
+            (age < INPUT_WINDOW || nth < most_asked).then_some(it.input)
         };
-        let mut wanted = self.unanswered.iter_mut().filter(|it| it.again <= now).peekable();
+        let due = self.unanswered.iter_mut().enumerate().filter(|(_, it)| it.again <= now);
+        let mut wanted = due.filter_map(send).peekable();
         if wanted.peek().is_some() {
-            Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET).map(send), out);
+            Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET), out);
         }
 
         // The next input usually comes first and carries these along, so most repeats cost no packet.
@@ -272,13 +287,22 @@ impl Inputs {
     }
 
     /// When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since most are
-    /// answered before then, but at once while any answer is overdue.
+    /// answered before then, but at once while an answer is overdue. None goes while the log is behind.
     pub fn copies_due(&self) -> Duration {
-        let Some(first) = self.unanswered.iter().rev().take_while(|it| it.copies == 0).last() else {
-            let has_one_copy = self.unanswered.back().is_some_and(|it| it.copies < MOST_COPIES);
-            return if has_one_copy { self.copy_again_at } else { NEVER };
-        };
-        first.last_chance.saturating_sub(COPY_AHEAD).min(self.overdue())
+        let Some(newest) = self.unanswered.back().filter(|it| it.copies < MOST_COPIES) else { return NEVER };
+        if newest.copies > 0 {
+            return self.copy_again_at.max(self.backlogged_until);
+        }
+        let not_overtaken = self.unanswered.partition_point(|it| it.input.number < self.highest_answered);
+        let uncopied = self.unanswered.partition_point(|it| it.copies > 0);
+        // A gate that has answered a later input is at work, so a backlog that is draining causes no copies.
+        let overdue =
+            self.unanswered.get(not_overtaken).map_or(NEVER, |it| it.acted.saturating_add(self.patience));
+        self.unanswered[uncopied]
+            .last_chance
+            .saturating_sub(COPY_AHEAD)
+            .min(overdue)
+            .max(self.backlogged_until)
     }
 
     pub fn write_copies(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {

@@ -134,6 +134,11 @@ impl Session {
                 let until = now + Duration::from_millis(retry_ms.into());
                 self.inputs.iter_mut().for_each(|inputs| inputs.hold_repeats(until));
             }
+            Down::Backlogged { for_ms } if self.is_seated() => {
+                let until = now + Duration::from_millis(for_ms.into());
+                self.inputs.iter_mut().for_each(|inputs| inputs.spare_the_log(until));
+                self.watch.on_backlogged(now, until);
+            }
             Down::Exact { tick, body, finding } if self.questions.on_exact(now, (tick, body), &finding) => {
                 tell(Event::Exact { tick, body, finding });
             }

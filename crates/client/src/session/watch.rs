@@ -56,6 +56,8 @@ pub struct Watch {
     answered: Duration,
     /// All that had no answer was sent again then.
     welcomed: Duration,
+    /// It has said that the log is behind, so no answer is overdue before this.
+    excused_until: Duration,
     /// When it was last heard, if at all. Once playing, only frames and answers count: a gate that is cut
     /// off from the cluster still returns pings.
     heard: Option<Duration>,
@@ -101,6 +103,10 @@ impl Watch {
     /// Being turned away is an answer too.
     pub fn on_answer(&mut self, now: Duration) {
         *self = Watch { tried: 0, answered: now, welcomed: Duration::ZERO, heard: Some(now), ..*self };
+    }
+
+    pub fn on_backlogged(&mut self, now: Duration, until: Duration) {
+        (self.heard, self.excused_until) = (Some(now), until);
     }
 
     /// A frame that others have overtaken is no sign of life: its gate may have died since.
@@ -149,7 +155,7 @@ impl Watch {
     pub fn in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Deadlines {
         let silent = self.after(self.heard.unwrap_or(self.answered), SILENT);
         let answer_due = |since: Duration| (since.max(self.welcomed) + round_trip).max(self.answered);
-        let unanswered = |since| self.after(answer_due(since), UNANSWERED);
+        let unanswered = |since| self.after(answer_due(since).max(self.excused_until), UNANSWERED);
         waiting_since.map_or(silent, |since| silent.min(unanswered(since)))
     }
 

@@ -26,7 +26,10 @@ fn trouble(stage: &mut Stage, dice: &mut fastrand::Rng) {
     match dice.u32(..20) {
         0 => stage.afflict(Ailment::Dead),
         1 => stage.afflict(Ailment::CutOff),
-        2 => stage.afflict(Ailment::CannotReachTheLog),
+        2 => {
+            stage.afflict(Ailment::CannotReachTheLog);
+            (0..dice.u32(..2)).for_each(|_| stage.tell_of_backlog(3 * span.as_millis() as u16));
+        }
         3 => stage.afflict(Ailment::Draining),
         4 => stage.kill_standby(),
         5 => stage.drop_line(),

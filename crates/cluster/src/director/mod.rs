@@ -268,6 +268,7 @@ impl Part for Director {
                 self.health.hear_busy(now, node, show);
             }
             (Address::Log(Group::Control, _), Message::Waiting(_)) => self.contact.hear(now),
+            (Address::Log(..), Message::Backlogged(_)) => self.overload.hear_backlogged(),
             (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
             (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {

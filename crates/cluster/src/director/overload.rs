@@ -1,5 +1,5 @@
 //! Detects overload (P9). Provisional lanes skip frames by themselves, as they run on what time is left. When they
-//! have done so for a while, or finality is near its deadline, new joins are refused.
+//! have done so for a while, or a shard is backlogged, or finality is near its deadline, new joins are refused.
 
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ pub struct Overload {
     period_ends: Time,
     frames: Share,
     ticks: Share,
+    backlogged: bool,
     overloaded: bool,
     /// How many periods in a row have disagreed with `overloaded`.
     against: u32,
@@ -45,6 +46,10 @@ impl Overload {
         self.frames.all += pulse.frames_missed + pulse.frames_run;
     }
 
+    pub fn hear_backlogged(&mut self) {
+        self.backlogged = true;
+    }
+
     pub fn announced(&mut self, lag: Duration) {
         self.ticks.bad += u32::from(lag > TIGHT);
         self.ticks.all += 1;
@@ -53,7 +58,8 @@ impl Overload {
     pub fn judge(&mut self, now: Time) -> bool {
         if now >= self.period_ends {
             let (frames, ticks) = (std::mem::take(&mut self.frames), std::mem::take(&mut self.ticks));
-            let strained = frames.is_high() || ticks.is_high() || ticks.all == 0;
+            let strained =
+                std::mem::take(&mut self.backlogged) || frames.is_high() || ticks.is_high() || ticks.all == 0;
             self.against = if strained == self.overloaded { 0 } else { self.against + 1 };
             if self.against >= if self.overloaded { TO_OPEN } else { TO_CLOSE } {
                 (self.overloaded, self.against) = (strained, 0);

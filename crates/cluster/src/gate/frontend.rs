@@ -224,6 +224,9 @@ impl Frontend {
                     connections,
                 );
             }
+            (Address::Log(Group::Shard(shard), _), Message::Backlogged(_)) => {
+                ingress.hear_backlogged(now, shard)
+            }
             (Address::Log(group, _), Message::NotLeader(NotLeader { leader: Some(leader) })) => match group {
                 Group::Control => sessions.door.follow(leader),
                 Group::Shard(shard) => ingress.follow(shard, leader),

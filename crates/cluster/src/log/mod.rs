@@ -48,6 +48,8 @@ pub struct Settings {
     pub tickets: TicketChecker,
     /// Orders are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
     pub most_unkept_ticks: u64,
+    /// A shard's leader decides no more than this between two looks at its clock. See [`INPUTS_DECIDED_IN_A_WAKE`].
+    pub inputs_in_a_wake: usize,
     /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.
     pub copy_of: Option<ClusterId>,
 }
@@ -55,6 +57,9 @@ pub struct Settings {
 /// A recovery needs every tick's orders and chart since the kept checkpoint, so sim nodes and directors hold them
 /// all. If a majority of the archives stay away for this long, the venue waits for them rather than grow further.
 pub const MOST_UNKEPT_TICKS: u64 = 20 * 60 * TICKS_PER_SECOND;
+
+/// About a millisecond's work.
+pub const INPUTS_DECIDED_IN_A_WAKE: usize = 2048;
 
 /// A group's replicated state machine: a shard, or the control group.
 trait Machine: Send {
@@ -102,7 +107,9 @@ impl Replica {
     pub fn recover(settings: Settings, nonce: u64, disk: &mut impl Disk) -> io::Result<Replica> {
         let mut machine: Box<dyn Machine> = match settings.group {
             Group::Control => Box::new(Control::new(settings.clone(), nonce)),
-            Group::Shard(shard) => Box::new(Shard::new(settings.layout, shard, settings.replica)),
+            Group::Shard(shard) => Box::new(
+                Shard::new(settings.layout, shard, settings.replica).deciding(settings.inputs_in_a_wake),
+            ),
         };
         let durable_state = disk.durable_state()?;
         let had_log = durable_state.set_aside;

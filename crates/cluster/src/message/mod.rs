@@ -51,12 +51,23 @@ macro_rules! messages {
     };
 }
 
+impl Message {
+    /// A follower rejects an append that has overtaken another, and is then sent them one round trip at a time.
+    pub fn must_keep_its_place(&self) -> bool {
+        let Message::PeerEnvelope(PeerEnvelope { message: PeerMessage::Raft(raft), .. }) = self else {
+            return false;
+        };
+        raft.kind == RaftKind::Append
+    }
+}
+
 // Each message, who may send it, and to whom. `crate::permissions` drops whatever else arrives.
 messages! {
     // With the log.
     Submit: Gate => Shard;
     Heard: Gate => Shard;
     Answers: Shard => Gate;
+    Backlogged: Shard => Gate | Director;
     NotLeader: Control | Shard => Gate | Director | Archive;
     Usher: Gate => Control;
     Ushered: Control => Gate;

@@ -163,7 +163,7 @@ impl Performance {
 
     /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
     fn threads_for(&self, players: usize) -> usize {
-        let players_per_thread = if self.shares_packets() { 2000 } else { 250 };
+        let players_per_thread = if self.shares_packets() { 700 } else { 250 };
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         self.threads.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
     }

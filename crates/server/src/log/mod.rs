@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use quayside_cluster::address::{Group, ReplicaId};
-use quayside_cluster::log::{MOST_UNKEPT_TICKS, Replica, Settings};
+use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, MOST_UNKEPT_TICKS, Replica, Settings};
 use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;
@@ -33,6 +33,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         capacity: config.capacity.unwrap_or(u32::MAX),
         tickets: crate::keys::ticket_checker(config)?,
         most_unkept_ticks: MOST_UNKEPT_TICKS,
+        inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
         copy_of: shell.copy_of(),
     };
     let began = Instant::now();

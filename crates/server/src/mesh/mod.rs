@@ -207,7 +207,11 @@ impl Mesh {
             tracing::error!(%peer, bytes = self.encoded.len(), "a message is too large to send");
             return None;
         }
-        let channel = if self.encoded.len() < BULK_FROM { Channel::Prompt } else { Channel::Bulk };
+        let channel = if self.encoded.len() < BULK_FROM || message.must_keep_its_place() {
+            Channel::Prompt
+        } else {
+            Channel::Bulk
+        };
         let route = Route { peer, channel };
         self.outlets
             .entry(route)

@@ -116,6 +116,7 @@ pub fn down() -> Examples {
             "answers of every kind",
             Down::Answers(BODY, answers.map(|(n, answer)| (InputNumber(n), answer)).into()),
         ),
+        one("backlogged", Down::Backlogged { for_ms: 1000 }),
         one("slow down", Down::SlowDown { retry_ms: 100 }),
         (
             "a frame",

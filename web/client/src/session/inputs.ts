@@ -24,6 +24,8 @@ const ASK_AT_LEAST_EVERY = 1000 * MS;
 const MOST_UNANSWERED = 1024;
 /** Chromium sends datagrams of at most 1,024 bytes. These take 777, and leave room for all else that may be due. */
 const MOST_IN_A_PACKET = 48;
+/** While the log is behind, only so many of the oldest are asked for again. A gate would take no more. */
+const MOST_ASKED_OF_A_SLOW_LOG = 32;
 /** The least time between an input and its being made again, in case that is refused too. */
 const REMAKE_GAP = 100 * MS;
 
@@ -58,6 +60,9 @@ export class Inputs {
   /** When the partner is to be sent the latest copies again. */
   #copyAgainAt = NEVER;
   #waryUntil = 0;
+  /** The gate has said that the log is behind. */
+  #backloggedUntil = 0;
+  #highestAnswered = 0;
   /** How long an answer may take before it is overdue. */
   #patience = NEVER;
   #due = NEVER;
@@ -92,12 +97,15 @@ export class Inputs {
 
   /**
    * When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since
-   * most are answered before then, but at once while any answer is overdue.
+   * most are answered before then, but at once while an answer is overdue. None goes while the log is behind.
    */
   get copiesDue(): number {
     const first = this.#latest((it) => it.copies === 0)[0];
-    if (first) return Math.min(first.lastChance - COPY_AHEAD, this.#overdue);
-    return this.#latest((it) => it.copies < MOST_COPIES).length > 0 ? this.#copyAgainAt : NEVER;
+    const again = this.#latest((it) => it.copies < MOST_COPIES).length > 0 ? this.#copyAgainAt : NEVER;
+    // A gate that has answered a later input is at work, so a backlog that is draining causes no copies.
+    const notOvertaken = this.#unanswered.find((it) => it.input.number > this.#highestAnswered);
+    const overdue = (notOvertaken?.acted ?? NEVER) + this.#patience;
+    return Math.max(first ? Math.min(first.lastChance - COPY_AHEAD, overdue) : again, this.#backloggedUntil);
   }
 
   get #overdue(): number {
@@ -149,10 +157,16 @@ export class Inputs {
     // The repeat that was waiting for this answer now waits for the next.
     if (at === 0 && this.#unanswered.at(-1)?.again)
       this.#due = Math.max(this.#due, Math.min(this.#overdue, this.#repeatAt));
+    this.#highestAnswered = Math.max(this.#highestAnswered, input.number);
     if (now >= acted + this.#patience) this.#waryUntil = now + WARY_FOR;
     this.#holding.onReply(now, this.#last);
     this.#holding.onAnswer(input, answer);
     return acted;
+  }
+
+  /** Makes no copies before `until`, and few repeats. */
+  spareTheLog(until: number): void {
+    this.#backloggedUntil = until;
   }
 
   /** Repeats nothing of its own accord before `until`. */
@@ -171,10 +185,13 @@ export class Inputs {
     const oldest = this.waitingSince;
     if (oldest === undefined) return [];
     const backoff = clamp(divide(now - oldest, 8), OVERDUE_AFTER, 8 * OVERDUE_AFTER);
-    const sent = this.#unanswered.filter((it) => it.again <= now).slice(0, MOST_IN_A_PACKET);
-    for (const it of sent) {
+    const mostAsked = now < this.#backloggedUntil ? MOST_ASKED_OF_A_SLOW_LOG : Infinity;
+    const sent: Unanswered[] = [];
+    for (const [nth, it] of this.#unanswered.entries()) {
+      if (it.again > now || sent.length === MOST_IN_A_PACKET) continue;
       const [age, asksAgain] = [now - it.acted, Math.min(roundTrip + backoff, ASK_AT_LEAST_EVERY)];
       it.again = now + (age < INPUT_WINDOW ? Math.max(age, REPEAT_GAP) : asksAgain);
+      if (age < INPUT_WINDOW || nth < mostAsked) sent.push(it);
     }
 
     // The next input usually comes first and carries these along, so most repeats cost no packet.

@@ -387,6 +387,11 @@ export class Session {
       case "SlowDown":
         this.#inputs?.holdRepeats(now + message.retryMs * MS);
         return [];
+      case "Backlogged":
+        if (line.is !== "seated") return [];
+        this.#inputs?.spareTheLog(now + message.forMs * MS);
+        this.#watch.onBacklogged(now, now + message.forMs * MS);
+        return [];
       case "Left":
         if (message.body !== this.body) return [];
         this.#gone = message.body || undefined;

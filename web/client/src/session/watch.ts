@@ -28,6 +28,8 @@ export class Watch {
   #answered = 0;
   /** All that had no answer was sent again then. */
   #welcomed = 0;
+  /** It has said that the log is behind, so no answer is overdue before this. */
+  #excusedUntil = 0;
   /** In play only frames and answers count: a gate that is cut off from the cluster still returns pings. */
   heard: number | undefined;
   /** The provisional tick of the last frame to arrive, and when that was. */
@@ -40,7 +42,7 @@ export class Watch {
 
   onNewGate(wordDue: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [this.#tried + 1, wordDue, 0, undefined];
-    [this.#shown, this.#shownAt, this.#finalAt] = [0, 0, 0];
+    [this.#shown, this.#shownAt, this.#finalAt, this.#excusedUntil] = [0, 0, 0, 0];
   }
 
   /** However long the handshake took, nothing could be said before it was over. */
@@ -61,6 +63,10 @@ export class Watch {
   /** Being turned away is an answer too. */
   onAnswer(now: number): void {
     [this.#tried, this.#answered, this.#welcomed, this.heard] = [0, now, 0, now];
+  }
+
+  onBacklogged(now: number, until: number): void {
+    [this.heard, this.#excusedUntil] = [now, until];
   }
 
   /** A frame that others have overtaken is no sign of life: its gate may have died since. */
@@ -102,7 +108,7 @@ export class Watch {
   inPlay(roundTrip: number, waitingSince = NEVER): Deadlines {
     const silent = this.#after(this.heard ?? this.#answered, SILENT);
     const answerDue = Math.max(waitingSince, this.#welcomed) + roundTrip;
-    const owed = this.#after(Math.max(answerDue, this.#answered), UNANSWERED);
+    const owed = this.#after(Math.max(answerDue, this.#answered, this.#excusedUntil), UNANSWERED);
     return { doubt: Math.min(silent.doubt, owed.doubt), giveUp: Math.min(silent.giveUp, owed.giveUp) };
   }
 

@@ -50,6 +50,7 @@ export type Down =
   | { kind: "Pong"; echo: bigint; received: number; sent: number; terms: Terms }
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
+  | { kind: "Backlogged"; forMs: number }
   | { kind: "Frame"; sections: Section[] }
   | ({ kind: "Crowd" } & CrowdPacket)
   | { kind: "Left"; body: number }
@@ -119,6 +120,8 @@ function readMessage(kind: number, from: Reader): Down | undefined {
       const [attempt, serial, gate] = [from.unsigned(4), from.unsigned(4), from.unsigned(2)];
       return { kind: "Partner", attempt, serial, gate, address: from.text() };
     }
+    case 150:
+      return { kind: "Backlogged", forMs: from.unsigned(2) };
     default:
       return readShow(kind, from);
   }

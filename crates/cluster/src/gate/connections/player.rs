@@ -157,6 +157,12 @@ impl Player {
         }
     }
 
+    pub fn tell_of_backlog(&mut self, now: Time, outgoing: &mut Outgoing) {
+        if !self.is_covered_only() && self.warnings.take(now) {
+            self.send(now, Down::Backlogged { for_ms: 1_000 }, outgoing);
+        }
+    }
+
     /// No fewer than [`Player::send_answers`] would take, unless the answers are to numbers or ticks that
     /// lie far apart, as only a hostile player's do.
     pub fn most_owed_bytes(&self) -> usize {

@@ -1,6 +1,7 @@
 //! An input's way from a player to the log, and its answer's way back.
 
 mod answers;
+mod backpressure;
 mod heard;
 mod relay;
 
@@ -72,6 +73,10 @@ impl Ingress {
         schedule.start_of(schedule.tick_at(time - self.clock_doubt).next()) + self.clock_doubt
     }
 
+    pub fn hear_backlogged(&mut self, now: Time, shard: ShardId) {
+        self.relays.get_mut(shard.index()).into_iter().for_each(|relay| relay.backpressure.warn(now));
+    }
+
     /// The answers that have come since this was last asked.
     pub fn take_verdicts(&mut self) -> Verdicts {
         std::mem::take(&mut self.verdicts)
@@ -102,6 +107,9 @@ impl Ingress {
         let Some(player) = players.at(slot) else { return };
         let (body, epoch) = (player.body, player.epoch);
         let relay = &mut self.relays[self.layout.shard_of(body).index()];
+        if relay.backpressure.is_backlogged(now) {
+            player.tell_of_backlog(now, outgoing);
+        }
         for Stamped { number, tick, intent } in inputs {
             // After an outage a client has a backlog of inputs that can only be refused. New ones go first.
             let objection = || objection(schedule, tick, arrived, self.clock_doubt);
@@ -114,7 +122,9 @@ impl Ingress {
                     player.answers.owe_again(number);
                     player.owed_by = player.owed_by.min(now + REPEAT_WITHIN);
                 }
-            } else if relay.awaits(body, number) {
+            } else if relay.awaits(body, number)
+                || (relay.backpressure.retries_left(now) == 0 && objection().is_some())
+            {
                 continue;
             } else if relay.is_full_for(body) || !has_tokens(player) || !player.meter.new_inputs.take(now) {
                 player.slow_down(now, outgoing);

@@ -3,13 +3,15 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{INPUT_WINDOW, Time};
 use quayside_world::{BodyId, InputNumber};
 use rustc_hash::FxHashMap;
 
+use super::backpressure::Backpressure;
 use crate::address::{Group, ReplicaId, ShardId};
 use crate::gate::Out;
 use crate::message::{Submit, Submitted};
+use crate::timeouts::BACKLOGGED_RESEND_AFTER;
 use crate::{Address, Layout};
 
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
@@ -18,6 +20,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(20);
 /// as it takes office, before a gate could know to send it anything.
 const URGENT_WITHIN: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
+/// There is then far more to look through, and no hurry.
+const BACKLOGGED_CHECK_EVERY: Duration = Duration::from_millis(50);
 /// And then after as long again as it has waited: a log that is only slow must not be sent everything twice.
 const RESEND_AFTER: Duration = Duration::from_millis(50);
 const MOST_RESENT: usize = 4096;
@@ -36,6 +40,7 @@ struct Unanswered {
     sent: Time,
     /// When it is to be given to the followers, if the leader is suspect by then.
     urgent: Time,
+    is_retry: bool,
 }
 
 #[derive(Debug)]
@@ -53,6 +58,7 @@ pub struct Relay {
     waiting_since: Time,
     last_answer: Time,
     next_check: Time,
+    pub backpressure: Backpressure,
 }
 
 impl Relay {
@@ -68,6 +74,7 @@ impl Relay {
             waiting_since: Time::default(),
             last_answer: Time::default(),
             next_check: Time::default(),
+            backpressure: Backpressure::default(),
         }
     }
 
@@ -85,12 +92,18 @@ impl Relay {
     }
 
     pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
-        let urgent = if submitted.objection.is_none() { window_closes - URGENT_WITHIN } else { Time::NEVER };
+        let is_retry = submitted.objection.is_some();
+        let urgent = if is_retry { Time::NEVER } else { window_closes - URGENT_WITHIN };
+        self.backpressure.spend(is_retry.into());
         if self.is_idle() {
             (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
         }
         let key = (submitted.input.body, submitted.input.number);
-        if self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived, urgent }).is_none() {
+        if self
+            .unanswered
+            .insert(key, Unanswered { submitted, arrived, sent: arrived, urgent, is_retry })
+            .is_none()
+        {
             *self.shares.entry(key.0).or_default() += 1;
         }
         self.batch.push(submitted);
@@ -101,6 +114,7 @@ impl Relay {
         (self.waiting_since, self.last_answer) = (now, now);
         let input = self.unanswered.remove(&(body, number))?;
         release(&mut self.shares, body);
+        self.backpressure.earn(input.is_retry);
         Some((input.arrived, input.submitted))
     }
 
@@ -113,7 +127,10 @@ impl Relay {
         if self.redirected || !self.batch.is_empty() {
             if std::mem::take(&mut self.redirected) {
                 self.batch.clear();
-                self.resend(now, |_| true, out);
+                // A backlogged one has dropped far more than its successor could take.
+                let (is_limited, is_recent) =
+                    (self.backpressure.limits(now), |it: &Unanswered| now < it.arrived + INPUT_WINDOW);
+                self.resend(now, MOST_RESENT, |input| !is_limited || is_recent(input), out);
             } else {
                 let next = Vec::with_capacity(self.batch.len() * 5 / 4);
                 let inputs = std::mem::replace(&mut self.batch, next);
@@ -126,14 +143,15 @@ impl Relay {
             }
         }
         if now >= self.next_check && !self.is_idle() {
-            self.next_check = now + CHECK_EVERY;
+            let (check_every, resend_after) = match self.backpressure.limits(now) {
+                true => (BACKLOGGED_CHECK_EVERY, BACKLOGGED_RESEND_AFTER),
+                false => (CHECK_EVERY, RESEND_AFTER),
+            };
+            self.next_check = now + check_every;
             let given_up = self.unanswered.extract_if(|_, input| now >= input.arrived + GIVE_UP_AFTER);
             given_up.for_each(|((body, _), _)| release(&mut self.shares, body));
-            self.resend(
-                now,
-                |input| now >= input.sent + RESEND_AFTER.max(input.sent.since(input.arrived)),
-                out,
-            );
+            let is_due = |it: &Unanswered| now >= it.sent + resend_after.max(it.sent.since(it.arrived));
+            self.resend(now, self.backpressure.retries_left(now).min(MOST_RESENT), is_due, out);
             if now >= self.waiting_since + SUSPECT_AFTER && !self.is_idle() {
                 self.probe(now, out);
             }
@@ -146,13 +164,14 @@ impl Relay {
     }
 
     /// If there are too many, the latest ticks go first: only they can still be accepted.
-    fn resend(&mut self, now: Time, is_due: impl Fn(&Unanswered) -> bool, out: &mut Out) {
+    fn resend(&mut self, now: Time, most: usize, is_due: impl Fn(&Unanswered) -> bool, out: &mut Out) {
         let mut due: Vec<_> = self.unanswered.values_mut().filter(|input| is_due(input)).collect();
-        if due.len() > MOST_RESENT {
-            due.select_nth_unstable_by_key(MOST_RESENT, |input| std::cmp::Reverse(input.submitted.tick));
-            due.truncate(MOST_RESENT);
+        if due.len() > most {
+            due.select_nth_unstable_by_key(most, |input| std::cmp::Reverse(input.submitted.tick));
+            due.truncate(most);
         }
-        due.iter_mut().for_each(|input| input.sent = now);
+        due.iter_mut().for_each(|input| (input.sent, input.is_retry) = (now, true));
+        self.backpressure.spend(due.len());
         let mut inputs: Vec<_> = due.iter().map(|input| input.submitted).collect();
         inputs.sort_unstable_by_key(|submitted| submitted.input);
         if !inputs.is_empty() {

@@ -1,9 +1,8 @@
 //! Serves pulls, those that a tick is waiting for first.
 
-use std::time::Duration;
-
 use quayside_wire::Time;
 
+use super::AT_ONCE;
 use super::state::State;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
@@ -15,8 +14,6 @@ use crate::{Address, Outbox};
 /// Nothing that a wake says leaves until it ends. So a wake answers with about this many inputs at most,
 /// a fraction of a millisecond's work, and the first lanes are stepping while the last are served.
 const INPUTS_IN_A_WAKE: usize = 4096;
-/// Just long enough to end the wake.
-const AT_ONCE: Duration = Duration::from_micros(1);
 
 #[derive(Debug, Default)]
 pub struct Counter {

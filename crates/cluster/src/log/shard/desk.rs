@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use quayside_wire::{Answer, Refusal};
+use quayside_wire::{Answer, Refusal, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 use rustc_hash::FxHashMap;
 
@@ -14,9 +14,6 @@ use super::state::State;
 use crate::log::Job;
 use crate::message::{Answers, Epoch, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};
-
-/// Half a second at the peak. Past this the log is not keeping up, and gates must send again.
-const MOST_UNCOMMITTED: usize = 1 << 17;
 
 /// A table that a stall has swollen no longer fits the processor's cache.
 const ROOM_KEPT: usize = 1 << 14;
@@ -47,8 +44,8 @@ pub struct Desk {
     accepted: BTreeMap<Tick, Vec<Input>>,
     draft: Batch,
     replies: Replies,
-    /// By the index of their entry.
-    proposed: VecDeque<(u64, Replies)>,
+    /// With the index of their entry, and when it was proposed.
+    proposed: VecDeque<(u64, Time, Replies)>,
 }
 
 impl Desk {
@@ -79,7 +76,6 @@ impl Desk {
         let key = (input.body, input.number);
         let is_open = (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick);
         let answer = match self.decided.get(&key).copied() {
-            _ if self.owed >= MOST_UNCOMMITTED => return,
             // Whose number this is will not be known until the fence is committed. Its gate sends it again.
             _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => return,
             Some((first, _)) if first == gate => return,
@@ -156,22 +152,30 @@ impl Desk {
             || !self.replies.lapses.is_empty()
     }
 
+    pub fn owed(&self) -> usize {
+        self.owed
+    }
+
+    pub fn oldest_proposal(&self) -> Option<Time> {
+        self.proposed.front().map(|&(_, proposed, _)| proposed)
+    }
+
     pub fn entries_in_flight(&self) -> usize {
         self.proposed.len()
     }
 
     /// Hands all that has been decided to `propose`, which returns its entry's index.
-    pub fn propose(&mut self, sealed: Tick, waited: u8, propose: impl FnOnce(&Batch) -> u64) {
+    pub fn propose(&mut self, now: Time, sealed: Tick, waited: u8, propose: impl FnOnce(&Batch) -> u64) {
         self.sealed = self.sealed.max(sealed);
         let accepted = std::mem::take(&mut self.accepted).into_iter();
         let accepted = accepted.map(|(tick, inputs)| (tick, inputs.into())).collect();
         let batch = Batch { accepted, sealed: self.sealed, waited, ..std::mem::take(&mut self.draft) };
-        self.proposed.push_back((propose(&batch), std::mem::take(&mut self.replies)));
+        self.proposed.push_back((propose(&batch), now, std::mem::take(&mut self.replies)));
     }
 
     /// Says what waited for the entry that `state` has just applied.
     pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
-        let (index, replies) = self.proposed.pop_front().expect("a leader's entries are all its own");
+        let (index, _, replies) = self.proposed.pop_front().expect("a leader's entries are all its own");
         assert_eq!(index, state.applied.0, "a leader's entries are all its own");
         self.new_pages.clear();
         replies.lapses.iter().for_each(|body| _ = self.lapsing.remove(body));
@@ -203,7 +207,7 @@ impl Desk {
 
     /// The gates that are waiting for answers.
     pub fn gates(&self) -> BTreeSet<Address> {
-        let replies = self.proposed.iter().map(|(_, replies)| replies).chain([&self.replies]);
+        let replies = self.proposed.iter().map(|(.., replies)| replies).chain([&self.replies]);
         replies.flat_map(|replies| replies.answers.keys().copied()).collect()
     }
 }

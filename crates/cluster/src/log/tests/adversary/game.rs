@@ -82,6 +82,7 @@ fn boot(
         venue: Venue::plaza(),
         capacity: 0,
         most_unkept_ticks: 0,
+        inputs_in_a_wake: 0,
         copy_of: None,
         tickets: witness::issuer().checker(),
     };

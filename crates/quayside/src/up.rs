@@ -68,7 +68,7 @@ impl Options {
         // An operator with a login service of their own may have left no key here to issue tickets with.
         let issues_tickets = keys::ticket_issuer(&config).is_ok();
         if issues_tickets {
-            site = site.with(BoxOffice::new(&config, config.venue.bounds())?);
+            site = site.with(BoxOffice::new(&config)?);
         }
         let address = site.with(Scenery::in_world(&home.0)).with(console::pages(None)).open()?;
         let page = issues_tickets.then(|| format!("{address}/venue/"));

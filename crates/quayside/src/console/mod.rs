@@ -64,7 +64,7 @@ impl Options {
             None => self.page.bind()?,
         };
         if self.box_office {
-            site = site.with(BoxOffice::new(&operator.config, operator.config.venue.bounds())?);
+            site = site.with(BoxOffice::new(&operator.config)?);
             println!("Play at {}/venue/", site.url()?);
         }
         self.page.serve(site, Live::new(operator.clone(), None), Some(&operator.token))

@@ -77,7 +77,7 @@ impl Options {
         let config = self.plan(&home, venue, script.players)?;
         let operator = Operator::new(config.clone())?;
         let open = |site: Site| {
-            let box_office = BoxOffice::new(&config, script.landing())?.with_stage_door(script.microphone());
+            let box_office = BoxOffice::new(&config)?.with_entrances(script.landing(), script.microphone());
             site.with(box_office).with(Scenery::in_world(&home.0)).with(pages()).open()
         };
         let (kills, victims) = mpsc::sync_channel(16);

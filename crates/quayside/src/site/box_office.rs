@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys};
 use quayside_wire::{Area, PlayerId, Profile, Ticket, TicketIssuer};
-use quayside_world::{Bounds, PlayerRole, Venue};
+use quayside_world::{Bounds, Place, PlayerRole, Venue};
 use serde::Deserialize;
 
 use super::{Reply, Request, Route};
@@ -39,14 +39,16 @@ struct Visitor {
 }
 
 impl BoxOffice {
-    pub fn new(config: &Config, landing: Bounds) -> anyhow::Result<BoxOffice> {
+    /// Visitors come in at the middle of the zone "pit", if there is one.
+    pub fn new(config: &Config) -> anyhow::Result<BoxOffice> {
+        let landing = config.venue.zone("pit").map_or(config.venue.bounds(), middle_third);
         let (issuer, venue) = (keys::ticket_issuer(config)?, config.venue.clone());
         let stage_door = venue.zone("stage").unwrap_or(landing);
         Ok(BoxOffice { issuer, way_in: WayIn::of(config)?, venue, landing, stage_door })
     }
 
-    pub fn with_stage_door(self, stage_door: Bounds) -> BoxOffice {
-        BoxOffice { stage_door, ..self }
+    pub fn with_entrances(self, landing: Bounds, stage_door: Bounds) -> BoxOffice {
+        BoxOffice { landing, stage_door, ..self }
     }
 
     fn admit(&self, request: &[u8]) -> Result<Reply, String> {
@@ -70,6 +72,11 @@ impl BoxOffice {
         };
         Ok(Reply::json(&self.way_in.admit(self.issuer.issue(&ticket))))
     }
+}
+
+fn middle_third(Bounds { min, max }: Bounds) -> Bounds {
+    let (x, y) = ((max.x - min.x) / 3, (max.y - min.y) / 3);
+    Bounds { min: Place { x: min.x + x, y: min.y + y }, max: Place { x: max.x - x, y: max.y - y } }
 }
 
 impl Route for BoxOffice {

@@ -46,7 +46,9 @@ frames, and the partner had been hiding that. When room is that short, a gate no
 No input got two answers or a wrong one. Wrong clocks of 200 ms and 5 s either way, losing only the directors or only the log, congestion, and a
 stall after a restart of the schedule cost no final tick. By reading: a partner's seat passes the same ticket, ban and epoch checks as any other, and pays from the same meter.
 
-## What is left
+## What was left
+
+[Every final tick](every-final-tick.md) mended the first and the last of these.
 
 - A gate that has lost some sim nodes *and* some of the other gates still costs final ticks: 17 and 5 in two of five such shows. It replaces a partner that it cannot hear, though that one is covering.
 - When all sim nodes pause for 700 ms, or the log loses its majority, a show skips 125 to 231 ticks as finality catches up: a gate keeps only 12. The guard is waived then.

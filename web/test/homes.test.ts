@@ -6,6 +6,7 @@ import { wishOf } from "quayside-client";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { Demo, PATIENCE_MS } from "./demo.js";
 import { bystander, pause, Visitor } from "./home.js";
+import { LEAVING_ONLY } from "./player.js";
 
 vi.setConfig({ testTimeout: PATIENCE_MS, hookTimeout: PATIENCE_MS });
 let demo: Demo;
@@ -49,3 +50,24 @@ test("a page whose ticket has run out, and whose gates have a new certificate, a
   }
   expect(visitor.admissions).toBeGreaterThan(2);
 });
+
+test.each(["WebTransport", "WebSocket"] as const)(
+  "over %s, a page whose gate stalls is sent every final tick, by its partner",
+  async (transport) => {
+    const number = transport === "WebSocket" ? 5 : 4;
+    const visitor = await (await Visitor.join(demo, number, () => LEAVING_ONLY[transport])).playing();
+    // It may not have reached its partner yet, and a busy computer may have stalled more than the gate.
+    for (let wasCovered = false; !wasCovered;) {
+      await pause(1_000);
+      const [since, { gate }] = [Date.now(), (await visitor.told("connected")).at(-1)!];
+      await pause(200);
+      demo.signalGate(gate, "SIGSTOP");
+      const stalled = Date.now();
+      const during = await pause(500).then(() => visitor.told("frame", stalled));
+      demo.signalGate(gate, "SIGCONT");
+      wasCovered = during.filter(({ sections }) => sections[0]?.section === "Final").length >= 10;
+      await pause(1_000);
+      if (wasCovered) expect((await visitor.finals(since)).skipped).toEqual([]);
+    }
+  },
+);

@@ -342,12 +342,8 @@ impl Frontend {
 
     /// The same for bytes that a full path held up in the transport, and that have only now left.
     pub fn left_late(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
-        self.connections.for_players_on(connection, |player, count| {
-            player.traffic.spend(now, bytes.div_ceil(count));
-            if count == 1 && player.outlet.carrier == Carrier::Datagrams {
-                player.traffic.note_jam(now);
-            }
-        });
+        self.connections
+            .for_players_on(connection, |player, count| player.traffic.spend(now, bytes.div_ceil(count)));
     }
 
     /// And for what a path that stood still has only now delivered, all at once: that of the last `delay`.

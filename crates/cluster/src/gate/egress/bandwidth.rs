@@ -29,8 +29,6 @@ const FROM_THE_OLD_GATE: usize = 1_000;
 /// old one has left room for that.
 const BOTH_GATES_SEND_FOR: Duration = Duration::from_millis(200);
 const FOR_THE_NEW_GATE: usize = 1_500;
-/// However full its window is, the transport lets a packet through every 200 ms.
-const JAMMED_FOR: Duration = Duration::from_millis(220);
 const MOVES_WITHIN: Duration = Duration::from_secs(3);
 /// What can be done without leaves this much under the ceiling, for the coarse grid and for replies.
 const KEPT_FREE: u16 = 150;
@@ -56,7 +54,6 @@ pub struct Traffic {
     /// Packets are not filled before the first of these, and leave room for another gate before the second.
     fills_from: Time,
     moves_by: Time,
-    jammed_until: Time,
     slots: [u16; SLOTS as usize],
     latest_slot: u64,
     /// Of all the slots.
@@ -74,7 +71,6 @@ impl Traffic {
             tally: 0,
             fills_from: now,
             moves_by: now,
-            jammed_until: now,
             kept_free,
             slots: [0; SLOTS as usize],
             latest_slot: 0,
@@ -104,16 +100,6 @@ impl Traffic {
     pub fn set_limits(&mut self, budget: usize, line: Option<usize>) {
         self.ceiling = CEILING.min(budget - FOR_THE_STANDBY);
         self.pace = (self.ceiling * PACE / 1_000).min(line.unwrap_or(usize::MAX).max(THINNEST));
-    }
-
-    /// A packet has had to wait for the congestion window.
-    pub fn note_jam(&mut self, now: Time) {
-        self.jammed_until = now + JAMMED_FOR;
-    }
-
-    /// Whether the transport may have to drop what it is given.
-    pub fn is_jammed(&self, now: Time) -> bool {
-        now < self.jammed_until
     }
 
     pub fn is_narrow(&self) -> bool {

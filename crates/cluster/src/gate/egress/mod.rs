@@ -289,10 +289,6 @@ impl Sender<'_> {
             let frame = FrameBuilder::cover_bytes(player) + FrameBuilder::performers_bytes(band);
             player.traffic.spend_for_a_partner(now, ticks, frame + cues);
         }
-        // Final ticks are a fifth of the bytes, and so get through a path that would drop whole frames.
-        if player.traffic.is_jammed(now) && !player.is_spectator() {
-            return self.send_finals(player, Tick(u64::MAX));
-        }
         let is_narrow = player.traffic.is_narrow() && !pace.is_thin();
         if is_narrow && self.show.may_wait(&player.sight) {
             return true;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, INPUT_WINDOW, TICK};
 use quayside_world::TICKS_PER_SECOND;
 
-// A tick's last inputs: from a gate to the seal, and on to provisional state.
+// A tick's last inputs: from a gate to the seal.
 
 /// A gate calls an input late only if it is sure, so it allows for what its clock may be ahead by, up to this much.
 pub const MOST_CLOCK_DOUBT: Duration = Duration::from_millis(1);
@@ -17,12 +17,7 @@ pub const GATHER_FOR: Duration = Duration::from_micros(700);
 /// A batch does not wait for the gap between batches, once a window closes within this long.
 pub const LAST_CALL: Duration = Duration::from_millis(3);
 /// A tick is sealed this long after its window closes, for an input that reached its gate just inside it.
-pub const GRACE: Duration = Duration::from_millis(12);
-/// An owner's pass waits this long into its tick for that seal, and the inputs that come with it.
-pub const WAIT_FOR_SEAL: Duration = GRACE.saturating_add(Duration::from_millis(24));
-/// A gate shows a tick once every lot has sent it, and at the latest this long after it starts. The players of a lot
-/// that is later still skip that tick.
-pub const SHOWN_BY: Duration = WAIT_FOR_SEAL.saturating_add(Duration::from_millis(18));
+pub const GRACE: Duration = Duration::from_millis(8);
 
 const _: () = {
     assert!(
@@ -34,7 +29,6 @@ const _: () = {
         micros(INPUT_WINDOW) + micros(GRACE) + micros(TICK) < micros(FINAL_WITHIN),
         "a sealed tick would have no time to be stepped"
     );
-    assert!(micros(SHOWN_BY) < 2 * micros(TICK), "a tick would be waited for until after the next");
 };
 
 // A shard that is sent more than it can do (P9).

@@ -13,11 +13,10 @@ use crate::control::LotId;
 use crate::message::{Inputs, LogIndex, PullInputs, Whose};
 use crate::packed::Packed;
 use crate::source::Source;
-use crate::timeouts::GRACE;
 use crate::{Address, Layout};
 
 /// A seal normally arrives well within this of its window's end.
-const SEAL_PATIENCE: Duration = GRACE.saturating_add(Duration::from_millis(20));
+const SEAL_PATIENCE: Duration = Duration::from_millis(28);
 /// How long each further replica gets. It grows with every try, since by then the log is probably waiting.
 const ASK_ANOTHER: Duration = Duration::from_millis(10);
 const SLOWEST_ASKING: Duration = Duration::from_millis(100);

@@ -11,15 +11,14 @@ use super::feed::Feed;
 use super::rollback::Pass;
 use crate::control::LotId;
 use crate::packed::Packed;
-use crate::timeouts::WAIT_FOR_SEAL;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
 /// edge is wrong, and the error must not travel this far before the pass ends.
 pub const RIM: i32 = units(0.75);
 /// When the window of one tick closes, this many later ones have started.
 const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
-/// A frame that has not been run by this long after its tick's start is given up for the next.
-const GIVEN_UP_AFTER: Duration = WAIT_FOR_SEAL.saturating_add(Duration::from_millis(6));
+/// A frame waits this long into its tick for a fresh final state, and the inputs that come with it.
+const WAIT_FOR_SEAL: Duration = Duration::from_millis(30);
 /// While finality is held up, prediction goes on this far past the last final tick, and then stands still.
 const DEEPEST: u64 = 2 * WINDOW_TICKS;
 /// An empty lot has passes for this many frames more, so that gates see it empty. After that they would only
@@ -60,15 +59,11 @@ impl Provisional {
         self.basis.iter().flat_map(|basis| basis.rim.iter()).map(|body| body.id)
     }
 
-    fn next_frame(&self, now: Time, basis: &Basis, schedule: Schedule) -> Tick {
-        let last = self.frame.unwrap_or_else(|| schedule.tick_at(self.stint) - 1).max(basis.tick);
-        last.max(schedule.tick_at(now - GIVEN_UP_AFTER)).next()
-    }
-
     /// When the next pass should start, if nothing new comes first.
     pub fn due(&self, now: Time, schedule: Schedule) -> Time {
         let Some(basis) = &self.basis else { return Time::NEVER };
-        let frame = self.next_frame(now, basis, schedule);
+        let frame =
+            schedule.tick_at(now).max(self.frame.map_or(basis.tick, |frame| frame.max(basis.tick)).next());
         match frame.since(basis.tick) {
             0..=WINDOW_TICKS => schedule.start_of(frame),
             depth if depth <= DEEPEST => schedule.start_of(frame) + WAIT_FOR_SEAL,
@@ -80,7 +75,7 @@ impl Provisional {
     pub fn pass(&mut self, lot: LotId, feed: &Feed, stage: &Stage) -> Option<(Pass, u64)> {
         let schedule = stage.notice.schedule;
         let basis = self.basis.as_ref().filter(|_| self.due(stage.now, schedule) <= stage.now)?.clone();
-        let frame = self.next_frame(stage.now, &basis, schedule);
+        let frame = schedule.tick_at(stage.now);
         let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last.next()));
         let orders = basis.tick.next().through(frame).filter_map(|tick| stage.control.orders(tick));
         let is_empty = orders.clone().all(|orders| orders.roster(lot).is_empty());

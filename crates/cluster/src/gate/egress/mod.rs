@@ -32,8 +32,7 @@ use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
 use super::peers::PeerTable;
 use super::sessions::{Duty, Matchmaker};
-use super::view::{Neighbours, Snapshot, Snapshots};
-use crate::timeouts::SHOWN_BY;
+use super::view::{Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.
 const PATIENCE: Duration = SHOWN_BY.saturating_add(Duration::from_millis(3));

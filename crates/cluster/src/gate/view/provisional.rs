@@ -13,9 +13,11 @@ use super::pool::Pool;
 use crate::address::NodeId;
 use crate::control::{CastId, LotId};
 use crate::packed::Packed;
-use crate::timeouts::SHOWN_BY;
 
-/// A lot that has been silent for this long is not waited for.
+/// A tick is shown once every lot has sent it, and at the latest this long after it starts. The players of a lot that is
+/// later still skip that tick.
+pub const SHOWN_BY: Duration = Duration::from_millis(50);
+/// But a lot that has been silent for this long is not waited for.
 const AWAITED_FOR: Duration = Duration::from_millis(120);
 /// After this long its bodies are taken out of the view, rather than shown standing still.
 const SHOWN_FOR: Duration = Duration::from_secs(2);

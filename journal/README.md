@@ -77,6 +77,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Who pays](who-pays.md): strangers, ticket-holders and stolen keys.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
 - [The edge of the window](the-edge-of-the-window.md): knowing an input's arrival to a fraction of a millisecond.
+- [Guards that were missed for a reason](guards-missed-for-a-reason.md): a newcomer's first inputs, inputs that missed the seal, and final ticks that waited for a frame.
 - [Near and far players](near-and-far-players.md): when a client stamps ahead.
 - [Players at home](players-at-home.md): downloads, outages and firewalls, and two sessions that must say the same.
 

@@ -64,6 +64,7 @@ With real processes, club.toml gave 38 ms. On a shared connection, where a packe
 | **that, and one more after 15 frames with one to spare** | 30.1 | 362 / 373 | 354 |
 
 The middle row was the first design. Its last column was a surprise: a player who had once fallen behind stayed there for good.
+Since frames were bit-packed two do fit, and [a frame takes all that are ready](guards-missed-for-a-reason.md#final-ticks-that-waited).
 
 **Under overload** a player gets a frame every second tick, with two final ticks in it. We first had a further step of three. Three
 final scenes and a provisional one do not fit a packet, so it saved nothing, and nor did the first step until the far tier was cut to

@@ -46,7 +46,7 @@ The last was measured by itself, with every player 100 to 150 ms away, a fifth o
 
 That is 99.83%, so **a gate with no time to spare still misses the guard.** The small full house, whose gates had some, refused 21 of 33,000 before all of this and 14 after.
 
-We also tried 12 ms of grace, with provisional state as much later (LOSER). In the small full house it refused 5, at another time. Beside 8 ms on the overloaded gates it refused 327 against 239, but
+We also tried 12 ms of grace, with provisional state as much later (8711ac7). In the small full house it refused 5, at another time. Beside 8 ms on the overloaded gates it refused 327 against 239, but
 that run was void. Every tick would pay 4 ms for it, so it was taken out. If `missed_seal` is high on real machines, it is the next thing to try there.
 
 **Clocks.** Between machines 0.13% were refused, with 667 players to a gate and with 167 alike. So that part is not load, and it is what a quarter of a millisecond would cost, while those machines' clocks were up to 0.8 ms from the venue's.
@@ -67,3 +67,7 @@ It now reads first, and a script that falls behind voids the run. There is also 
 A gate waited 42 ms into a tick for the lots' provisional scenes, and the players of a later lot skipped that tick. In the full house the p99 seal came at 28 ms, and a pass and its way to the gates follow it.
 That fits 1.4% of own states missing, and a skipped tick also adds 33 ms to an input's showing. We could not reproduce it here. A gate now waits 50 ms.
 Overloaded gates also thin provisional state, and one in sixty would be enough.
+
+## What is left in `closing-time.toml`
+
+With 2,000 players it accepted 99.95% from 250 to 300 ms away, and no input missed a seal. With only its drains it lost 14 of 45,000, and with only its kill 4. We did not trace those.

@@ -48,7 +48,7 @@ Chromium over WebTransport, behind a relay, on a busy computer; one run each. Th
 |---|---|---|
 | [Before](players-at-home.md) | 23 to 50 | not measured apart |
 | **Asking for them** | 15 | 32, with one change of gate |
-| Also only final ticks while the window is full (built in JAM1, removed in JAM2) | 0 | over 150, with three changes of gate and 144 inputs refused |
+| Also only final ticks while the window is full (built in 28acb46, removed in 502c628) | 0 | over 150, with three changes of gate and 144 inputs refused |
 
 The last is the way to go on, but we did not find why it makes a sudden queue so much worse, and a download must cost no input. A gate that kept ticks for longer would also help.
 

@@ -162,8 +162,8 @@ impl Session {
                 Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
                 Some(Down::Frame(frame)) => {
                     self.standby.on_frame(now);
+                    self.finals.on_frame(now, frame);
                     if self.inputs.is_some() {
-                        self.finals.on_frame(now, frame);
                         tell(Event::Frame(frame));
                     }
                 }

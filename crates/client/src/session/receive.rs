@@ -117,7 +117,10 @@ impl Session {
             Down::Welcome(welcome) if welcome.attempt == self.attempt && self.gone != Some(welcome.body) => {
                 self.on_terms(welcome.terms);
                 if let Line::Greeting { welcome: kept, .. } = &mut self.line {
-                    *kept = Some(Box::new(welcome));
+                    let is_first = kept.replace(Box::new(welcome)).is_none();
+                    if is_first && self.body() != Some(welcome.body) {
+                        self.finals = Finals::after(welcome.since - 1);
+                    }
                 }
                 self.enter(now, tell);
             }
@@ -161,6 +164,7 @@ impl Session {
     }
 
     fn on_frame<'a>(&mut self, now: Duration, frame: Frame<'a>, tell: &mut impl FnMut(Event<'a>)) {
+        self.finals.on_frame(now, frame);
         if self.inputs.is_none() {
             return;
         }
@@ -181,7 +185,6 @@ impl Session {
         {
             self.clock.on_frame(now, schedule.start_of(tick));
         }
-        self.finals.on_frame(now, frame);
         tell(Event::Frame(frame));
     }
 
@@ -241,7 +244,6 @@ impl Session {
             return tell(Event::Resumed);
         }
         self.abandon(tell);
-        self.finals = Finals::after(welcome.since - 1);
         self.inputs = Some(Inputs::new(&welcome));
         tell(Event::Joined(welcome));
     }

@@ -1,9 +1,9 @@
 //! What a gate tells its partners, and believes of them. The simulator has them at work.
 
-use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::GateHeartbeat;
+use quayside_cluster::{Address, Part};
 use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
 use quayside_world::{InputNumber, Tick};
 
@@ -85,4 +85,19 @@ fn a_player_is_sent_the_final_ticks_that_they_ask_for_in_the_packets_that_they_g
     }
     let packets = |player| rig.packets.iter().filter(|it| it.1 == ConnectionId(player)).count();
     assert_eq!((packets(1), finals(&rig, 1).len()), (packets(2), finals(&rig, 2).len() + 4));
+}
+
+/// Both gates send during a move, and the old one has to leave room for that.
+#[test]
+fn a_gate_that_has_asked_a_player_to_move_leaves_their_missed_ticks_to_the_next() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let newest = rig.tick() - 15;
+    rig.gate.drain();
+    rig.run(ms(10));
+    rig.packets.clear();
+    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 0xff }));
+    rig.run(ms(500));
+    let finals = rig.scenes(1).filter(|(_, scene)| scene.is_final()).map(|(_, scene)| scene.tick);
+    assert!(finals.min().is_some_and(|oldest| oldest > newest));
 }

@@ -244,10 +244,10 @@ export class Session {
       const [{ kind }, inputs] = [message, this.#inputs];
       if (kind === "Ready" || kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
-      if (kind === "Frame") this.standby.onFrame(now);
-      if (message.kind === "Frame" && inputs) {
+      if (message.kind === "Frame") {
+        this.standby.onFrame(now);
         this.#finals.onFrame(now, message.sections);
-        return [{ kind: "frame", sections: message.sections }];
+        return inputs ? [{ kind: "frame", sections: message.sections }] : [];
       }
       if (message.kind === "Cues" && inputs) return this.#cues.hear(now, message);
       if (message.kind !== "Answers" || !inputs || message.body !== inputs.body) return [];
@@ -362,6 +362,7 @@ export class Session {
     const isOurs = "attempt" in message && message.attempt === this.#attempt;
     switch (message.kind) {
       case "Frame":
+        this.#finals.onFrame(now, message.sections);
         return this.#inputs ? this.#onFrame(now, message.sections) : [];
       case "Crowd":
         return this.viewing
@@ -378,6 +379,8 @@ export class Session {
         return this.#onTerms(now, message.terms);
       case "Welcome":
         if (!isOurs || message.body === this.#gone) return [];
+        if (line.is === "greeting" && !line.welcome && message.body !== this.body)
+          this.#finals = new Finals(Math.max(message.since - 1, 0));
         if (line.is === "greeting") line.welcome = message;
         return this.#onTerms(now, message.terms);
       case "TurnedAway":
@@ -431,7 +434,6 @@ export class Session {
       if (sections.some((it) => it.section === "Final")) this.#watch.onFinal(now);
     }
     if (first && "tick" in first) this.#clock.onFrame(now, startOf(this.terms!, first.tick));
-    this.#finals.onFrame(now, sections);
     return [{ kind: "frame", sections }];
   }
 
@@ -464,7 +466,6 @@ export class Session {
     this.who.onNewGate();
     if (!resumed) {
       this.#cues.abandon();
-      this.#finals = new Finals(Math.max(welcome.since - 1, 0));
       this.#inputs = new Inputs(welcome, this.platform.pumpEvery);
     }
     this.#takeSeat(now);

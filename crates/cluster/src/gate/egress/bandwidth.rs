@@ -102,6 +102,10 @@ impl Traffic {
         self.pace = (self.ceiling * PACE / 1_000).min(line.unwrap_or(usize::MAX).max(THINNEST));
     }
 
+    pub fn expects_a_move(&self, now: Time) -> bool {
+        now < self.moves_by
+    }
+
     pub fn is_narrow(&self) -> bool {
         self.pace < NARROW
     }

@@ -203,7 +203,9 @@ impl Show<'_> {
             }
             add_final(player, drawn, frame, found);
         }
-        if player.sight.missed.lacks != 0 && !self.pace.is_thin() {
+        // In a move they would take the room that is left for the new gate, which will be asked for them anyway.
+        if player.sight.missed.lacks != 0 && !self.pace.is_thin() && !player.traffic.expects_a_move(self.now)
+        {
             self.choose_missed(player, frame, found);
         }
     }

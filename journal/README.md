@@ -54,6 +54,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [The inner network](the-inner-network.md): TCP on each part's own thread, and what happens after a cut.
 - [Stewards and bans](stewards-and-bans.md): who checks a token, how a gate hears of a ban, and a director that was paused.
 - [A lease on the ban list](a-lease-on-the-ban-list.md): how a gate that is cut off or paused knows that it may have missed a ban.
+- [The headliner on one computer](the-headliner-on-one-computer.md): which threads run out first, and two void runs.
 - [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
 - [Who goes first when cores are short](who-goes-first.md): priorities on one computer.
 

@@ -56,6 +56,6 @@ restart does to it by restarting the schedule.
 
 While a gate was down, only 75% of players saw a performer in the worst second of `touring.toml`: they had final ticks from their partners, and nothing else. A partner has the same provisional view as any gate,
 so it now adds a third of the performers to each frame. Friends would need the player's list at the partner too, and are left out.
-In a simulated concert whose gate is killed, players went 1.4 s without a performer before, and now under 200 ms. It has not been measured again on real processes.
+In a simulated concert whose gate is killed, players went 1.4 s without a performer before, and now under 200 ms. In `touring.toml` on real processes (1b6405b, one run), 100% of players saw a performer in the worst second, with nothing excused. That run failed on other counts: after the gate's kill, 24 final ticks reached a player late, and two other guards were missed.
 
 The simulator's check of the set list had never been seen to fail. It catches each of three planted bugs: an item that ends a tick early, a resumed song that starts from its beginning, and a pause that is ignored.

@@ -195,13 +195,13 @@ fn the_coarse_grid_comes_within_two_seconds_though_the_gate_stalls_and_a_run_is_
 }
 
 #[test]
-fn a_gate_is_sent_the_whole_crowd_in_under_two_bytes_a_body() {
+fn a_gate_is_sent_the_whole_crowd_in_under_a_byte_a_body() {
     let mut rig = Rig::new(Crowd::scattered(6, 1, &[(20_000, [2.0, 2.0, 200.0, 100.0])]), 4);
     rig.admit([1, 2]);
     rig.bytes = [0; 2];
     rig.run(ms(500));
     let (ticks, lanes) = (15, 2);
-    assert!((20_000..2 * 20_000).contains(&(rig.bytes[1] / ticks / lanes)), "{:?}", rig.bytes);
+    assert!((20_000 / 8..20_000).contains(&(rig.bytes[1] / ticks / lanes)), "{:?}", rig.bytes);
 }
 
 #[test]

@@ -35,9 +35,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use quayside_server::{Misuse, process};
 
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static A: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The commit that this program was built from.
 const BUILD: &str = env!("QUAYSIDE_COMMIT");
 

@@ -77,11 +77,6 @@ impl Frontend {
     /// Starts to bring into the cache those whom a packet is from. It pays to do this for several packets
     /// before any of them is [`Frontend::received`].
     pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("NOPLAYERS").is_some());
-        if *OFF {
-            return;
-        }
         let players = &self.connections.players;
         let slots = envelopes(packet).flatten().filter_map(|it| players.slot_at(connection, it.seat));
         slots.for_each(|slot| players.warm(slot, Player::BYTES_FOR_AN_INPUT));

@@ -40,7 +40,6 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     let threads = hubs.into_iter().enumerate().map(start).collect::<Result<Vec<_>, _>>()?;
     let mut backend = Backend::new(config.layout, Identity { id, machine, address: public }, threads.len());
     let mut out = Outbox::default();
-    let nap: u64 = std::env::var("NAP").map_or(0, |it| it.parse().unwrap());
     loop {
         shared.follow(&shell);
         // Decoding the crowd takes milliseconds, and so does indexing it. Inputs wait for one of those at most, and
@@ -56,11 +55,6 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
         pass_on(&mut shell, &mut backend, &threads, &mut out)?;
         if shell.may_leave(backend.is_drained()) {
             return threads.into_iter().try_for_each(FrontendThread::stop);
-        }
-        if nap > 0 {
-            std::thread::sleep(
-                backend.next_wake().since(shell.now()).min(std::time::Duration::from_micros(nap)),
-            );
         }
         shell.wait(backend.next_wake())?;
     }

@@ -61,7 +61,6 @@ pub struct WebTransports {
     /// Messages that wait for the next flush, so that their connections are read only then.
     outbox: Outbox,
     buffer: Vec<u8>,
-    filter: Option<rustc_hash::FxHashMap<u64, Instant>>,
 }
 
 /// A packet whose connection is known.
@@ -97,7 +96,6 @@ impl WebTransports {
     }
 
     fn new(config: EndpointConfig, server: Option<ServerConfig>, dial_with: Option<ClientConfig>) -> Self {
-        let listens = server.is_some();
         WebTransports {
             endpoint: Endpoint::new(Arc::new(config), server.map(Arc::new), false, None),
             dial_with,
@@ -115,7 +113,6 @@ impl WebTransports {
             routed: VecDeque::new(),
             outbox: Outbox::default(),
             buffer: Vec::new(),
-            filter: std::env::var_os("ACKF").filter(|_| listens).map(|_| Default::default()),
         }
     }
 
@@ -331,16 +328,6 @@ impl WebTransports {
 
     fn route(&mut self, now: Instant, packet: Packet) {
         let (bytes, arrived) = (packet.bytes.len(), packet.arrived);
-        if let Some(filter) = &mut self.filter
-            && (20..=36).contains(&bytes)
-        {
-            let until =
-                filter.entry(u64::from_le_bytes(packet.bytes[1..9].try_into().unwrap())).or_insert(arrived);
-            if arrived < *until {
-                return;
-            }
-            *until = arrived + Duration::from_millis(110);
-        }
         self.buffer.clear();
         match self.endpoint.handle(now, packet.from, packet.to, None, packet.bytes, &mut self.buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {

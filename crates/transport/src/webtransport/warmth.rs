@@ -39,11 +39,6 @@ impl Spot {
     /// Starts to bring it into the cache, and does not wait.
     #[inline]
     pub fn warm(self) {
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("NOQUIC").is_some());
-        if *OFF {
-            return;
-        }
         for line in (self.address & !(CACHE_LINE - 1)..self.address + self.bytes).step_by(CACHE_LINE) {
             branches::prefetch_read_data::<u8, 1>(ptr::without_provenance(line));
         }
@@ -84,11 +79,6 @@ impl KeySpots {
 
     #[inline]
     pub fn warm(&self, way: Way) {
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("NOKEYS").is_some());
-        if *OFF {
-            return;
-        }
         self.headers[way as usize].iter().chain(&self.packets[way as usize]).for_each(|spot| spot.warm());
     }
 }

@@ -117,11 +117,6 @@ impl Players {
     /// Starts to bring the first `bytes` of a player into the cache.
     #[inline]
     pub fn warm(&self, slot: Slot, bytes: usize) {
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("NOPLAYERS").is_some());
-        if *OFF {
-            return;
-        }
         warm_first(&self.slots[slot.0 as usize], bytes);
     }
 

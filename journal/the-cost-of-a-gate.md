@@ -67,7 +67,7 @@ loopback, and that an announcement, or an input at the edge of its window, may w
 ## Asking memory ahead
 
 quinn keeps 6.5 KB for a connection, and its keys behind two boxes each. Now the connection after next is asked of memory while this one is served, and so are the
-next one's keys, whose places we learn by [looking on as they are made](../crates/transport/src/webtransport/warmth.rs).
+next one's keys, whose places we learn by looking on as they are made ([since removed](what-a-player-costs.md#tricks-that-had-to-pay-again)).
 
 Whole rehearsals could not tell the variants apart: side by side, with nothing, the connection and the keys asked for, they gave 41, 39 and 40 µs. So one gate
 of 1,000 players drew a variant at random for each batch of packets, and timed it. These are medians of over 500 batches each:

@@ -1,12 +1,10 @@
 //! A gate's certificate, and a player's reason to believe it.
 
 use std::str::FromStr;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
-use crate::webtransport::with_noted_keys;
-use rustls::SupportedCipherSuite;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, ring as provider, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
@@ -117,9 +115,8 @@ fn authorities() -> io::Result<RootCertStore> {
 /// AES-128 first: it is what QUIC starts with and browsers prefer, and the cheapest for each byte.
 fn crypto() -> Arc<CryptoProvider> {
     use provider::cipher_suite::*;
-    static AES_128: LazyLock<SupportedCipherSuite> =
-        LazyLock::new(|| with_noted_keys(TLS13_AES_128_GCM_SHA256));
-    let cipher_suites = vec![*AES_128, TLS13_CHACHA20_POLY1305_SHA256, TLS13_AES_256_GCM_SHA384];
+    let cipher_suites =
+        vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256, TLS13_AES_256_GCM_SHA384];
     // The library would start with P-384, which costs each end a millisecond. Browsers offer X25519.
     let kx_groups = vec![provider::kx_group::X25519, provider::kx_group::SECP256R1];
     #[allow(deprecated, reason = "no post-quantum key exchange, but it builds without CMake")]

@@ -11,8 +11,8 @@ use quinn_proto::{
 };
 
 use super::http3::{self, DATAGRAM_PREFIX, Http3};
+use super::prefetch::Region;
 use super::tuning::{HOLD_ACKS, PACKET_BYTES};
-use super::warmth::{KeySpots, Spot, Way};
 use super::window::{self, Gauges};
 use crate::allowance::Allowance;
 use crate::strangers::{Prefix, Standing};
@@ -42,7 +42,6 @@ pub struct Connection {
     /// Since when quinn has held the same packet's worth.
     stuck_since: Option<Instant>,
     quic: quinn_proto::Connection,
-    keys: KeySpots,
     gauges: Arc<Gauges>,
     last_hold_up: Instant,
     http3: Http3,
@@ -68,8 +67,6 @@ impl Connection {
         mut quic: quinn_proto::Connection,
         http3: Http3,
     ) -> Self {
-        let mut keys = KeySpots::default();
-        keys.update();
         Connection {
             handle,
             allowance: Allowance::new(now),
@@ -82,7 +79,6 @@ impl Connection {
             was_jammed: false,
             stuck_since: None,
             all_room: quic.datagrams().send_buffer_space(),
-            keys,
             gauges: window::gauges(&quic),
             last_hold_up: now,
             quic,
@@ -94,10 +90,9 @@ impl Connection {
     }
 
     /// Starts to bring into the cache what every packet needs and quinn keeps in allocations of its own.
-    pub fn warm_belongings(&self, way: Way) {
-        self.keys.warm(way);
-        Spot::of(self.quic.congestion_state()).warm();
-        Spot::of(&*self.gauges).warm();
+    pub fn prefetch_window(&self) {
+        Region::of(self.quic.congestion_state()).prefetch();
+        Region::of(&*self.gauges).prefetch();
     }
 
     pub fn admit(&mut self, players: u32) {
@@ -157,7 +152,6 @@ impl Connection {
             Ok(()) if self.deaf => {}
             Ok(()) => {
                 self.quic.handle_event(packet);
-                self.keys.update();
                 self.report(now, arrived, tell);
             }
             Err(ending) => self.fail(now, ending, tell),
@@ -212,7 +206,6 @@ impl Connection {
         }
         let transmit = self.quic.poll_transmit(now, 1, buffer);
         self.stuck_since = (self.queued_bytes() > 0).then(|| self.stuck_since.unwrap_or(now));
-        self.keys.update();
         while transmit.is_none() && self.backlog_bytes > self.allowance.backlog() {
             self.pop_backlog();
         }

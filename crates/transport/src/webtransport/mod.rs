@@ -3,11 +3,11 @@
 mod connection;
 mod http3;
 mod outbox;
+mod prefetch;
 #[cfg(test)]
 mod tests;
 mod tuning;
 mod udp;
-mod warmth;
 mod window;
 
 use std::collections::VecDeque;
@@ -26,9 +26,8 @@ use slotmap::{DefaultKey, SecondaryMap, SlotMap};
 use self::connection::Connection;
 use self::http3::Http3;
 use self::outbox::Outbox;
+use self::prefetch::Region;
 use self::udp::{Packet, Udp};
-pub use self::warmth::with_noted_keys;
-use self::warmth::{Spot, Way};
 use crate::allowance::Turn;
 use crate::lobby::Lobby;
 use crate::port::{OwnIds, Share};
@@ -200,7 +199,7 @@ impl WebTransports {
             packets.drain(..).for_each(|packet| self.route(now, packet));
             let mut routed = mem::take(&mut self.routed);
             while let Some(packet) = routed.pop_front() {
-                self.look_ahead(routed.iter().map(|later| later.key), Way::In).warm();
+                self.look_ahead(routed.iter().map(|later| later.key)).prefetch();
                 self.on_packet(now, packet, listener);
             }
             self.routed = routed;
@@ -233,15 +232,15 @@ impl WebTransports {
         let mut outbox = mem::take(&mut self.outbox);
         while let Some((key, datagram)) = outbox.pop() {
             // In two halves with work between them, as a processor that asks for too much at once has to wait.
-            let [some, rest] = self.look_ahead(outbox.keys(), Way::Out).halves();
+            let [some, rest] = self.look_ahead(outbox.keys()).halves();
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.send(datagram);
-            some.warm();
+            some.prefetch();
             // Small messages that follow each other share a packet.
             if outbox.keys().next() != Some(key) {
                 self.serve(now, key);
             }
-            rest.warm();
+            rest.prefetch();
         }
         self.outbox = outbox;
     }
@@ -262,10 +261,10 @@ impl WebTransports {
 
     /// Called before each connection is served, with those that come after it. What the next one points to is
     /// asked of memory now, and the caller asks for the one after that, which is returned.
-    fn look_ahead(&self, later: impl Iterator<Item = DefaultKey>, way: Way) -> Spot {
+    fn look_ahead(&self, later: impl Iterator<Item = DefaultKey>) -> Region {
         let mut later = later.map(|key| self.connections.get(key));
-        later.next().flatten().inspect(|next| next.warm_belongings(way));
-        later.next().flatten().map(|after| Spot::of::<Connection>(after)).unwrap_or_default()
+        later.next().flatten().inspect(|next| next.prefetch_window());
+        later.next().flatten().map(|after| Region::of::<Connection>(after)).unwrap_or_default()
     }
 
     fn flush_sockets(&mut self) {

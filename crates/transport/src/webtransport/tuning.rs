@@ -9,7 +9,6 @@ use quinn_proto::crypto::{self, Keys, Session, UnsupportedVersion};
 use quinn_proto::transport_parameters::TransportParameters;
 use quinn_proto::{ClientConfig, ConnectError, ConnectionId, ServerConfig, Side, TransportConfig};
 
-use super::warmth::Noting;
 use super::window::FreshWindow;
 use crate::{Identity, Trust};
 
@@ -86,7 +85,7 @@ impl crypto::ServerConfig for Unhurried<QuicServerConfig> {
     }
 
     fn start_session(self: Arc<Self>, version: u32, params: &TransportParameters) -> Box<dyn Session> {
-        Noting::over(self.0.clone().start_session(version, &with_max_ack_delay(params, Side::Client)))
+        self.0.clone().start_session(version, &with_max_ack_delay(params, Side::Client))
     }
 }
 
@@ -97,9 +96,6 @@ impl crypto::ClientConfig for Unhurried<QuicClientConfig> {
         name: &str,
         params: &TransportParameters,
     ) -> Result<Box<dyn Session>, ConnectError> {
-        self.0
-            .clone()
-            .start_session(version, name, &with_max_ack_delay(params, Side::Server))
-            .map(Noting::over)
+        self.0.clone().start_session(version, name, &with_max_ack_delay(params, Side::Server))
     }
 }

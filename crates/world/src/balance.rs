@@ -7,9 +7,12 @@
 
 use std::ops::Range;
 
+use fearless_simd::prelude::*;
+
 use crate::act::{SHOVE_TICKS, WINDED_TICKS};
-use crate::si::{self, TICK_SECONDS};
-use crate::{Body, Stance};
+use crate::batch::Batch;
+use crate::lanes::{direction, share};
+use crate::si::TICK_SECONDS;
 
 /// Newtons of squeeze between which a body comes to move with the crowd.
 const LOOSE: f32 = 40.0;
@@ -44,55 +47,62 @@ const WORM_TICKS: u32 = 128;
 const WORM_HALVES: f32 = 200.0;
 /// Metres a second with which a packed body throws its weight into a shove, and the squeeze at which it cannot.
 const LUNGE: f32 = 4.5;
-const LUNGE_STOPS: f32 = 900.0;
-/// That follows the push of its arms, and lasts a little over half a second.
-const LUNGING: Range<u8> = WINDED_TICKS - 24..WINDED_TICKS - SHOVE_TICKS / 2 - 1;
+const LUNGE_STOPS: f32 = 1600.0;
+/// That follows the push of its arms, and lasts a third of a second.
+const LUNGING: Range<u8> = WINDED_TICKS - 17..WINDED_TICKS - SHOVE_TICKS / 2 - 1;
 
-impl Body {
+impl<S: Simd> Batch<S> {
     /// The velocity that this adds to what its legs aim for. `keen` is from 0 for the idle to 1 at a walk or more.
     #[inline(always)]
-    pub(crate) fn keep_balance(&mut self, keen: f32) -> [f32; 2] {
-        let squeeze = self.squeeze();
-        let packed = ((squeeze - LOOSE) * (1.0 / (PACKED - LOOSE))).clamp(0.0, 1.0);
-        let halves =
-            if self.intent.stance() == Stance::Press { PRESSING_JOSTLE_HALVES } else { JOSTLE_HALVES };
-        let jostle = (JOSTLE * keen + FIDGET) * squeeze / (squeeze + halves);
-        let worm = WORM * keen * squeeze * squeeze / (squeeze * squeeze + WORM_HALVES * WORM_HALVES);
+    pub(crate) fn keep_balance(&self, keen: S::f32s) -> [S::f32s; 2] {
+        let (squeeze, packed) = (self.squeeze(), self.packed());
+        let halves = self.presses().select(self.all(PRESSING_JOSTLE_HALVES), self.all(JOSTLE_HALVES));
+        let jostle = (keen * JOSTLE + FIDGET) * squeeze / (squeeze + halves);
+        let worm = keen * WORM * squeeze * squeeze / (squeeze * squeeze + WORM_HALVES * WORM_HALVES);
         let (quick, slow, sway) = (self.whim(JOSTLE_TICKS), self.whim(WORM_TICKS), self.sway());
-        self.drift(packed, keen);
-        let sum = |axis: usize| quick[axis] * jostle + slow[axis] * worm + sway[axis] * packed;
-        [sum(0), sum(1)]
+        [
+            quick[0] * jostle + slow[0] * worm + sway[0] * packed,
+            quick[1] * jostle + slow[1] * worm + sway[1] * packed,
+        ]
+    }
+
+    /// How far the crowd has carried it, with this tick.
+    #[inline(always)]
+    pub(crate) fn drift(&self, keen: S::f32s) -> [S::i32s; 2] {
+        let fading = self.packed() * keen * (1.0 / REMEMBERING - 1.0 / FORGETTING) + 1.0 / FORGETTING;
+        let (kept, carried) =
+            (fading * -TICK_SECONDS + 1.0, self.packed() * (TICK_SECONDS * ASTRAY_STEPS_A_METRE));
+        let ([x, y], [vx, vy], most) = (self.astray(), self.velocity(), f32::from(i16::MAX));
+        let (x, y) = (x * kept + vx * carried, y * kept + vy * carried);
+        [x.max(-most).min(most).to_int(), y.max(-most).min(most).to_int()]
+    }
+
+    /// From 0 for someone who stands their ground to 1 for someone who moves with the crowd.
+    #[inline(always)]
+    fn packed(&self) -> S::f32s {
+        share::<S>((self.squeeze() - LOOSE) * (1.0 / (PACKED - LOOSE)))
     }
 
     #[inline(always)]
-    fn sway(&self) -> [f32; 2] {
-        let ([vx, vy, _], [east, north]) = (self.velocity(), si::direction(self.intent.facing));
-        let fade = 1.0 / (1.0 + (vx * vx + vy * vy) * (1.0 / (STEP_FADES * STEP_FADES)));
-        let lunge = if LUNGING.contains(&self.winded) { LUNGE } else { 0.0 };
-        let ahead = (vx * east + vy * north) * STEP_ALONG * fade
-            + lunge * (1.0 - self.squeeze() * (1.0 / LUNGE_STOPS)).max(0.0);
+    fn sway(&self) -> [S::f32s; 2] {
+        let ([vx, vy], [east, north], [x, y]) = (self.velocity(), self.facing(), self.astray());
+        let fade = ((vx * vx + vy * vy) * (1.0 / (STEP_FADES * STEP_FADES)) + 1.0).recip();
+        let lunges =
+            self.winded().simd_ge(i32::from(LUNGING.start)) & self.winded().simd_lt(i32::from(LUNGING.end));
+        let lunge = lunges.select(self.until(LUNGE_STOPS) * LUNGE, self.all(0.0));
+        let ahead = (vx * east + vy * north) * STEP_ALONG * fade + lunge;
         let aside = (vy * east - vx * north) * STEP_ASIDE * fade;
-        let back = |axis: usize| f32::from(self.astray[axis]) * (STEP_BACK / ASTRAY_STEPS_A_METRE);
-        [east * ahead - north * aside - back(0), north * ahead + east * aside - back(1)]
-    }
-
-    /// Notes how far this tick carries it.
-    #[inline(always)]
-    fn drift(&mut self, packed: f32, keen: f32) {
-        let velocity = self.velocity();
-        let fading = 1.0 / FORGETTING + packed * keen * (1.0 / REMEMBERING - 1.0 / FORGETTING);
-        for (astray, &speed) in self.astray.iter_mut().zip(&velocity) {
-            let kept = f32::from(*astray) * (1.0 - TICK_SECONDS * fading);
-            *astray = (kept + packed * speed * (TICK_SECONDS * ASTRAY_STEPS_A_METRE)) as i16;
-        }
+        let back = STEP_BACK / ASTRAY_STEPS_A_METRE;
+        [east * ahead - north * aside - x * back, north * ahead + east * aside - y * back]
     }
 
     /// A direction that changes at random after every so many ticks, at other moments for each body.
     #[inline(always)]
-    fn whim(&self, ticks: u32) -> [f32; 2] {
-        let own = (self.id.0 ^ ticks << 24).wrapping_mul(0x9e37_79b9);
-        let spell = (u32::from(self.age) + (own >> 24)) / ticks;
-        let hash = (own ^ spell).wrapping_mul(0x85eb_ca6b);
-        si::direction(((hash ^ hash >> 15).wrapping_mul(0xc2b2_ae35) >> 24) as u8)
+    fn whim(&self, ticks: u32) -> [S::f32s; 2] {
+        let own = (self.id() ^ (ticks << 24)) * 0x9e37_79b9;
+        let clock = (self.age() + (own >> 24).bitcast::<S::i32s>()).to_float::<S::f32s>();
+        let spell = ((clock + 0.5) * (1.0 / ticks as f32)).to_int::<S::i32s>();
+        let hash = (own ^ spell.bitcast::<S::u32s>()) * 0x85eb_ca6b;
+        direction::<S>((((hash ^ (hash >> 15)) * 0xc2b2_ae35) >> 24).bitcast())
     }
 }

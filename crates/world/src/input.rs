@@ -74,7 +74,7 @@ impl Stance {
 }
 
 impl Intent {
-    const STANCE: u8 = 0b0011;
+    pub(crate) const STANCE: u8 = 0b0011;
     const JUMP: u8 = 0b0100;
     const SHOVE: u8 = 0b1000;
     const EMOTE_SHIFT: u8 = 4;

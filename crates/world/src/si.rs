@@ -21,9 +21,7 @@ pub fn speed(units_a_tick: i16) -> f32 {
 /// does come to rest.
 #[inline]
 pub fn units_a_tick(speed: f32) -> i16 {
-    // Adding this leaves a whole number in the low bits. A cast would spend longer looking for overflow.
-    const WHOLE: f32 = (3 << 22) as f32;
-    (speed * (1.0 / SPEED_PER_UNIT) - 0.5f32.copysign(speed) + WHOLE).to_bits() as i16
+    (speed * (1.0 / SPEED_PER_UNIT)) as i16
 }
 
 /// The unit vector at an angle in 256ths of a turn.

@@ -1,5 +1,5 @@
 //! Venues drawn at random, with stairs, ramps, slanting walls and zones, are rebuilt under a riot. Whatever is built,
-//! pieces equal the whole, nobody goes through anything, and nobody is left stuck. `SITES=n` tries more of them.
+//! pieces equal the whole, nobody goes through anything, and nobody is left stuck. `SITES=5..500` tries others.
 
 use std::ops::Range;
 
@@ -7,8 +7,8 @@ use proptest::prelude::*;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use quayside_world::scenes::{Faults, Movement, Role, Scene};
 use quayside_world::{
-    Block, Body, Bounds, Footing, Lattice, Piece, Place, PlayerRole, Slab, Solver, Terrain, Venue, Zone,
-    relocate_all, units,
+    Block, Body, BodyId, Bounds, Footing, Lattice, Piece, Place, PlayerRole, Slab, Solver, Terrain, Venue,
+    Zone, relocate_all, units,
 };
 
 const SIDE: f64 = 16.0;
@@ -18,6 +18,10 @@ const INSIDE: i32 = units(0.01);
 struct Builder(TestRng);
 
 impl Builder {
+    fn new(seed: u64) -> Builder {
+        Builder(TestRng::from_seed(RngAlgorithm::ChaCha, &[seed.to_le_bytes(); 4].concat()))
+    }
+
     fn any(&mut self, range: Range<f64>) -> f64 {
         self.0.random_range(range)
     }
@@ -116,7 +120,7 @@ fn can_get_away(venue: &Venue, body: Body) -> bool {
 }
 
 fn riot_on_site(seed: u64) {
-    let mut builder = Builder(TestRng::from_seed(RngAlgorithm::ChaCha, &[seed.to_le_bytes(); 4].concat()));
+    let mut builder = Builder::new(seed);
     let mut venue = Venue::hall(Place::from_metres(SIDE, SIDE), Vec::new()).on(&builder.terrain());
     builder.furnish(&mut venue);
     let (mut scene, mut faults) = (Scene::new(venue, seed), Faults::default());
@@ -151,8 +155,47 @@ fn riot_on_site(seed: u64) {
 
 #[test]
 fn whatever_is_built_under_a_riot_nobody_goes_through_it_or_is_left_stuck() {
-    let sites = std::env::var("SITES").map_or(5, |count| count.parse().expect("SITES is a number"));
-    (0..sites).for_each(riot_on_site);
-    // On these someone was once eased into the side of a ramp, across the corner of a zone, and between two walls.
-    [53, 179, 255].into_iter().for_each(riot_on_site);
+    let sites = std::env::var("SITES").unwrap_or("0..5".into());
+    let (first, end) = sites.split_once("..").expect("SITES is a range");
+    let sites = first.parse().unwrap()..end.parse().unwrap();
+    let failed =
+        Vec::from_iter(sites.filter(|&site| std::panic::catch_unwind(|| riot_on_site(site)).is_err()));
+    assert_eq!(failed, [0; 0]);
+}
+
+#[test]
+fn sites_on_which_something_once_went_wrong_are_sound() {
+    // Someone was eased into the side of a ramp, across the corner of a zone or between two walls, was walled in, or bobbed in a block.
+    [53, 179, 255, 264, 2239].into_iter().for_each(riot_on_site);
+}
+
+#[test]
+fn whoever_is_caught_between_a_new_zone_and_a_wall_can_go_along_them() {
+    for (id, millimetres) in (1..).zip(20..400) {
+        let gap = f64::from(millimetres) / 1000.0;
+        let mut scene = Scene::new(Venue::hall(Place::from_metres(SIDE, SIDE), Vec::new()), 0);
+        scene.rebuild(|venue| {
+            venue.zones.insert("wings".into(), Zone::stage(Bounds::from_metres([2.0, gap, 12.0, 5.0])));
+        });
+        let body = Body::grown(BodyId(id), Place::from_metres(8.0, gap / 2.0));
+        assert!(can_get_away(&scene.venue, body), "a gap of {gap} m holds {body:?}");
+    }
+}
+
+/// Each substep is clear of both zones, but the straight line between two ticks need not be.
+#[test]
+fn nobody_cuts_a_corner_as_they_slip_out_of_a_crack_between_two_zones() {
+    let mut builder = Builder::new(0);
+    let zones = [("west", [4.0, 4.0, 8.0, 8.0]), ("east", [8.02, 4.0, 12.0, 12.0])];
+    let mut venue = Venue::hall(Place::from_metres(SIDE, SIDE), Vec::new());
+    venue.zones = zones.map(|(name, rect)| (name.into(), Zone::stage(Bounds::from_metres(rect)))).into();
+    let mut faults = Faults::default();
+    for _ in 0..3000 {
+        let mut scene = Scene::new(venue.clone(), 0);
+        scene.add(Place::from_metres(builder.any(8.001..8.019), builder.any(7.85..8.0)), Role::default());
+        let velocity = [builder.any(-0.1..0.0), builder.any(0.0..0.2), 0.0];
+        scene.bodies[0] = scene.bodies[0].moving(velocity.map(|metres| units(metres) as i16));
+        (0..3).for_each(|_| scene.step_checked(&mut faults));
+    }
+    assert_eq!(faults.through_wall, 0);
 }

@@ -7,6 +7,8 @@ mod slabs;
 mod solid;
 mod walk;
 
+use fearless_simd::prelude::*;
+
 use crate::body::{FURTHEST, MAX_RADIUS};
 use crate::strips::{Strips, in_both};
 use crate::{Body, Bounds, Footing, Place, PlayerRole, Terrain, Venue, Zone, units};
@@ -174,6 +176,29 @@ impl Ground {
                 true => self.near(from, role).any(crosses),
                 false => self.movables.solids.iter().chain(self.terrain.index().all()).any(crosses),
             }
+    }
+
+    /// If not, all walls about a disc run straight on for more than `reach`.
+    pub(crate) fn may_have_corner_near(&self, disc: Disc, reach: i32) -> bool {
+        let near = Bounds::at(disc.centre).grown(reach);
+        !self.is_bare || self.near(disc.centre, disc.role).any(|solid| solid.may_have_corner_in(near))
+    }
+
+    /// For many places at once: whether it is plain that there is only the bare floor within [`MARGIN`].
+    #[inline(always)]
+    pub(crate) fn is_open_at<S: Simd>(&self, simd: S, [x, y]: [S::i32s; 2]) -> S::mask32s {
+        /// With more than this, the index is quicker.
+        const FEW: usize = 32;
+        if !self.is_bare || self.movables.solids.len() > FEW {
+            return S::mask32s::splat(simd, false);
+        }
+        let mut is_open =
+            x.min(y).simd_gt(MARGIN) & x.simd_lt(self.size.x - MARGIN) & y.simd_lt(self.size.y - MARGIN);
+        for solid in &self.movables.solids {
+            let Bounds { min, max } = solid.bounds.grown(MARGIN);
+            is_open &= x.simd_lt(min.x) | x.simd_gt(max.x) | y.simd_lt(min.y) | y.simd_gt(max.y);
+        }
+        is_open
     }
 
     /// The height of the floor, if within `reach` of a place it is level, and there is nothing else.

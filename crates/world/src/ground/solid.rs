@@ -147,6 +147,12 @@ impl Solid {
         self.admits & bit(role) != 0
     }
 
+    pub fn may_have_corner_in(&self, area: Bounds) -> bool {
+        let Bounds { min, max } = self.bounds;
+        let corners = [min, max, Place { x: min.x, y: max.y }, Place { x: max.x, y: min.y }];
+        !self.edges.is_empty() || corners.into_iter().any(|corner| area.contains(corner))
+    }
+
     pub fn is_level(&self) -> bool {
         self.slope == [0, 0]
     }

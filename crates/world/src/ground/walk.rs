@@ -46,6 +46,11 @@ impl Ground {
         Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: false }
     }
 
+    /// The walk of a body that is in a solid and makes no move.
+    pub(crate) fn stay(&self, body: Disc) -> Walk {
+        Walk { step: [0, 0], kept: [0, 0], floor: self.floor(body), buried: true }
+    }
+
     /// Where the broadest body ends up, and how high, if it walks straight toward a place less than 0.75 m
     /// away on either axis, sliding along whatever it meets and dropping off any edge.
     pub fn stroll(&self, (from, z): (Place, i32), to: Place, role: PlayerRole) -> (Place, i32) {
@@ -82,7 +87,7 @@ impl Ground {
         };
         // A zone has no top. Whoever it was closed on, with no straight way out, has to walk out.
         if step.is_none() && is_inside && self.around(disc).all(|solid| solid.is_zone) {
-            return self.walk(Disc { leaving: Some(body.centre), ..body }, disc.radius, wanted, most);
+            return self.leave_zone(Disc { leaving: Some(body.centre), ..body }, disc.radius, wanted, most);
         }
         let wedged = step.unwrap_or([0, 0]) == [0, 0]
             && self.walls(body).any(|wall| wall.depth > SLOP && wall.has_a_top());
@@ -90,8 +95,23 @@ impl Ground {
             return self.squeeze_along(body, wanted, most);
         }
         let step = step.unwrap_or([0, 0]);
-        let floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
+        let mut floor = if wedged { body.z + EASE } else { self.floor(body.moved(step)) };
+        // A way out may have opened only as it rose. If it fell back, it would bob up and down on the spot.
+        if is_inside && floor < body.z && self.side_exit(Disc { z: floor, ..disc }).is_none() {
+            floor = body.z;
+        }
         Walk { step, kept: if step == wanted { step } else { [0, 0] }, floor, buried: true }
+    }
+
+    /// They may have been walled in too, so they climb whatever they walk into, if it has a top.
+    fn leave_zone(&self, body: Disc, clearance: i32, wanted: [i32; 2], most: i32) -> Walk {
+        /// They come so much nearer to a wall than others do, which gives them a hold on it.
+        const HOLD: i32 = 4 * SLOP;
+        let slimmer = Disc { radius: (body.radius - HOLD).max(0), ..body };
+        let walk = self.walk(slimmer, clearance - HOLD, wanted, most);
+        let moved = body.moved(walk.step);
+        let climbs = self.walls(moved).any(|wall| wall.depth > SLOP && wall.has_a_top());
+        Walk { floor: if climbs { body.z + EASE } else { self.floor(moved) }.max(walk.floor), ..walk }
     }
 
     /// Whoever is caught between two walls that have no top can still go along them. The depth that they are allowed
@@ -99,7 +119,13 @@ impl Ground {
     fn squeeze_along(&self, body: Disc, wanted: [i32; 2], most: i32) -> Walk {
         const NOTCH: i32 = 4 * SLOP;
         let allowed = (self.depth(body) - SLOP + NOTCH - 1) / NOTCH * NOTCH;
-        let step = self.slide(body, wanted, allowed, most);
+        // Each wall may turn a slide into the other.
+        let step = self.slide(body, wanted, allowed, most).or_else(|| {
+            let ([x, y], [east, north]) = (wanted.map(|part| part as f32), self.deepest(body)?.out);
+            let step =
+                [-north, east].map(|share| ((share * (y * east - x * north)) as i32).clamp(-most, most));
+            (self.depth(body.moved(step)) - allowed <= SLOP).then_some(step)
+        });
         let step = step.filter(|&step| self.is_clear(body, body.moved(step).centre)).unwrap_or([0, 0]);
         Walk { step, kept: step, floor: self.floor(body.moved(step)), buried: true }
     }
@@ -136,7 +162,7 @@ impl Ground {
 
     /// Whether the way from a disc's centre to `to`, which is short or along an axis, meets no wall but those that
     /// the centre is in.
-    fn is_clear(&self, disc: Disc, to: Place) -> bool {
+    pub(crate) fn is_clear(&self, disc: Disc, to: Place) -> bool {
         self.is_clear_between(disc, disc.centre, to)
     }
 

@@ -1,21 +1,17 @@
-//! Takes pairs through [`forces`] a block at a time: gathers their fields into columns, and scatters the results.
+//! Takes pairs through [`forces`] a block at a time.
+//!
+//! A pair's force is a long chain of sums. Only when each stage of it has a loop of its own can the processor overlap
+//! the chains of several vectors.
 
 use fearless_simd::{i32x4, i32x8, prelude::*};
 
-use super::contact::{LOADS, OVERLAP, forces};
-use super::lanes::transpose;
+use super::contact::{Meeting, Outcome, forces};
 use super::{Load, Pairs};
-use crate::legs::Aim;
+use crate::lanes;
+use crate::legs::PackedAim;
 
-pub const LANES: usize = 8;
-
-/// Sixteen fields of a block of pairs. A pair's force is a long chain of sums. Only when gathering, that
-/// chain and scattering each have a loop of their own can the processor overlap many chains.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
-struct Block([[i32; BLOCK]; 16]);
-
-const BLOCK: usize = 8 * LANES;
+/// The vectors in a block.
+const BLOCK: usize = 4;
 
 /// Adds each pair's force to both its loads, and at the `first` substep notes its overlap.
 /// `gap` is as [`super::Mover::against`].
@@ -24,72 +20,54 @@ pub fn press<S: Simd>(
     simd: S,
     pairs: &mut Pairs,
     first: bool,
-    aims: &[Aim],
+    aims: &[PackedAim],
     loads: &mut [Load],
     gap: impl Fn(usize, usize) -> i32x8<S>,
 ) {
-    let aim = |slot: usize| i32x4::load_array_ref(simd, bytemuck::cast_ref(&aims[slot]));
-    let mut block = Block([[0; BLOCK]; 16]);
-    for start in (0..pairs.len).step_by(BLOCK) {
-        let count = BLOCK.min(pairs.len - start);
-        let (a, b) = (&pairs.a[start..start + count], &pairs.b[start..start + count]);
-        block.gather(simd, 0, a, b, &gap);
-        block.gather(simd, 8, a, b, |a, b| aim(a).combine(aim(b)));
-        block.solve(simd, count, first);
-        block.scatter(simd, LOADS[0], a, loads);
-        block.scatter(simd, LOADS[1], b, loads);
-        if first {
-            pairs.depths[start..start + count].copy_from_slice(&block.0[OVERLAP][..count]);
+    if pairs.len == 0 {
+        return;
+    }
+    let (len, zero) = (S::i32s::LEN, S::i32s::splat(simd, 0));
+    let mut meetings = [Meeting::of(simd, [zero; 8], [zero; 8]); BLOCK];
+    let mut outcomes = [Outcome::<S> { loads: [[zero; 8]; 2], overlap: zero }; BLOCK];
+    pairs.fill_vector(len);
+    for block in (0..pairs.len).step_by(BLOCK * len) {
+        let starts = || (block..pairs.len).step_by(len);
+        for (meeting, start) in meetings.iter_mut().zip(starts()) {
+            let (a, b) = (&pairs.a[start..start + len], &pairs.b[start..start + len]);
+            let aim = |slot: u32| i32x4::load_array_ref(simd, &aims[slot as usize].0);
+            let gaps = lanes::gather(
+                simd,
+                #[inline(always)]
+                |lane| gap(a[lane] as usize, b[lane] as usize),
+            );
+            let aims = lanes::gather(
+                simd,
+                #[inline(always)]
+                |lane| aim(a[lane]).combine(aim(b[lane])),
+            );
+            *meeting = Meeting::of(simd, gaps, aims);
+        }
+        for ((meeting, outcome), _) in meetings.iter().zip(&mut outcomes).zip(starts()) {
+            *outcome = forces(simd, meeting, first);
+        }
+        for (outcome, start) in outcomes.iter().zip(starts()) {
+            let count = len.min(pairs.len - start);
+            scatter(simd, outcome.loads[0], &pairs.a[start..start + count], loads);
+            scatter(simd, outcome.loads[1], &pairs.b[start..start + count], loads);
+            if first {
+                outcome.overlap.store_slice(&mut pairs.depths[start..start + len]);
+            }
         }
     }
 }
 
-impl Block {
-    #[inline(always)]
-    fn gather<S: Simd>(
-        &mut self,
-        simd: S,
-        from: usize,
-        a: &[u32],
-        b: &[u32],
-        gap: impl Fn(usize, usize) -> i32x8<S>,
-    ) {
-        for start in (0..a.len()).step_by(LANES) {
-            let mut gaps = [i32x8::splat(simd, 0); LANES];
-            for (lane, row) in gaps.iter_mut().enumerate() {
-                let (Some(&a), Some(&b)) = (a.get(start + lane), b.get(start + lane)) else { break };
-                *row = gap(a as usize, b as usize);
-            }
-            for (field, column) in self.0[from..].iter_mut().zip(transpose(gaps)) {
-                column.store_slice(&mut field[start..start + LANES]);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn solve<S: Simd>(&mut self, simd: S, count: usize, first: bool) {
-        for start in (0..count).step_by(S::i32s::LEN) {
-            let mut fields = [S::i32s::splat(simd, 0); 16];
-            for (vector, field) in fields.iter_mut().zip(&self.0) {
-                *vector = S::i32s::from_slice(simd, &field[start..start + S::i32s::LEN]);
-            }
-            for (vector, field) in forces(simd, fields, first).into_iter().zip(&mut self.0) {
-                vector.store_slice(&mut field[start..start + S::i32s::LEN]);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn scatter<S: Simd>(&self, simd: S, fields: [usize; 8], slots: &[u32], loads: &mut [Load]) {
-        for start in (0..slots.len()).step_by(LANES) {
-            let mut columns = [i32x8::splat(simd, 0); 8];
-            for (column, field) in columns.iter_mut().zip(fields) {
-                *column = i32x8::from_slice(simd, &self.0[field][start..start + LANES]);
-            }
-            for (lane, load) in transpose(columns).into_iter().enumerate() {
-                let Some(&slot) = slots.get(start + lane) else { break };
-                loads[slot as usize].add(simd, load);
-            }
-        }
+#[inline(always)]
+fn scatter<S: Simd>(simd: S, columns: [S::i32s; 8], slots: &[u32], loads: &mut [Load]) {
+    let mut records = [[0; 8]; lanes::WIDEST];
+    lanes::store::<S, _, 8>(columns, &mut records);
+    for (lane, record) in records.iter().enumerate().take(S::i32s::LEN) {
+        let Some(&slot) = slots.get(lane) else { break };
+        loads[slot as usize].add(simd, i32x8::load_array_ref(simd, record));
     }
 }

@@ -1,35 +1,33 @@
 //! Leaves out the bodies that are too far from a solver's own to matter, before much is spent on them.
 
+use fearless_simd::Simd;
+
+use super::sweep::measure;
 use super::{HALO_DEPTH, REACH, Sweep};
 use crate::{Body, Bounds, Place};
 
-/// A body that is to be stepped.
-#[derive(Clone, Copy, Default)]
-#[repr(align(16))]
-pub struct Member {
-    pub index: u32,
-    pub sweep: Sweep,
-}
-
 #[derive(Default)]
 pub struct Vicinity {
-    members: Vec<Member>,
+    members: Vec<Sweep>,
 }
 
 impl Vicinity {
-    /// `bodies[..own]` and a little more than their halo. Works outward, one ring of pairs at a time.
+    /// The sweeps of `bodies[..own]` and of a little more than their halo. Works outward, one ring of pairs at a time.
     #[inline(always)]
-    pub fn select(&mut self, bodies: &[Body], own: usize) -> &[Member] {
+    pub fn select<S: Simd>(&mut self, simd: S, bodies: &[Body], own: usize) -> &[Sweep] {
         self.members.clear();
-        let member = |(body, index)| Member { index, sweep: Sweep::of(body) };
-        self.members.extend(bodies[..own].iter().zip(0..own as u32).map(member));
-        if own == 0 || own == bodies.len() {
+        self.members.extend((0..own as u32).map(Sweep::unmeasured));
+        if own < bodies.len()
+            && let Some(near) = Bounds::around(bodies[..own].iter().map(Body::place))
+        {
+            let (near, others) = (near.grown(REACH), bodies[own..].iter().zip(own as u32..));
+            let others = others.filter(|(body, _)| near.contains(body.place()));
+            self.members.extend(others.map(|(_, index)| Sweep::unmeasured(index)));
+        }
+        measure(simd, bodies, &mut self.members);
+        if self.members.len() == own {
             return &self.members;
         }
-        let near = Bounds::around(bodies[..own].iter().map(Body::place)).expect("it has bodies").grown(REACH);
-        let others = bodies[own..].iter().zip(own as u32..);
-        self.members.extend(others.filter(|(body, _)| near.contains(body.place())).map(member));
-
         let (mut ring, mut kept) = (0, own);
         for _ in 0..HALO_DEPTH {
             let Some(cover) = Cover::of(&self.members[ring..kept]) else { break };
@@ -45,10 +43,10 @@ impl Vicinity {
 /// Moves those whose sweeps pass `test` to the front, and counts them. Who will cannot be foreseen, so nothing
 /// here branches on it.
 #[inline(always)]
-fn sift(members: &mut [Member], test: impl Fn(Bounds) -> bool) -> usize {
+fn sift(members: &mut [Sweep], test: impl Fn(Bounds) -> bool) -> usize {
     let mut count = 0;
     for at in 0..members.len() {
-        let passes = test(members[at].sweep.bounds());
+        let passes = test(members[at].bounds());
         members.swap(count, at);
         count += usize::from(passes);
     }
@@ -68,13 +66,13 @@ impl Cover {
     const FINEST: u32 = 14;
 
     #[inline(always)]
-    fn of(members: &[Member]) -> Option<Cover> {
-        let bounds = members.iter().map(|member| member.sweep.bounds()).reduce(Bounds::union)?;
+    fn of(members: &[Sweep]) -> Option<Cover> {
+        let bounds = members.iter().map(|member| member.bounds()).reduce(Bounds::union)?;
         let extent = bounds.max.x.abs_diff(bounds.min.x).max(bounds.max.y.abs_diff(bounds.min.y));
         let shift = (u32::BITS - (extent / 64).leading_zeros()).max(Cover::FINEST);
         let mut cover = Cover { bounds, shift, rows: [0; 64] };
         for member in members {
-            let (rows, columns) = cover.pixels(member.sweep.bounds());
+            let (rows, columns) = cover.pixels(member.bounds());
             each_row(rows, |row| cover.rows[row] |= columns);
         }
         Some(cover)

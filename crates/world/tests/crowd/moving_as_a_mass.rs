@@ -148,7 +148,7 @@ fn a_mosh_pit_is_held_open_inside_a_pressing_pit() {
 
 #[test]
 fn a_circle_pit_is_held_open_inside_it_and_goes_round() {
-    let (scene, runners) = open_ring("circle", 220, Movement::Circle { centre: place(RING), radius: 4.0 });
+    let (scene, runners) = open_ring("circle", 150, Movement::Circle { centre: place(RING), radius: 4.0 });
     let round = |body: &Body| {
         let ([x, y], [east, north, _]) = (at(body), body.velocity().map(f64::from));
         ((x - RING[0]) * north - (y - RING[1]) * east) / distance([x, y], RING)

@@ -45,7 +45,7 @@ fn surf(name: &str, area: [f64; 4], count: usize, to: impl Fn(Point) -> Point) -
     }
     plot(name, "second,elevation,lean", rows);
     assert_within(&format!("{name}: seconds until all are on their feet"), down_after, ..5.0);
-    assert_within(&format!("{name}: longest upright at head height"), f64::from(longest) / 30.0, ..3.0);
+    assert_within(&format!("{name}: longest upright at head height"), f64::from(longest) / 30.0, ..2.0);
     assert_within(&format!("{name}: ... without climbing"), f64::from(longest_standing) / 30.0, ..1.5);
     assert_within(
         &format!("{name}: most changes of pose"),
@@ -57,8 +57,8 @@ fn surf(name: &str, area: [f64; 4], count: usize, to: impl Fn(Point) -> Point) -
 
 #[test]
 fn surfers_are_carried_lying_down_and_are_on_their_feet_within_5_seconds_of_letting_go() {
-    // Those whose neighbours have their hands full with another have to wait.
-    assert!(surf("surfers", [88.0, 21.0, 112.0, 28.0], 40, |[x, _]| [x, 12.5]) >= 36);
+    let carried = surf("surfers", [88.0, 21.0, 112.0, 28.0], 40, |[x, _]| [x, 12.5]);
+    assert_within("carried", carried as f64, 40.0..);
 }
 
 #[test]

@@ -34,6 +34,8 @@ use scene::Scene;
 use soup::Soup;
 use survey::Survey;
 
+const ADVICE: &str = "name the nodes of fine detail \"decor\", and model a plain \"collider\" for them";
+
 #[derive(Debug)]
 pub struct Baked {
     pub file: VenueFile,
@@ -66,18 +68,22 @@ pub fn bake(bytes: &[u8], folder: &Path) -> Result<Baked, Unusable> {
     problems.shift(to_corner.truncate());
 
     let soup = Soup::new(&scene.faces);
-    let partition = Partition::new(&soup, size);
+    let partition = Partition::new(&soup, size).map_err(|worst| {
+        let (node, at) =
+            (worst.main_node().map_or("it", |node| &scene.names[node]), worst.middle - to_corner.truncate());
+        Unusable(format!(
+            "has too many faces that cross each other, as {node} does at x = {:.1}, z = {:.1}; {ADVICE}",
+            at.x, -at.y
+        ))
+    })?;
     let Some(survey) = Survey::take(&soup, &partition, &mut problems) else {
         return Err(problems.leave_nothing("has no floor with room to stand on"));
     };
     let offset = (to_corner - Vector3::Z * survey.lowest).to_array();
     let scenery = file.scenery(offset, &mut problems);
     let slabs = slabs::join(&partition, &survey, size);
-    let terrain = Terrain::new(&slabs, scenery.as_deref().map_or(0, fnv1a)).map_err(|why| {
-        Unusable(format!(
-            "{why}; name the nodes of fine detail \"decor\", and model a plain \"collider\" for them"
-        ))
-    })?;
+    let terrain = Terrain::new(&slabs, scenery.as_deref().map_or(0, fnv1a))
+        .map_err(|why| Unusable(format!("{why}; {ADVICE}")))?;
     let mut venue = Venue::hall(Place::from_metres(size.x, size.y), Vec::new()).on(&terrain);
     venue.zones = zones::place(&scene.zones, venue.bounds(), &mut problems);
     Ok(Baked { file: VenueFile { venue, scenery }, offset, problems: problems.list(&scene.names) })

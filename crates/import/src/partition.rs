@@ -17,7 +17,17 @@ const FINEST: f64 = 0.03;
 /// A cell with more creases than this is simply halved, which keeps the tree shallow and each cut short.
 const MOST_TO_WEIGH: usize = 48;
 
+/// Faces that cross make cells by the cube of their number. So much work, counted in cells and their surfaces, is
+/// allowed for any scene, and so much more for each of its creases.
+const WORK: usize = 400_000;
+const WORK_A_CREASE: usize = 50;
+/// If that is not enough, a cell that is this small each way, and has more than so many surfaces, is a *tangle*.
+const TANGLE_SIZE: f64 = 1.0;
+const TANGLE_SURFACES: usize = 4;
+
 pub struct Cell {
+    /// Whether it is a tangle, and was not cut although its surfaces differ from place to place.
+    pub is_tangle: bool,
     pub outline: Polygon,
     pub middle: Vector2,
     /// Over its middle, from the lowest.
@@ -44,13 +54,28 @@ pub struct Partition {
     pub cells: Vec<Cell>,
     /// Each after all that were made within it.
     pub cuts: Vec<Cut>,
+    leaves_tangles: bool,
+    work_left: usize,
 }
 
 impl Partition {
-    pub fn new(soup: &Soup, size: Vector2) -> Partition {
-        let mut partition = Partition::default();
-        partition.divide(soup, Polygon::rectangle(Vector2::ZERO, size), soup.creases());
-        partition
+    /// Exact if that can be afforded, and else with tangles. If that cannot either, gives the cell with the most surfaces.
+    pub fn new(soup: &Soup, size: Vector2) -> Result<Partition, Cell> {
+        let creases = soup.creases();
+        let attempt = |leaves_tangles: bool| {
+            let work_left = (WORK + WORK_A_CREASE * creases.len()) * if leaves_tangles { 10 } else { 1 };
+            let mut partition = Partition { leaves_tangles, work_left, ..Partition::default() };
+            partition.divide(soup, Polygon::rectangle(Vector2::ZERO, size), creases.clone());
+            match partition.work_left {
+                0 => Err(partition
+                    .cells
+                    .into_iter()
+                    .max_by_key(|cell| cell.surfaces.len())
+                    .expect("work was done")),
+                _ => Ok(partition),
+            }
+        };
+        attempt(false).or_else(|_| attempt(true))
     }
 
     pub fn borders(&self) -> Vec<Border> {
@@ -58,7 +83,18 @@ impl Partition {
     }
 
     fn divide(&mut self, soup: &Soup, outline: Polygon, mut creases: Vec<Segment>) {
-        let (least, most) = outline.extent();
+        if self.work_left == 0 {
+            return;
+        }
+        let ((least, most), middle) = (outline.extent(), outline.middle());
+        if self.leaves_tangles && (most - least).max_element() <= TANGLE_SIZE {
+            let surfaces = soup.surfaces(middle);
+            if surfaces.len() > TANGLE_SURFACES {
+                let is_tangle =
+                    !creases.is_empty() || crossings(&surfaces, middle).any(|it| outline.split(it).is_some());
+                return self.add(Cell { is_tangle, outline, middle, surfaces });
+            }
+        }
         let is_large = (most - least).max_element() > FINEST;
         let cut = |line: Line| Some((line, outline.split(line).filter(|_| is_large)?));
         let halves = if creases.len() > MOST_TO_WEIGH {
@@ -67,10 +103,9 @@ impl Partition {
             creases.retain(|crease| cut(crease.line()).is_some());
             best_line(&creases).and_then(cut)
         };
-        let middle = outline.middle();
         let surfaces = if halves.is_none() { soup.surfaces(middle) } else { Vec::new() };
         let Some((line, halves)) = halves.or_else(|| crossings(&surfaces, middle).find_map(cut)) else {
-            return self.cells.push(Cell { outline, middle, surfaces });
+            return self.add(Cell { is_tangle: false, outline, middle, surfaces });
         };
         let parts = Vec::from_iter(creases.into_iter().map(|crease| crease.split(line)));
         let mut side = 0;
@@ -81,6 +116,20 @@ impl Partition {
             first..self.cells.len()
         });
         self.cuts.push(Cut { line, sides });
+    }
+
+    fn add(&mut self, cell: Cell) {
+        self.work_left = self.work_left.saturating_sub(1 + cell.surfaces.len());
+        self.cells.push(cell);
+    }
+}
+
+impl Cell {
+    /// The node that has the most surfaces over it.
+    pub fn main_node(&self) -> Option<usize> {
+        let mut nodes = Vec::from_iter(self.surfaces.iter().map(|surface| surface.node));
+        nodes.sort_unstable();
+        nodes.chunk_by(usize::eq).max_by_key(|same| same.len()).map(|same| same[0])
     }
 }
 

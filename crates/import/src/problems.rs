@@ -24,6 +24,7 @@ pub enum Fault {
     Crack,
     Hole,
     OutOfHeight,
+    Tangle,
 }
 
 /// Where one cell has a fault.
@@ -59,6 +60,9 @@ impl Fault {
             }
             Fault::Crack => format!("the gap beside {node} is too thin to matter, and has been closed"),
             Fault::Hole => format!("there is a hole in the floor beside {node}; it is walled off"),
+            Fault::Tangle => format!(
+                "{node} is a tangle of faces; floors and walls there may be off by a metre, unless you name it \"decor\""
+            ),
             Fault::OutOfHeight => {
                 format!("{node} is over 30 m above or below the other floors; it is a wall")
             }

@@ -1,5 +1,7 @@
 //! What people really export is baked, and what cannot be used is named.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use quayside_import::model::{Model, Shape, turned};
 use quayside_import::{Baked, bake};
 use quayside_world::scenes::{Faults, Movement, Scene};
@@ -298,4 +300,35 @@ fn the_amphitheatre_that_is_shipped_is_what_its_scene_bakes_to() {
         site.0.problems
     );
     site.assert_floors(&[([0.0, -8.0], Some(1.6)), ([0.0, 10.0], Some(0.0)), ([-40.0, 45.0], Some(13.5))]);
+}
+
+/// Huge triangles that cross each other at random, from 5 to 8 m above the floor.
+fn tangle(count: u32, [width, depth]: [f64; 2]) -> Shape {
+    let random = |seed: [u32; 3]| {
+        f64::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(seed) as u16) / 65536.0
+    };
+    let corner = |nth, corner| {
+        let [x, y, z] = [0, 1, 2].map(|axis| random([nth, corner, axis]));
+        [width * x, depth * y, 5.0 + 3.0 * z]
+    };
+    Shape((0..count).map(|nth| [0, 1, 2].map(|it| corner(nth, it))).collect())
+}
+
+#[test]
+fn a_tangle_of_400_huge_triangles_is_named_and_all_else_is_exact() {
+    let mut model = yard([Shape::cylinder([30.0, 10.0], 3.0, 48, 0.0, 1.0)]);
+    model.solid("truss", &tangle(400, [20.0, 30.0]));
+    let site = Site::of(&model.glb());
+    site.assert_floors(&[([10.0, 15.0], Some(0.0)), ([32.98, 10.0], Some(1.0)), ([33.01, 10.0], Some(0.0))]);
+    let is_named =
+        |it: &quayside_import::Problem| it.what.starts_with("\"truss\" is a tangle") && it.at[0] < 20.0;
+    assert!(site.0.problems.iter().any(is_named), "{:#?}", site.0.problems);
+}
+
+#[test]
+fn a_tangle_that_is_too_large_to_sample_is_refused_by_name() {
+    let mut model = yard([]);
+    model.solid("truss", &tangle(400, [2000.0, 2000.0]));
+    let why = bake(&model.glb(), "".as_ref()).unwrap_err().to_string();
+    assert!(why.contains("cross each other, as \"truss\" does at x = "), "{why}");
 }

@@ -50,6 +50,12 @@ pub fn find(site: &Site, floors: &[Option<usize>], problems: &mut Problems) {
             }
         }
     }
+    for (cell, node) in
+        cells.iter().filter(|cell| cell.is_tangle).filter_map(|cell| Some((cell, cell.main_node()?)))
+    {
+        let (at, size) = (cell.middle, cell.outline.area());
+        problems.sight(Sighting { fault: Fault::Tangle, node, group: 0, at, size });
+    }
     for (cell, _) in cells.iter().zip(floors).filter(|(_, floor)| floor.is_none()) {
         let top =
             cell.surfaces.last().filter(|top| !top.is_gentle() && top.plane.slope.length() < WALL_SLOPE);

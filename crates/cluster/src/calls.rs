@@ -281,7 +281,9 @@ pub enum CallError {
     BadText,
     #[error("a steward's name is 1 to {MAX_NAME_BYTES} letters, digits and -_.@, and is not `{OPERATOR}`")]
     BadName,
-    #[error("that venue is not sound, or its walls are not this one's: they cannot move during a show")]
+    #[error(
+        "that venue is not sound, or has another size or terrain: only blocks and zones can change during a show"
+    )]
     BadVenue,
     #[error("give 1 to {MAX_TICKET_KEYS} ticket keys")]
     BadKeys,

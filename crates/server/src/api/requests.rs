@@ -98,7 +98,10 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
             let venue =
                 Venue::from_toml("the venue", &String::from_utf8_lossy(&request.body)).map_err(bad)?;
             if venue != venue.without_terrain() {
-                return Err(Reply::text(400, "the terrain stays as it is during a show; leave out [baked]"));
+                return Err(Reply::text(
+                    400,
+                    "a world's terrain cannot change; leave out [baked] to change its blocks and zones",
+                ));
             }
             Action::Venue(venue)
         }

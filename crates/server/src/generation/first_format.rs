@@ -330,3 +330,55 @@ fn intent(bytes: &[u8], at: usize) -> Intent {
 fn word(bytes: &[u8], at: usize) -> u32 {
     u32::from_le_bytes(*bytes[at..].first_chunk().expect("it lies within the value"))
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::archive::{Link, Replayer};
+    use quayside_cluster::lineage::WorldId;
+    use quayside_cluster::log::Residents;
+    use quayside_world::{PlayerRole, units};
+
+    use super::*;
+    use crate::archive::Header;
+    use crate::generation::{Ending, Generation};
+
+    /// A checkpoint of the Plaza at tick 60, in which body 1 stands still on the stage.
+    fn checkpoint_with_a_fan_at(at: Place) -> Vec<u8> {
+        let Venue { size, blocks, .. } = Venue::plaza();
+        let point = |Place { x, y }| (x, y);
+        let stage = ((point(blocks[0].rect.min), point(blocks[0].rect.max)), blocks[0].height);
+        let venue: frozen::Venue = (point(size), BTreeMap::new(), vec![stage]);
+        let mut body = [1, at.x, at.y, blocks[0].height].map(i32::to_le_bytes).concat();
+        body.resize(BODY_BYTES, 0);
+        let nothing = Vec::<u8>::new;
+        let file = ((60u64, 0u64, venue, nothing(), nothing()), vec![(0u16, body)]);
+        [b"QCP\x01", &compress(&encode(&file))[..]].concat()
+    }
+
+    #[test]
+    fn a_fan_on_the_old_stage_opens_where_they_stood_and_is_only_then_eased_off() {
+        let (fan, stood) = (BodyId(1), Place::from_metres(100.0, 6.0));
+        let step = |snapshot: &Snapshot, ticks: u64| {
+            let (mut replayer, from) = (Replayer::new(snapshot), snapshot.checkpoint.tick);
+            for tick in from.next().through(from + ticks) {
+                replayer.step(&Orders { tick, ..Orders::default() }, &[]);
+            }
+            replayer
+        };
+        let old = snapshot(&checkpoint_with_a_fan_at(stood)).unwrap();
+        let ending = Ending {
+            replayer: step(&old, 30),
+            residents: Residents { players: [(fan, PlayerId(7))].into(), ..Residents::default() },
+            header: Header { world: WorldId(1), generation: 1, rules: 3, build: "0b08bf4".into() },
+            link: Link::default(),
+            horizon: Tick(90),
+            account: String::new(),
+        };
+        let opening = Generation::after(ending, "new").unwrap().genesis.snapshot;
+
+        let after = |ticks| *step(&opening, ticks).world().body(fan).unwrap();
+        assert_eq!((after(0).place(), after(0).elevation()), (stood, units(2.0)));
+        assert_eq!(after(0).role(), PlayerRole::Fan);
+        assert!(after(150).place().y > units(10.0) && after(150).elevation() == 0, "{:?}", after(150));
+    }
+}

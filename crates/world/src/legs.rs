@@ -48,7 +48,7 @@ const ABANDON_STOPS: f32 = 60.0;
 /// Newtons with which a body steps aside, for each metre that it is into a runner's stride and each newton of its
 /// squeeze. So it is gentle in the open, where only the second figure counts as squeeze, and holds back a crush.
 const DODGE: f32 = 27.0;
-const DODGE_IN_THE_OPEN: f32 = 70.0;
+const DODGE_IN_THE_OPEN: f32 = 58.0;
 /// Metres a second: whoever already moves this fast steps aside no more, or runners together would fling them.
 const DODGE_SPEED: f32 = 2.0;
 

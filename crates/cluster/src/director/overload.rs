@@ -1,5 +1,5 @@
-//! Detects overload (P9). Provisional lanes skip frames by themselves, as they run on what time is left. When they
-//! have done so for a while, or a shard is backlogged, or finality is near its deadline, new joins are refused.
+//! Detects overload (P9). When for a while provisional lanes have had no time to spare, a shard has been backlogged, or
+//! finality has been near its deadline, new joins are refused.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::message::Pulse;
 const PERIOD: Duration = Duration::from_millis(500);
 /// A tick that is final this late had little slack left.
 const TIGHT: Duration = FINAL_WITHIN.saturating_sub(Duration::from_millis(30));
-/// A period is strained if one in this many frames is missed, or one in this many ticks is tight.
+/// A period is strained if one in this many frames was, or one in this many ticks is tight.
 const ONE_IN: u32 = 4;
 /// Overload is declared after this many strained periods in a row. A crash strains one or two, and is no reason to
 /// turn anyone away.
@@ -42,8 +42,8 @@ impl Share {
 
 impl Overload {
     pub fn hear(&mut self, pulse: &Pulse) {
-        self.frames.bad += pulse.frames_missed;
-        self.frames.all += pulse.frames_missed + pulse.frames_run;
+        self.frames.bad += pulse.frames_strained;
+        self.frames.all += pulse.frames;
     }
 
     pub fn hear_backlogged(&mut self) {

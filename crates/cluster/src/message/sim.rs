@@ -69,9 +69,9 @@ pub struct Pulse {
     pub lanes: Vec<(LotId, Tick)>,
     /// The last orders that it has, if it has any lane.
     pub orders: Option<Tick>,
-    /// Provisional frames that it has run, and that it had no time for.
-    pub frames_run: u32,
-    pub frames_missed: u32,
+    /// Provisional frames that it has owed, and how many of them it missed, or ran while it was strained.
+    pub frames: u32,
+    pub frames_strained: u32,
 }
 
 /// A sim node to every director, in place of pulses, while one turn of its loop goes on and on. Its process runs

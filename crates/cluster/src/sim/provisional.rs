@@ -59,11 +59,17 @@ impl Provisional {
         self.basis.iter().flat_map(|basis| basis.rim.iter()).map(|body| body.id)
     }
 
-    /// When the next pass should start, if nothing new comes first.
-    pub fn due(&self, now: Time, schedule: Schedule) -> Time {
+    pub fn has_passes(&self) -> bool {
+        self.basis.is_some() && self.empty_frames <= EMPTY_FRAMES
+    }
+
+    /// When the next pass should start, if nothing new comes first. Frames are `stride` ticks apart.
+    pub fn due(&self, now: Time, (schedule, stride): (Schedule, u64)) -> Time {
         let Some(basis) = &self.basis else { return Time::NEVER };
-        let frame =
-            schedule.tick_at(now).max(self.frame.map_or(basis.tick, |frame| frame.max(basis.tick)).next());
+        let frame = schedule
+            .tick_at(now)
+            .max(basis.tick.next())
+            .max(self.frame.map_or(basis.tick, |last| last + stride));
         match frame.since(basis.tick) {
             0..=WINDOW_TICKS => schedule.start_of(frame),
             depth if depth <= DEEPEST => schedule.start_of(frame) + WAIT_FOR_SEAL,
@@ -71,12 +77,13 @@ impl Provisional {
         }
     }
 
-    /// The one pass of this frame, if it is due, and how many frames have gone by without one.
-    pub fn pass(&mut self, lot: LotId, feed: &Feed, stage: &Stage) -> Option<(Pass, u64)> {
+    /// The one pass of this frame, if it is due, and how many that were due have gone by without one.
+    pub fn pass(&mut self, lot: LotId, feed: &Feed, stride: u64, stage: &Stage) -> Option<(Pass, u64)> {
         let schedule = stage.notice.schedule;
-        let basis = self.basis.as_ref().filter(|_| self.due(stage.now, schedule) <= stage.now)?.clone();
+        let basis =
+            self.basis.as_ref().filter(|_| self.due(stage.now, (schedule, stride)) <= stage.now)?.clone();
         let frame = schedule.tick_at(stage.now);
-        let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last.next()));
+        let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last + stride));
         let orders = basis.tick.next().through(frame).filter_map(|tick| stage.control.orders(tick));
         let is_empty = orders.clone().all(|orders| orders.roster(lot).is_empty());
         self.empty_frames = if is_empty { self.empty_frames + 1 } else { 0 };

@@ -259,7 +259,7 @@ fn strains(evidence: &Evidence) -> impl Iterator<Item = Range<Time>> {
 /// no sim node or no gate left at all.
 fn lacks_majority(evidence: &Evidence, at: Time) -> bool {
     let stops = |harm, part| match harm {
-        Harm::Slow => false,
+        Harm::Slow | Harm::Throttle => false,
         Harm::Skew { .. } => matches!(part, Address::Log(Group::Control, _)),
         Harm::Full => matches!(part, Address::Log(..)),
         _ => true,

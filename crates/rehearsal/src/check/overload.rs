@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_wire::{Time, Turnaway};
+use rustc_hash::FxHashMap;
 
 use super::faults::Troubles;
-use super::waivers::failures;
+use super::waivers::{Spans, failures};
 use super::walk::Walk;
-use super::{Evidence, overlap};
+use super::{Evidence, overlap, share};
 use crate::record::{Life, RefusedJoin, Second};
 use crate::report::Violations;
 
@@ -17,6 +18,10 @@ use crate::report::Violations;
 const DOOR_IS_OFF_BY: Duration = Duration::from_secs(1);
 /// A venue that has carried a load for this long must not be overloaded by less for twice as long.
 const CARRIED_FOR_S: usize = 5;
+/// Provisional state has slowed down if players are shown their own bodies in less than this share of the ticks.
+const SLOWED_BELOW: f64 = 0.75;
+/// A recovery is one that has lasted this long by the end.
+const RECOVERED_FOR: Duration = Duration::from_secs(5);
 
 pub fn verdict(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Violations {
     let mut violations = Violations::default();
@@ -30,7 +35,33 @@ pub fn verdict(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Violati
     violations.note(9, is_stuck(evidence, troubles).into(), || {
         "the venue was still overloaded at the end, 10 s after its load had fallen to one that it had carried".into()
     });
+    if evidence.scenario.shows_overload {
+        missing_from_the_story(evidence, troubles).for_each(|what| violations.note(9, 1, || what.into()));
+    }
     violations
+}
+
+/// What a run that is meant to show P9 from start to recovery has not shown. P4 and P5 hold in it as in any other.
+fn missing_from_the_story(evidence: &Evidence, troubles: &Troubles) -> impl Iterator<Item = &'static str> {
+    let (record, measured) = (&evidence.record, evidence.after_warmup());
+    let closures = Spans::from_iter(troubles.closures.iter().cloned());
+    let whole =
+        troubles.closures.first().zip(troubles.closures.last()).map(|(first, last)| first.start..last.end);
+    let whole = whole.unwrap_or(Time::NEVER..Time::NEVER);
+    let refused = record.refused_joins.iter().filter(|join| join.why == Turnaway::Overloaded);
+    let refused = FxHashMap::from_iter(refused.map(|join| (join.player, join.at)));
+    let is_let_in_later = |life: &Life| refused.get(&life.player).is_some_and(|&at| at < life.admitted);
+    let meanwhile = record.total(|from, to| closures.cover(&(from..to)));
+    let shown = share(meanwhile.own_provisional, meanwhile.player_ticks);
+    let parts = [
+        (measured.contains(&whole.start), "no overload began after the warm-up"),
+        (!refused.is_empty(), "no join was refused for overload"),
+        (shown.is_some_and(|it| it < SLOWED_BELOW), "provisional state did not slow down in overload"),
+        (record.outages.iter().all(|it| it.scripted), "a player who was in lost their gate"),
+        (whole.end <= measured.end - RECOVERED_FOR, "the venue had not recovered 5 s before the end"),
+        (record.lives.iter().any(is_let_in_later), "nobody who was refused for overload was let in later"),
+    ];
+    parts.into_iter().filter(|(was_shown, _)| !was_shown).map(|(_, what)| what)
 }
 
 fn capacity(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {

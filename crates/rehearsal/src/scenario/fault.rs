@@ -32,6 +32,8 @@ pub enum Harm {
     },
     /// It gets a tenth of a core.
     Slow,
+    /// The same, in slices so short that it is a weak machine, and not one that stalls.
+    Throttle,
     /// Kill it, and empty its disk.
     Wipe,
     /// Kill it, and put back its disk as it was 10 s earlier.
@@ -67,11 +69,12 @@ pub enum Pick {
 }
 
 impl Harm {
-    const ALL: [Harm; 9] = [
+    const ALL: [Harm; 10] = [
         Harm::Kill,
         Harm::Pause,
         Harm::Cut { one_way: false },
         Harm::Slow,
+        Harm::Throttle,
         Harm::Wipe,
         Harm::Rewind,
         Harm::Skew { micros: 0 },
@@ -86,6 +89,7 @@ impl Harm {
             Harm::Pause => "pause",
             Harm::Cut { .. } => "cut",
             Harm::Slow => "slow",
+            Harm::Throttle => "throttle",
             Harm::Wipe => "wipe",
             Harm::Rewind => "rewind",
             Harm::Skew { .. } => "skew",

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub warmup: Duration,
     /// It is meant to be more than the cluster can carry, so declared overload excuses slow provisional state.
     pub overloads: bool,
+    /// The run fails unless it shows all of P9, from the start of an overload to the recovery.
+    pub shows_overload: bool,
     /// The venue refuses joins past this many bodies.
     pub capacity: Option<u32>,
     pub venue: Venue,
@@ -67,6 +69,7 @@ impl Scenario {
             "duration_s",
             "warmup_s",
             "overloads",
+            "shows_overload",
             "capacity",
             "venue",
             "crowd",
@@ -84,6 +87,7 @@ impl Scenario {
             duration,
             warmup: top.read("warmup_s", |warmup| warmup.seconds_before(duration))?.unwrap_or_default(),
             overloads: top.read("overloads", Field::flag)?.unwrap_or(false),
+            shows_overload: top.read("shows_overload", Field::flag)?.unwrap_or(false),
             capacity: top.read("capacity", |capacity| capacity.whole(0..=u32::MAX))?,
             calls: top.each("call", |call| Call::read(call, &crowds, duration))?,
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,

@@ -18,6 +18,9 @@ use crate::{Address, Message};
 
 /// How often a gate may put one kind of question to one part. A few bytes of it can draw a whole scene.
 type Questions = TokenBucket<2_000, 256>;
+/// How many players a gate may name to one part, in rolls, hellos and reports of whom it hears: five times a second
+/// for each of 80,000, which is a few hundredths of a core.
+type Names = TokenBucket<400_000, 100_000>;
 /// No list in a gate's question is longer than this.
 const MOST_ITEMS: usize = 1 << 16;
 const LONGEST_ADDRESS: usize = 300;
@@ -71,11 +74,12 @@ pub enum Denial {
 pub struct Permissions {
     me: Address,
     questions: BTreeMap<(GateId, &'static str), Questions>,
+    names: BTreeMap<GateId, Names>,
 }
 
 impl Permissions {
     pub fn new(me: Address) -> Permissions {
-        Permissions { me, questions: BTreeMap::new() }
+        Permissions { me, questions: BTreeMap::new(), names: BTreeMap::new() }
     }
 
     /// Returns as much of the message as its sender may say.
@@ -94,6 +98,11 @@ impl Permissions {
         }
         let now = Time(uptime.as_micros() as u64);
         if is_question(self.me, &message) && !self.questions.entry((gate, name)).or_default().take(now) {
+            return Err(Denial::TooOften(name));
+        }
+        if let names @ 1.. = names_in(&message)
+            && !self.names.entry(gate).or_default().take_many(now, names)
+        {
             return Err(Denial::TooOften(name));
         }
         Ok(match message {
@@ -141,6 +150,15 @@ fn is_modest(message: &Message) -> bool {
     }
 }
 
+/// Inputs are not limited here. A shard shares its time among the gates, however many each sends.
+fn names_in(message: &Message) -> usize {
+    match message {
+        Message::Heard(heard) => heard.bodies.len(),
+        Message::Usher(it) => it.joins.len() + it.resumes.len() + it.leaves.len() + it.present.len(),
+        _ => 0,
+    }
+}
+
 /// Players' inputs and joins, and whatever gates tell each other, draw no more than they bring.
 fn is_question(to: Address, message: &Message) -> bool {
     !matches!(to, Address::Gate(_)) && !matches!(message, Message::Submit(_) | Message::Usher(_))
@@ -148,12 +166,13 @@ fn is_question(to: Address, message: &Message) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use quayside_world::{Tick, Venue};
+    use quayside_wire::{PlayerId, SessionId};
+    use quayside_world::{BodyId, Tick, Venue};
 
     use super::*;
     use crate::address::{ReplicaId, ShardId};
     use crate::calls::{Action, Call};
-    use crate::message::{Inquiry, PullOrders, Setting};
+    use crate::message::{Heard, Inquiry, PullOrders, SessionKey, Setting, Usher};
 
     const GATE: Address = Address::Gate(GateId(0));
     const CONTROL: Address = Address::Log(Group::Control, ReplicaId(0));
@@ -191,6 +210,21 @@ mod tests {
         let ask = AskTime { life: 1, asked: Duration::ZERO, has: Some((Time(1 << 60), Setting(7))) };
         assert_eq!(check(GATE, CONTROL, ask), Ok(AskTime { has: None, ..ask }.into()));
         assert_eq!(check(SHARD, CONTROL, ask), Ok(ask.into()));
+    }
+
+    #[test]
+    fn a_gate_cannot_keep_the_log_busy_with_endless_lists_of_players() {
+        let nobody = SessionKey { player: PlayerId(1), id: SessionId(1) };
+        let floods: [(_, Message); 2] = [
+            (CONTROL, Usher { resumes: vec![nobody; 20_000], ..Usher::default() }.into()),
+            (SHARD, Heard { bodies: vec![(BodyId(1), 0); 20_000] }.into()),
+        ];
+        for (part, flood) in floods {
+            let mut permissions = Permissions::new(part);
+            let mut say = |from| permissions.check(Duration::ZERO, from, flood.clone()).is_ok();
+            assert_eq!((0..50).filter(|_| say(GATE)).count(), 5);
+            assert!(say(Address::Gate(GateId(1))));
+        }
     }
 
     #[test]

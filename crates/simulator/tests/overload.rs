@@ -23,7 +23,7 @@ fn shows(change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
 }
 
 fn with_a_log_that_does(inputs_a_second: u32) -> Vec<Summary> {
-    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_secs(1) / inputs_a_second };
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_secs(1) / inputs_a_second, flood: 0 };
     shows(|script| Script { steady: true, slow_log: slow_log.clone(), ..script })
 }
 
@@ -41,6 +41,16 @@ fn a_slow_log_is_not_sent_ever_more_goes_on_sealing_drives_nobody_from_their_gat
             assert!(show.refused < (380 - u64::from(inputs_a_second) / 2) * seconds, "{show:#?}");
             assert!(follows_the_load(&show.overloaded), "{:?}", show.overloaded);
         }
+    }
+}
+
+/// The flood is twice what the log can do, and five times what all the players need of it.
+#[test]
+fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_closes_no_door() {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(500), flood: 4_000 };
+    for show in shows(|script| Script { steady: true, slow_log: slow_log.clone(), ..script }) {
+        assert!(show.received.worst_finality < quayside_wire::FINAL_WITHIN, "{show:#?}");
+        assert_eq!((show.refused_in_time, show.resumes, show.overloaded.is_empty()), (0, 0, true));
     }
 }
 

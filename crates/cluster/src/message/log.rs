@@ -94,6 +94,8 @@ pub struct JoinRequest {
 pub struct Ushered {
     pub admitted: Vec<Admitted>,
     pub ended: Vec<(SessionKey, SessionEnd)>,
+    /// These have too many seats elsewhere, and lose those at this gate.
+    pub surplus: Vec<(BodyId, SessionKey)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,10 @@
 //! One ticket, in several sessions and on several connections.
 
+use quayside_cluster::Address;
+use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_wire::{Answer, Down, Purpose, Reason, Refusal, Seat, SessionId, Up, VERSION};
+use quayside_cluster::message::{SessionKey, Ushered};
+use quayside_wire::{Answer, Down, PlayerId, Purpose, Reason, Refusal, Seat, SessionId, Up, VERSION};
 use quayside_world::{BodyId, InputNumber};
 
 use crate::inputs::input;
@@ -72,4 +75,20 @@ fn a_resend_after_leaving_gets_its_answer() {
     rig.say(1, Seat(0), input(2, 1, tick));
     rig.run(ms(100));
     assert_eq!((rig.answers_on(1), rig.answered.len()), (vec![(1, Answer::Accepted(tick))], 1));
+}
+
+#[test]
+fn a_seat_that_the_log_calls_one_too_many_is_closed() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    let session = SessionKey { player: PlayerId(1), id: SessionId(0) };
+    let surplus = vec![(BodyId(1), session), (BodyId(2), session)];
+    let control = Address::Log(Group::Control, ReplicaId(0));
+    rig.tell(control, Ushered { surplus, ..Ushered::default() }.into());
+    rig.run(ms(50));
+    let is_displaced = |connection| {
+        rig.heard(connection)
+            .any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Displaced))
+    };
+    assert_eq!([1, 2].map(is_displaced), [true, false]);
 }

@@ -2,20 +2,38 @@
 
 use std::time::Duration;
 
-use quayside_cluster::address::GateId;
+use quayside_cluster::address::{GateId, Group, ShardId};
 use quayside_cluster::calls::{Action, Call};
 use quayside_cluster::finality::Announcement;
-use quayside_cluster::message::{AskTime, Inquiry, Setting};
+use quayside_cluster::message::{AskTime, Epoch, Inquiry, Setting, Submit, Submitted};
 use quayside_cluster::{Address, Message};
-use quayside_world::{BodyId, Place, Tick, Venue};
+use quayside_world::{BodyId, Input, InputNumber, Intent, Place, Tick, Venue};
 
 use super::Show;
-use crate::agenda::true_time;
+use crate::SlowLog;
+use crate::agenda::{Happening, true_time};
 
 /// No show has so many gates, so all that comes from this one is the thief's.
 pub const THIEF: Address = Address::Gate(GateId(u16::MAX));
 
+const FLOOD_EVERY: Duration = Duration::from_millis(20);
+
 impl Show {
+    /// No input has the number 0. So each takes a leader's time to answer, and changes nothing.
+    pub(super) fn book_flood(&mut self) {
+        let SlowLog { ref during, flood, .. } = self.script.slow_log;
+        let input = Input { body: BodyId(1), number: InputNumber(0), intent: Intent::default() };
+        let junk = Submitted { tick: Tick(u64::MAX), input, epoch: Epoch(0), objection: None };
+        let inputs = vec![junk; flood * FLOOD_EVERY.as_millis() as usize / 1000];
+        let times = (0..).map(|nth| during.start + FLOOD_EVERY * nth);
+        for at in times.take_while(|&at| at < during.end && flood > 0) {
+            for to in self.script.layout.replicas_of(Group::Shard(ShardId(0))) {
+                let message = Submit { inputs: inputs.clone() }.into();
+                self.agenda.at(at, Happening::Message { from: THIEF, to, message });
+            }
+        }
+    }
+
     pub(super) fn speak_as_thief(&mut self) {
         let next_year = true_time(self.agenda.now) + Duration::from_secs(365 * 86_400);
         let venue = self.script.venue.clone();

@@ -136,6 +136,12 @@ impl Sessions {
                 self.retire(caller, session.player, end, context, connections);
             }
         }
+        for (body, session) in ushered.surplus {
+            let seated = connections.players.get(body).filter(|player| player.session == session);
+            if let Some(Caller { outlet, seat, .. }) = seated.map(|player| player.caller()) {
+                connections.displace(outlet, seat);
+            }
+        }
         for admitted in ushered.admitted {
             if let Some((caller, purpose)) = self.door.take_joining(admitted.session, connections) {
                 self.seat_player(caller, purpose, admitted, context, connections);

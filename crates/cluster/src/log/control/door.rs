@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::joins::{JoinQueue, Joiner};
 use super::presence::Presence;
+use super::seats::Seats;
 use super::sessions::is_id_available;
 use super::state::{Departure, Minutes, State};
 use crate::address::Group;
@@ -41,6 +42,7 @@ pub struct Door {
     pub landings: Landings,
     joins: JoinQueue,
     presence: Presence,
+    seats: Seats,
     /// All that have spoken to this leader. Any of them may hold a session that is replaced.
     gates: BTreeSet<Address>,
     leaves: BTreeMap<BodyId, Epoch>,
@@ -60,9 +62,11 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn usher(&mut self, now: Time, gate: Address, usher: Usher, state: &State) {
+    pub fn usher(&mut self, now: Time, gate: Address, mut usher: Usher, state: &State) {
         self.gates.insert(gate);
         self.presence.hear_a_gate();
+        usher.joins.retain(|request| self.seats.may_ask(now, request.session.player));
+        usher.resumes.retain(|session| self.seats.may_ask(now, session.player));
         for request in usher.joins {
             if !self.answer((request.session, gate), state) && !is_overtaken(&request, state) {
                 self.joins.push(now, gate, request, usher.crowded);
@@ -73,7 +77,8 @@ impl Door {
         }
         for session in usher.present {
             match state.body_of(session) {
-                Some(body) => self.presence.name(body),
+                Some(body) if self.seats.count(now, session.player) => self.presence.name(body),
+                Some(body) => self.replies.entry(gate).or_default().surplus.push((body, session)),
                 None => self.answer_soon((session, gate), state),
             }
         }

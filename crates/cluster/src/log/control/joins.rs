@@ -14,6 +14,8 @@ use crate::timeouts::JOIN_BELIEVED_FOR;
 const MOST_WAITING: usize = 1 << 16;
 /// Each gate meters a ticket by itself, so one that is shown at all of them could fill the queue.
 const MOST_OF_ONE_PLAYER: usize = 4;
+/// A fifth of a second of checking. A stolen key must not fill the queue with forged tickets.
+const MOST_UNCHECKED_OF_A_GATE: usize = 2048;
 /// A gate may think that a ticket has begun a moment before the leader does.
 const CLOCKS_DIFFER_BY: Duration = Duration::from_millis(500);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
@@ -41,8 +43,9 @@ pub struct Joiner {
 pub struct JoinQueue {
     joiners: BTreeMap<SessionKey, Joiner>,
     /// Each in the order in which they first came.
-    unchecked: VecDeque<SessionKey>,
+    unchecked: VecDeque<(SessionKey, Address)>,
     checked: VecDeque<SessionKey>,
+    unchecked_of_gates: BTreeMap<Address, usize>,
     next_check: Time,
     next_expiry: Time,
 }
@@ -50,11 +53,12 @@ pub struct JoinQueue {
 impl JoinQueue {
     pub fn push(&mut self, now: Time, gate: Address, request: JoinRequest, crowded: bool) {
         let JoinRequest { session, ticket, asked, beside } = request;
-        if asked + JOIN_BELIEVED_FOR < now || !self.has_room_for(session) {
+        if asked + JOIN_BELIEVED_FOR < now || !self.has_room_for(session, gate) {
             return;
         }
         let joiner = self.joiners.entry(session).or_insert_with(|| {
-            self.unchecked.push_back(session);
+            self.unchecked.push_back((session, gate));
+            *self.unchecked_of_gates.entry(gate).or_default() += 1;
             Joiner {
                 session,
                 area: Area::Anywhere,
@@ -70,10 +74,11 @@ impl JoinQueue {
         (joiner.crowded, joiner.asked) = (crowded, joiner.asked.max(asked.min(now)));
     }
 
-    fn has_room_for(&self, session: SessionKey) -> bool {
+    fn has_room_for(&self, session: SessionKey, gate: Address) -> bool {
         let [first, last] = [0, u64::MAX].map(|id| SessionKey { id: SessionId(id), ..session });
         self.joiners.contains_key(&session)
             || (self.joiners.len() < MOST_WAITING
+                && self.unchecked_of_gates.get(&gate).is_none_or(|&count| count < MOST_UNCHECKED_OF_A_GATE)
                 && self.joiners.range(first..=last).count() < MOST_OF_ONE_PLAYER)
     }
 
@@ -85,7 +90,8 @@ impl JoinQueue {
             return bad;
         }
         self.next_check = now + CHECK_EVERY;
-        for session in self.unchecked.drain(..self.unchecked.len().min(CHECKS_AT_ONCE)) {
+        for (session, gate) in self.unchecked.drain(..self.unchecked.len().min(CHECKS_AT_ONCE)) {
+            self.unchecked_of_gates.entry(gate).and_modify(|count| *count -= 1);
             let joiner = self.joiners.get_mut(&session).expect("whoever is queued is a joiner");
             // It may have expired since its gate read it.
             match tickets.check_within(&joiner.ticket, now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
@@ -116,9 +122,12 @@ impl JoinQueue {
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRE_EVERY;
             self.joiners.retain(|_, joiner| now <= joiner.asked + JOIN_BELIEVED_FOR);
-            for queue in [&mut self.unchecked, &mut self.checked] {
-                queue.retain(|session| self.joiners.contains_key(session));
-            }
+            self.checked.retain(|session| self.joiners.contains_key(session));
+            self.unchecked.retain(|(session, _)| self.joiners.contains_key(session));
+            self.unchecked_of_gates.clear();
+            self.unchecked
+                .iter()
+                .for_each(|&(_, gate)| *self.unchecked_of_gates.entry(gate).or_default() += 1);
         }
     }
 }

@@ -10,7 +10,8 @@ use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 use super::rig::Rig;
 use super::witness::{Player, issuer};
 use super::{SHARD, ms, seconds};
-use crate::address::Group;
+use crate::Address;
+use crate::address::{GateId, Group};
 use crate::log::MemoryDisk;
 use crate::message::{Admitted, Epoch, Findings, JoinRequest, SessionEnd, SessionKey, Usher};
 
@@ -217,4 +218,37 @@ fn a_hello_that_was_held_up_neither_takes_over_from_a_later_session_nor_makes_a_
     // One that is still being repeated is somebody's wish.
     rig.join_again(abandoned, &ticket(&issuer(), PLAYER), rig.now);
     assert_eq!(rig.witness.history.joined.len(), 2);
+}
+
+#[test]
+fn one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again() {
+    let (mut rig, Admitted { session, .. }) = quiet_venue(9);
+    rig.witness.gate_is_up = false;
+    let mut at_gates = |count: u16, usher: Usher| {
+        rig.run_for(seconds(3));
+        (rig.witness.seats_given, rig.witness.seats_taken) = (0, 0);
+        let gates = (1..=count).map(|gate| Address::Gate(GateId(gate)));
+        gates.for_each(|gate| rig.witness.tell_all(gate, Group::Control, usher.clone().into()));
+        rig.run_for(ms(100));
+        (rig.witness.seats_given, rig.witness.seats_taken)
+    };
+    let roll = Usher { present: vec![session], ..Usher::default() };
+    let hello = Usher { resumes: vec![session], ..Usher::default() };
+    assert_eq!([at_gates(4, roll.clone()), at_gates(4, hello.clone())], [(0, 0), (4, 0)]);
+    assert_eq!([at_gates(60, roll), at_gates(60, hello)], [(0, 54), (1, 0)]);
+}
+
+#[test]
+fn a_stolen_key_that_floods_the_door_with_forged_tickets_keeps_nobody_out() {
+    let (mut rig, _) = quiet_venue(9);
+    let (forged, asked) = (Arc::<str>::from("forged"), rig.now);
+    let request = |player| {
+        let session = SessionKey { player: PlayerId(player), id: SessionId(1) };
+        JoinRequest { session, ticket: forged.clone(), asked, beside: None }
+    };
+    let usher = Usher { joins: (1_000..70_000).map(request).collect(), ..Usher::default() };
+    rig.witness.tell_all(Address::Gate(GateId(9)), Group::Control, usher.into());
+    rig.run_for(ms(10));
+    assert!(matches!(rig.knock(1), Player::In(_)));
+    assert!(rig.now < asked + seconds(1), "it took {:?}", rig.now.since(asked));
 }

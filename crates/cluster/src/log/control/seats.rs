@@ -1,0 +1,59 @@
+//! Keeps one ticket from holding a seat, with its allowances, on every thread of every gate (P11).
+//!
+//! Each thread names its players once in a roll, so the control leader can count a player's seats. None of it is logged.
+
+use std::time::Duration;
+
+use quayside_wire::{PlayerId, Time};
+use rustc_hash::FxHashMap;
+
+use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
+
+/// At a gate and its partner, the two that these are replacing, and two that are counted twice.
+const MOST_SEATS: u8 = 6;
+/// A little less than the time between two rolls, so that one which comes early is not counted with the last.
+const COUNTED_FOR: Duration =
+    SWEEP_EVERY.saturating_mul(ROLL_EVERY_SWEEPS as u32).saturating_sub(Duration::from_millis(100));
+/// Whoever has had too many is given a new one only so often, for so long, or they would take them all again.
+const RATION_EVERY: Duration = Duration::from_secs(5);
+const RATIONED_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+pub struct Seats {
+    counts: FxHashMap<PlayerId, u8>,
+    count_ends: Time,
+    rations: FxHashMap<PlayerId, Ration>,
+}
+
+#[derive(Debug, Default)]
+struct Ration {
+    next_seat: Time,
+    ends: Time,
+}
+
+impl Seats {
+    /// Counts a seat that a roll has named. Returns whether the player may keep it.
+    pub fn count(&mut self, now: Time, player: PlayerId) -> bool {
+        if now >= self.count_ends {
+            self.count_ends = now + COUNTED_FOR;
+            self.counts.clear();
+            self.rations.retain(|_, ration| now < ration.ends);
+        }
+        let count = self.counts.entry(player).or_default();
+        *count = count.saturating_add(1);
+        if *count > MOST_SEATS {
+            self.rations.entry(player).or_default().ends = now + RATIONED_FOR;
+        }
+        *count <= MOST_SEATS
+    }
+
+    /// Whether a player's hello is to be answered now. Its gate asks again.
+    pub fn may_ask(&mut self, now: Time, player: PlayerId) -> bool {
+        let Some(ration) = self.rations.get_mut(&player).filter(|it| now < it.ends) else { return true };
+        let is_due = now >= ration.next_seat;
+        if is_due {
+            ration.next_seat = now + RATION_EVERY;
+        }
+        is_due
+    }
+}

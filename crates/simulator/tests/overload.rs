@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Layout;
+use quayside_cluster::placement::Sizing;
 use quayside_simulator::{Script, SlowLog, Summary, Weather, play};
 use rayon::prelude::*;
 
@@ -51,6 +52,26 @@ fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_
     for show in shows(|script| Script { steady: true, slow_log: slow_log.clone(), ..script }) {
         assert!(show.received.worst_finality < quayside_wire::FINAL_WITHIN, "{show:#?}");
         assert_eq!((show.refused_in_time, show.resumes, show.overloaded.is_empty()), (0, 0, true));
+    }
+}
+
+/// A pass of 28 ms still fits a tick. One of 40 ms misses a frame in six, which once went undeclared.
+#[test]
+fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() {
+    for (pass_ms, most_missed_before) in [(28, 0), (40, 15)] {
+        let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { usual_lot: 1000 });
+        // The oracle then demands that no tick is late, and that nobody loses their body.
+        let weather = Weather::Squalls;
+        let shows = shows(|script| Script { weather, sizing, slow_passes: slow_passes.clone(), ..script });
+        for show in &shows {
+            assert!(follows_the_load(&show.overloaded), "{:?}", show.overloaded);
+            // Every second frame, from the declaration until the load falls and ten quick passes have shown it.
+            let half = 15.0 * (TOO_MUCH.end - show.overloaded.start).as_secs_f64();
+            let [undeclared, declared] = show.frames_thinned;
+            assert!(undeclared <= most_missed_before, "{show:#?}");
+            assert!((half - 3.0..half + 15.0).contains(&(declared as f64)), "{show:#?}");
+        }
+        assert!(shows.iter().any(|show| show.turned_away_in_overload > 0));
     }
 }
 

@@ -41,7 +41,8 @@ pub struct Desk {
     fencing: BTreeMap<BodyId, Epoch>,
     lapsing: BTreeSet<BodyId>,
     pub held: Held,
-    accepted: BTreeMap<Tick, Vec<Input>>,
+    /// By tick, from the first that is open.
+    accepted: Vec<Vec<Input>>,
     draft: Batch,
     replies: Replies,
     /// With the index of their entry, and when it was proposed.
@@ -59,29 +60,32 @@ impl Desk {
             fencing: BTreeMap::new(),
             lapsing: BTreeSet::new(),
             held: Held::default(),
-            accepted: BTreeMap::new(),
+            accepted: vec![Vec::new(); MOST_TICKS_AHEAD as usize],
             draft: Batch::default(),
             replies: Replies::default(),
             proposed: VecDeque::new(),
         }
     }
 
-    /// Decides an input that has no committed answer, unless there is no room to remember it.
+    /// Decides an input that has no committed answer, unless there is no room to remember it. The answer must then be
+    /// given to [`Desk::owe`].
     pub fn decide(
         &mut self,
         gate: Address,
         submitted @ Submitted { tick, input, epoch, objection }: Submitted,
         account: Option<&Account>,
-    ) {
+    ) -> Option<Answer> {
         let key = (input.body, input.number);
         let is_open = (self.sealed.next()..=self.sealed + MOST_TICKS_AHEAD).contains(&tick);
-        let answer = match self.decided.get(&key).copied() {
+        match self.decided.get(&key).copied() {
             // Whose number this is will not be known until the fence is committed. Its gate sends it again.
-            _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => return,
-            Some((first, _)) if first == gate => return,
-            Some((_, answer)) => answer,
-            None if objection == Some(Refusal::Late) && is_open => return self.held.hold(gate, submitted),
-            None if !self.make_room(input, account) => return,
+            _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => None,
+            Some((first, answer)) => (first != gate).then_some(answer),
+            None if objection == Some(Refusal::Late) && is_open => {
+                self.held.hold(gate, submitted);
+                None
+            }
+            None if !self.make_room(input, account) => None,
             None => {
                 let answer = match self.refusal(tick, input.body, objection, account) {
                     Some(refusal) => {
@@ -89,16 +93,24 @@ impl Desk {
                         Answer::Refused(refusal)
                     }
                     None => {
-                        self.accepted.entry(tick).or_default().push(input);
+                        self.accepted[tick.since(self.sealed.next()) as usize].push(input);
                         Answer::Accepted(tick)
                     }
                 };
                 self.decided.insert(key, (gate, answer));
-                answer
+                Some(answer)
             }
-        };
-        self.owed += 1;
-        self.replies.answers.entry(gate).or_default().push((input.body, input.number, answer));
+        }
+    }
+
+    /// These are sent once the next entry is committed.
+    pub fn owe(&mut self, gate: Address, mut answers: Vec<(BodyId, InputNumber, Answer)>) {
+        self.owed += answers.len();
+        match self.replies.answers.get_mut(&gate) {
+            _ if answers.is_empty() => {}
+            Some(earlier) => earlier.append(&mut answers),
+            None => _ = self.replies.answers.insert(gate, answers),
+        }
     }
 
     fn make_room(&mut self, input: Input, account: Option<&Account>) -> bool {
@@ -132,7 +144,7 @@ impl Desk {
     /// Ends a body's intent in the oldest open tick, unless it has an input for that tick or a later one.
     pub fn lapse(&mut self, body: BodyId, account: &Account) {
         if account.reach <= self.sealed && !self.closing.contains(&body) && self.lapsing.insert(body) {
-            self.accepted.entry(self.sealed.next()).or_default().push(Input::lapse(body));
+            self.accepted[0].push(Input::lapse(body));
             self.replies.lapses.push(body);
         }
     }
@@ -166,9 +178,11 @@ impl Desk {
 
     /// Hands all that has been decided to `propose`, which returns its entry's index.
     pub fn propose(&mut self, now: Time, sealed: Tick, waited: u8, propose: impl FnOnce(&Batch) -> u64) {
+        let ticks =
+            (1..).map(|nth| self.sealed + nth).zip(&mut self.accepted).filter(|(_, it)| !it.is_empty());
+        // Copied, so that each list keeps its room and need not grow again.
+        let accepted = ticks.map(|(tick, inputs)| (tick, inputs.drain(..).collect())).collect();
         self.sealed = self.sealed.max(sealed);
-        let accepted = std::mem::take(&mut self.accepted).into_iter();
-        let accepted = accepted.map(|(tick, inputs)| (tick, inputs.into())).collect();
         let batch = Batch { accepted, sealed: self.sealed, waited, ..std::mem::take(&mut self.draft) };
         self.proposed.push_back((propose(&batch), now, std::mem::take(&mut self.replies)));
     }

@@ -5,7 +5,7 @@ use quayside_wire::{PlayerId, Turnaway};
 
 use super::assert_breaks;
 use super::show::{DIRECTOR, Show, time};
-use crate::record::RefusedJoin;
+use crate::record::{Outage, RefusedJoin};
 
 fn refuse(show: &mut Show, at_s: f64, why: Turnaway) {
     let join = RefusedJoin { player: PlayerId(99), asked: time(at_s - 0.1), at: time(at_s), why };
@@ -50,5 +50,47 @@ fn a_venue_that_stays_overloaded_when_its_load_has_fallen_is_caught() {
         }
         show.note(DIRECTOR, 1.0, Event::Overloaded(true));
         assert_breaks(&show, broken);
+    }
+}
+
+#[test]
+fn a_run_that_is_meant_to_show_overload_fails_without_any_part_of_the_story() {
+    let story = || {
+        let mut show = Show::flawless();
+        (show.evidence.scenario.overloads, show.evidence.scenario.shows_overload) = (true, true);
+        show.note(DIRECTOR, 2.0, Event::Overloaded(true));
+        show.note(DIRECTOR, 4.0, Event::Overloaded(false));
+        let record = &mut show.evidence.record;
+        (record.second_mut(3).player_ticks, record.second_mut(3).own_provisional) = (9_000, 4_500);
+        record.lives[0].admitted = time(4.5);
+        let (player, why) = (record.lives[0].player, Turnaway::Overloaded);
+        record.refused_joins.push(RefusedJoin { player, asked: time(2.9), at: time(3.0), why });
+        show
+    };
+    assert_breaks(&story(), &[]);
+    let omissions: [fn(&mut Show); 6] = [
+        |show| show.evidence.scenario.warmup = std::time::Duration::from_secs(3),
+        |show| show.evidence.record.refused_joins.clear(),
+        |show| show.evidence.record.second_mut(3).own_provisional = 9_000,
+        |show| {
+            let (player, from, playing_again) =
+                (show.evidence.record.lives[1].player, time(3.0), Some(time(3.5)));
+            let (scripted, was_long, on_a_bad_line) = (false, false, false);
+            show.evidence.record.outages.push(Outage {
+                player,
+                scripted,
+                from,
+                playing_again,
+                was_long,
+                on_a_bad_line,
+            });
+        },
+        |show| show.note(DIRECTOR, 9.0, Event::Overloaded(true)),
+        |show| show.evidence.record.refused_joins[0].at = time(4.6),
+    ];
+    for omit in omissions {
+        let mut show = story();
+        omit(&mut show);
+        assert_breaks(&show, &[9]);
     }
 }

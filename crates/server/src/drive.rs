@@ -8,6 +8,7 @@ use quayside_cluster::{Outbox, Part, Worker};
 use crate::Shell;
 use crate::minder::Minder;
 use crate::process::Precedence;
+use crate::sabotage::throttled;
 
 /// Runs a part until it is told to leave.
 pub fn drive<P: Part>(
@@ -63,7 +64,7 @@ impl<P: Part> Workshop<P> {
         thread::Builder::new().name("worker".into()).spawn(move || {
             precedence.assume();
             for job in begun {
-                if finish.send(worker.work(job)).is_err() || waker.wake().is_err() {
+                if finish.send(throttled(|| worker.work(job))).is_err() || waker.wake().is_err() {
                     return;
                 }
             }

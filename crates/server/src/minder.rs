@@ -83,7 +83,7 @@ impl<S: Sender> Shared<S> {
     }
 }
 
-fn processor_time() -> Duration {
+pub(crate) fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 

@@ -5,10 +5,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use quayside_cluster::Address;
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
+
+use crate::minder::processor_time;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -23,6 +27,22 @@ pub struct Sabotage {
     pub skew_us: i64,
     /// Its disk has no space left. Its record, which is not meant to suffer, is still written.
     pub disk_full: bool,
+    /// Its worker's thread gets a tenth of a core.
+    pub throttled: bool,
+}
+
+static THROTTLED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn throttle_worker(throttled: bool) {
+    THROTTLED.store(throttled, Relaxed);
+}
+
+/// Does a worker's job. One that is throttled ends only after nine times as long again as it ran.
+pub(crate) fn throttled<T>(job: impl FnOnce() -> T) -> T {
+    let began = THROTTLED.load(Relaxed).then(processor_time);
+    let done = job();
+    began.into_iter().for_each(|began| std::thread::sleep((processor_time() - began) * 9));
+    done
 }
 
 impl Sabotage {

@@ -27,7 +27,7 @@ use crate::membership::Membership;
 use crate::mesh::{FIRST_TOKEN, Mesh};
 use crate::monitor::{Call, Monitor};
 use crate::recorder::{Recorder, wall_time};
-use crate::sabotage::Sabotage;
+use crate::sabotage::{Sabotage, throttle_worker};
 use crate::signals::Signals;
 use crate::{Config, misuse};
 
@@ -326,6 +326,7 @@ impl Shell {
             Err(error) => tracing::error!("cannot read the sabotage: {error}"),
         }
         pretend_full(self.sabotage.disk_full);
+        throttle_worker(self.sabotage.throttled);
     }
 
     fn record(&mut self, events: &mut Vec<Event>) {

@@ -12,7 +12,6 @@ use crate::scenario::Harm;
 
 /// A slow process runs for this long, and is then stopped for nine times as long as it really ran.
 const SLOW_RUNS_FOR: Duration = Duration::from_millis(5);
-const THROTTLED_RUNS_FOR: Duration = Duration::from_micros(700);
 const SLOW_RESTS_TIMES: u32 = 9;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -20,8 +19,7 @@ pub struct Condition {
     /// It is not to be started.
     pub away: bool,
     pub paused: bool,
-    /// For how long it runs at a time.
-    pub slow: Option<Duration>,
+    pub slow: bool,
     pub sabotage: Sabotage,
 }
 
@@ -32,8 +30,8 @@ impl Condition {
         match harm {
             Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Drain => self.away = true,
             Harm::Pause => self.paused = true,
-            Harm::Slow => self.slow = Some(SLOW_RUNS_FOR),
-            Harm::Throttle => self.slow = self.slow.or(Some(THROTTLED_RUNS_FOR)),
+            Harm::Slow => self.slow = true,
+            Harm::Throttle => sabotage.throttled = true,
             Harm::Skew { micros } => sabotage.skew_us += micros,
             Harm::Full => sabotage.disk_full = true,
             Harm::Cut { one_way } => {
@@ -74,7 +72,7 @@ impl Patient {
                 stage.launcher.signal(part, Signal::USR1);
             }
         }
-        if condition.slow.is_some() && self.condition.slow.is_none() {
+        if condition.slow && !self.condition.slow {
             (self.switched, self.switch_at) = (Time::NEVER, Time::default());
         }
         self.condition = condition;
@@ -90,13 +88,12 @@ impl Patient {
             stage.launcher.start(part)?;
             (self.stopped, self.leaving) = (false, false);
         }
-        let (paused, slow) = (self.condition.paused, self.condition.slow.is_some());
-        let runs_for = self.condition.slow.unwrap_or_default();
+        let Condition { paused, slow, .. } = self.condition;
         let stopped = paused || slow && self.stopped != (now >= self.switch_at);
         if stopped != self.stopped {
             stage.launcher.signal(part, if stopped { Signal::STOP } else { Signal::CONT });
-            let ran = now.since(self.switched).clamp(runs_for, 4 * runs_for);
-            self.switch_at = now + if stopped { ran * SLOW_RESTS_TIMES } else { runs_for };
+            let ran = now.since(self.switched).clamp(SLOW_RUNS_FOR, 4 * SLOW_RUNS_FOR);
+            self.switch_at = now + if stopped { ran * SLOW_RESTS_TIMES } else { SLOW_RUNS_FOR };
             (self.stopped, self.switched) = (stopped, now);
         }
         Ok(if slow && !paused { self.switch_at } else { Time::NEVER })

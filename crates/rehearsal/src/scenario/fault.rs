@@ -32,7 +32,7 @@ pub enum Harm {
     },
     /// It gets a tenth of a core.
     Slow,
-    /// The same, in slices so short that it is a weak machine, and not one that stalls.
+    /// Only its worker's thread does, which for a sim node runs the provisional lanes.
     Throttle,
     /// Kill it, and empty its disk.
     Wipe,

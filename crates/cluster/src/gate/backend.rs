@@ -17,7 +17,7 @@ use crate::calls::Sanctions;
 use crate::control::Notice;
 use crate::event::Verdicts;
 use crate::follower::Follower;
-use crate::message::{Load, Subscribe};
+use crate::message::{Load, Subscribe, Usher};
 use crate::timeouts::RENEW_ANNOUNCEMENTS_EVERY;
 use crate::{Address, Event, Layout, Message, Part};
 
@@ -122,6 +122,7 @@ impl Backend {
         for (to, message) in said.messages.drain(..) {
             match (message, schedule) {
                 (Message::Submit(submit), Some(schedule)) => self.batcher.add(now, to, submit, schedule),
+                (Message::Usher(usher), _) => out.send(to, Usher { thread: nth as u8, ..usher }),
                 (other, _) => out.send(to, other),
             }
         }

@@ -76,6 +76,8 @@ pub struct Usher {
     /// Seated at this gate. A body that no gate has named for a long time is shown out. Only those that
     /// have ended are answered.
     pub present: Vec<SessionKey>,
+    /// Which of the gate's threads seats them.
+    pub thread: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

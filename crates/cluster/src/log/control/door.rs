@@ -77,7 +77,9 @@ impl Door {
         }
         for session in usher.present {
             match state.body_of(session) {
-                Some(body) if self.seats.count(now, session.player) => self.presence.name(body),
+                Some(body) if self.seats.count(now, session.player, (gate, usher.thread)) => {
+                    self.presence.name(body)
+                }
                 Some(body) => self.replies.entry(gate).or_default().surplus.push((body, session)),
                 None => self.answer_soon((session, gate), state),
             }

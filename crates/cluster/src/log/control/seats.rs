@@ -7,20 +7,22 @@ use std::time::Duration;
 use quayside_wire::{PlayerId, Time};
 use rustc_hash::FxHashMap;
 
+use crate::Address;
 use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 
-/// At a gate and its partner, the two that these are replacing, and two that are counted twice.
-const MOST_SEATS: u8 = 6;
-/// A little less than the time between two rolls, so that one which comes early is not counted with the last.
-const COUNTED_FOR: Duration =
-    SWEEP_EVERY.saturating_mul(ROLL_EVERY_SWEEPS as u32).saturating_sub(Duration::from_millis(100));
+/// At a gate and its partner, the two that these are replacing, and two that have just been given up.
+const MOST_SEATS: usize = 6;
+const COUNTED_FOR: Duration = SWEEP_EVERY.saturating_mul(ROLL_EVERY_SWEEPS as u32);
 /// Whoever has had too many is given a new one only so often, for so long, or they would take them all again.
 const RATION_EVERY: Duration = Duration::from_secs(5);
 const RATIONED_FOR: Duration = Duration::from_secs(60);
 
+/// A gate, and one of its threads. That has one seat at most for each player.
+type Thread = (Address, u8);
+
 #[derive(Debug, Default)]
 pub struct Seats {
-    counts: FxHashMap<PlayerId, u8>,
+    seats: FxHashMap<PlayerId, [Option<Thread>; MOST_SEATS]>,
     count_ends: Time,
     rations: FxHashMap<PlayerId, Ration>,
 }
@@ -33,18 +35,18 @@ struct Ration {
 
 impl Seats {
     /// Counts a seat that a roll has named. Returns whether the player may keep it.
-    pub fn count(&mut self, now: Time, player: PlayerId) -> bool {
+    pub fn count(&mut self, now: Time, player: PlayerId, thread: Thread) -> bool {
         if now >= self.count_ends {
             self.count_ends = now + COUNTED_FOR;
-            self.counts.clear();
+            self.seats.clear();
             self.rations.retain(|_, ration| now < ration.ends);
         }
-        let count = self.counts.entry(player).or_default();
-        *count = count.saturating_add(1);
-        if *count > MOST_SEATS {
+        let mut seats = self.seats.entry(player).or_default().iter_mut();
+        let may_keep = seats.any(|seat| *seat.get_or_insert(thread) == thread);
+        if !may_keep {
             self.rations.entry(player).or_default().ends = now + RATIONED_FOR;
         }
-        *count <= MOST_SEATS
+        may_keep
     }
 
     /// Whether a player's hello is to be answered now. Its gate asks again.

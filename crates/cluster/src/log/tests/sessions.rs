@@ -249,6 +249,7 @@ fn a_stolen_key_that_floods_the_door_with_forged_tickets_keeps_nobody_out() {
     let usher = Usher { joins: (1_000..70_000).map(request).collect(), ..Usher::default() };
     rig.witness.tell_all(Address::Gate(GateId(9)), Group::Control, usher.into());
     rig.run_for(ms(10));
-    assert!(matches!(rig.knock(1), Player::In(_)));
+    rig.knock(1);
+    rig.run_until("they were let in", |rig| matches!(rig.witness.players[&PlayerId(1)], Player::In(_)));
     assert!(rig.now < asked + seconds(1), "it took {:?}", rig.now.since(asked));
 }

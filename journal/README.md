@@ -73,6 +73,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [When an intent ends](when-an-intent-ends.md): players who vanish, and inputs from before an outage.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [A slow log](a-slow-log.md): a collapse that fed itself, and how a shard now sheds what it cannot do.
+- [Declaring overload](declaring-overload.md): a node says so before it misses frames, and a scenario that shows it on any computer.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
 - [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and how cues were lost, late and doubled.
 - [Who pays](who-pays.md): strangers, ticket-holders and stolen keys.

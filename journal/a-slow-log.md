@@ -42,6 +42,7 @@ So that shard could nearly carry the crowd, and it was the copies and resends th
 
 In virtual time (`simulator/tests/overload.rs`), 48 players make 380 inputs a second for a log that can do 300, or 100. Nobody changes gate, no final tick is skipped, every input is answered,
 and overload is declared and ends within 3 s of the load. At 100, some ticks are still late, and the test allows 800 ms: one input is then 10 ms of work, and so a much coarser share of a turn than on a real machine.
+With the leader made to take all that it is sent, and so to warn nobody, the log that can do 300 was sent each input 31 times, players changed gate 379 times, and a tick took 5.9 s.
 
 ## What an input costs
 

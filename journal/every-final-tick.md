@@ -8,10 +8,9 @@ After [the attack on partners](an-attack-on-partners.md) final ticks still went 
 |---|---|---|
 | A gate that is 60 to 220 ms behind is relieved | 1 or 2 in 2 shows of 15, and 12 of the shows had a late tick | none skipped or late |
 | A gate is cut from some sim nodes and some gates | up to 763, in 18 shows of 30 | none skipped or late |
-| A gate dies while players join | up to 88, in 11 shows of 15 | **7 in one show of 20, and in most some are late, by up to 2 s** |
+| A gate dies while players join | up to 88, in 11 shows of 15 | none skipped in 60 shows; **in most some are late, by up to 2 s** |
 
-`PARTNER_SEEDS=30 cargo test -p quayside-simulator --test partners` plays more of these than CI does, and fails at the newcomers' seed 11. There a player's gate died
-as they said hello. They took 2.2 s to get in elsewhere, by when their body's first ticks were no longer kept.
+`PARTNER_SEEDS=30 cargo test -p quayside-simulator --test partners` plays more of these than CI does.
 
 ## Who knows what a player has
 
@@ -29,7 +28,8 @@ Its price is memory: a gate keeps 64 indexed ticks where it kept 12. And what it
 
 Two wrong guesses. One show still skipped 44, and I blamed a time-out on the partner's pings; mending that changed nothing. So I lengthened the wait after a partner's last frame from 100 to 400 ms, which two lost frames
 could use up, and added the third rule. And newcomers went on losing ticks that were never asked for: they gave a dead gate 1.5 s for its first frame, by when the ticks were too old.
-A final tick from the partner now ends that wait.
+A final tick from the partner now ends that wait. One show in 20 still lost 7: the packet that named the partner was lost, and a
+client that had a welcome and no reading of the clock yet waited 2.1 s for a dead gate's pongs. It now dials another after 600 ms.
 
 Asking broke a budget once: 203 kbit of 200 in a drain, because the old gate filled the room that it leaves for the new one. It now leaves those ticks to the new gate. That player was asking only
 because the session had ignored the frames that came while it set its clock, which it no longer does.

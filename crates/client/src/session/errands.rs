@@ -245,10 +245,7 @@ impl Session {
         match (&self.line, self.wish) {
             (_, Wish::StayOut) | (Line::Unused, _) => Deadlines::at(NEVER),
             (Line::None, _) => Deadlines::at(Duration::ZERO),
-            // Only a reading of the clock is missing, which another gate would not bring sooner.
-            (Line::Greeting { welcome: Some(_), .. }, _) => {
-                Deadlines::at(self.watch.for_welcome(self.round_trip()).give_up)
-            }
+            (Line::Greeting { welcome: Some(_), .. }, _) => self.watch.for_clock(self.round_trip()),
             (Line::Greeting { .. }, _) => self.watch.for_welcome(self.round_trip()),
             (Line::Seated, wish) => {
                 let leaving = if let Wish::Leave { since, .. } = wish { Some(since) } else { None };

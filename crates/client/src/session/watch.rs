@@ -151,6 +151,14 @@ impl Watch {
         Deadlines { doubt, give_up: give_up + round_trip }
     }
 
+    /// After the welcome only a reading of the clock is missing, which another gate would not bring sooner, unless
+    /// this one has stopped returning pings.
+    pub fn for_clock(&self, round_trip: Duration) -> Deadlines {
+        let give_up = self.for_welcome(round_trip).give_up;
+        let silent = self.after(self.heard.unwrap_or(self.answered), SILENT).give_up;
+        Deadlines { doubt: silent.min(give_up), give_up }
+    }
+
     /// `waiting_since` is when the oldest thing that has no answer was first sent.
     pub fn in_play(&self, round_trip: Duration, waiting_since: Option<Duration>) -> Deadlines {
         let silent = self.after(self.heard.unwrap_or(self.answered), SILENT);

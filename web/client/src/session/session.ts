@@ -271,11 +271,8 @@ export class Session {
     const [line, wish, at] = [this.#line, this.#wish, (both: number) => ({ doubt: both, giveUp: both })];
     if (wish.to === "stayOut" || line.is === "unused") return at(NEVER);
     if (line.is === "none") return at(0);
-    if (line.is === "greeting") {
-      const deadlines = this.#watch.forWelcome(this.roundTrip);
-      // After the welcome only a reading of the clock is missing, which another gate would not bring sooner.
-      return line.welcome ? at(deadlines.giveUp) : deadlines;
-    }
+    if (line.is === "greeting")
+      return line.welcome ? this.#watch.forClock(this.roundTrip) : this.#watch.forWelcome(this.roundTrip);
     const leaving = wish.to === "leave" ? wish.since : undefined;
     return this.#watch.inPlay(this.roundTrip, this.#inputs?.waitingSince ?? leaving);
   }

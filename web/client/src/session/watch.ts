@@ -104,6 +104,15 @@ export class Watch {
     return { doubt, giveUp: giveUp + roundTrip };
   }
 
+  /**
+   * After the welcome only a reading of the clock is missing, which another gate would not bring sooner, unless
+   * this one has stopped returning pings.
+   */
+  forClock(roundTrip: number): Deadlines {
+    const { giveUp } = this.forWelcome(roundTrip);
+    return { doubt: Math.min(this.#after(this.heard ?? this.#answered, SILENT).giveUp, giveUp), giveUp };
+  }
+
   /** `waitingSince` is when the oldest thing that has no answer was first sent. */
   inPlay(roundTrip: number, waitingSince = NEVER): Deadlines {
     const silent = this.#after(this.heard ?? this.#answered, SILENT);

@@ -142,12 +142,16 @@ fn in_a_calm_show_no_partner_sends_anything() {
 #[test]
 fn a_budget_holds_while_partners_cover_a_gate_that_is_slow_stalls_dies_or_is_drained() {
     let harms = [(Harm::Slow, 2000), (Harm::Pause, 150), (Harm::Kill, 2000), (Harm::Drain, 2000)];
-    let shows = shows(4, |seed| {
-        let (harm, lasts_ms) = harms[seed as usize];
-        crowded(steady(seed, vec![strike(seed, harm, 1, 5000, lasts_ms)]))
-    });
-    let most = Vec::from_iter(shows.iter().map(|show| show.received.most_bits_in_a_second));
-    assert!(most.iter().all(|&bits| bits <= 200_000), "{most:?}");
+    for kbit in [200, 100] {
+        let shows = shows(4, |seed| {
+            let (harm, lasts_ms) = harms[seed as usize];
+            let script = crowded(steady(seed, vec![strike(seed, harm, 1, 5000, lasts_ms)]));
+            Script { budget_kbit: Some(kbit), ..script }
+        });
+        let most = Vec::from_iter(shows.iter().map(|show| show.received.most_bits_in_a_second));
+        assert!(most.iter().all(|&bits| bits <= 1_000 * usize::from(kbit)), "{most:?}");
+        assert!(shows.iter().all(|show| show.received.skipped == 0), "at {kbit} kbit");
+    }
 }
 
 #[test]

@@ -133,7 +133,10 @@ impl Session {
             let (attempt, session, ticket) = (self.attempt, self.id, &*self.ticket);
             let purpose = Purpose::Partner { gate: self.standby.naming.gate };
             match call.kind {
-                _ if call.is_seated() => Up::Ping { echo: 0 }.encode(seat, out),
+                _ if call.is_seated() => {
+                    Up::Ping { echo: 0 }.encode(seat, out);
+                    self.viewing.write_for_partner(attempt, seat, out);
+                }
                 Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),
                 Kind::Partner => {
                     Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out)
@@ -158,6 +161,10 @@ impl Session {
     ) -> Result<(), Malformed> {
         for envelope in envelopes(packet) {
             match Down::decode(envelope?)? {
+                Some(Down::Welcome(_)) if self.viewing.has_lower_budget() => {
+                    self.standby.on_ready(now);
+                    self.standby.ask_at_once(now);
+                }
                 Some(Down::Ready | Down::Welcome(_) | Down::Pong(_)) => self.standby.on_ready(now),
                 Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
                 Some(Down::Frame(frame)) => {

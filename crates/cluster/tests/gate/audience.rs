@@ -11,7 +11,7 @@ use quayside_world::{Intent, Tick};
 
 use crate::rig::{Rig, SCHEDULE, ms, ticket};
 
-const OVERHEAD: usize = 72;
+pub const OVERHEAD: usize = 72;
 /// What a home router queues before it drops.
 const BUFFER: Duration = ms(400);
 
@@ -65,16 +65,17 @@ pub fn quantile(values: &[f32], share: f64) -> f32 {
     if values.is_empty() { f32::NAN } else { *values.select_nth_unstable_by(nth, f32::total_cmp).1 }
 }
 
+/// The most that any `span` holds of these packets, which are in the order of their times.
+pub fn most_kbit(packets: &[(Time, usize)], span: Duration) -> usize {
+    let from =
+        |first: usize| packets[first..].iter().take_while(move |it| it.0.since(packets[first].0) < span);
+    let bits = (0..packets.len()).map(|first| from(first).map(|it| 8 * it.1).sum::<usize>());
+    bits.max().unwrap_or(0).div_ceil(1000)
+}
+
 impl Seen {
     pub fn most_kbit(&self) -> usize {
-        let second = |first: usize| {
-            self.packets[first..].iter().take_while(move |it| it.0.since(self.packets[first].0) < ms(1000))
-        };
-        (0..self.packets.len())
-            .map(|first| second(first).map(|it| 8 * it.1).sum::<usize>())
-            .max()
-            .unwrap_or(0)
-            .div_ceil(1000)
+        most_kbit(&self.packets, ms(1000))
     }
 
     pub fn shown_share(&self) -> f64 {

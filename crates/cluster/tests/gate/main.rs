@@ -2,6 +2,7 @@
 
 mod abuse;
 mod audience;
+mod ceiling;
 mod crowd;
 mod door;
 mod frames;

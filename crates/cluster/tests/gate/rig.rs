@@ -25,7 +25,6 @@ use crate::crowd::Crowd;
 
 pub const SCHEDULE: Schedule = Schedule { tick: Tick(1000), starts: Time(1_800_000_000_000_000) };
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 1 };
-const GATE: GateId = GateId(0);
 const COMMIT: Duration = ms(5);
 
 pub const fn ms(millis: u64) -> Duration {
@@ -50,6 +49,7 @@ pub type Loss = Box<dyn FnMut(Address, &Message) -> bool>;
 
 /// Lot `n` is owned by node `n`, and player `n` has body `n`.
 pub struct Rig {
+    pub id: GateId,
     pub gate: Gate,
     pub now: Time,
     pub crowd: Crowd,
@@ -61,6 +61,8 @@ pub struct Rig {
     pub packet_cost: Duration,
     /// The gate is not woken until then.
     pub paused_until: Time,
+    /// The same for the thread that serves its players alone.
+    pub starved_until: Time,
     /// After each tick's start.
     pub announce_after: fn(Tick) -> Duration,
     pub predict_after: fn(Tick) -> Duration,
@@ -71,6 +73,8 @@ pub struct Rig {
     pub bytes: [usize; 2],
     pub closes: Vec<(ConnectionId, Reason)>,
     pub events: Vec<Event>,
+    /// What it has said to other gates.
+    pub to_gates: Vec<Message>,
     pub answered: BTreeMap<(BodyId, InputNumber), Answer>,
     pub submitted: usize,
     /// Whom the gate has told a replica that it heard, and when it says that was.
@@ -87,6 +91,10 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(crowd: Crowd, lots: u16) -> Rig {
+        Rig::of_gate(GateId(0), crowd, lots)
+    }
+
+    pub fn of_gate(id: GateId, crowd: Crowd, lots: u16) -> Rig {
         let roles = (0..lots).map(|lot| Role { owner: NodeId(lot), understudies: Vec::new() }).collect();
         let notice = Notice {
             lineage: Default::default(),
@@ -104,9 +112,10 @@ impl Rig {
             admission: Default::default(),
         };
         let mut rig = Rig {
+            id,
             gate: Gate::new(
                 LAYOUT,
-                Identity { id: GATE, machine: MachineId(0), address: "here:1".into() },
+                Identity { id, machine: MachineId(id.0), address: "here:1".into() },
                 &TicketIssuer::from_secret([7; 32]).checker(),
                 1,
             ),
@@ -117,6 +126,7 @@ impl Rig {
             lose: Box::new(|_, _| false),
             packet_cost: Duration::ZERO,
             paused_until: Time::default(),
+            starved_until: Time::default(),
             announce_after: |_| ms(320),
             predict_after: |_| ms(20),
             packets: Vec::new(),
@@ -124,6 +134,7 @@ impl Rig {
             bytes: [0; 2],
             closes: Vec::new(),
             events: Vec::new(),
+            to_gates: Vec::new(),
             answered: BTreeMap::new(),
             submitted: 0,
             heard_reports: Vec::new(),
@@ -172,7 +183,12 @@ impl Rig {
         let end = self.now + span;
         while self.now < end {
             self.play_cluster();
-            if self.now < self.paused_until {
+            if (self.paused_until..self.starved_until).contains(&self.now) {
+                let mut out = Outbox::default();
+                self.gate.backend.wake(self.now, &mut out);
+                out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
+            }
+            if self.now < self.paused_until.max(self.starved_until) {
                 self.now = self.now + ms(1);
                 continue;
             }
@@ -302,6 +318,7 @@ impl Rig {
                 let position = LogPosition { asked, last: sanctions, applied: sanctions, sanctions };
                 self.committing.push_back((self.now + COMMIT, to, position.into()));
             }
+            (Address::Gate(_), message) => self.to_gates.push(message),
             (_, Message::Usher(usher)) => self.usher(to, usher),
             (_, Message::Subscribe(subscribe)) => {
                 let first = subscribe.next.unwrap_or(self.next_announced);
@@ -309,20 +326,20 @@ impl Rig {
             }
             (Address::Sim(node), Message::SubscribeScenes(_)) => {
                 if let Some(publisher) = self.publishers.get_mut(node.index()) {
-                    publisher.subscribe(self.now, GATE);
+                    publisher.subscribe(self.now, self.id);
                 }
             }
             (_, Message::ResendScene(resend)) => {
                 let (lot, mut out) = (resend.lot.index(), Outbox::<()>::default());
                 let lots = self.lots_at(resend.tick);
-                self.publishers[lot].resend(GATE, resend, |_, _| Some(&lots[lot]), &mut out);
+                self.publishers[lot].resend(self.id, resend, |_, _| Some(&lots[lot]), &mut out);
                 out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
             }
             (_, Message::ExactQuery(query)) => {
                 let history: BTreeMap<_, _> =
                     query.wanted.iter().map(|&(tick, _)| (tick, self.lots_at(tick))).collect();
                 let mut out = Outbox::<()>::default();
-                Publisher::answer(GATE, query, |lot, tick| Some(&history[&tick][lot.index()]), &mut out);
+                Publisher::answer(self.id, query, |lot, tick| Some(&history[&tick][lot.index()]), &mut out);
                 out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
             }
             _ => {}

@@ -103,7 +103,11 @@ impl<'a> Troupe<'a> {
     pub fn perform(mut self) -> io::Result<()> {
         let (mut slot, turn) = (Slot::default(), u64::from(self.backstage.performance.turn_ms()) * 1000);
         while !self.is_over() {
+            let began = self.clock.now();
             self.read_all()?;
+            if !self.board.has_work() {
+                self.backstage.watch.all_read_at = began;
+            }
             let caught_up = self.do_what_is_due(&mut slot)?;
             self.board.flush();
             // Waking for each packet would cost us, and the gate that wakes us, more than reading it does.

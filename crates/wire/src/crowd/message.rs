@@ -134,6 +134,11 @@ impl<'a> CrowdWriter<'a> {
         self.out.len() - self.start
     }
 
+    /// Adds no more that would make the message longer than this.
+    pub fn end_within(&mut self, bytes: usize) {
+        self.end = self.end.min(self.start + bytes);
+    }
+
     /// How many bytes one more fragment can hold.
     pub fn room(&self) -> usize {
         self.end.saturating_sub(self.out.len() + Fragment::HEADER_BYTES)

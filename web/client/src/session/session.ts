@@ -215,7 +215,8 @@ export class Session {
     const { call, naming } = this.standby;
     const copies = (call?.isSeated && this.#inputs?.takeCopies(now)) || [];
     if (!this.standby.ask(now, this.roundTrip)) return copies;
-    if (call!.isSeated) return [...copies, { kind: "Ping", echo: 0n }];
+    if (call!.isSeated)
+      return [...copies, { kind: "Ping", echo: 0n }, ...this.viewing.forPartner(this.#attempt)];
     if (call!.kind === "partner") return [this.#hello({ purpose: "Partner", gate: naming.gate })];
     return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
   }
@@ -243,6 +244,7 @@ export class Session {
     return messages.flatMap((message): Event[] => {
       const [{ kind }, inputs] = [message, this.#inputs];
       if (kind === "Ready" || kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
+      if (kind === "Welcome" && this.viewing.hasLowerBudget) this.standby.askAtOnce(now);
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
       if (message.kind === "Frame") {
         this.standby.onFrame(now);

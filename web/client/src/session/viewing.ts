@@ -70,6 +70,16 @@ export class Viewing {
     return this.#decoder?.receive(packet) ?? [];
   }
 
+  get hasLowerBudget(): boolean {
+    return this.#budgetKbit < 300;
+  }
+
+  /** A partner needs only the budget. */
+  forPartner(attempt: number): Up[] {
+    const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: false, camera: null };
+    return this.hasLowerBudget ? [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: null }] : [];
+  }
+
   /** `hasRide` if the packet is going anyway. */
   take(now: number, attempt: number, hasRide: boolean): Up[] {
     const last = this.#heard;

@@ -44,6 +44,10 @@ pub struct Player {
     pub duty: Duty,
     pub sight: Sight,
     pub traffic: Traffic,
+    /// Under a low budget, when it may next be sent a frame of nothing but final ticks.
+    pub next_pair: Time,
+    /// And the last tick that its partner has undertaken to send in those.
+    pub cover_through: Tick,
     pub friends: Friends,
     pub cues: CueCursor,
     pub viewer: Option<Box<Viewer>>,
@@ -75,6 +79,8 @@ impl Player {
             silent: 0,
             heard: LastHeard::default(),
             traffic: Traffic::new(now, outlet.carrier),
+            next_pair: Time::default(),
+            cover_through: Tick(0),
             meter: PlayerMeter::default(),
             warnings: TokenBucket::default(),
             answers: Answers::new(admitted.since, admitted.last_input),

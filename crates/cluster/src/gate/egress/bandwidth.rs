@@ -1,9 +1,11 @@
 //! The bytes that one player is sent: an even pace, under a ceiling that no second may pass.
+//!
+//! The ceiling is for all gates together, and the player's own gate keeps the account. It bills each tick that their
+//! partner has sent or may be sending, and reserves room for those that it has not heard of yet.
 
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::TICKS_PER_SECOND;
 
 use crate::gate::connections::Carrier;
 
@@ -14,8 +16,11 @@ const CEILING: usize = 300_000 / 8 - FOR_THE_STANDBY;
 /// The pace is this share of the ceiling, in thousandths, and may be passed by so many bytes.
 const PACE: usize = 944;
 const BURST: usize = 1_900;
-/// Two gates that both send the nearest need this much. A lower budget yields to that, rather than lose final ticks.
+/// Two gates that both send the nearest in every tick need this much. Under it, each sends two ticks at a time.
 const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
+/// The layer of finer places leaves this share of the ceiling, in hundredths. So a player who has the whole crowd stays
+/// under it even if their path holds packets up for 100 ms, and delivers them together.
+const KEPT_FOR_THE_PATH: usize = 10;
 /// No line is taken to be thinner than this many bytes a second, which the nearest need.
 const THINNEST: usize = 9_000;
 /// At a pace under this, frames come in every second tick. Packets' headers would leave room for little else.
@@ -34,10 +39,12 @@ const MOVES_WITHIN: Duration = Duration::from_secs(3);
 const KEPT_FREE: u16 = 150;
 /// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
 const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
-/// A partner may have sent four ticks before this gate hears that it has stepped in.
-const KEPT_FREE_FOR_A_PARTNER: u16 = 1_300;
-/// A budget that yields to a partner's frames must still have room for its welcomes, and its answers to copies of inputs.
-const KEPT_FREE_FOR_A_QUIET_PARTNER: u16 = 800;
+/// Nothing is sent into this: the frames that a partner sends before this gate hears of it, or misses its heartbeats.
+/// Those are two, or one under a low budget. What can be done without leaves as much again.
+const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 400];
+/// A starved partner sends all the ticks that it still has at once, and up to 400 ms after they were billed.
+const KEPT_FREE_FOR_A_LATE_PARTNER: usize = 1_200;
+const PARTNER_MAY_BE_LATE_FOR: Duration = Duration::from_millis(1_400);
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
@@ -59,6 +66,9 @@ pub struct Traffic {
     /// Of all the slots.
     sum: usize,
     kept_free: u16,
+    has_partner: bool,
+    /// Until then, what a partner has been billed for may still arrive in the same second as what is sent now.
+    covered_until: Time,
 }
 
 impl Traffic {
@@ -72,6 +82,8 @@ impl Traffic {
             fills_from: now,
             moves_by: now,
             kept_free,
+            has_partner: false,
+            covered_until: Time::default(),
             slots: [0; SLOTS as usize],
             latest_slot: 0,
             sum: 0,
@@ -93,7 +105,7 @@ impl Traffic {
     }
 
     pub fn leave_room_for_a_partner(&mut self) {
-        self.kept_free = KEPT_FREE_FOR_A_PARTNER;
+        self.has_partner = true;
     }
 
     /// In bytes a second. No second passes the player's `budget`. What their `line` carries only sets the pace.
@@ -110,11 +122,22 @@ impl Traffic {
         self.pace < NARROW
     }
 
-    /// A partner may be sending this much in each of so many ticks.
-    pub fn spend_for_a_partner(&mut self, now: Time, ticks: usize, bytes: usize) {
-        let under_the_ceiling = self.lent_to_a_partner() / TICKS_PER_SECOND as usize;
-        self.charge(now, ticks * bytes.saturating_sub(under_the_ceiling));
-        self.count(now, ticks * bytes.saturating_sub(under_the_ceiling));
+    /// Whether two gates cannot both send a frame in every tick.
+    pub fn is_low(&self) -> bool {
+        self.ceiling < LEAST_FOR_TWO_GATES
+    }
+
+    /// A partner has sent so many bytes, or may have. The `earlier` ones went while this gate sent nothing, so they do
+    /// not slow its pace.
+    pub fn spend_for_a_partner(&mut self, now: Time, earlier: usize, bytes: usize) {
+        self.charge(now, bytes);
+        self.count(now, earlier + bytes);
+        self.covered_until = now + PARTNER_MAY_BE_LATE_FOR;
+    }
+
+    /// How many bytes may go on the layer of finer places.
+    pub fn left_for_detail(&self) -> usize {
+        (self.ceiling * (100 - KEPT_FOR_THE_PATH) / 100).saturating_sub(self.sum)
     }
 
     pub fn take_tally(&mut self) -> usize {
@@ -147,14 +170,18 @@ impl Traffic {
 
     /// How many bytes may be spent on what is urgent, whatever the pace.
     pub fn headroom(&mut self, now: Time) -> usize {
-        let kept_free = usize::from(self.kept_free).saturating_sub(self.lent_to_a_partner());
-        self.room(now).saturating_sub(kept_free.max(self.kept_free.min(KEPT_FREE_FOR_A_QUIET_PARTNER).into()))
+        let is_covered = now < self.covered_until && !self.is_low();
+        let for_a_late_partner = if is_covered { KEPT_FREE_FOR_A_LATE_PARTNER } else { 0 };
+        self.room(now).saturating_sub(
+            usize::from(self.kept_free).saturating_sub(self.reserved()).max(self.reserved())
+                + for_a_late_partner,
+        )
     }
 
     /// How many bytes may be sent at all.
     pub fn room(&mut self, now: Time) -> usize {
         self.slide(now);
-        self.ceiling.saturating_sub(self.sum)
+        self.ceiling.saturating_sub(self.sum + self.reserved())
     }
 
     pub fn spend(&mut self, now: Time, bytes: usize) {
@@ -183,8 +210,8 @@ impl Traffic {
         self.count(now, bytes);
     }
 
-    fn lent_to_a_partner(&self) -> usize {
-        LEAST_FOR_TWO_GATES.saturating_sub(self.ceiling)
+    fn reserved(&self) -> usize {
+        if self.has_partner { RESERVED_FOR_A_PARTNER[usize::from(self.is_low())] } else { 0 }
     }
 
     fn left_of_burst(&self, now: Time) -> usize {

@@ -1,6 +1,7 @@
 //! Sending final ticks to another gate's players, when [`Peers`](crate::gate::peers::Peers) has decided to. It
 //! does not wait for this gate's own next round.
 
+use quayside_wire::Time;
 use quayside_world::Tick;
 
 use crate::gate::connections::Player;
@@ -14,6 +15,8 @@ pub struct CoverPass {
     next_slot: Option<usize>,
     /// There has been more to send since it began.
     is_due: bool,
+    /// When a player who has had to wait can be sent the rest.
+    again_at: Option<Time>,
 }
 
 impl CoverPass {
@@ -27,16 +30,32 @@ impl CoverPass {
         self.is_due |= peers.iter().any(|peer| peer.we_cover.as_ref().is_some_and(|run| run.contains(&tick)));
     }
 
-    pub fn has_work(&self) -> bool {
-        self.is_due || self.next_slot.is_some()
+    pub fn next_wake(&self) -> Time {
+        if self.is_due || self.next_slot.is_some() {
+            Time::default()
+        } else {
+            self.again_at.unwrap_or(Time::NEVER)
+        }
     }
 
-    /// Hands over slots until `serve` has said `most` times that it sent something.
-    pub fn advance(&mut self, slots: usize, most: usize, mut serve: impl FnMut(usize) -> bool) {
+    /// Hands over slots until `most` of them were owed something. For those, `serve` says when more can be sent.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        slots: usize,
+        most: usize,
+        mut serve: impl FnMut(usize) -> Option<Time>,
+    ) {
+        self.is_due |= self.again_at.take_if(|at| *at <= now).is_some();
         let Some(first) = self.next_slot.or_else(|| std::mem::take(&mut self.is_due).then_some(0)) else {
             return;
         };
-        self.next_slot = (first..slots).filter(|&slot| serve(slot)).nth(most - 1).map(|last| last + 1);
+        let was_owed = |&slot: &usize| {
+            let Some(again) = serve(slot) else { return false };
+            self.again_at = self.again_at.into_iter().chain((again > now).then_some(again)).min();
+            true
+        };
+        self.next_slot = (first..slots).filter(was_owed).nth(most - 1).map(|last| last + 1);
     }
 }
 
@@ -44,7 +63,13 @@ impl CoverPass {
 pub fn aim(player: &mut Player, peers: &PeerTable) -> Option<Tick> {
     let Duty::Cover(gate) = player.duty else { return None };
     let run = peers.get(gate)?.we_cover.as_ref()?;
-    let first = player.sight.next_final.unwrap_or_default().max(*run.start());
+    let next = player.sight.next_final.unwrap_or_default();
+    // Their own gate takes all of an earlier run to have been sent.
+    if next <= player.cover_through && player.cover_through.next() < *run.start() {
+        return Some(player.cover_through);
+    }
+    let first = if next <= player.cover_through { next } else { next.max(*run.start()) };
+    player.cover_through = if player.traffic.is_low() { *run.end() } else { Tick(0) };
     player.sight.next_final = Some(first);
     (first <= *run.end()).then_some(*run.end())
 }

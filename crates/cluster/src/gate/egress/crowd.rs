@@ -112,8 +112,8 @@ impl CrowdSender {
         self.mean_room += (bytes_a_tick as f32 - self.mean_room) / f32::from(self.frames);
     }
 
-    /// Fills the message with this `serial`. The fine layer is around `at`.
-    pub fn fill(&mut self, pieces: &PieceRing, at: Option<[u32; 2]>, serial: u16, writer: &mut CrowdWriter) {
+    /// Fills the message with this `serial`. Returns whether nothing is left to send, but for the fine layer.
+    pub fn fill(&mut self, pieces: &PieceRing, serial: u16, writer: &mut CrowdWriter) -> bool {
         self.shed(pieces);
         while let Some(span) =
             self.second_copies.pop_front_if(|span| serial.wrapping_sub(span.serial) as i16 >= 0)
@@ -122,22 +122,23 @@ impl CrowdSender {
         }
         while let Some(span) = self.repairs.pop_front() {
             if let Some(rest) = self.write(span, pieces, serial, writer) {
-                return self.repairs.push_front(rest);
+                self.repairs.push_front(rest);
+                return false;
             }
         }
         while let Some(span) = self.delta.take().or_else(|| self.next_delta(pieces)) {
             self.delta = self.write(span, pieces, serial, writer);
             if self.delta.is_some() {
-                return;
+                return false;
             }
         }
         while let Some(span) = self.key.take().or_else(|| self.next_key(pieces)) {
             (self.key, self.keyed.1) = (self.write(span, pieces, serial, writer), pieces.newest());
             if self.key.is_some() {
-                return;
+                return false;
             }
         }
-        at.into_iter().for_each(|at| self.add_fine(pieces, at, writer));
+        true
     }
 
     fn follow(&mut self, tick: Tick) {
@@ -232,7 +233,7 @@ impl CrowdSender {
     }
 
     /// Sends the widest disc that fits, of the next tick that has had none.
-    fn add_fine(&mut self, pieces: &PieceRing, at: [u32; 2], writer: &mut CrowdWriter) {
+    pub fn add_fine(&mut self, pieces: &PieceRing, at: [u32; 2], writer: &mut CrowdWriter) {
         self.next_fine = self.next_fine.max(pieces.newest() - 3);
         let is_shown = |tick: &Tick| self.shown[FarView::slice_of_tick(*tick)] == *tick;
         let Some(made) =

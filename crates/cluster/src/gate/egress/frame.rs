@@ -82,9 +82,10 @@ impl FrameBuilder {
         self.cells = 0;
     }
 
-    /// About what such a frame of one tick costs, with a few answers.
+    /// About what each tick costs in such frames, with a few answers. Under a low budget a frame holds two.
     pub fn cover_bytes(player: &Player) -> usize {
-        player.outlet.carrier.overhead() + ANSWER_BYTES + HEADER_BYTES + NEAREST_BYTES
+        let frame = player.outlet.carrier.overhead() + ANSWER_BYTES + HEADER_BYTES + NEAREST_BYTES;
+        if player.traffic.is_low() { (frame + NEAREST_BYTES / 3) / 2 } else { frame }
     }
 
     /// What a partner adds to each such frame, in a venue with so many performers.

@@ -47,6 +47,8 @@ const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
 /// A player is asked of memory while those before them get their frames.
 const WARM_AHEAD: usize = 2;
+/// Under a low budget, frames of nothing but final ticks are at least this far apart, and so hold two.
+const PAIRS_APART: Duration = Duration::from_millis(60);
 const SORT_PLAYERS_EVERY: u64 = 30;
 /// Each new partner costs a handshake, so no more are named in a round than would give everyone one in this many.
 const NAMED_WITHIN_ROUNDS: usize = 30;
@@ -85,6 +87,8 @@ struct Round {
     unsent: Tick,
     /// How many ticks just before it had no round, beyond the rest that an overloaded gate takes.
     missed: u64,
+    /// How many ticks it is since the last round.
+    ticks: u64,
     /// How many more players may be given a new partner.
     namings: usize,
 }
@@ -128,10 +132,8 @@ impl Egress {
     }
 
     pub fn next_wake(&self, schedule: Schedule) -> Time {
-        if self.cover.has_work() {
-            return Time::default();
-        }
-        self.under_way.map_or(schedule.start_of(self.earliest_next()) + PATIENCE, |round| round.started)
+        let next_round = schedule.start_of(self.earliest_next()) + PATIENCE;
+        self.under_way.map_or(next_round, |round| round.started).min(self.cover.next_wake())
     }
 
     /// Whether it is thinning provisional updates, because it cannot keep up (P9).
@@ -188,9 +190,11 @@ impl Egress {
         let (slice, snapshots) = (self.next_slice(), &self.snapshots);
         let show = Show { now, schedule, pace, round: self.tick, snapshots };
         let mut sender = Sender { show, may_serve, frame: &mut self.frame, found: &mut self.found, outgoing };
-        self.cover.advance(players.slots(), slice, |slot| {
-            let Some(player) = players.at(Slot(slot as u32)) else { return false };
-            cover::aim(player, &partners.peers).is_some_and(|last| sender.send_finals(player, last))
+        self.cover.advance(now, players.slots(), slice, |slot| {
+            let player = players.at(Slot(slot as u32))?;
+            let last = cover::aim(player, &partners.peers)?;
+            sender.send_finals(player, last);
+            Some(if player.traffic.is_low() { player.next_pair } else { now })
         });
         if let Some(round) = &mut self.under_way {
             round.send_slice(slice, &mut sender, players, partners);
@@ -201,7 +205,7 @@ impl Egress {
         if self.count.is_multiple_of(SORT_PLAYERS_EVERY) {
             players.sort();
         }
-        let missed = tick.since(self.earliest_next());
+        let (missed, ticks) = (tick.since(self.earliest_next()), tick.since(self.tick));
         (self.tick, self.count) = (tick, self.count + 1);
         self.under_way = Some(Round {
             started: now,
@@ -210,6 +214,7 @@ impl Egress {
             next_slot: 0,
             sent: self.sent,
             missed,
+            ticks,
             unsent: self.snapshots.finals_from(None).next().map_or(self.sent, |newest| newest.tick).next(),
             namings: players.served().div_ceil(NAMED_WITHIN_ROUNDS),
         });
@@ -245,6 +250,8 @@ impl Round {
                     });
                     let (is_ready, may_be_covered) =
                         (partnership.is_ready(), partnership.may_be_covered(now, &partners.peers));
+                    let billed = partnership.bill(self.ticks, may_be_covered, &partners.peers);
+                    sender.bill(player, billed as usize, (self.ticks - self.missed) as usize);
                     player.tell_partner(now, partners, sender.outgoing);
                     let had_room = sender.send_frame(player, may_be_covered);
                     // Partners step in for everyone, and could do nothing for one whom their own traffic has held back.
@@ -273,8 +280,24 @@ struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    /// If the player `may_be_covered`, what their partner would send is taken to have been sent. Returns whether their
-    /// traffic had room for the frame.
+    /// Counts so many ticks from the player's partner. Those beyond the `usual` number for a round are from a stall.
+    fn bill(&self, player: &mut Player, ticks: usize, usual: usize) {
+        let Show { now, schedule, snapshots, .. } = self.show;
+        if ticks > 0 {
+            let cues = cues::partners_bytes(
+                schedule.tick_at(now),
+                &snapshots.cues,
+                player.outlet.carrier.overhead(),
+            );
+            let band =
+                FrameBuilder::performers_bytes(snapshots.provisional(self.show.round).performers.len());
+            let band = band >> u8::from(player.traffic.is_low());
+            let (bytes, recent) = (FrameBuilder::cover_bytes(player) + band + cues, ticks.min(usual));
+            player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes, recent * bytes);
+        }
+    }
+
+    /// Returns whether the player's traffic had room for the frame.
     fn send_frame(&mut self, player: &mut Player, may_be_covered: bool) -> bool {
         if !self.may_serve {
             return true;
@@ -282,20 +305,14 @@ impl Sender<'_> {
         let Show { now, pace, .. } = self.show;
         self.offer_cues(player);
         let ticks = pace.period().div_duration_f32(TICK).round() as usize;
-        if may_be_covered {
-            let (present, overhead) = (self.show.schedule.tick_at(now), player.outlet.carrier.overhead());
-            let cues = cues::partners_bytes(present, &self.show.snapshots.cues, overhead);
-            let band = self.show.snapshots.provisional(self.show.round).performers.len();
-            let frame = FrameBuilder::cover_bytes(player) + FrameBuilder::performers_bytes(band);
-            player.traffic.spend_for_a_partner(now, ticks, frame + cues);
-        }
-        let is_narrow = player.traffic.is_narrow() && !pace.is_thin();
+        let is_low = may_be_covered && player.traffic.is_low();
+        let is_narrow = (is_low || player.traffic.is_narrow()) && !pace.is_thin();
         if is_narrow && self.show.may_wait(&player.sight) {
             return true;
         }
         // The partner may not be sending after all, so provisional state must not take the room of the next final ticks.
-        let is_tight = |player: &mut Player| player.traffic.room(now) < 3 * FrameBuilder::cover_bytes(player);
-        if may_be_covered && !is_narrow && is_tight(player) {
+        let needed = FrameBuilder::cover_bytes(player) * if is_low { 8 } else { 3 };
+        if may_be_covered && player.traffic.room(now) < needed {
             return self.send_finals(player, Tick(u64::MAX));
         }
         let next_final = player.sight.next_final;
@@ -316,14 +333,20 @@ impl Sender<'_> {
         player.sight.next_final == chosen
     }
 
-    /// Sends the final ticks up to `last`, and nothing else. Returns whether there were any.
+    /// Sends the final ticks up to `last`, and nothing else. Returns whether any were sent, or only wait for the
+    /// next pair.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
         if !self.may_serve {
             return false;
         }
         self.offer_cues(player);
-        let first = player.sight.next_final;
-        loop {
+        let (first, is_low) = (player.sight.next_final, player.traffic.is_low());
+        if is_low && self.show.now < player.next_pair {
+            return true;
+        }
+        // A low budget has little room reserved for a partner that is behind.
+        let most_frames = if is_low && player.is_covered_only() { 2 } else { usize::MAX };
+        for _ in 0..most_frames {
             let next_final = player.sight.next_final;
             self.frame.begin(self.show.now, player, self.show.pace);
             self.frame.leave_out_grid();
@@ -332,7 +355,9 @@ impl Sender<'_> {
             if player.sight.next_final == next_final {
                 return next_final != first;
             }
+            player.next_pair = self.show.now + PAIRS_APART;
         }
+        true
     }
 
     fn offer_cues(&mut self, player: &mut Player) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{Down, Partner, PartnerState, Time};
-use quayside_world::Tick;
+use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use crate::address::GateId;
 use crate::gate::peers::{PeerState, PeerTable};
@@ -14,6 +14,8 @@ const TELLINGS: u8 = 4;
 const ROUNDS_BETWEEN_TELLINGS: u8 = 10;
 /// After the new gate's welcome: the longest round trip, by when the old one has been hung up on.
 const OLD_GATE_SENDS_FOR: Duration = Duration::from_millis(700);
+/// Earlier ticks are in no second with what is sent now.
+const MOST_BILLED: u64 = TICKS_PER_SECOND;
 
 #[derive(Debug)]
 pub enum Duty {
@@ -47,6 +49,9 @@ pub struct Partnership {
     has_another_until: Time,
     /// Counts down the rounds in which the name is told.
     telling: u8,
+    /// The last tick that the partner has said it sent, and how many ticks have been billed that it has not told of.
+    billed_through: Tick,
+    billed_ahead: u64,
 }
 
 impl Partnership {
@@ -113,6 +118,22 @@ impl Partnership {
         // The player's word that they are dialling it may have been lost.
         let is_named = self.gate.is_some() && self.state != Some(PartnerState::Unreachable);
         self.has_another || now < self.has_another_until || (is_named && may_step_in())
+    }
+
+    /// How many ticks of the partner's to count against the player's traffic, in a round that comes so many `ticks` after
+    /// the last: all of those if the player `may_be_covered`, and any more that the partner has told of.
+    #[inline]
+    pub fn bill(&mut self, ticks: u64, may_be_covered: bool, peers: &PeerTable) -> u64 {
+        let run = self.peer(peers).filter(|_| self.is_in_use()).and_then(|peer| peer.it_covered.as_ref());
+        let told = run.filter(|run| *run.end() > self.billed_through).map_or(0, |run| {
+            let first = self.billed_through.next().max(*run.start()).max(self.ready_from);
+            self.billed_through = *run.end();
+            run.end().next().since(first).min(MOST_BILLED)
+        });
+        let guessed = if may_be_covered { ticks.min(MOST_BILLED) } else { 0 };
+        let ahead = (self.billed_ahead + guessed).min(MOST_BILLED);
+        self.billed_ahead = if may_be_covered { ahead.saturating_sub(told) } else { 0 };
+        guessed + told.saturating_sub(ahead)
     }
 
     /// Whether the partner has sent the player this tick.

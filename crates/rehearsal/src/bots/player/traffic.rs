@@ -135,9 +135,9 @@ impl Player {
             }
         }
         if let Some(witness) = &mut self.witness {
-            let overhead = overhead_bytes(hookup.connection.transport());
-            let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead;
-            witness.add_bytes(arrived, bytes, &mut backstage.watch);
+            let transport = hookup.connection.transport();
+            let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead_bytes(transport);
+            witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut backstage.watch);
         }
         // Frames and answers change nothing until the player next acts, and then it is in the cache anyway.
         if can_wait {

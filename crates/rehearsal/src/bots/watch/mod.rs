@@ -82,6 +82,8 @@ pub struct Watch {
     deliveries: BTreeMap<Tick, Delivery>,
     /// When the kernel got the packet that is being read.
     pub packet_arrived: Time,
+    /// When the thread last began a read that left nothing waiting.
+    pub all_read_at: Time,
     pub transits: Transits,
     inputs: Vec<SentInput>,
     show: ShowRecord,
@@ -107,6 +109,7 @@ impl Watch {
             accepted: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             packet_arrived: Time::default(),
+            all_read_at: Time::default(),
             transits: Transits::default(),
             inputs: Vec::new(),
             show: ShowRecord::default(),

@@ -1,42 +1,82 @@
-//! How much one player is sent in any second.
+//! How much one player is sent in any second, by when their computer received it and not by when the bot read it.
+//!
+//! A bot that is behind reads one connection's backlog before another's, so packets are put in order before they are
+//! counted. And TCP joins what waits to be read, and stamps all of it with the arrival of the last byte. Packets that share
+//! such a stamp are spread evenly over the time in which nobody was reading.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use quayside_wire::Time;
 
-const SECOND_MICROS: u64 = 1_000_000;
+const SECOND: Duration = Duration::from_secs(1);
 
-/// A window of one second that slides over a player's packets, by when the kernel received them.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet {
+    /// The kernel's stamp.
+    pub arrived: Time,
+    /// On a stream, when the bot had last read all that there was. The packet came between then and its stamp.
+    pub unread_since: Option<Time>,
+    pub bytes: u32,
+}
+
+/// A window of one second that slides over a player's packets.
 #[derive(Debug, Default)]
 pub struct Traffic {
-    packets: VecDeque<(Time, u32)>,
-    bytes: u32,
-    /// The most that the window has held since it was last reported.
-    peak: u32,
+    packets: Vec<(Time, u32)>,
+    /// The stamp of the last packet from a stream, from when those that share it may have come, and their bytes.
+    joined: (Time, Time, Vec<u32>),
+    /// Every second that ends by then has been reported.
     reported: Time,
 }
 
 impl Traffic {
-    /// About once a second, gives the most bytes that any second has held since the last time.
-    pub fn add(&mut self, arrived: Time, bytes: u32) -> Option<u32> {
-        while let Some((_, old)) = self.packets.pop_front_if(|(at, _)| at.0 + SECOND_MICROS <= arrived.0) {
-            self.bytes -= old;
+    /// About once a second, gives the most bytes that any second has held since the last time. That is a second late, so
+    /// that other connections have been read.
+    pub fn add(&mut self, Packet { arrived, unread_since, bytes }: Packet) -> Option<u32> {
+        match unread_since {
+            None => self.packets.push((arrived, bytes)),
+            // Reading the clocks gives one stamp slightly different times.
+            Some(_) if self.joined.0.0.abs_diff(arrived.0) < 100 => self.joined.2.push(bytes),
+            Some(since) => {
+                self.spread_joined();
+                (self.joined.0, self.joined.1) = (arrived, since.max(self.joined.0).min(arrived));
+                self.joined.2.push(bytes);
+            }
         }
         if self.reported == Time::default() {
             self.reported = arrived;
         }
-        self.packets.push_back((arrived, bytes));
-        self.bytes += bytes;
-        self.peak = self.peak.max(self.bytes);
-        (arrived.0 >= self.reported.0 + SECOND_MICROS).then(|| {
-            self.reported = arrived;
-            std::mem::take(&mut self.peak)
-        })
+        (arrived >= self.reported + 2 * SECOND).then(|| self.report(arrived - SECOND)).flatten()
     }
 
     /// What has not been reported yet.
-    pub fn rest(&self) -> Option<u32> {
-        (self.peak > 0).then_some(self.peak)
+    pub fn rest(&mut self) -> Option<u32> {
+        self.spread_joined();
+        self.report(Time::NEVER)
+    }
+
+    fn spread_joined(&mut self) {
+        let (last, since, joined) = &mut self.joined;
+        let apart = last.since(*since) / joined.len().max(1) as u32;
+        self.packets.extend(joined.drain(..).rev().zip(0..).map(|(bytes, nth)| (*last - apart * nth, bytes)));
+    }
+
+    fn report(&mut self, until: Time) -> Option<u32> {
+        if self.joined.1 < until && self.joined.0 < until {
+            self.spread_joined();
+        }
+        self.packets.sort_by_key(|&(at, _)| at);
+        let (mut first, mut sum, mut most) = (0, 0, None);
+        for &(at, bytes) in self.packets.iter().take_while(|&&(at, _)| at <= until) {
+            while self.packets[first].0 + SECOND <= at {
+                (sum, first) = (sum - self.packets[first].1, first + 1);
+            }
+            sum += bytes;
+            most = most.max((at >= self.reported).then_some(sum));
+        }
+        self.packets.drain(..first);
+        self.reported = until;
+        most
     }
 }
 
@@ -44,12 +84,47 @@ impl Traffic {
 mod tests {
     use super::*;
 
+    /// Each is its stamp and since when its stream was unread, in milliseconds, and its bytes.
+    fn most_of(packets: impl IntoIterator<Item = (u64, Option<u64>, u32)>) -> u32 {
+        let (mut traffic, time) = (Traffic::default(), |ms: u64| Time(7 + ms * 1000));
+        let add = |(ms, since, bytes): (_, Option<_>, _)| {
+            traffic.add(Packet { arrived: time(ms), unread_since: since.map(time), bytes })
+        };
+        let most = packets.into_iter().filter_map(add).max();
+        most.max(traffic.rest()).unwrap()
+    }
+
+    /// 25 packets of 1,000 bytes a second.
+    fn steady() -> impl Iterator<Item = u64> + Clone {
+        (0..6_000).step_by(40)
+    }
+
     #[test]
     fn a_burst_across_two_seconds_is_counted_whole() {
-        let mut traffic = Traffic::default();
-        let packets = [(0, 1), (900, 500), (1100, 500), (1899, 7), (1900, 1), (2200, 1)];
-        let peaks =
-            Vec::from_iter(packets.iter().filter_map(|&(ms, bytes)| traffic.add(Time(7 + ms * 1000), bytes)));
-        assert_eq!(peaks, [1000, 1007]);
+        for from in (0..4_000).step_by(50) {
+            let burst = [(900, 500), (1100, 500), (1899, 7), (1900, 1), (2200, 1), (5_000, 1)];
+            assert_eq!(
+                most_of([(0, None, 1)].into_iter().chain(burst.map(|it| (from + it.0 + 100, None, it.1)))),
+                1007
+            );
+        }
+    }
+
+    #[test]
+    fn the_order_in_which_two_connections_are_read_changes_nothing() {
+        let own = steady().map(|ms| (ms, None, 1_000));
+        let packets = own.clone().take(50).chain([(2_100, Some(2_099), 100)]).chain(own.skip(50));
+        assert_eq!(most_of(packets), 25_100);
+    }
+
+    #[test]
+    fn a_bunch_on_a_stream_counts_unless_it_is_only_that_the_bot_was_not_reading() {
+        let bunched = |unread_since: u64| {
+            let is_joined = |ms| (2_001..=2_200).contains(&ms);
+            most_of(steady().map(|ms| {
+                if is_joined(ms) { (2_200, Some(unread_since), 1_000) } else { (ms, Some(ms), 1_000) }
+            }))
+        };
+        assert_eq!([bunched(2_000), bunched(2_195)], [25_000, 29_000]);
     }
 }

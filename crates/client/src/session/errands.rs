@@ -134,7 +134,8 @@ impl Session {
             let purpose = Purpose::Partner { gate: self.standby.naming.gate };
             match call.kind {
                 _ if call.is_seated() => {
-                    Up::Ping { echo: 0 }.encode(seat, out);
+                    // With the true time: by when its pong comes, the partner may be the player's own gate.
+                    Up::Ping { echo: now.as_micros() as u64 }.encode(seat, out);
                     self.viewing.write_for_partner(attempt, seat, out);
                 }
                 Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),

@@ -105,7 +105,7 @@ impl<'a> Troupe<'a> {
         while !self.is_over() {
             let began = self.clock.now();
             self.read_all()?;
-            if !self.board.has_work() {
+            if !self.board.has_unread() {
                 self.backstage.watch.all_read_at = began;
             }
             let caught_up = self.do_what_is_due(&mut slot)?;

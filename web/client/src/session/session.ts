@@ -215,8 +215,9 @@ export class Session {
     const { call, naming } = this.standby;
     const copies = (call?.isSeated && this.#inputs?.takeCopies(now)) || [];
     if (!this.standby.ask(now, this.roundTrip)) return copies;
+    // With the true time: by when its pong comes, the partner may be the player's own gate.
     if (call!.isSeated)
-      return [...copies, { kind: "Ping", echo: 0n }, ...this.viewing.forPartner(this.#attempt)];
+      return [...copies, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(this.#attempt)];
     if (call!.kind === "partner") return [this.#hello({ purpose: "Partner", gate: naming.gate })];
     return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
   }

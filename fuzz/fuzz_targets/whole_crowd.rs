@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use quayside_client::WholeCrowd;
 use quayside_wire::{
-    CrowdEncoder, CrowdWriter, Down, Fragment, PieceKind, Record, Seat, Slice, View, envelopes,
+    Code, CrowdEncoder, CrowdWriter, Down, Fragment, PieceKind, Record, Seat, Slice, View, envelopes,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -24,17 +24,18 @@ static SOUND: LazyLock<(Vec<u8>, Vec<u32>)> = LazyLock::new(|| {
             ..View::default()
         };
         let everyone = Vec::from_iter((1..20).map(view).map(Record::new));
-        let Some(pieces) = encoder.encode(Tick(tick.into()), everyone.iter()).filter(|_| tick % 30 == 0)
+        let Some(coded) = encoder.encode(Tick(tick.into()), everyone.iter()).filter(|_| tick % 30 == 0)
         else {
             continue;
         };
-        let (tick, mut writer) =
-            (pieces.tick, CrowdWriter::new(Seat(0), 0, 0, pieces.tick, 1_100, &mut packet));
-        for (kind, bytes) in [(PieceKind::Delta, &pieces.delta), (PieceKind::Key, &pieces.key)] {
+        let (tick, pieces) = (coded.tick(), coded.district(0));
+        let mut writer = CrowdWriter::new(Seat(0), 0, 0, tick, 1_100, &mut packet);
+        for (kind, code) in [(PieceKind::Delta, Code::Usual), (PieceKind::Key, Code::Key)] {
+            let bytes = pieces.bytes(code);
             writer.fragment(Fragment { tick, kind, offset: 0, is_last: true, bytes });
         }
         writer.fine(tick, &pieces.fine, pieces.fine.disc([1_000, 500], 3));
-        checksums.push(Slice::decode(tick, &pieces.key, None).expect("it is sound").checksum());
+        checksums.push(Slice::decode(tick, pieces.bytes(Code::Key), None).expect("it is sound").checksum());
     }
     (packet, checksums)
 });

@@ -19,7 +19,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use quayside_wire::{CrowdEncoder, Record, View};
+use quayside_wire::{Code, CrowdEncoder, PartnerState, Record, Seat, Up, View};
 use quayside_world::scenes::{Movement, Scene};
 use quayside_world::{Body, Bounds, Place, PlayerRole, Tick, Venue, metres};
 
@@ -36,7 +36,7 @@ fn main() {
         return std::fs::write(file, pieces_of(full_house("show"))).expect("the file can be written");
     }
     let only = std::env::args().nth(1).filter(|word| !word.starts_with('-'));
-    for name in ["show", "peak", "walking", "running", "swerving"]
+    for name in ["show", "peak", "walking", "running", "swerving", "100000"]
         .into_iter()
         .filter(|name| only.as_ref().is_none_or(|only| only == name))
     {
@@ -50,8 +50,10 @@ fn pieces_of(mut scene: Scene) -> Vec<u8> {
     for tick in 0..30 * 30 {
         scene.step();
         let records = Vec::from_iter(scene.bodies.iter().map(|body| Record::new(View::of(body))));
-        let Some(pieces) = encoder.encode(Tick(tick), records.iter()) else { continue };
-        let piece = if pieces.base.is_some() { pieces.delta } else { pieces.key };
+        let Some(coded) = encoder.encode(Tick(tick), records.iter()) else { continue };
+        let codes = [Code::Usual, Code::Key].into_iter();
+        let piece =
+            codes.map(|code| coded.district(0).bytes(code)).find(|it| !it.is_empty()).unwrap().to_vec();
         file.extend([tick as u32, piece.len() as u32].into_iter().flat_map(u32::to_le_bytes).chain(piece));
     }
     file
@@ -86,6 +88,16 @@ fn full_house(name: &str) -> Scene {
                     role.movement = Movement::Circle { centre, radius: 8.0 };
                 }
             }
+        }
+        // As hundred-thousand.toml.
+        "100000" => {
+            let [pit, plaza] =
+                [[112.0, 10.0, 208.0, 105.0], [1.0, 110.0, 319.0, 259.0]].map(Bounds::from_metres);
+            scene = Scene::new(Venue::hall(Place::from_metres(320.0, 260.0), Vec::new()), 1);
+            scene.fill(pit, 50_000, Movement::Press { to: Place::from_metres(160.0, 10.0) }.into());
+            scene.cue(0.7, 1, |role| role.jumps_a_minute = 128);
+            scene.cue(0.1, 2, |role| role.shoves_a_minute = 30);
+            scene.fill(plaza, 50_000, Movement::Wander { area: plaza }.into());
         }
         "walking" => scene.fill(field, 40_000, Movement::Wander { area: field }.into()),
         // With room to run: round and round a field, or each second in a new direction.
@@ -130,6 +142,7 @@ fn recorded(scene: Scene, is_peak: bool) -> Crowd {
 }
 
 fn measure(name: &str, scene: Scene) {
+    let plaza = scene.bodies.len() as u32 / 2;
     let mut rig = Rig::new(recorded(scene, name == "peak"), 4);
     rig.run(ms(5000));
     let line =
@@ -138,21 +151,31 @@ fn measure(name: &str, scene: Scene) {
         (1, 30, 300),
         (2, 60, 300),
         (3, 300, 300),
-        (20_001, 60, 300),
-        (20_002, 300, 300),
+        (plaza + 1, 60, 300),
+        (plaza + 2, 300, 300),
+        (plaza + 3, 150, 300),
         (4, 60, 200),
         (5, 60, 100),
     ];
     let mut viewers = seats.map(|(player, delay, _)| Viewer::new(&mut rig, player, line(delay)));
     viewers.iter_mut().zip(seats).for_each(|(viewer, (.., kbit))| viewer.session.set_budget(kbit));
-    watch(&mut rig, &mut viewers, ms(15_000), 15);
+    viewers.iter_mut().for_each(|viewer| viewer.is_busy = name == "peak");
+    watch(&mut rig, &mut viewers, ms(1_500), 15);
+    // So that the gate reserves room for a partner.
+    let partnered = Up::Partnered { serial: 0, state: PartnerState::Dialling };
+    viewers.iter().for_each(|viewer| rig.say(viewer.connection, Seat(0), partnered.clone()));
+    watch(&mut rig, &mut viewers, ms(13_500), 15);
     let joins = viewers
         .each_mut()
         .map(|viewer| std::mem::take(&mut viewer.seen).frames.iter().position(|it| it.0 >= 0.99));
     for second in 0..MEASURED_SECONDS {
+        // In the show, everyone changes connection once.
+        for viewer in viewers.iter_mut().filter(|_| name == "show" && second == 8) {
+            viewer.dial(&mut rig, viewer.player + 1_000_000);
+        }
         // At the peak, players are as busy as can be, paths get longer for a while, and the gate stalls.
         for (viewer, (player, delay, _)) in viewers.iter_mut().zip(seats).filter(|_| name == "peak") {
-            let lags = (3..11).contains(&second) && (delay < 300 && player != 20_001);
+            let lags = (3..11).contains(&second) && (delay < 300 && player != plaza + 1);
             (viewer.is_busy, viewer.line.delay) = (true, ms(delay + if lags { 150 } else { 0 }));
             rig.paused_until = rig.now + ms(if second == 9 { 150 } else { 0 });
         }

@@ -142,7 +142,7 @@ fn in_a_calm_show_no_partner_sends_anything() {
 #[test]
 fn a_budget_holds_while_partners_cover_a_gate_that_is_slow_stalls_dies_or_is_drained() {
     let harms = [(Harm::Slow, 2000), (Harm::Pause, 150), (Harm::Kill, 2000), (Harm::Drain, 2000)];
-    for kbit in [200, 100] {
+    for kbit in [100, 200] {
         let shows = shows(4, |seed| {
             let (harm, lasts_ms) = harms[seed as usize];
             let script = crowded(steady(seed, vec![strike(seed, harm, 1, 5000, lasts_ms)]));

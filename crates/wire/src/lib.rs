@@ -22,8 +22,9 @@ mod who;
 pub use answer::{Answer, PlayerId, Refusal, SessionId, Turnaway};
 pub use bytes::Malformed;
 pub use crowd::{
-    CrowdEncoder, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer, Fragment, Holdings, Level,
-    Member, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES, Slice, Undecodable, Watch,
+    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc, FarView, Fine, FineLayer,
+    Fragment, Held, Holdings, Level, Member, PieceKind, Pieces, Receipt, SAMPLE_EVERY, SLICES, Slice,
+    Undecodable, Watch,
 };
 pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, MAX_CUE_DATA_BYTES, MAX_TOPIC_BYTES,

@@ -74,21 +74,24 @@ test("a packet with any one byte changed or cut off is read or refused, and does
 });
 
 const membersOf = ({ members }: Slice) =>
-  members.map(({ column, row, east, north, eastBefore, northBefore, ...rest }) => ({
+  members.map(({ column, row, east, north, eastBefore, northBefore, hasMoves, ...rest }) => ({
     ...rest,
     cell: [column, row],
-    moves: [
-      [east, north],
-      [eastBefore, northBefore],
-    ],
+    moves: hasMoves
+      ? [
+          [east, north],
+          [eastBefore, northBefore],
+        ]
+      : null,
   }));
 
 test("decodes the whole crowd's keys, its deltas and its fine layer", () => {
   let held: Slice | undefined;
   for (const { tick, keyHex, deltaHex, fineHex, members, fines } of vectors.crowd) {
-    const slice = decodeSlice(tick, bytes(keyHex)) as Slice;
+    const key = decodeSlice(tick, bytes(keyHex)) as Slice;
+    expect(members.map((it: object) => ({ ...it, moves: null }))).toMatchObject(membersOf(key));
+    const slice = deltaHex ? (decodeSlice(tick, bytes(deltaHex), held) as Slice) : key;
     expect(members).toMatchObject(membersOf(slice));
-    if (deltaHex) expect(decodeSlice(tick, bytes(deltaHex), held)).toEqual(slice);
     const fine = decodeFine(slice, bytes(fineHex))!;
     expect(
       [...fine.indices].map((at, nth) => ({ body: slice.members[at]!.body, byte: fine.bytes[nth] })),
@@ -101,7 +104,7 @@ test("a piece of the whole crowd with any bit changed is refused, or means the s
   let held: Slice | undefined;
   const views = ({ members }: Slice) => members.map((it) => [it.body, it.column, it.row, it.height, it.pose]);
   for (const { tick, keyHex, deltaHex } of vectors.crowd) {
-    const truth = decodeSlice(tick, bytes(keyHex)) as Slice;
+    const truth = decodeSlice(tick, bytes(deltaHex || keyHex), held) as Slice;
     for (const piece of [keyHex, deltaHex].map(bytes)) {
       for (let bit = 0; bit < 8 * piece.length; bit++) {
         const slice = decodeSlice(tick, piece.with(bit >> 3, piece[bit >> 3]! ^ (1 << (bit & 7))), held);
@@ -124,8 +127,18 @@ test("draws one who has left until the showing that lacks them", () => {
   expect([crowd.count, crowd.indexOf(leaver!.body)]).toEqual([rest.length, -1]);
 });
 
+test("a slice that the stream has passed over is not left frozen, but a crowd whose stream stops stays", () => {
+  const slice = decodeSlice(vectors.crowd[0].tick, bytes(vectors.crowd[0].keyHex)) as Slice;
+  const [crowd, { tick }] = [new WholeCrowd(), slice];
+  const slicesAt = (at: number) => (crowd.draw(tick + at), crowd.slices);
+  for (const after of [0, 1, 31]) crowd.add(showingOf({ ...slice, tick: tick + after }));
+  expect([-1, 1, 200].map(slicesAt)).toEqual([0, 2, 2]);
+  crowd.add(showingOf({ ...slice, tick: tick + 61 }));
+  expect([29, 30].map(slicesAt)).toEqual([2, 1]);
+});
+
 test("draws the whole crowd in its cells, from fragments that come in any order", () => {
-  const [decoder, crowd, shown] = [new CrowdDecoder(), new WholeCrowd(), vectors.crowd.slice(-4)];
+  const [decoder, crowd, shown] = [new CrowdDecoder(), new WholeCrowd(), vectors.crowd.slice(0, 4)];
   const fragments = shown.flatMap(({ tick, keyHex, deltaHex, fineHex }, nth) => {
     const [piece, all] =
       nth === 0 ? (["Key", bytes(keyHex)] as const) : (["Delta", bytes(deltaHex)] as const);
@@ -145,7 +158,7 @@ test("draws the whole crowd in its cells, from fragments that come in any order"
     expect([crowd.count, crowd.slices, crowd.indexOf(1)]).toEqual([members.length, 1, -1]);
     for (const { body, corner } of members) {
       const within = [0, 1].map(
-        (axis) => ((crowd.position[3 * crowd.indexOf(body) + axis]! - corner[axis]) * 128) / side,
+        (axis) => ((crowd.position[3 * crowd.indexOf(body) + axis]! - corner[axis]) * 64) / side,
       );
       expect(
         within.every((share) => share > 0 && share < 1),

@@ -13,10 +13,12 @@ use self::decoder::{CrowdDecoder, Decoded};
 pub use self::showing::Figure;
 use self::showing::Showing;
 
-/// Enough for the longest delay, with the newest a second after the tick that is drawn.
-const KEPT_SHOWINGS: usize = 4;
-/// A slice that has not been shown for this long is no longer drawn.
-const STALE_TICKS: f64 = 8.0 * SLICES as f64;
+/// Enough for the longest delay, and for one from before the tick that is drawn.
+const KEPT_SHOWINGS: usize = 5;
+/// While the whole stream stands still, as when a gate has failed, the crowd stays for this long.
+const STALE_TICKS: u64 = 8 * SLICES;
+/// A slice has been given up once another has had this many showings since its last.
+const PASSED_OVER: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct WholeCrowd {
@@ -39,6 +41,7 @@ impl WholeCrowd {
         self.decoder.receive(packet, |decoded| match decoded {
             Decoded::Slice(slice) => {
                 let showings = &mut self.showings[FarView::slice_of_tick(slice.tick)];
+                showings.retain(|old| old.tick() + STALE_TICKS > slice.tick);
                 showings.push_back(Showing::new(slice.clone(), showings.back()));
                 showings.drain(..showings.len().saturating_sub(KEPT_SHOWINGS));
             }
@@ -57,9 +60,17 @@ impl WholeCrowd {
 
     /// Everyone, at a tick that need not be whole.
     pub fn at(&self, tick: f64) -> impl Iterator<Item = Figure> {
+        let passed = self
+            .showings
+            .iter()
+            .filter_map(|it| it.iter().nth_back(PASSED_OVER - 1).map(Showing::tick))
+            .max();
         let showings = self.showings.iter().filter_map(move |showings| {
+            // Nothing says how they came to where the first showing has them.
+            let last = showings.back().filter(|_| showings[0].tick().0 as f64 <= tick)?;
+            let stays_for = if Some(last.tick()) < passed { SLICES } else { STALE_TICKS };
             let next = showings.iter().find(|showing| showing.tick().0 as f64 >= tick);
-            next.or(showings.back().filter(|last| tick < last.tick().0 as f64 + STALE_TICKS))
+            next.or((tick < (last.tick() + stays_for).0 as f64).then_some(last))
         });
         showings.flat_map(move |showing| showing.at(tick))
     }

@@ -11,6 +11,8 @@ const MOST_GUESSED: f32 = 1.0;
 /// A body that hardly moves is put as near to where it was as its cell allows, and then this much nearer to the cell's
 /// middle. Otherwise one that sways across an edge would slide a whole cell to and fro.
 const PULL: f32 = 0.75;
+/// One who is this many metres a period from where their moves lead back to has not come on foot.
+const TELEPORTED: f32 = 8.0;
 
 /// A far body, ready to be drawn.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,11 +57,18 @@ impl Showing {
         let track = |&Member { view, moves }: &Member| {
             while earlier.next_if(|(old, _)| old.view.body < view.body).is_some() {}
             let old = earlier.next_if(|(old, _)| old.view.body == view.body);
-            let way = [0, 1].map(|axis| f32::from(moves[0][axis]) + f32::from(moves[1][axis]));
-            let walks = way[0].abs().max(way[1].abs()) >= 2.0 && moves[0] != [0; 2];
             let [x, y] = slice.level.corner(view.body, view.cell);
             let middle =
                 [x + side / 2.0, y + side / 2.0, f32::from(view.height) * FarView::METRES_PER_HEIGHT];
+            // A key or a leap brings no moves, but the showing before may tell them.
+            let moves = moves.unwrap_or_else(|| {
+                let cells = |old: &Track, axis: usize| (middle[axis] - old.at[axis]) / side / periods;
+                let last = old.map(|(_, old)| [0, 1].map(|axis| cells(old, axis).round()));
+                let is_on_foot = |last: &[f32; 2]| last.iter().all(|cells| cells.abs() * side < TELEPORTED);
+                [last.filter(is_on_foot).unwrap_or_default().map(|cells| cells as i8); 2]
+            });
+            let way = [0, 1].map(|axis| f32::from(moves[0][axis]) + f32::from(moves[1][axis]));
+            let walks = way[0].abs().max(way[1].abs()) >= 2.0 && moves[0] != [0; 2];
             let back = [moves[0][0], moves[0][1], 0].map(|cells| f32::from(cells) * side);
             let mut track = Track {
                 at: middle,
@@ -70,8 +79,9 @@ impl Showing {
                 walks,
             };
             // One who has not come on foot is not drawn on the way.
-            let has_walked =
-                |old: &Track| (0..2).all(|axis| (old.at[axis] - track.from[axis]).abs() < 8.0 * periods);
+            let has_walked = |old: &Track| {
+                (0..2).all(|axis| (old.at[axis] - track.from[axis]).abs() < TELEPORTED * periods)
+            };
             if let Some((member, old)) = old.filter(|(_, old)| has_walked(old)) {
                 for axis in (0..2).filter(|_| !walks && moves[0].iter().all(|cells| cells.abs() <= 1)) {
                     track.at[axis] +=

@@ -31,7 +31,7 @@ pub struct Line {
 /// Since it was last taken.
 #[derive(Debug, Default)]
 pub struct Seen {
-    /// For each drawn frame: the share of all bodies that are drawn from state at most 3 s old, and the p99 of the errors.
+    /// For each drawn frame: the share of the bodies owed that are drawn from state at most 3 s old, and the p99 of the errors.
     pub frames: Vec<(f64, f32)>,
     pub errors_cm: Vec<f32>,
     pub errors_within_20_m_cm: Vec<f32>,
@@ -52,6 +52,8 @@ pub struct Viewer {
     pub seen: Seen,
     /// Whether it sends an input in every tick, and not about ten a second.
     pub is_busy: bool,
+    /// How many bodies it should be shown at most, the nearest.
+    pub owed: usize,
     /// By when they arrive, and whether at the gate.
     in_flight: Vec<(Time, bool, Vec<u8>)>,
     lost_last: [bool; 2],
@@ -100,6 +102,7 @@ impl Viewer {
             line,
             seen,
             is_busy: false,
+            owed: 40_000,
             in_flight,
             lost_last,
             line_free,
@@ -197,17 +200,22 @@ impl Viewer {
         };
         let apart = |one: [f32; 3], other: [f32; 3]| (one[0] - other[0]).hypot(one[1] - other[1]);
         let (own, first, mut fresh) = (place(self.player).unwrap_or_default(), seen.errors_cm.len(), 0);
+        let distances = Vec::from_iter(truth.iter().map(|body| apart(own, View::of(body).metres())));
+        let owed = self.owed.min(truth.len());
+        let reach = quantile(&distances, owed as f64 / truth.len() as f64);
         for (figure, truth) in
             crowd.at(tick.0 as f64).filter_map(|figure| Some((figure, place(figure.body.0)?)))
         {
             let (age, error) =
                 (rig.now.since(SCHEDULE.start_of(figure.shown)), 100.0 * apart(figure.metres, truth));
-            fresh += usize::from(age <= ms(3000) + self.line.delay.saturating_sub(ms(300)));
+            fresh += usize::from(
+                age <= ms(3000) + self.line.delay.saturating_sub(ms(300)) && apart(own, truth) <= reach,
+            );
             seen.errors_cm.push(error);
             seen.errors_within_20_m_cm.extend((apart(own, truth) < 20.0).then_some(error));
             seen.ages_ms.extend(figure.body.0.is_multiple_of(7).then_some(age.as_millis() as f32));
         }
-        seen.frames.push((fresh as f64 / truth.len() as f64, quantile(&seen.errors_cm[first..], 0.99)));
+        seen.frames.push((fresh as f64 / owed as f64, quantile(&seen.errors_cm[first..], 0.99)));
     }
 
     /// Holds all that it has last decoded against the truth, to the bit.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quayside_cluster::Message;
 use quayside_cluster::message::Lane;
-use quayside_wire::{Holdings, Receipt, Seat, Up, Watch};
-use quayside_world::Tick;
+use quayside_wire::{FarView, Holdings, Receipt, Seat, Up, View, Watch};
+use quayside_world::{Body, BodyId, Place, Tick};
 
 use crate::audience::{Line, Seen, Viewer, quantile, watch};
 use crate::crowd::Crowd;
@@ -99,6 +99,69 @@ fn those_who_leave_are_drawn_for_as_long_as_they_were_there() {
     assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
     let session = &viewers[0].session;
     assert_eq!(session.crowd().unwrap().at((exodus + 30).0 as f64).count(), 600);
+}
+
+#[test]
+fn a_player_who_was_cut_off_for_seconds_leaps_to_the_present_without_keys() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, line(60))];
+    watch(&mut rig, &mut viewers, ms(6_000), 1_000);
+    viewers[0].line.loss = 1.0;
+    watch(&mut rig, &mut viewers, ms(2_200), 1_000);
+    viewers[0].line.loss = 0.0;
+    viewers[0].dial(&mut rig, 2);
+    let [catching_up] = seen_after(&mut rig, &mut viewers, ms(0), ms(1_500));
+    assert!(catching_up.ages_ms.len() * 7 > 8_900 * catching_up.frames.len(), "the crowd thinned");
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(1_000));
+    assert!(seen.frames.iter().all(|&(shown, _)| shown == 1.0), "{:?}", seen.frames);
+    assert_eq!(catching_up.bytes[1] + seen.bytes[1], 0, "no key was needed");
+    viewers[0].assert_holds_the_truth(&rig);
+}
+
+#[test]
+fn a_slice_that_no_longer_fits_is_not_left_frozen() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, line(60))];
+    watch(&mut rig, &mut viewers, ms(5_000), 1_000);
+    viewers[0].session.set_budget(140);
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(5_000), ms(3_000));
+    assert!((0.05..0.9).contains(&seen.shown_share()), "{}", seen.shown_share());
+    assert!(quantile(&seen.ages_ms, 1.0) <= 4_000.0, "{}", quantile(&seen.ages_ms, 1.0));
+}
+
+/// Everyone is in one slice, so 3,300 bodies are to it what 100,000 are to all thirty.
+#[test]
+fn of_a_crowd_that_is_too_large_a_player_is_sent_the_nearest_wherever_they_go_and_however_it_grows() {
+    let mut all = Crowd::scattered(1, 1, &[(3_300, [2.0, 2.0, 160.0, 130.0])]);
+    all.homes.iter_mut().for_each(|(id, _)| *id = BodyId(30 * id.0));
+    let corners = [Place::from_metres(25.0, 20.0), Place::from_metres(135.0, 110.0)];
+    let (crowd, at) = (all.clone(), |second: u64| SCHEDULE.tick + 30 * second);
+    let motion = move |tick| {
+        let mut bodies = crowd.at(tick);
+        bodies[0] = Body::arrive(BodyId(30), corners[usize::from(tick >= at(11))]);
+        bodies.truncate(if (at(5)..at(17)).contains(&tick) { 3_300 } else { 1_500 });
+        bodies
+    };
+    let mut rig = Rig::new(Crowd { motion: Some(Rc::new(motion)), ..all }, 2);
+    let mut viewers = [Viewer::new(&mut rig, 30, line(60))];
+    viewers[0].owed = 40_000 / 30;
+    // The whole crowd, a district, another district, and the whole crowd again.
+    for (wait_ms, members, needs_keys) in
+        [(4_000, 1_500, true), (4_000, 1_600, false), (5_000, 1_600, true), (8_000, 1_500, false)]
+    {
+        viewers[0].seen = Seen::default();
+        watch(&mut rig, &mut viewers, ms(wait_ms), 1_000);
+        assert_eq!(viewers[0].seen.bytes[1] > 0, needs_keys);
+        let [seen] = seen_after(&mut rig, &mut viewers, ms(0), ms(700));
+        assert!(seen.shown_share() >= 0.99, "{members}: {:?}", seen.frames);
+        let (slice, _) = viewers[0].session.crowd().unwrap().latest().next().unwrap();
+        assert_eq!(slice.members.len(), members);
+        let truth = rig.crowd.at(slice.tick);
+        let is_true = |view: FarView| {
+            view == FarView::of(slice.level, View::of(&truth[view.body.0 as usize / 30 - 1]), [0; 2])
+        };
+        assert!(slice.members.iter().all(|member| is_true(member.view)));
+    }
 }
 
 /// A newcomer's keys fill every packet.

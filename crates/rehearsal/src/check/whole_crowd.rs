@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use quayside_wire::{FarView, Fine, Level, SAMPLE_EVERY, Slice, Time, View};
+use quayside_wire::{CrowdLimits, FarView, Fine, Level, SAMPLE_EVERY, Slice, Time, View};
 use quayside_world::{Body, TICKS_PER_SECOND, Tick};
 use rustc_hash::FxHashMap;
 
@@ -82,7 +82,11 @@ impl<'a> CrowdAudit<'a> {
         let is_fine = |&(body, byte)| {
             truth.body(body).is_some_and(|body| Fine::of(level, View::of(body)) == Fine(byte))
         };
-        Slice::checksum_of(slice.tick, level, members.map(view)) == slice.checksum
+        let (views, far_views): (Vec<_>, Vec<_>) = members.map(|body| (View::of(body), view(body))).unzip();
+        let checksum = |district: Vec<usize>| {
+            Slice::checksum_of(slice.tick, level, district.iter().map(|&nth| far_views[nth]))
+        };
+        CrowdLimits::default().districts(&views).any(|district| checksum(district) == slice.checksum)
             && slice.fines.iter().all(is_fine)
     }
 }

@@ -1,68 +1,120 @@
 //! Runs once for all of a gate's players.
 
+use std::sync::Arc;
+
 use quayside_world::{BodyId, Tick};
 
+use super::districts::{self, DISTRICTS};
 use super::fine::FineLayer;
-use super::slice::{MOST_MEMBERS, Slice};
+use super::pieces::{Held, LONGEST_LEAP, Pieces};
+use super::slice::Slice;
 use super::view::{FarView, Level, SAMPLE_EVERY, SLICES};
 use crate::{Record, View};
 
-/// A slice's last showing is the base of its next delta for this long.
-const LONGEST_GAP: u64 = 4 * SLICES;
-/// A player's line has room for about 560 bytes a tick, and needs some of that for repairs.
-const MOST_DELTA_BYTES: usize = 510;
-/// Of that. Under it, a step back to finer cells will not pass it again.
-const ROOMY_PERCENT: usize = 88;
-/// A crowd that begins to jump makes one delta large, so cells grow only after two. Over this, one is enough, for two steps.
-const WILD_PERCENT: usize = 130;
-const LEVEL_STEP: u8 = 8;
-const COARSEST: Level = Level(128);
+/// A crowd that begins to jump makes one delta large, so cells grow only after two. Over this share of the limit, one is enough.
+const WILD_PERCENT: usize = 140;
+/// Under this share, a step back to finer cells will not pass the limit again.
+const ROOMY_PERCENT: usize = 94;
+const LEAST_STEP: usize = 4;
+/// 3 m. A crowd that swerves at a run needs 2.5.
+const COARSEST: Level = Level(192);
+/// About what a delta spends on one who has joined. Larger cells would not help with that.
+const JOIN_BYTES: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CrowdLimits {
+    /// While a slice's deltas are larger than this, its cells grow.
+    pub delta_bytes: usize,
+    /// A slice that has more members is sent as districts of this many.
+    pub members: usize,
+}
+
+impl Default for CrowdLimits {
+    /// A player's line has room for about 560 bytes a tick, and needs some of that for repairs. A district is a fifth more
+    /// than the 40,000 that a player is owed, as few stand at its centre.
+    fn default() -> CrowdLimits {
+        CrowdLimits { delta_bytes: 490, members: 48_000 / SLICES as usize }
+    }
+}
+
+impl CrowdLimits {
+    /// What a showing of a slice with these `views`, by number, may hold: the indices of each district's members.
+    pub fn districts(self, views: &[View]) -> impl Iterator<Item = Vec<usize>> {
+        districts::centres(views)
+            .into_iter()
+            .map(move |centre| districts::nearest(views, centre, self.members))
+    }
+}
 
 /// All that is made of one tick.
 #[derive(Debug)]
-pub struct Pieces {
-    pub tick: Tick,
-    /// The tick of the showing that the delta is from. Without one there is no delta.
-    pub base: Option<Tick>,
-    pub delta: Vec<u8>,
-    pub key: Vec<u8>,
-    pub fine: FineLayer,
+pub struct CodedTick {
+    /// Each with its centre, in a view's steps. A crowd that fits is one district.
+    districts: Vec<([u32; 2], Pieces)>,
+}
+
+impl CodedTick {
+    pub fn tick(&self) -> Tick {
+        self.district(0).tick()
+    }
+
+    #[inline]
+    pub fn district(&self, nth: u8) -> &Pieces {
+        &self.districts.get(usize::from(nth)).unwrap_or(&self.districts[0]).1
+    }
+
+    /// The one whose centre is nearest to a place, unless it is less than `margin` steps nearer than the `present` one's.
+    #[inline]
+    pub fn district_for(&self, at: [u32; 2], present: Option<u8>, margin: u64) -> u8 {
+        if self.districts.len() == 1 {
+            return present.unwrap_or(0);
+        }
+        let steps = |nth: &u8| districts::square_between(self.districts[usize::from(*nth)].0, at).isqrt();
+        let nearest = (0..DISTRICTS as u8).min_by_key(steps).unwrap_or(0);
+        present.filter(|present| steps(present) <= steps(&nearest) + margin).unwrap_or(nearest)
+    }
 }
 
 /// Its views are a pure function of final state. Its bytes depend on a slice's last three showings as well, so two encoders
 /// that have had the same ticks for four seconds write the same bytes, and a player can go from one to the other.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct CrowdEncoder {
-    most_delta_bytes: usize,
-    slices: [Chain; SLICES as usize],
+    limits: CrowdLimits,
+    slices: [SliceEncoder; SLICES as usize],
     views: Vec<View>,
 }
 
 type Poses = Vec<(BodyId, u8)>;
 
 #[derive(Debug, Default)]
-struct Chain {
-    last: Option<Slice>,
-    /// Of the last delta and the one before, unless they say nothing of how large the next will be.
-    delta_bytes: [Option<usize>; 2],
+struct SliceEncoder {
+    /// One for each district.
+    chains: Vec<Chain>,
     /// 20 and 10 ticks before its next showing: the tick, and those who were jumping or had an emote, by number.
     earlier: [(Option<Tick>, Poses); 2],
 }
 
-impl Default for CrowdEncoder {
-    fn default() -> CrowdEncoder {
-        CrowdEncoder::within(MOST_DELTA_BYTES)
-    }
+/// The showings of one slice of one district.
+#[derive(Clone, Debug, Default)]
+struct Chain {
+    /// Newest first.
+    showings: Vec<Arc<Slice>>,
+    held: Option<Held>,
+    /// Of the last delta and the one before, unless they say nothing of how large the next will be.
+    delta_bytes: [Option<usize>; 2],
 }
 
 impl CrowdEncoder {
-    /// While a slice's deltas are larger than this, its cells grow, up to a metre.
-    pub fn within(most_delta_bytes: usize) -> CrowdEncoder {
-        CrowdEncoder { most_delta_bytes, slices: Default::default(), views: Vec::new() }
+    pub fn within(limits: CrowdLimits) -> CrowdEncoder {
+        CrowdEncoder { limits, ..CrowdEncoder::default() }
     }
 
     /// Takes every body of a final tick, in any order. Ticks must rise. One that is left out costs three slices a showing.
-    pub fn encode<'a>(&mut self, tick: Tick, everyone: impl Iterator<Item = &'a Record>) -> Option<Pieces> {
+    pub fn encode<'a>(
+        &mut self,
+        tick: Tick,
+        everyone: impl Iterator<Item = &'a Record>,
+    ) -> Option<CodedTick> {
         let [own, next, last] = [0, 1, 2].map(|nth| FarView::slice_of_tick(tick + nth * SAMPLE_EVERY));
         let mut poses = [Vec::new(), Vec::new()];
         self.views.clear();
@@ -83,56 +135,81 @@ impl CrowdEncoder {
         }
         self.views.sort_unstable_by_key(|view| view.body);
         self.views.dedup_by_key(|view| view.body);
-        self.views.truncate(MOST_MEMBERS);
-        self.slices[own].show(tick, &self.views, self.most_delta_bytes)
+        self.slices[own].show(tick, &self.views, self.limits)
     }
 }
 
-impl Chain {
-    fn show(&mut self, tick: Tick, views: &[View], most_bytes: usize) -> Option<Pieces> {
+impl SliceEncoder {
+    fn show(&mut self, tick: Tick, views: &[View], limits: CrowdLimits) -> Option<CodedTick> {
         let is_from = |nth: usize, ago: u64| self.earlier[nth].0.is_some_and(|then| then + ago == tick);
         if !is_from(0, 2 * SAMPLE_EVERY) || !is_from(1, SAMPLE_EVERY) {
             return None;
         }
-        let base = self.last.take().filter(|last| last.tick < tick && tick.since(last.tick) <= LONGEST_GAP);
-        let level =
-            base.as_ref().map_or(Level::USUAL, |base| next_level(base.level, self.delta_bytes, most_bytes));
         let mut earlier = [0, 1].map(|nth| self.earlier[nth].1.iter().peekable());
-        let far_view = |view: &View| {
-            let poses = earlier.each_mut().map(|poses| {
+        let poses = Vec::from_iter(views.iter().map(|view| {
+            earlier.each_mut().map(|poses| {
                 while poses.next_if(|(body, _)| *body < view.body).is_some() {}
                 poses.next_if(|(body, _)| *body == view.body).map_or(0, |&(_, pose)| pose)
-            });
-            FarView::of(level, *view, poses)
+            })
+        }));
+        // Districts begin as copies of the whole crowd and end once they are that again, so nobody needs a key for it.
+        let fits = views.len() <= limits.members;
+        let first = self.chains.first().cloned().unwrap_or_default();
+        let are_alike = || self.chains.iter().skip(1).all(|it| it.showings.first() == first.showings.first());
+        let (count, common_level) =
+            (if fits && are_alike() { 1 } else { DISTRICTS }, first.next_level(limits.delta_bytes));
+        self.chains.resize(count, first);
+        let centres = if count > 1 { districts::centres(views) } else { Default::default() };
+        let show = |(chain, centre): (&mut Chain, _)| {
+            if fits {
+                return (centre, chain.show(tick, common_level, views, &poses));
+            }
+            let nearest = districts::nearest(views, centre, limits.members);
+            let (views, poses): (Vec<_>, Vec<_>) =
+                nearest.into_iter().map(|nth| (views[nth], poses[nth])).unzip();
+            (centre, chain.show(tick, chain.next_level(limits.delta_bytes), &views, &poses))
         };
-        let far_views = Vec::from_iter(views.iter().map(far_view));
-        let (slice, delta) = match &base {
-            Some(base) => base.encode_next(tick, level, &far_views),
-            None => (Slice::first(tick, level, &far_views), Vec::new()),
-        };
-        // Joins, a gap or a change of level make one delta large, and a new encoder's first two are. None says how the next will be.
-        let is_telling = base.as_ref().is_some_and(|base| {
-            let has_settled = base.members.iter().any(|member| member.moves[1] != [0; 2]);
-            has_settled
-                && (base.level, base.tick + SLICES) == (level, tick)
-                && slice.members.len() <= base.members.len() * 101 / 100
-        });
-        self.delta_bytes = [is_telling.then_some(delta.len()), self.delta_bytes[0]];
-        let (key, fine) = (slice.encode_key(), FineLayer::new(&slice, views));
-        self.last = Some(slice);
-        Some(Pieces { tick, base: base.map(|base| base.tick), delta, key, fine })
+        Some(CodedTick { districts: self.chains.iter_mut().zip(centres).map(show).collect() })
     }
 }
 
-fn next_level(Level(side): Level, delta_bytes: [Option<usize>; 2], most_bytes: usize) -> Level {
-    match delta_bytes {
-        [Some(last), _] if last > most_bytes * WILD_PERCENT / 100 => {
-            Level(side + 2 * LEVEL_STEP).min(COARSEST)
-        }
-        [Some(last), Some(before)] if last.min(before) > most_bytes => Level(side + LEVEL_STEP).min(COARSEST),
-        [Some(last), _] if last < most_bytes * ROOMY_PERCENT / 100 => {
-            Level(side - LEVEL_STEP).max(Level::USUAL)
-        }
-        _ => Level(side),
+impl Chain {
+    fn show(&mut self, tick: Tick, level: Level, views: &[View], poses: &[[u8; 2]]) -> Pieces {
+        self.showings.retain(|old| old.tick < tick && tick.since(old.tick) <= LONGEST_LEAP as u64 * SLICES);
+        let far_views =
+            Vec::from_iter(views.iter().zip(poses).map(|(&view, &poses)| FarView::of(level, view, poses)));
+        let (slice, usual, bytes) = match self.showings.first().zip(self.held) {
+            Some((base, held)) => {
+                let (slice, delta) = base.encode_next(held.forgets(tick), tick, level, &far_views);
+                // A change of level or a short history makes one delta large.
+                let is_telling = held.is_full() && (base.level, base.tick + SLICES) == (level, tick);
+                let for_joins = JOIN_BYTES * slice.members.len().saturating_sub(base.members.len());
+                let bytes = is_telling.then_some(delta.len().saturating_sub(for_joins));
+                (slice, Some((held, delta)), bytes)
+            }
+            None => (Slice::first(tick, level, &far_views), None, None),
+        };
+        self.held = Some(usual.as_ref().map_or(Held::without_history(tick), |(held, _)| held.next(tick)));
+        self.delta_bytes = [bytes, self.delta_bytes[0]];
+        let (fine, slice, earlier) = (FineLayer::new(&slice, views), Arc::new(slice), self.showings.clone());
+        self.showings.insert(0, slice.clone());
+        Pieces { slice, earlier, usual, others: Default::default(), fine }
+    }
+
+    /// Cells twice as wide save about a third of the bytes, so they change by at least as much as the bytes must.
+    fn next_level(&self, most: usize) -> Level {
+        let side = usize::from(self.showings.first().map_or(Level::USUAL, |last| last.level).0);
+        let side = match self.delta_bytes {
+            [Some(last), _] if last > most * WILD_PERCENT / 100 => side * last * last / (most * most),
+            [Some(last), Some(before)] if last.min(before) > most => {
+                (side * last / most).max(side + LEAST_STEP)
+            }
+            [Some(last), _] if last < most * ROOMY_PERCENT / 100 => {
+                (side * last / most).min(side - LEAST_STEP)
+            }
+            _ => side,
+        };
+        // In whole steps, so that encoders which began at different times come to the same level.
+        Level(((side / LEAST_STEP * LEAST_STEP).min(COARSEST.0.into()) as u8).max(Level::USUAL.0))
     }
 }

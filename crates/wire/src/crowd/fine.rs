@@ -105,7 +105,7 @@ impl FineLayer {
 
     /// The disc around a place, which is in a view's steps.
     pub fn disc(&self, at: [u32; 2], radius: u8) -> Disc {
-        let side = u32::from(self.level.0);
+        let side = self.level.steps();
         Disc {
             shift: self.shift,
             centre: at.map(|at| (((at + side / 2) / side) >> self.shift) as u16),

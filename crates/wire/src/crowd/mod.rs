@@ -1,23 +1,26 @@
 //! The whole crowd, coded once for all players.
 //!
 //! ```text
-//! final ticks ──▶ CrowdEncoder ──Pieces──▶ a gate ──CrowdPacket──▶ a client ──▶ Slice
+//! final ticks ──▶ CrowdEncoder ─CodedTick─▶ a gate ──CrowdPacket──▶ a client ──▶ Slice
 //!                                             ◀───────Watch───────────┘
 //! ```
 //!
-//! A *slice* is the bodies whose number equals the tick, modulo [`SLICES`], so each body is shown once a second. A slice is
-//! coded twice: as a *delta* from its last showing, and as a *key* that stands alone. Each is a *piece*.
+//! A *slice* is the bodies whose number equals the tick, modulo [`SLICES`], so each body is shown once a second. A showing is
+//! coded as a *delta* from an earlier one, or as a *key* that stands alone. Each is a *piece*.
 
+mod districts;
 mod encoder;
 mod entropy;
 mod fine;
 mod message;
 mod model;
+mod pieces;
 mod slice;
 mod view;
 
-pub use self::encoder::{CrowdEncoder, Pieces};
+pub use self::encoder::{CodedTick, CrowdEncoder, CrowdLimits};
 pub use self::fine::{Disc, Fine, FineLayer};
 pub use self::message::{CrowdPacket, CrowdWriter, Fragment, Holdings, PieceKind, Receipt, Watch};
+pub use self::pieces::{Code, Held, Pieces};
 pub use self::slice::{Member, Slice, Undecodable};
 pub use self::view::{FarView, Level, SAMPLE_EVERY, SLICES};

@@ -1,9 +1,9 @@
 //! What is expected of one body from one showing to the next.
 //!
 //! There are no trained tables. Every chance is counted in the piece itself, starting from what the slice's last delta
-//! counted, so the code fits any crowd within a second. A key carries those counts.
+//! counted, so the code fits any crowd within a second.
 
-use super::entropy::{Coder, Counts, NumberCounts};
+use super::entropy::{Coder, Counts};
 use super::view::FarView;
 use crate::frame::{unzigzag, zigzag};
 
@@ -22,12 +22,15 @@ const ONSET: usize = EMOTE + 16;
 const SAME_HEIGHT: usize = ONSET + 2 * 4;
 const HEIGHT: usize = SAME_HEIGHT + 2;
 const MOVE: usize = HEIGHT + 32;
-const SPEEDS: usize = 10;
+const SPEEDS: usize = 4;
 const TRENDS: usize = 5;
-const SIDES: usize = 4;
-/// Whether a move is as expected, on which side it is not, and by how much.
-const MOVE_BITS: usize = 8;
-const CONTEXTS: usize = MOVE + SPEEDS * TRENDS * SIDES * MOVE_BITS;
+/// Sets of contexts for a move: those of bodies with a history, and then those of bodies without one.
+const KNOWN: usize = SPEEDS * TRENDS * 2;
+const UNKNOWN: usize = 4;
+/// In each set: whether a move is as expected, on which side it is not, and by how much.
+const MOVE_BITS: usize = 16;
+/// All twice over, as those in a dense crowd sway and the rest walk.
+const CONTEXTS: usize = MOVE + 2 * (KNOWN + UNKNOWN) * MOVE_BITS;
 
 /// The two moves before the one that is coded, newest first.
 pub type Moves = [[i8; 2]; 2];
@@ -53,61 +56,61 @@ impl Model {
         self
     }
 
-    /// Codes the counts themselves.
-    pub fn code(&self, coder: &mut impl Coder) -> Option<Model> {
-        let (mut used, mut numbers) = ([Counts::default(); 2], [NumberCounts::default(); 2]);
-        let mut last_was_used = false;
-        let mut code = |&Counts(counts)| {
-            last_was_used = coder.bit(&mut used[usize::from(last_was_used)], counts != [0; 2]);
-            let counts = if last_was_used {
-                [0, 1].map(|bit| coder.number(&mut numbers[bit], counts[bit]))
-            } else {
-                [0; 2]
-            };
-            counts.iter().all(|&count| count <= MOST_CARRIED).then_some(Counts(counts))
-        };
-        self.0.iter().map(&mut code).collect::<Option<_>>().map(Model)
-    }
-
     pub fn code_stays(&mut self, coder: &mut impl Coder, stays: bool) -> bool {
         coder.bit(&mut self.0[STAYS], stays)
     }
 
     /// A body is expected to go on as it has, and one that is turning or jostled along one axis to be so along both.
     #[inline]
-    pub fn code_move(&mut self, coder: &mut impl Coder, [last, before]: Moves, moved: [i32; 2]) -> [i32; 2] {
-        let pace = |axis: usize| (i32::from(last[axis]).abs() + i32::from(before[axis]).abs()) as usize;
-        let side = |pace: usize| usize::from(pace > 0) + usize::from(pace > 2);
-        let (east, miss) = self.code_along(coder, [last[0], before[0]], side(pace(1)), moved[0]);
-        let north_side = if miss > 1 { 3 } else { side(pace(0) + east.unsigned_abs() as usize) };
-        [east, self.code_along(coder, [last[1], before[1]], north_side, moved[1]).0]
+    pub fn code_move(
+        &mut self,
+        coder: &mut impl Coder,
+        moves: Option<Moves>,
+        is_dense: bool,
+        moved: [i32; 2],
+    ) -> [i32; 2] {
+        let first = usize::from(is_dense) * (KNOWN + UNKNOWN);
+        let Some([last, before]) = moves.map(|moves| moves.map(|it| it.map(i32::from))) else {
+            let east = self.code_miss(coder, first + KNOWN, moved[0]);
+            return [east, self.code_miss(coder, first + KNOWN + 1 + east.abs().min(2) as usize, moved[1])];
+        };
+        let pace = |axis: usize| last[axis].abs() + before[axis].abs();
+        let (east, miss) =
+            self.code_along(coder, [last[0], before[0]], first + usize::from(pace(1) > 2), moved[0]);
+        let is_busy = miss.abs() > 1 || pace(0) + east.abs() > 2;
+        [east, self.code_along(coder, [last[1], before[1]], first + usize::from(is_busy), moved[1]).0]
     }
 
     /// Returns the move, and by how much it was not the expected one.
     #[inline]
-    fn code_along(&mut self, coder: &mut impl Coder, moves: [i8; 2], side: usize, moved: i32) -> (i32, i32) {
-        let (last, before) = (i32::from(moves[0]), i32::from(moves[1]));
+    fn code_along(
+        &mut self,
+        coder: &mut impl Coder,
+        [last, before]: [i32; 2],
+        first: usize,
+        moved: i32,
+    ) -> (i32, i32) {
         // Mirrored, so that east and west share their counts.
         let sign = if (last + before, last) < (0, 0) { -1 } else { 1 };
         let (speed, trend) = (sign * (last + before), (sign * (last - before)).clamp(-2, 2));
         let expected = if (last - before).abs() > 2 { sign * last } else { speed / 2 };
-        let context = ((speed as usize).min(SPEEDS - 2 + speed as usize % 2) * TRENDS + (trend + 2) as usize)
-            * SIDES
-            + side;
-        let counts = &mut self.0[MOVE + context * MOVE_BITS..][..MOVE_BITS];
-        let off = sign * moved - expected;
+        let set = first + 2 * (speed.min(2 + speed % 2) as usize * TRENDS + (trend + 2) as usize);
+        let miss = self.code_miss(coder, set, sign * moved - expected);
+        (sign * (expected + miss), miss)
+    }
+
+    #[inline]
+    fn code_miss(&mut self, coder: &mut impl Coder, set: usize, off: i32) -> i32 {
+        let counts = &mut self.0[MOVE + set * MOVE_BITS..][..MOVE_BITS];
         if !coder.bit(&mut counts[0], off != 0) {
-            return (sign * expected, 0);
+            return 0;
         }
         let is_short = coder.bit(&mut counts[1], off < 0);
         let mut goes_on = |miss: i32| {
-            coder.bit(
-                &mut counts[2 + 2 * (miss as usize - 1).min(2) + usize::from(is_short)],
-                off.abs() > miss,
-            )
+            coder.bit(&mut counts[2 * miss.min(7) as usize + usize::from(is_short)], off.abs() > miss)
         };
         let miss = (1..2 * MOST_MOVE).find(|&miss| !goes_on(miss)).unwrap_or(2 * MOST_MOVE);
-        (sign * (expected + if is_short { -miss } else { miss }), miss)
+        if is_short { -miss } else { miss }
     }
 
     /// Gives `old` with the height, pose and onset of `new`.

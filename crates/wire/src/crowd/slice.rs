@@ -1,4 +1,4 @@
-//! One showing of a slice, and its two codes.
+//! One showing of a slice, and its codes.
 
 use quayside_world::{BodyId, Tick};
 
@@ -13,13 +13,17 @@ const EVEN_BITS: u32 = 4;
 const MOST_LEARNT_BITS: u32 = 6;
 /// Cells have at most this many bits, even at the finest level.
 const CELL_BITS: u32 = 19;
-const FINEST: Level = Level(16);
+const FINEST: Level = Level(8);
+/// In a piece's first byte, beside its periods: the base is taken to have no history.
+const FORGETS: u8 = 128;
+/// A body is in a dense crowd if more than so many of its slice are in its square, of `2^4` cells each way.
+const DENSE_ABOVE: u16 = 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Member {
     pub view: FarView,
-    /// Cells that it has moved east and north in its last period, and in the one before. Zeros where that is unknown.
-    pub moves: Moves,
+    /// Cells that it has moved east and north in its last period, and in the one before. After its first period they are the same.
+    pub moves: Option<Moves>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,23 +45,39 @@ pub enum Undecodable {
 }
 
 impl Slice {
-    /// The first showing. `views` are sorted by number.
+    /// A showing with no history, as a key gives it. `views` are sorted by number.
     pub(super) fn first(tick: Tick, level: Level, views: &[FarView]) -> Slice {
-        let members = views.iter().map(|&view| Member { view, ..Member::default() }).collect();
+        let members = views.iter().map(|&view| Member { view, moves: None }).collect();
         Slice { tick, level, members, model: Model::default() }
     }
 
-    /// A later showing, and the delta that leads to it.
-    pub(super) fn encode_next(&self, tick: Tick, level: Level, views: &[FarView]) -> (Slice, Vec<u8>) {
-        let mut writer = Writer::default();
-        let next = self.code_delta(&mut writer, tick, level, views).expect("the views are within the limits");
-        let delta = next.piece((tick.since(self.tick) / SLICES) as u8, writer);
+    pub(super) fn views(&self) -> Vec<FarView> {
+        self.members.iter().map(|member| member.view).collect()
+    }
+
+    fn without_history(&self) -> Slice {
+        Slice::first(self.tick, self.level, &self.views())
+    }
+
+    /// A later showing, and the delta that leads to it. One that `forgets` needs only this showing's views.
+    pub(super) fn encode_next(
+        &self,
+        forgets: bool,
+        tick: Tick,
+        level: Level,
+        views: &[FarView],
+    ) -> (Slice, Vec<u8>) {
+        let (mut writer, bare) = (Writer::default(), forgets.then(|| self.without_history()));
+        let next = bare.as_ref().unwrap_or(self).code_delta(&mut writer, tick, level, views);
+        let next = next.expect("the views are within the limits");
+        let delta =
+            next.piece((tick.since(self.tick) / SLICES) as u8 | if forgets { FORGETS } else { 0 }, writer);
         (next, delta)
     }
 
     pub(super) fn encode_key(&self) -> Vec<u8> {
         let mut writer = Writer::default();
-        self.code_key(&mut writer).expect("the views are within the limits");
+        code_members(&mut writer, self.tick, &self.views()).expect("the views are within the limits");
         self.piece(0, writer)
     }
 
@@ -73,11 +93,14 @@ impl Slice {
         let (level, mut reader) = (Level(side), Reader::new(code).ok_or(Undecodable::Damaged)?);
         let slice = match periods {
             _ if level < FINEST => None,
-            0 => Slice::first(tick, level, &[]).code_key(&mut reader),
+            0 => code_members(&mut reader, tick, &[]).map(|views| Slice::first(tick, level, &views)),
+            FORGETS => None,
             _ => {
-                let base =
-                    held.filter(|held| tick.0.checked_sub(held.tick.0) == Some(u64::from(periods) * SLICES));
-                base.ok_or(Undecodable::LacksBase)?.code_delta(&mut reader, tick, level, &[])
+                let ticks = u64::from(periods & !FORGETS) * SLICES;
+                let base = held.filter(|held| tick.0.checked_sub(held.tick.0) == Some(ticks));
+                let base = base.ok_or(Undecodable::LacksBase)?;
+                let bare = (periods > FORGETS).then(|| base.without_history());
+                bare.as_ref().unwrap_or(base).code_delta(&mut reader, tick, level, &[])
             }
         };
         slice.filter(|slice| slice.checksum() == u32::from_le_bytes([a, b, c, d])).ok_or(Undecodable::Damaged)
@@ -104,37 +127,38 @@ impl Slice {
         level: Level,
         views: &[FarView],
     ) -> Option<Slice> {
-        let (mut model, periods) = (self.model.clone(), (tick.since(self.tick) / SLICES) as i32);
+        let (mut model, is_leap) = (self.model.clone(), tick > self.tick + SLICES);
         let (mut members, mut joined) = (Vec::with_capacity(self.members.len()), Vec::new());
-        let mut views = views.iter().map(|&view| Member { view, ..Member::default() }).peekable();
+        let (mut views, mut squares) = (views.iter().copied().peekable(), [0u16; 1 << 12]);
+        let square = |view: FarView| ((view.cell[0] >> 4) % 64 + (view.cell[1] >> 4) % 64 * 64) as usize;
+        self.members.iter().for_each(|member| squares[square(member.view)] += 1);
         for &Member { view: mut old, moves } in &self.members {
+            let is_dense = squares[square(old)] > DENSE_ABOVE;
             if level != self.level {
                 old.cell = level.locate(old.body, self.level.middle(old.body, old.cell)).0;
             }
             let moved = |new: &FarView| [0, 1].map(|axis| new.cell[axis] as i32 - old.cell[axis] as i32);
-            joined.extend(std::iter::from_fn(|| views.next_if(|new| new.view.body < old.body)));
-            let is_near = |new: &FarView| moved(new).iter().all(|cells| cells.abs() <= MOST_MOVE);
-            let new = views.next_if(|new| new.view.body == old.body && is_near(&new.view));
+            joined.extend(std::iter::from_fn(|| views.next_if(|new| new.body < old.body)));
+            let new = views.next_if(|new| new.body == old.body && is_in_reach(&moved(new)));
             if model.code_stays(coder, new.is_some()) {
-                let new = new.map_or(old, |new| new.view);
-                let moved = Some(model.code_move(coder, moves, moved(&new))).filter(is_in_reach)?;
+                let new = new.unwrap_or(old);
+                let moved = Some(model.code_move(coder, moves, is_dense, moved(&new))).filter(is_in_reach)?;
                 let cell =
                     [0, 1].map(|axis| old.cell[axis].wrapping_add_signed(moved[axis]) % (1 << CELL_BITS));
-                let view = FarView { cell, ..model.code_deeds(coder, old, new) };
-                members.push(Member { view, moves: [moved.map(|cells| (cells / periods) as i8), moves[0]] });
+                let (view, last) =
+                    (FarView { cell, ..model.code_deeds(coder, old, new) }, moved.map(|it| it as i8));
+                members.push(Member {
+                    view,
+                    moves: (!is_leap).then_some([last, moves.map_or(last, |it| it[0])]),
+                });
             }
         }
         joined.extend(views);
-        members.extend(code_members(coder, tick, &joined)?);
+        members
+            .extend(code_members(coder, tick, &joined)?.into_iter().map(|view| Member { view, moves: None }));
         members.sort_by_key(|member| member.view.body);
-        let model = model.carried_since(&self.model);
+        let model = if is_leap { Model::default() } else { model.carried_since(&self.model) };
         (members.len() <= MOST_MEMBERS).then_some(Slice { tick, level, members, model })
-    }
-
-    /// A reader passes an empty slice of the right tick and level.
-    fn code_key(&self, coder: &mut impl Coder) -> Option<Slice> {
-        let members = code_members(coder, self.tick, &self.members)?;
-        Some(Slice { members, model: self.model.code(coder)?, ..*self })
     }
 }
 
@@ -143,32 +167,22 @@ fn is_in_reach(moved: &[i32; 2]) -> bool {
 }
 
 /// Bodies that the reader knows nothing of: those of a key, or those who have just joined.
-fn code_members(coder: &mut impl Coder, tick: Tick, members: &[Member]) -> Option<Vec<Member>> {
+fn code_members(coder: &mut impl Coder, tick: Tick, members: &[FarView]) -> Option<Vec<FarView>> {
     let count = coder.number(&mut NumberCounts::default(), members.len() as u32) as usize;
     if count == 0 || count > MOST_MEMBERS {
         return (count == 0).then(Vec::new);
     }
-    let furthest = members.iter().flat_map(|member| member.view.cell).max().unwrap_or(0);
+    let furthest = members.iter().flat_map(|view| view.cell).max().unwrap_or(0);
     let mut places = Occupancy::new(coder.even(4, (furthest >> EVEN_BITS | 1).ilog2() + 1));
     let (mut model, mut gaps) = (Model::default(), NumberCounts::default());
     let mut least = tick.0 % SLICES;
     let code = |nth: usize| {
-        let Member { view, moves: [last, before] } = members.get(nth).copied().unwrap_or_default();
+        let view = members.get(nth).copied().unwrap_or_default();
         let gap = coder.number(&mut gaps, (u64::from(view.body.0).saturating_sub(least) / SLICES) as u32);
         let body = BodyId((least + u64::from(gap) * SLICES).try_into().ok()?);
         least = u64::from(body.0) + SLICES;
         let cell = places.code(coder, view.cell);
-        let mut code_move = |earlier: [i8; 2], moved: [i8; 2]| {
-            let moved =
-                Some(model.code_move(coder, [earlier; 2], moved.map(i32::from))).filter(is_in_reach)?;
-            Some(moved.map(|cells| cells as i8))
-        };
-        let before = code_move([0; 2], before)?;
-        let moves = [code_move(before, last)?, before];
-        Some(Member {
-            view: model.code_deeds(coder, FarView { body, cell, ..FarView::default() }, view),
-            moves,
-        })
+        Some(model.code_deeds(coder, FarView { body, cell, ..FarView::default() }, view))
     };
     (0..count).map(code).collect()
 }

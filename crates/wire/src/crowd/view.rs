@@ -12,46 +12,51 @@ pub const SAMPLE_EVERY: u64 = 10;
 const AIRBORNE: u8 = 2;
 const SHOVING: u8 = 4;
 
-/// How finely the crowd is shown: the side of a cell, in a view's steps.
+/// How finely the crowd is shown: the side of a cell, in 64ths of a metre.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Level(pub u8);
 
 impl Level {
     /// 62.5 cm, the coarsest at which 99% of bodies are drawn within 45 cm.
-    pub const USUAL: Level = Level(80);
+    pub const USUAL: Level = Level(40);
+
+    /// The side in a view's steps.
+    #[inline]
+    pub(super) fn steps(self) -> u32 {
+        2 * u32::from(self.0)
+    }
 
     /// Each body has a grid of its own. With one for all, a pit would be drawn as a lattice with several on each point.
     #[inline]
     fn offset(self, body: BodyId) -> [u32; 2] {
         let hash = body.0.wrapping_mul(0x9e37_79b9);
         let hash = (hash ^ hash >> 15).wrapping_mul(0x85eb_ca6b);
-        [hash >> 24, hash >> 16 & 0xff].map(|byte| (byte * u32::from(self.0)) >> 8)
+        [hash >> 24, hash >> 16 & 0xff].map(|byte| (byte * self.steps()) >> 8)
     }
 
     /// The cell of a place, and in which quarter of it the place is, along each axis.
     #[inline]
     pub fn locate(self, body: BodyId, at: [u32; 2]) -> ([u32; 2], [u8; 2]) {
         let offset = self.offset(body);
-        let quarters =
-            [0, 1].map(|axis| at[axis].wrapping_add(offset[axis]).wrapping_mul(4) / u32::from(self.0));
+        let quarters = [0, 1].map(|axis| at[axis].wrapping_add(offset[axis]).wrapping_mul(4) / self.steps());
         (quarters.map(|it| it / 4), quarters.map(|it| (it % 4) as u8))
     }
 
     /// The middle of a cell, in a view's steps.
     pub(super) fn middle(self, body: BodyId, cell: [u32; 2]) -> [u32; 2] {
-        let (offset, side) = (self.offset(body), u32::from(self.0));
+        let (offset, side) = (self.offset(body), self.steps());
         [0, 1].map(|axis| (cell[axis] * side + side / 2).saturating_sub(offset[axis]))
     }
 
     /// The south-west corner of a cell, in metres.
     #[inline]
     pub fn corner(self, body: BodyId, cell: [u32; 2]) -> [f32; 2] {
-        let (offset, side) = (self.offset(body), u32::from(self.0));
+        let (offset, side) = (self.offset(body), self.steps());
         [0, 1].map(|axis| ((cell[axis] * side) as f32 - offset[axis] as f32 - 0.5) / STEPS_PER_METRE as f32)
     }
 
     pub fn metres(self) -> f32 {
-        f32::from(self.0) / STEPS_PER_METRE as f32
+        self.steps() as f32 / STEPS_PER_METRE as f32
     }
 }
 

@@ -1,5 +1,5 @@
 import { unzigzag } from "../wire/list.js";
-import { type Counts, countsFor, NUMBER_CONTEXTS, type RansReader } from "./entropy.js";
+import { type Counts, countsFor, type RansReader } from "./entropy.js";
 
 /** One body of a slice, as it is sent. */
 export interface Member {
@@ -11,7 +11,8 @@ export interface Member {
   height: number;
   pose: number;
   onset: number;
-  /** Cells that it moved in its last period, and in the one before. */
+  /** Cells that it moved in its last period, and in the one before. Unless it `hasMoves` they are unknown, and zeros. */
+  hasMoves: boolean;
   east: number;
   north: number;
   eastBefore: number;
@@ -31,9 +32,12 @@ const ONSET = 59;
 const SAME_HEIGHT = 67;
 const HEIGHT = 69;
 const MOVE = 101;
-const CONTEXTS = MOVE + 10 * 5 * 4 * 8;
+/** Sets of 16 contexts for a move: of bodies with a history, of those without, and both again for a dense crowd. */
+const KNOWN = 40;
+const SETS = KNOWN + 4;
+const CONTEXTS = MOVE + 2 * SETS * 16;
 
-const sideOf = (pace: number) => (pace > 2 ? 2 : pace > 0 ? 1 : 0);
+export const emptyCounts = (): Counts => countsFor(CONTEXTS);
 
 /** What is expected of a body from one showing to the next, learnt as a piece is read. */
 export class Model {
@@ -43,24 +47,13 @@ export class Model {
   /** By how much the last move was not the expected one. */
   #miss = 0;
 
-  constructor(from: RansReader, start = countsFor(CONTEXTS)) {
+  constructor(from: RansReader, start = emptyCounts()) {
     [this.#from, this.#start, this.#counts] = [from, start, start.slice()];
-  }
-
-  /** The counts that a key carries. */
-  static readCounts(from: RansReader): Counts | undefined {
-    const [counts, used, numbers] = [countsFor(CONTEXTS), countsFor(2), countsFor(2 * NUMBER_CONTEXTS)];
-    for (let at = 0, isUsed = 0; at < counts.length; at += 2) {
-      if (!(isUsed = from.bit(used, isUsed))) continue;
-      counts[at] = from.number(numbers, 0);
-      counts[at + 1] = from.number(numbers, NUMBER_CONTEXTS);
-    }
-    return counts.every((count) => count <= MOST_CARRIED) ? counts : undefined;
   }
 
   /** What has been counted, for the next delta to start from. */
   carried(): Counts {
-    const counts = countsFor(CONTEXTS);
+    const counts = emptyCounts();
     for (let at = 0; at < counts.length; at += 2) {
       let zeros = this.#counts[at]! - this.#start[at]!;
       let ones = this.#counts[at + 1]! - this.#start[at + 1]!;
@@ -76,14 +69,28 @@ export class Model {
   }
 
   /** Makes the next move the member's last. Returns whether it is one that a member can make. */
-  move(member: Member): boolean {
-    const { east, north, eastBefore, northBefore } = member;
-    const northPace = Math.abs(north) + Math.abs(northBefore);
-    member.east = this.#along(east, eastBefore, sideOf(northPace));
-    const eastPace = Math.abs(east) + Math.abs(eastBefore) + Math.abs(member.east);
-    member.north = this.#along(north, northBefore, this.#miss > 1 ? 3 : sideOf(eastPace));
-    member.eastBefore = east;
-    member.northBefore = north;
+  move(member: Member, isDense: boolean): boolean {
+    const { east, north, eastBefore, northBefore, hasMoves } = member;
+    const first = isDense ? SETS : 0;
+    if (hasMoves) {
+      member.east = this.#along(
+        east,
+        eastBefore,
+        first + (Math.abs(north) + Math.abs(northBefore) > 2 ? 1 : 0),
+      );
+      const eastPace = Math.abs(east) + Math.abs(eastBefore) + Math.abs(member.east);
+      member.north = this.#along(
+        north,
+        northBefore,
+        first + (Math.abs(this.#miss) > 1 || eastPace > 2 ? 1 : 0),
+      );
+    } else {
+      member.east = this.#readMiss(first + KNOWN);
+      member.north = this.#readMiss(first + KNOWN + 1 + Math.min(2, Math.abs(member.east)));
+    }
+    member.eastBefore = hasMoves ? east : member.east;
+    member.northBefore = hasMoves ? north : member.north;
+    member.hasMoves = true;
     return Math.abs(member.east) <= MOST_MOVE && Math.abs(member.north) <= MOST_MOVE;
   }
 
@@ -102,19 +109,22 @@ export class Model {
       member.height = (member.height + unzigzag(this.#from.number(this.#counts, HEIGHT))) & 0xff;
   }
 
-  #along(last: number, before: number, side: number): number {
+  #along(last: number, before: number, first: number): number {
     const sign = (last + before || last) < 0 ? -1 : 1;
     const speed = sign * (last + before);
     const trend = Math.max(-2, Math.min(2, sign * (last - before)));
     const expected = Math.abs(last - before) > 2 ? sign * last : speed >> 1;
-    const first = MOVE + 8 * (4 * (5 * Math.min(speed, 8 + (speed & 1)) + trend + 2) + side);
-    this.#miss = 0;
-    if (!this.#bit(first)) return (sign * expected) | 0;
+    this.#miss = this.#readMiss(first + 2 * (5 * Math.min(speed, 2 + (speed & 1)) + trend + 2));
+    return (sign * (expected + this.#miss)) | 0;
+  }
+
+  #readMiss(set: number): number {
+    const first = MOVE + 16 * set;
+    if (!this.#bit(first)) return 0;
     const isShort = this.#bit(first + 1);
     let miss = 1;
-    while (miss < 2 * MOST_MOVE && this.#bit(first + 2 * Math.min(miss, 3) + isShort)) miss++;
-    this.#miss = miss;
-    return (sign * (isShort ? expected - miss : expected + miss)) | 0;
+    while (miss < 2 * MOST_MOVE && this.#bit(first + 2 * Math.min(miss, 7) + isShort)) miss++;
+    return isShort ? -miss : miss;
   }
 
   #bit(context: number): number {

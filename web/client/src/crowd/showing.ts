@@ -48,21 +48,28 @@ export function showingOf({ tick, side, members }: Slice, last?: Showing): Showi
   const [metres, periods] = [side / 128, last ? (tick - last.tick) / SLICES : 1];
   let old = 0;
   members.forEach((member, nth) => {
-    const { east, north } = member;
-    const eastward = east + member.eastBefore;
-    const northward = north + member.northBefore;
+    at[3 * nth] = cornerOf(member.body, member.column, side, 0) + metres / 2;
+    at[3 * nth + 1] = cornerOf(member.body, member.row, side, 1) + metres / 2;
+    at[3 * nth + 2] = member.height / 2;
+    while (last && last.body[old]! < member.body) old++;
+    let { east, north, eastBefore, northBefore } = member;
+    // A key or a leap brings no moves, but the showing before may tell them.
+    if (!member.hasMoves && last?.body[old] === member.body) {
+      const cells = (axis: number) =>
+        Math.round((at[3 * nth + axis]! - last.at[3 * old + axis]!) / metres / periods);
+      if (Math.max(Math.abs(cells(0)), Math.abs(cells(1))) * metres < TELEPORTED)
+        ((east = eastBefore = cells(0)), (north = northBefore = cells(1)));
+    }
+    const eastward = east + eastBefore;
+    const northward = north + northBefore;
     body[nth] = member.body;
     pose[nth] = earlierPose[nth] = member.pose;
     onset[nth] = member.onset;
     walks[nth] = Math.max(Math.abs(eastward), Math.abs(northward)) >= 2 && (east || north) ? 1 : 0;
     facing[nth] = walks[nth] ? Math.atan2(northward, eastward) : NaN;
-    at[3 * nth] = cornerOf(member.body, member.column, side, 0) + metres / 2;
-    at[3 * nth + 1] = cornerOf(member.body, member.row, side, 1) + metres / 2;
-    at[3 * nth + 2] = member.height / 2;
     way[3 * nth] = east * metres;
     way[3 * nth + 1] = north * metres;
 
-    while (last && last.body[old]! < member.body) old++;
     if (last?.body[old] !== member.body) return;
     const astray = (axis: number) =>
       Math.abs(at[3 * nth + axis]! - way[3 * nth + axis]! - last.at[3 * old + axis]!);

@@ -1,16 +1,21 @@
 import { type Counts, countsFor, crcWord, NUMBER_CONTEXTS, RansReader } from "./entropy.js";
-import { type Member, Model } from "./model.js";
+import { emptyCounts, type Member, Model } from "./model.js";
 
 /** How many slices the crowd is dealt into, which is also the ticks between two showings of a body. */
 export const SLICES = 30;
 const MOST_MEMBERS = 8192;
 const CELL_MASK = (1 << 19) - 1;
 const FINEST_SIDE = 16;
+/** In a piece's first byte, beside its periods: the base is taken to have no history. */
+const FORGETS = 128;
+/** A body is in a dense crowd if more than so many of its slice are in its square. */
+const DENSE_ABOVE = 10;
+const NO_MOVES = { hasMoves: false, east: 0, north: 0, eastBefore: 0, northBefore: 0 };
 
 /** The bodies whose number equals `tick`, modulo 30, by number. */
 export interface Slice {
   tick: number;
-  /** Of a cell, in 128ths of a metre. */
+  /** Of a cell, in 128ths of a metre. It is sent in 64ths. */
   side: number;
   members: Member[];
   counts: Counts;
@@ -24,18 +29,19 @@ export function gridOffset(body: number, side: number, axis: number): number {
 
 /** Decodes the key or delta of `tick`. `held` is the last showing of that slice. */
 export function decodeSlice(tick: number, piece: Uint8Array, held?: Slice): Slice | "LacksBase" | "Damaged" {
-  const [periods = 0, side = 0] = piece;
-  if (piece.length < 6 || side < FINEST_SIDE) return "Damaged";
+  const [first = 0, level = 0] = piece;
+  const [periods, side] = [first % FORGETS, 2 * level];
+  if (piece.length < 6 || side < FINEST_SIDE || first === FORGETS) return "Damaged";
   if (periods > 0 && held?.tick !== tick - periods * SLICES) return "LacksBase";
   const from = new RansReader(piece.subarray(6));
-  const slice = periods > 0 ? readDelta(from, tick, side, held!) : readKey(from, tick, side);
+  const slice = periods > 0 ? readDelta(from, tick, side, held!, first > FORGETS) : readKey(from, tick, side);
   const checksum = new DataView(piece.buffer, piece.byteOffset).getInt32(2, true);
   return slice && checksumOf(slice) === checksum ? slice : "Damaged";
 }
 
 /** Which members a piece of the fine layer is for, by index, in the order of its `bytes`. */
 export function decodeFine({ side, members }: Slice, piece: Uint8Array) {
-  if (piece.length < 7 || piece[0] !== side || piece[1]! > 31) return;
+  if (piece.length < 7 || 2 * piece[0]! !== side || piece[1]! > 31) return;
   const [shift, radius] = [piece[1]!, piece[6]!];
   const [column, row] = [piece[2]! + 256 * piece[3]!, piece[4]! + 256 * piece[5]!];
   const keys: number[] = [];
@@ -52,7 +58,7 @@ export function decodeFine({ side, members }: Slice, piece: Uint8Array) {
 }
 
 function checksumOf({ tick, side, members }: Slice): number {
-  let crc = crcWord(crcWord(-1, tick), side);
+  let crc = crcWord(crcWord(-1, tick), side / 2);
   for (const { body, column, row, height, pose, onset } of members)
     crc = crcWord(crcWord(crcWord(crcWord(crc, body), column), row), height | (pose << 8) | (onset << 16));
   return ~crc;
@@ -60,16 +66,21 @@ function checksumOf({ tick, side, members }: Slice): number {
 
 function readKey(from: RansReader, tick: number, side: number): Slice | undefined {
   const members = readMembers(from, tick);
-  const counts = members && Model.readCounts(from);
-  return counts && { tick, side, members, counts };
+  return members && { tick, side, members, counts: emptyCounts() };
 }
 
-function readDelta(from: RansReader, tick: number, side: number, base: Slice): Slice | undefined {
-  const [model, periods, members] = [
-    new Model(from, base.counts),
-    (tick - base.tick) / SLICES,
-    [] as Member[],
-  ];
+const squareOf = ({ column, row }: Member) => ((column >> 4) & 63) + 64 * ((row >> 4) & 63);
+
+function readDelta(
+  from: RansReader,
+  tick: number,
+  side: number,
+  base: Slice,
+  forgets: boolean,
+): Slice | undefined {
+  const model = new Model(from, forgets ? emptyCounts() : base.counts);
+  const [isLeap, members, squares] = [tick > base.tick + SLICES, [] as Member[], new Uint16Array(64 * 64)];
+  for (const member of base.members) squares[squareOf(member)]!++;
   const regrid = (body: number, cell: number, axis: number) => {
     const middle = Math.max(0, cell * base.side + (base.side >> 1) - gridOffset(body, base.side, axis));
     return Math.floor((middle + gridOffset(body, side, axis)) / side);
@@ -77,20 +88,20 @@ function readDelta(from: RansReader, tick: number, side: number, base: Slice): S
   for (const old of base.members) {
     if (!model.stays()) continue;
     const member = { ...old };
+    if (forgets) member.hasMoves = false;
     if (side !== base.side)
       [member.column, member.row] = [regrid(old.body, old.column, 0), regrid(old.body, old.row, 1)];
-    if (!model.move(member)) return;
+    if (!model.move(member, squares[squareOf(old)]! > DENSE_ABOVE)) return;
     member.column = (member.column + member.east) & CELL_MASK;
     member.row = (member.row + member.north) & CELL_MASK;
-    member.east = (member.east / periods) | 0;
-    member.north = (member.north / periods) | 0;
+    if (isLeap) Object.assign(member, NO_MOVES);
     model.deeds(member);
     members.push(member);
   }
   const joined = readMembers(from, tick);
   if (!joined || members.push(...joined) > MOST_MEMBERS) return;
   if (joined.length > 0) members.sort((one, other) => one.body - other.body);
-  return { tick, side, members, counts: model.carried() };
+  return { tick, side, members, counts: isLeap ? emptyCounts() : model.carried() };
 }
 
 /** Bodies that the reader knows nothing of: those of a key, or those who have just joined. */
@@ -112,22 +123,8 @@ function readMembers(from: RansReader, tick: number): Member[] | undefined {
     }
     column = (column << evenBits) | from.even(evenBits);
     row = (row << evenBits) | from.even(evenBits);
-    const member = {
-      body,
-      column,
-      row,
-      height: 0,
-      pose: 0,
-      onset: 0,
-      east: 0,
-      north: 0,
-      eastBefore: 0,
-      northBefore: 0,
-    };
-    if (body > 0xffff_ffff || !model.move(member)) return;
-    member.eastBefore = member.east;
-    member.northBefore = member.north;
-    if (!model.move(member)) return;
+    const member = { body, column, row, height: 0, pose: 0, onset: 0, ...NO_MOVES };
+    if (body > 0xffff_ffff) return;
     model.deeds(member);
     members.push(member);
     least = body + SLICES;

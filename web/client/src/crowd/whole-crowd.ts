@@ -1,10 +1,12 @@
 import { leaversOf, type Showing } from "./showing.js";
 import { SLICES } from "./slice.js";
 
-/** Enough for the longest delay, with the newest a second after the tick that is drawn. */
-const KEPT_SHOWINGS = 4;
-/** A slice that has not been shown for this long is no longer drawn. */
+/** Enough for the longest delay, and for one from before the tick that is drawn. */
+const KEPT_SHOWINGS = 5;
+/** While the whole stream stands still, as when a gate has failed, the crowd stays for this long. */
 const STALE_TICKS = 8 * SLICES;
+/** A slice has been given up once another has had this many showings since its last. */
+const PASSED_OVER = 3;
 const AIRBORNE = 2;
 const JUMP_TICKS = 13;
 const JUMP_METRES = 0.23;
@@ -38,13 +40,18 @@ export class WholeCrowd {
   readonly #leavers = new WeakMap<Showing, Showing>();
   /** Where each slice starts in the arrays, then where its leavers do, and at last where they all end. */
   readonly #starts = new Uint32Array(2 * SLICES + 1);
+  /** A slice whose last showing is before this tick has been given up. */
+  #passed = -1;
 
   /** Takes what a client's `crowd` update holds. */
   add(showing: Showing): void {
-    const earlier = this.#showings[showing.tick % SLICES]!.filter((it) => it.tick < showing.tick);
+    const earlier = this.#showings[showing.tick % SLICES]!.filter(
+      (it) => it.tick < showing.tick && it.tick + STALE_TICKS > showing.tick,
+    );
     const leavers = earlier.length > 0 && leaversOf(earlier.at(-1)!, showing);
     if (leavers) this.#leavers.set(showing, leavers);
     this.#showings[showing.tick % SLICES] = [...earlier, showing].slice(-KEPT_SHOWINGS);
+    this.#passed = Math.max(...this.#showings.map((it) => it.at(-PASSED_OVER)?.tick ?? -1));
   }
 
   /**
@@ -94,9 +101,11 @@ export class WholeCrowd {
 
   #showingFor(slice: number, tick: number): Showing | undefined {
     const showings = this.#showings[slice]!;
+    // Nothing says how they came to where the first showing has them.
+    if (showings.length === 0 || tick < showings[0]!.tick) return undefined;
     for (let nth = 0; nth < showings.length; nth++) if (showings[nth]!.tick >= tick) return showings[nth];
-    const last = showings.at(-1);
-    return last && tick < last.tick + STALE_TICKS ? last : undefined;
+    const last = showings.at(-1)!;
+    return tick < last.tick + (last.tick < this.#passed ? SLICES : STALE_TICKS) ? last : undefined;
   }
 
   #grow(room: number): void {

@@ -151,8 +151,7 @@ impl Traffic {
 
     /// How many bytes may go on filling a packet, if the next frame comes so many ticks from now.
     pub fn left_over(&mut self, now: Time, ticks: usize) -> usize {
-        let headroom =
-            self.headroom(now).saturating_sub(if now < self.moves_by { FOR_THE_NEW_GATE } else { 0 });
+        let headroom = self.headroom(now);
         // The oldest slots will have gone by then, though the frame may be a little early.
         let gone = (1..2 * ticks as u64)
             .map(|nth| usize::from(self.slots[((self.latest_slot + nth) % SLOTS) as usize]));
@@ -170,11 +169,12 @@ impl Traffic {
 
     /// How many bytes may be spent on what is urgent, whatever the pace.
     pub fn headroom(&mut self, now: Time) -> usize {
+        let for_a_move = if now < self.moves_by { FOR_THE_NEW_GATE } else { 0 };
         let is_covered = now < self.covered_until && !self.is_low();
         let for_a_late_partner = if is_covered { KEPT_FREE_FOR_A_LATE_PARTNER } else { 0 };
         self.room(now).saturating_sub(
             usize::from(self.kept_free).saturating_sub(self.reserved()).max(self.reserved())
-                + for_a_late_partner,
+                + for_a_late_partner.max(for_a_move),
         )
     }
 

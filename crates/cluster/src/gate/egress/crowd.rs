@@ -1,11 +1,13 @@
 //! The whole crowd, for one player. It encodes nothing: it chooses which shared bytes fill the rest of each packet.
 //!
-//! The order is: what was lost, deltas, a key for a slice that the player lacks, and the fine layer around them. A newcomer
+//! The order is: what was lost, deltas, a key or a leap for a slice that the player lacks, and the fine layer around them. A newcomer
 //! is sent no deltas for the slices that they lack, and that is what pays for their keys.
 
 use std::collections::VecDeque;
 
-use quayside_wire::{CrowdWriter, FarView, Fragment, Holdings, PieceKind, Receipt, SLICES};
+use quayside_wire::{
+    Code, CrowdWriter, FarView, Fragment, Held, Holdings, PieceKind, Receipt, SLICES, STEPS_PER_METRE,
+};
 use quayside_world::Tick;
 
 use crate::gate::view::PieceRing;
@@ -13,10 +15,14 @@ use crate::gate::view::PieceRing;
 const ALL: u32 = (1 << SLICES) - 1;
 /// Slices are taken on while their deltas would use less than this share of the room.
 const FULLEST: f32 = 0.97;
-/// A key costs what seven deltas do, so a slice is given up only when its delta has waited this many ticks, or the second
+/// A slice is given up when its delta has waited this many ticks, or the second
 /// number if there is no room to catch up in.
 const LONGEST_WAIT: u64 = 75;
 const LONGEST_HOPELESS_WAIT: u64 = 20;
+/// The room is averaged over so many frames. Until half of them have been sent, it says nothing against any slice.
+const ROOM_OVER_FRAMES: u8 = 90;
+/// Another district costs a key for each slice, so its centre must be this many steps nearer.
+const DISTRICT_MARGIN: u64 = 6 * STEPS_PER_METRE as u64;
 /// For this many ticks after the end of a key, the player is not expected to say that they hold it.
 const KEY_GRACE: u64 = 3 * SLICES;
 /// A message is taken for lost once the player has one that is this much later.
@@ -33,18 +39,29 @@ const WIDEST_FINE: u8 = 16;
 #[derive(Clone, Copy, Debug)]
 struct Span {
     tick: Tick,
-    kind: PieceKind,
+    district: u8,
+    code: Code,
     from: u16,
     to: u16,
     /// Of the message that it went in.
     serial: u16,
 }
 
+/// The last showing of a slice that the player has been sent, or holds.
+#[derive(Clone, Copy, Debug)]
+struct Shown {
+    held: Held,
+    /// Unknown if another gate sent it.
+    district: Option<u8>,
+}
+
 #[derive(Debug, Default)]
 pub struct CrowdSender {
-    /// By slice: whether the player is sent its deltas, and the last showing that they have been sent or hold.
+    /// By slice: whether the player is sent its deltas.
     follows: u32,
-    shown: [Tick; SLICES as usize],
+    shown: [Option<Shown>; SLICES as usize],
+    /// Where the player looks from.
+    at: Option<[u32; 2]>,
     /// The first tick whose delta has not been considered.
     cursor: Tick,
     delta: Option<Span>,
@@ -58,6 +75,8 @@ pub struct CrowdSender {
     /// In bytes a tick.
     mean_room: f32,
     frames: u8,
+    /// It has been sending keys, and has not run out of those that there is room for.
+    is_joining: bool,
     next_fine: Tick,
     fine_radius: u8,
 }
@@ -72,7 +91,7 @@ impl CrowdSender {
             .flat_map(Holdings::ticks)
             .filter(|tick| *tick + SLICES + LONGEST_WAIT > pieces.newest())
         {
-            sender.follow(tick);
+            sender.follow(Shown { held: Held::in_full(tick), district: None });
             sender.cursor = sender.cursor.min(tick + SLICES);
         }
         sender
@@ -84,36 +103,52 @@ impl CrowdSender {
             let slice = FarView::slice_of_tick(tick);
             held |= 1 << slice;
             // What the gate before had sent may arrive after this one has begun.
-            self.shown[slice] = self.shown[slice].max(tick);
+            if self.shown_tick(tick) < Some(tick) {
+                self.shown[slice] = Some(Shown { held: Held::in_full(tick), district: None });
+            }
         }
         if pieces.newest() > self.keyed.1 + KEY_GRACE && self.key.is_none() {
             self.keyed.0 = 0;
         }
-        self.follows &= held | self.keyed.0;
+        let sound = held | self.keyed.0;
+        self.follows &= sound;
+        if sound != ALL {
+            (0..SLICES as usize)
+                .filter(|slice| sound >> slice & 1 == 0)
+                .for_each(|slice| self.shown[slice] = None);
+        }
     }
 
     /// `next_serial` is that of the next message.
     pub fn hear_receipt(&mut self, receipt: Receipt, next_serial: u16) {
-        let is_far = next_serial.wrapping_sub(receipt.serial) > FAR_IN_MESSAGES;
+        // Until they have every slice, keys are the better use of the room.
+        let is_far = next_serial.wrapping_sub(receipt.serial) > FAR_IN_MESSAGES && !self.is_joining;
         let age = |span: &Span| receipt.serial.wrapping_sub(span.serial) as i16;
         while let Some(span) = self.in_flight.pop_front_if(|span| age(span) >= OVERTAKEN_BY as i16) {
             let is_lost = receipt.heard.checked_shr(age(&span) as u32).is_some_and(|heard| heard & 1 == 0);
             if is_lost && self.repairs.len() + self.second_copies.len() < MOST_IN_FLIGHT {
                 self.repairs.push_back(span);
                 let second = Span { serial: next_serial.wrapping_add(SECOND_COPY_AFTER), ..span };
-                self.second_copies.extend((is_far && span.kind == PieceKind::Delta).then_some(second));
+                self.second_copies.extend((is_far && span.code != Code::Key).then_some(second));
             }
         }
     }
 
     /// Notes that a frame has left this many bytes for each of the ticks that it covers.
     pub fn note_room(&mut self, bytes_a_tick: usize) {
-        self.frames = self.frames.saturating_add(1).min(45);
+        self.frames = self.frames.saturating_add(1).min(ROOM_OVER_FRAMES);
         self.mean_room += (bytes_a_tick as f32 - self.mean_room) / f32::from(self.frames);
     }
 
     /// Fills the message with this `serial`. Returns whether nothing is left to send, but for the fine layer.
-    pub fn fill(&mut self, pieces: &PieceRing, serial: u16, writer: &mut CrowdWriter) -> bool {
+    pub fn fill(
+        &mut self,
+        pieces: &PieceRing,
+        at: Option<[u32; 2]>,
+        serial: u16,
+        writer: &mut CrowdWriter,
+    ) -> bool {
+        self.at = at.or(self.at);
         self.shed(pieces);
         while let Some(span) =
             self.second_copies.pop_front_if(|span| serial.wrapping_sub(span.serial) as i16 >= 0)
@@ -135,15 +170,22 @@ impl CrowdSender {
         while let Some(span) = self.key.take().or_else(|| self.next_key(pieces)) {
             (self.key, self.keyed.1) = (self.write(span, pieces, serial, writer), pieces.newest());
             if self.key.is_some() {
+                self.is_joining = self.follows != ALL;
                 return false;
             }
         }
+        self.is_joining = false;
         true
     }
 
-    fn follow(&mut self, tick: Tick) {
-        let slice = FarView::slice_of_tick(tick);
-        (self.follows, self.shown[slice]) = (self.follows | 1 << slice, tick);
+    fn follow(&mut self, shown: Shown) {
+        let slice = FarView::slice_of_tick(shown.held.tick);
+        (self.follows, self.shown[slice]) = (self.follows | 1 << slice, Some(shown));
+    }
+
+    /// Of the slice that this tick shows.
+    fn shown_tick(&self, tick: Tick) -> Option<Tick> {
+        self.shown[FarView::slice_of_tick(tick)].map(|shown| shown.held.tick)
     }
 
     fn give_up(&mut self, tick: Tick) {
@@ -159,10 +201,11 @@ impl CrowdSender {
     fn shed(&mut self, pieces: &PieceRing) {
         self.cursor = self.cursor.max(pieces.newest() - (LONGEST_WAIT + SLICES));
         loop {
-            let is_hopeless = || self.load(self.follows.count_ones(), pieces) > 1.0;
+            let is_hopeless =
+                || self.frames >= ROOM_OVER_FRAMES / 2 && self.load(self.follows.count_ones(), pieces) > 1.0;
             match pieces.newest().since(self.cursor) {
                 waited if waited > LONGEST_WAIT || (waited > LONGEST_HOPELESS_WAIT && is_hopeless()) => {
-                    if self.shown[FarView::slice_of_tick(self.cursor)] < self.cursor {
+                    if self.shown_tick(self.cursor) < Some(self.cursor) {
                         self.give_up(self.cursor);
                     }
                     self.cursor = self.cursor.next();
@@ -174,36 +217,62 @@ impl CrowdSender {
 
     fn next_delta(&mut self, pieces: &PieceRing) -> Option<Span> {
         while self.cursor <= pieces.newest() {
-            let (tick, slice) = (self.cursor, FarView::slice_of_tick(self.cursor));
+            let tick = self.cursor;
             self.cursor = tick.next();
-            match pieces.get(tick).filter(|_| self.follows >> slice & 1 == 1 && self.shown[slice] < tick) {
-                Some(made) if made.base == Some(self.shown[slice]) => {
-                    self.shown[slice] = tick;
-                    return Some(Span {
-                        tick,
-                        kind: PieceKind::Delta,
-                        from: 0,
-                        to: made.delta.len() as u16,
-                        serial: 0,
-                    });
-                }
-                Some(_) => self.give_up(tick),
-                None => {}
+            if self.follows >> FarView::slice_of_tick(tick) & 1 == 0 || self.shown_tick(tick) >= Some(tick) {
+                continue;
             }
+            // Only a player who has been sent everything can afford to change district.
+            let is_up_to_date = tick == pieces.newest() && self.follows == ALL && self.key.is_none();
+            let Some((span, shown)) = self.plan(tick, is_up_to_date, pieces) else { continue };
+            // One who is behind skips to the newest showing, if that is shorter than going through each.
+            let periods = pieces.newest().since(tick) / SLICES;
+            let leap = (periods > 0).then(|| self.plan(tick + periods * SLICES, false, pieces)).flatten();
+            let is_shorter = |(leap, _): &(Span, _)| u64::from(leap.to) < (periods + 1) * u64::from(span.to);
+            let (span, shown) = leap.filter(is_shorter).unwrap_or((span, shown));
+            if span.code == Code::Key && !is_up_to_date {
+                self.give_up(tick);
+                continue;
+            }
+            self.follow(shown);
+            return Some(span);
         }
         None
     }
 
+    /// Takes on a slice. One that was given up lately needs only a leap, and comes first.
     fn next_key(&mut self, pieces: &PieceRing) -> Option<Span> {
         if self.follows == ALL || self.load(self.follows.count_ones() + 1, pieces) > FULLEST {
             return None;
         }
         let newest_first = (pieces.newest() - (SLICES - 1)).through(pieces.newest()).rev();
-        let mut lacking = newest_first.filter(|&tick| self.follows >> FarView::slice_of_tick(tick) & 1 == 0);
-        let made = lacking.find_map(|tick| pieces.get(tick))?;
-        self.follow(made.tick);
-        self.keyed.0 |= 1 << FarView::slice_of_tick(made.tick);
-        Some(Span { tick: made.tick, kind: PieceKind::Key, from: 0, to: made.key.len() as u16, serial: 0 })
+        let lacking = newest_first.filter(|&tick| {
+            let is_followed = self.follows >> FarView::slice_of_tick(tick) & 1 == 1;
+            !is_followed && self.shown_tick(tick) < Some(tick) && pieces.get(tick).is_some()
+        });
+        let tick = lacking.min_by_key(|&tick| self.shown_tick(tick).is_none())?;
+        let (span, shown) = self.plan(tick, false, pieces)?;
+        self.follow(shown);
+        self.keyed.0 |= 1 << FarView::slice_of_tick(tick);
+        Some(span)
+    }
+
+    /// The piece that would bring the player to a showing.
+    #[inline]
+    fn plan(&self, tick: Tick, may_change_district: bool, pieces: &PieceRing) -> Option<(Span, Shown)> {
+        let (coded, shown) = (pieces.get(tick)?, self.shown[FarView::slice_of_tick(tick)]);
+        let present = shown.and_then(|shown| shown.district);
+        let district = match (self.at, present) {
+            (Some(at), _) if may_change_district || present.is_none() => {
+                coded.district_for(at, present, DISTRICT_MARGIN)
+            }
+            _ => present.unwrap_or(0),
+        };
+        let (made, base) =
+            (coded.district(district), shown.filter(|_| present.is_none_or(|it| it == district)));
+        let (code, held) = made.code_from(base.map(|shown| shown.held));
+        let span = Span { tick, district, code, from: 0, to: made.bytes(code).len() as u16, serial: 0 };
+        Some((span, Shown { held, district: Some(district) }))
     }
 
     /// Returns what of it did not fit.
@@ -214,12 +283,14 @@ impl CrowdSender {
         serial: u16,
         writer: &mut CrowdWriter,
     ) -> Option<Span> {
-        let Span { tick, kind, from, .. } = span;
-        let Some(made) = pieces.get(tick) else {
+        let Span { tick, district, code, from, .. } = span;
+        let Some(coded) = pieces.get(tick) else {
             self.give_up(tick);
+            self.shown[FarView::slice_of_tick(tick)] = None;
             return None;
         };
-        let piece = if kind == PieceKind::Key { &made.key } else { &made.delta };
+        let piece = coded.district(district).bytes(code);
+        let kind = if code == Code::Key { PieceKind::Key } else { PieceKind::Delta };
         let to = span.to.min(from.saturating_add(writer.room() as u16));
         if to > from {
             let (bytes, is_last) = (&piece[from.into()..to.into()], usize::from(to) == piece.len());
@@ -233,19 +304,19 @@ impl CrowdSender {
     }
 
     /// Sends the widest disc that fits, of the next tick that has had none.
-    pub fn add_fine(&mut self, pieces: &PieceRing, at: [u32; 2], writer: &mut CrowdWriter) {
+    pub fn add_fine(&mut self, pieces: &PieceRing, writer: &mut CrowdWriter) {
         self.next_fine = self.next_fine.max(pieces.newest() - 3);
-        let is_shown = |tick: &Tick| self.shown[FarView::slice_of_tick(*tick)] == *tick;
-        let Some(made) =
-            self.next_fine.through(pieces.newest()).find(is_shown).and_then(|tick| pieces.get(tick))
+        let shown = |tick: Tick| {
+            let shown = self.shown[FarView::slice_of_tick(tick)].filter(|shown| shown.held.tick == tick)?;
+            Some((tick, &pieces.get(tick)?.district(shown.district?).fine))
+        };
+        let Some((at, (tick, fine))) = self.at.zip(self.next_fine.through(pieces.newest()).find_map(shown))
         else {
             return;
         };
         let mut radii = (1..=WIDEST_FINE.min(self.fine_radius + 1)).rev();
-        if let Some(radius) =
-            radii.find(|&radius| writer.fine(made.tick, &made.fine, made.fine.disc(at, radius)))
-        {
-            (self.fine_radius, self.next_fine) = (radius, made.tick.next());
+        if let Some(radius) = radii.find(|&radius| writer.fine(tick, fine, fine.disc(at, radius))) {
+            (self.fine_radius, self.next_fine) = (radius, tick.next());
         }
     }
 }

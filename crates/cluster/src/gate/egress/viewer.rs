@@ -69,10 +69,10 @@ pub fn fill_packet(
     let mut writer =
         CrowdWriter::new(player.seat, viewer.attempt as u8, serial, pieces.newest(), room, packet);
     if let Some(crowd) = &mut viewer.crowd {
-        let at = viewer.camera.or(player.sight.finals.at);
-        if crowd.fill(pieces, serial, &mut writer) {
+        let at = viewer.camera.or(player.sight.finals.at).or(player.sight.near.at);
+        if crowd.fill(pieces, at, serial, &mut writer) {
             writer.end_within(player.traffic.left_for_detail());
-            at.into_iter().for_each(|at| crowd.add_fine(pieces, at, &mut writer));
+            crowd.add_fine(pieces, &mut writer);
         }
     }
     player.traffic.spend(now, writer.bytes());

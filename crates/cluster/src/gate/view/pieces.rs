@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Fragment, Pieces, SLICES};
+use quayside_wire::{Code, CodedTick, Fragment, SLICES};
 use quayside_world::Tick;
 
 /// Long enough for a key to reach a player who has little room for it.
@@ -10,7 +10,7 @@ const KEPT_TICKS: u64 = 5 * SLICES;
 
 #[derive(Debug)]
 pub struct PieceRing {
-    ring: Vec<Option<Arc<Pieces>>>,
+    ring: Vec<Option<(Tick, Arc<CodedTick>)>>,
     newest: Tick,
     mean_delta: f32,
 }
@@ -22,12 +22,14 @@ impl Default for PieceRing {
 }
 
 impl PieceRing {
-    pub fn add(&mut self, pieces: Arc<Pieces>) {
-        self.newest = pieces.tick;
-        self.ring[(self.newest.0 % KEPT_TICKS) as usize] = Some(pieces);
-        let deltas = (self.newest - (SLICES - 1)).through(self.newest).filter_map(|tick| self.get(tick));
-        let bytes: usize = deltas.map(|pieces| pieces.delta.len() + 2 * Fragment::HEADER_BYTES).sum();
-        self.mean_delta = bytes as f32 / SLICES as f32;
+    pub fn add(&mut self, coded: Arc<CodedTick>) {
+        self.newest = coded.tick();
+        self.ring[(self.newest.0 % KEPT_TICKS) as usize] = Some((self.newest, coded));
+        let last_period = (self.newest - (SLICES - 1)).through(self.newest).filter_map(|tick| self.get(tick));
+        // Districts are held to the same size.
+        let deltas =
+            last_period.map(|coded| coded.district(0).bytes(Code::Usual).len() + 2 * Fragment::HEADER_BYTES);
+        self.mean_delta = deltas.sum::<usize>() as f32 / SLICES as f32;
     }
 
     pub fn newest(&self) -> Tick {
@@ -35,9 +37,9 @@ impl PieceRing {
     }
 
     #[inline]
-    pub fn get(&self, tick: Tick) -> Option<&Pieces> {
-        let pieces = self.ring[(tick.0 % KEPT_TICKS) as usize].as_deref();
-        pieces.filter(|pieces| pieces.tick == tick && self.newest.since(tick) < KEPT_TICKS)
+    pub fn get(&self, tick: Tick) -> Option<&CodedTick> {
+        let (held, coded) = self.ring[(tick.0 % KEPT_TICKS) as usize].as_ref()?;
+        (*held == tick && self.newest.since(tick) < KEPT_TICKS).then_some(coded)
     }
 
     /// What it has lately taken, in bytes a tick, to follow every slice.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use quayside_wire::{Missed, Pieces};
+use quayside_wire::{CodedTick, Missed};
 use quayside_world::{BodyId, Place, Tick};
 
 use super::coarse::CoarseGrid;
@@ -18,7 +18,7 @@ pub enum Snapshot {
     Final(Arc<FinalView>),
     Grid(Arc<CoarseGrid>),
     Cues(Arc<CueSheet>),
-    Pieces(Arc<Pieces>),
+    Pieces(Arc<CodedTick>),
 }
 
 #[derive(Debug, Default)]

@@ -1,0 +1,39 @@
+//! A crowd that is too large for a player's line is sent as overlapping *districts*. Each is the bodies nearest to a centre, and
+//! is coded as if they were the whole crowd. A player is sent the one whose centre is nearest to them.
+//!
+//! Centres and members follow from the showing alone, so all gates agree on them.
+
+use crate::View;
+
+/// Centres lie in this many bands from south to north, and each band has so many from west to east.
+const BANDS: usize = 4;
+const COLUMNS: usize = 3;
+pub const DISTRICTS: usize = BANDS * COLUMNS;
+
+/// The middles of equal shares of the crowd, so that they are closest together where most players are.
+pub fn centres(views: &[View]) -> [[u32; 2]; DISTRICTS] {
+    let (mut places, mut centres) =
+        (Vec::from_iter(views.iter().map(|it| [it.x, it.y])), [[0; 2]; DISTRICTS]);
+    places.sort_unstable_by_key(|&[x, y]| (y, x));
+    let in_a_band = places.len().div_ceil(BANDS).max(1);
+    for (band, centres) in places.chunks_mut(in_a_band).zip(centres.chunks_mut(COLUMNS)) {
+        band.sort_unstable();
+        for (share, centre) in band.chunks(band.len().div_ceil(COLUMNS)).zip(centres) {
+            let sum = |axis: usize| share.iter().map(|at| u64::from(at[axis])).sum::<u64>();
+            *centre = [0, 1].map(|axis| (sum(axis) / share.len() as u64) as u32);
+        }
+    }
+    centres
+}
+
+pub fn square_between(one: [u32; 2], other: [u32; 2]) -> u64 {
+    (0..2).map(|axis| u64::from(one[axis].abs_diff(other[axis])).pow(2)).sum()
+}
+
+/// The indices of the `most` views that are nearest to the centre, in order.
+pub fn nearest(views: &[View], centre: [u32; 2], most: usize) -> Vec<usize> {
+    let rank = |nth: usize| (square_between([views[nth].x, views[nth].y], centre), nth);
+    let mut ranks = Vec::from_iter((0..views.len()).map(rank));
+    let edge = (most < ranks.len()).then(|| *ranks.select_nth_unstable(most).1);
+    (0..views.len()).filter(|&nth| edge.is_none_or(|edge| rank(nth) < edge)).collect()
+}

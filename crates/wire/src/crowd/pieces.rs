@@ -1,0 +1,134 @@
+//! The codes of one showing. Nearly everyone needs the same delta. The others are made by whoever first asks for them.
+
+use std::sync::{Arc, OnceLock};
+
+use quayside_world::Tick;
+
+use super::fine::FineLayer;
+use super::slice::Slice;
+use super::view::SLICES;
+
+/// A delta can start from a showing that is this many periods earlier.
+pub const LONGEST_LEAP: usize = 5;
+/// After so many deltas in a row, all who hold a showing have the same history of it, however they began.
+const FULL_HISTORY: u8 = 3;
+
+/// What a player has of one slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    pub tick: Tick,
+    /// How many deltas of one period have led to it, up to [`FULL_HISTORY`].
+    history: u8,
+}
+
+impl Held {
+    /// For one who has been following it for some time.
+    pub fn in_full(tick: Tick) -> Held {
+        Held { tick, history: FULL_HISTORY }
+    }
+
+    pub(super) fn without_history(tick: Tick) -> Held {
+        Held { tick, history: 0 }
+    }
+
+    pub(super) fn is_full(self) -> bool {
+        self.history == FULL_HISTORY
+    }
+
+    /// Whether the next delta, to `tick`, has no history to use.
+    pub(super) fn forgets(self, tick: Tick) -> bool {
+        self.history == 0 || self.tick + SLICES != tick
+    }
+
+    pub(super) fn next(self, tick: Tick) -> Held {
+        let history = if self.tick + SLICES == tick { FULL_HISTORY.min(self.history + 1) } else { 0 };
+        Held { tick, history }
+    }
+}
+
+/// One of the ways to send a showing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Code {
+    Key,
+    /// The delta of those who have had every showing.
+    Usual,
+    /// For those who have had only so many deltas since a key or a leap. Leaving history out of keys makes them
+    /// 30% shorter, and these only a little longer.
+    Early(u8),
+    /// A delta over so many periods, for those who have missed some.
+    Leap(u8),
+}
+
+/// All that is made of one showing.
+#[derive(Debug)]
+pub struct Pieces {
+    pub(super) slice: Arc<Slice>,
+    /// The showings before it, newest first.
+    pub(super) earlier: Vec<Arc<Slice>>,
+    /// What the usual delta starts from, and that delta.
+    pub(super) usual: Option<(Held, Vec<u8>)>,
+    pub(super) others: [OnceLock<Vec<u8>>; FULL_HISTORY as usize + LONGEST_LEAP],
+    pub fine: FineLayer,
+}
+
+impl Pieces {
+    pub fn tick(&self) -> Tick {
+        self.slice.tick
+    }
+
+    /// How to send it to a player, and what they then hold.
+    #[inline]
+    pub fn code_from(&self, held: Option<Held>) -> (Code, Held) {
+        let (tick, usual) = (self.tick(), self.usual.as_ref().map(|(from, _)| *from));
+        let Some(mut held) = held.filter(|held| self.earlier.iter().any(|it| it.tick == held.tick)) else {
+            return (Code::Key, Held::without_history(tick));
+        };
+        // They have a history that this encoder lacks.
+        if held.tick + SLICES != tick || usual.is_none_or(|usual| usual.history < held.history) {
+            held.history = 0;
+        }
+        let code = match tick.since(held.tick) / SLICES {
+            _ if usual
+                .is_some_and(|usual| usual == held || (usual.tick == held.tick && usual.forgets(tick))) =>
+            {
+                Code::Usual
+            }
+            1 => Code::Early(held.history),
+            periods => Code::Leap(periods as u8),
+        };
+        (code, held.next(tick))
+    }
+
+    /// The code must be a key, or one that [`Pieces::code_from`] has given. The usual delta of a first showing is empty.
+    #[inline]
+    pub fn bytes(&self, code: Code) -> &[u8] {
+        let nth = match code {
+            Code::Usual => return self.usual.as_ref().map_or(&[], |(_, delta)| delta),
+            Code::Key => 0,
+            Code::Early(history) => 1 + history,
+            Code::Leap(periods) => FULL_HISTORY + periods - 1,
+        };
+        self.others[usize::from(nth)].get_or_init(|| self.encode(code))
+    }
+
+    #[cold]
+    fn encode(&self, code: Code) -> Vec<u8> {
+        let step =
+            |from: &Slice, forgets, to: &Slice| from.encode_next(forgets, to.tick, to.level, &to.views());
+        match code {
+            Code::Key | Code::Usual => self.slice.encode_key(),
+            Code::Leap(periods) => {
+                let base =
+                    self.earlier.iter().find(|it| it.tick + u64::from(periods) * SLICES == self.tick());
+                step(base.expect("it was offered"), true, &self.slice).1
+            }
+            Code::Early(history) => {
+                // Goes the way that the player has come.
+                let (since, first) = (&self.earlier[..history.into()], &self.earlier[usize::from(history)]);
+                let mut path = since.iter().rev().chain([&self.slice]);
+                let start = step(first, true, path.next().expect("it ends in this showing"));
+                path.fold(start, |(held, _), next| step(&held, false, next)).1
+            }
+        }
+    }
+}

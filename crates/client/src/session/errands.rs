@@ -140,7 +140,8 @@ impl Session {
                 }
                 Kind::AnyGate => Up::StandBy { ticket }.encode(seat, out),
                 Kind::Partner => {
-                    Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out)
+                    Up::Hello { version: VERSION, attempt, session, purpose, ticket }.encode(seat, out);
+                    self.viewing.write_for_partner(attempt, seat, out);
                 }
                 Kind::FormerPartner => {}
             }
@@ -162,10 +163,6 @@ impl Session {
     ) -> Result<(), Malformed> {
         for envelope in envelopes(packet) {
             match Down::decode(envelope?)? {
-                Some(Down::Welcome(_)) if self.viewing.has_lower_budget() => {
-                    self.standby.on_ready(now);
-                    self.standby.ask_at_once(now);
-                }
                 Some(Down::Ready | Down::Welcome(_) | Down::Pong(_)) => self.standby.on_ready(now),
                 Some(Down::Close(_) | Down::Left { .. }) => self.standby.on_refused(),
                 Some(Down::Frame(frame)) => {

@@ -113,14 +113,10 @@ impl Viewing {
         }
     }
 
-    pub fn has_lower_budget(&self) -> bool {
-        self.budget_kbit < *Watch::BUDGETS_KBIT.end()
-    }
-
     /// A partner needs only the budget.
     pub fn write_for_partner(&self, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
         let (budget_kbit, (wants_crowd, camera, receipt, holdings)) = (self.budget_kbit, Default::default());
-        if self.has_lower_budget() {
+        if budget_kbit < *Watch::BUDGETS_KBIT.end() {
             Up::Watch(Watch { attempt, budget_kbit, wants_crowd, camera, receipt, holdings })
                 .encode(seat, out);
         }

@@ -142,7 +142,12 @@ impl Frontend {
                 }
                 connections.repeat_ending(connection, seat);
             }
-            (Ok(Up::Watch(_)), None) => {}
+            (Ok(Up::Watch(watch)), None) => {
+                connections
+                    .entry(connection, seat)
+                    .into_iter()
+                    .for_each(|it| it.budget_kbit = Some(watch.budget_kbit));
+            }
             (Ok(_), None) => connections.repeat_ending(connection, seat),
             (Ok(message), Some(own)) => self.serve(now, arrived, own, message),
         }

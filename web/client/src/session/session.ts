@@ -218,7 +218,11 @@ export class Session {
     // With the true time: by when its pong comes, the partner may be the player's own gate.
     if (call!.isSeated)
       return [...copies, { kind: "Ping", echo: BigInt(now) }, ...this.viewing.forPartner(this.#attempt)];
-    if (call!.kind === "partner") return [this.#hello({ purpose: "Partner", gate: naming.gate })];
+    if (call!.kind === "partner")
+      return [
+        this.#hello({ purpose: "Partner", gate: naming.gate }),
+        ...this.viewing.forPartner(this.#attempt),
+      ];
     return call!.kind === "anyGate" ? [{ kind: "StandBy", ticket: this.ticket }] : [];
   }
 
@@ -245,7 +249,6 @@ export class Session {
     return messages.flatMap((message): Event[] => {
       const [{ kind }, inputs] = [message, this.#inputs];
       if (kind === "Ready" || kind === "Welcome" || kind === "Pong") this.standby.onReady(now);
-      if (kind === "Welcome" && this.viewing.hasLowerBudget) this.standby.askAtOnce(now);
       if (kind === "Close" || kind === "Left") this.standby.onRefused();
       if (message.kind === "Frame") {
         this.standby.onFrame(now);

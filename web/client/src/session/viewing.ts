@@ -70,14 +70,10 @@ export class Viewing {
     return this.#decoder?.receive(packet) ?? [];
   }
 
-  get hasLowerBudget(): boolean {
-    return this.#budgetKbit < 300;
-  }
-
   /** A partner needs only the budget. */
   forPartner(attempt: number): Up[] {
     const wish = { budgetKbit: this.#budgetKbit, wantsCrowd: false, camera: null };
-    return this.hasLowerBudget ? [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: null }] : [];
+    return this.#budgetKbit < 300 ? [{ kind: "Watch", attempt, ...wish, receipt: null, holdings: null }] : [];
   }
 
   /** `hasRide` if the packet is going anyway. */

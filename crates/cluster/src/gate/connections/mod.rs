@@ -154,7 +154,9 @@ impl Connections {
     /// Puts a player in their seat, unless that has gone.
     pub fn seat(&mut self, mut player: Player) -> Option<&mut Player> {
         let seats = &mut self.by_id.get_mut(&player.outlet.connection)?.seats;
-        seats.get_mut(&player.seat)?.state = SeatState::In(player.body);
+        let entry = seats.get_mut(&player.seat)?;
+        entry.state = SeatState::In(player.body);
+        entry.budget_kbit.into_iter().for_each(|kbit| player.traffic.set_limits(kbit, None));
         player.shares = seats.len() > 1;
         Some(self.players.insert(player))
     }

@@ -53,6 +53,8 @@ pub struct Player {
     pub viewer: Option<Box<Viewer>>,
     pub session: SessionKey,
     pub warnings: TokenBucket<4, 1>,
+    /// A partner's welcomes and pongs, under a low budget. The player's own gate reserves room for so many.
+    replies: TokenBucket<2, 2>,
 }
 
 impl Player {
@@ -83,6 +85,7 @@ impl Player {
             cover_through: Tick(0),
             meter: PlayerMeter::default(),
             warnings: TokenBucket::default(),
+            replies: TokenBucket::default(),
             answers: Answers::new(admitted.since, admitted.last_input),
             owed_by: Time::NEVER,
             sight: Sight::default(),
@@ -106,6 +109,10 @@ impl Player {
 
     /// A message that the player's traffic has no room for is lost, as any may be.
     pub fn send(&mut self, now: Time, message: Down, outgoing: &mut Outgoing) {
+        let is_reply = matches!(message, Down::Welcome(_) | Down::Pong(_));
+        if is_reply && self.is_covered_only() && self.traffic.is_low() && !self.replies.take(now) {
+            return;
+        }
         let overhead = self.outlet.carrier.overhead();
         let room = self.traffic.room(now).saturating_sub(overhead);
         let bytes = outgoing.write(self.outlet, |out| {
@@ -136,6 +143,7 @@ impl Player {
         if let Duty::Serve(partnership) = &mut self.duty
             && let Some(message) = partnership.tell(partners.me, self.attempt, &partners.peers)
         {
+            self.traffic.leave_room_for_a_partner();
             self.send(now, message, outgoing);
         }
     }

@@ -24,6 +24,8 @@ pub struct SeatEntry {
     pub age: u8,
     /// When its latest hello arrived.
     pub greeted: Time,
+    /// From a `Watch` that came with the hello. It holds from the first frame.
+    pub budget_kbit: Option<u16>,
     /// Its session has ended, and may still ask for the answers that it had under this epoch.
     pub retired: Option<(BodyId, Epoch)>,
 }

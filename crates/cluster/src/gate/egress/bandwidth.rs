@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{Time, Watch};
 
 use crate::gate::connections::Carrier;
 
@@ -18,6 +18,8 @@ const PACE: usize = 944;
 const BURST: usize = 1_900;
 /// Two gates that both send the nearest in every tick need this much. Under it, each sends two ticks at a time.
 const LEAST_FOR_TWO_GATES: usize = 200_000 / 8 - FOR_THE_STANDBY;
+/// Even so they need this much. A lower budget yields to it while both send, rather than lose final ticks (P4).
+const LEAST_IN_PAIRS: usize = 140_000 / 8 - FOR_THE_STANDBY;
 /// The layer of finer places leaves this share of the ceiling, in hundredths. So a player who has the whole crowd stays
 /// under it even if their path holds packets up for 100 ms, and delivers them together.
 const KEPT_FOR_THE_PATH: usize = 10;
@@ -40,8 +42,10 @@ const KEPT_FREE: u16 = 150;
 /// A stream delivers in bunches that a gate cannot see, so there it leaves room for a frame too.
 const KEPT_FREE_ON_A_STREAM: u16 = 1_200;
 /// Nothing is sent into this: the frames that a partner sends before this gate hears of it, or misses its heartbeats.
-/// Those are two, or one under a low budget. What can be done without leaves as much again.
-const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 400];
+/// Those are two. Under a low budget it is one, and the partner's replies.
+const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 750];
+/// What can be done without leaves this much more.
+const KEPT_FREE_FOR_A_PARTNER: u16 = 650;
 /// A starved partner sends all the ticks that it still has at once, and up to 400 ms after they were billed.
 const KEPT_FREE_FOR_A_LATE_PARTNER: usize = 1_200;
 const PARTNER_MAY_BE_LATE_FOR: Duration = Duration::from_millis(1_400);
@@ -49,6 +53,10 @@ const PARTNER_MAY_BE_LATE_FOR: Duration = Duration::from_millis(1_400);
 const SLOTS: u64 = 64;
 const SLOT_MICROS: u64 = 16_000;
 pub const MAY_BUNCH_BY: Duration = Duration::from_micros((SLOTS - 1) * SLOT_MICROS - 1_000_000);
+
+pub fn bytes_a_second(budget_kbit: u16) -> usize {
+    usize::from(budget_kbit.clamp(*Watch::BUDGETS_KBIT.start(), *Watch::BUDGETS_KBIT.end())) * 125
+}
 
 #[derive(Debug)]
 pub struct Traffic {
@@ -96,6 +104,16 @@ impl Traffic {
     pub fn take_over(&mut self, now: Time) {
         self.charge(now, self.left_of_burst(now));
         self.count(now, FROM_THE_OLD_GATE);
+        if self.is_low() {
+            // The nearest alone nearly fill such a budget, so the old gate's last second is taken to have been full, and
+            // its last frames count too.
+            self.count(now, FROM_THE_OLD_GATE);
+            let each = (self.ceiling.saturating_sub(self.sum + FROM_THE_OLD_GATE + self.lent_to_a_partner())
+                / SLOTS as usize) as u16;
+            self.slots.iter_mut().for_each(|slot| *slot = slot.saturating_add(each));
+            self.covered_until = now + PARTNER_MAY_BE_LATE_FOR;
+            self.sum = self.slots.iter().copied().map(usize::from).sum();
+        }
         self.fills_from = now + BOTH_GATES_SEND_FOR;
     }
 
@@ -108,9 +126,9 @@ impl Traffic {
         self.has_partner = true;
     }
 
-    /// In bytes a second. No second passes the player's `budget`. What their `line` carries only sets the pace.
-    pub fn set_limits(&mut self, budget: usize, line: Option<usize>) {
-        self.ceiling = CEILING.min(budget - FOR_THE_STANDBY);
+    /// No second passes the player's budget. What their `line` carries, in bytes a second, only sets the pace.
+    pub fn set_limits(&mut self, budget_kbit: u16, line: Option<usize>) {
+        self.ceiling = bytes_a_second(budget_kbit) - FOR_THE_STANDBY;
         self.pace = (self.ceiling * PACE / 1_000).min(line.unwrap_or(usize::MAX).max(THINNEST));
     }
 
@@ -125,6 +143,11 @@ impl Traffic {
     /// Whether two gates cannot both send a frame in every tick.
     pub fn is_low(&self) -> bool {
         self.ceiling < LEAST_FOR_TWO_GATES
+    }
+
+    /// By how many bytes a second the budget may be passed while two gates send.
+    pub fn lent_to_a_partner(&self) -> usize {
+        LEAST_IN_PAIRS.saturating_sub(self.ceiling)
     }
 
     /// A partner has sent so many bytes, or may have. The `earlier` ones went while this gate sent nothing, so they do
@@ -173,8 +196,11 @@ impl Traffic {
         let is_covered = now < self.covered_until && !self.is_low();
         let for_a_late_partner = if is_covered { KEPT_FREE_FOR_A_LATE_PARTNER } else { 0 };
         self.room(now).saturating_sub(
-            usize::from(self.kept_free).saturating_sub(self.reserved()).max(self.reserved())
-                + for_a_late_partner.max(for_a_move),
+            usize::from(if self.has_partner && !self.is_low() {
+                KEPT_FREE_FOR_A_PARTNER
+            } else {
+                self.kept_free
+            }) + for_a_late_partner.max(for_a_move),
         )
     }
 
@@ -182,6 +208,16 @@ impl Traffic {
     pub fn room(&mut self, now: Time) -> usize {
         self.slide(now);
         self.ceiling.saturating_sub(self.sum + self.reserved())
+    }
+
+    /// The same for final ticks, which are owed in time (P4). Under a low budget they may use what is only reserved, and
+    /// while another gate is believed to be sending, what has been counted for it just in case.
+    pub fn room_for_finals(&mut self, now: Time) -> usize {
+        match self.room(now) {
+            room if !self.is_low() => room,
+            _ if now < self.covered_until => LEAST_FOR_TWO_GATES.saturating_sub(self.sum),
+            _ => self.ceiling.saturating_sub(self.sum),
+        }
     }
 
     pub fn spend(&mut self, now: Time, bytes: usize) {

@@ -43,13 +43,14 @@ pub struct FrameBuilder {
     allowed_to_catch_up: usize,
     /// How many more cells of the coarse grid the player is due.
     cells: usize,
+    is_only_finals: bool,
 }
 
 impl FrameBuilder {
     pub fn begin(&mut self, now: Time, player: &mut Player, pace: Pace) {
         self.writer.clear();
         self.full.clear();
-        self.seat = player.seat;
+        (self.seat, self.is_only_finals) = (player.seat, false);
         self.cells = CELLS_PER_FRAME * (1 + usize::from(pace.is_thin() || player.traffic.is_narrow()));
         self.allowed = player.traffic.spare(now).saturating_sub(player.outlet.carrier.overhead());
         // A thinned frame is full with the final ticks since the last, so any more must come from above
@@ -78,8 +79,8 @@ impl FrameBuilder {
     }
 
     /// For a frame of nothing but final ticks.
-    pub fn leave_out_grid(&mut self) {
-        self.cells = 0;
+    pub fn hold_only_finals(&mut self) {
+        (self.cells, self.is_only_finals) = (0, true);
     }
 
     /// About what each tick costs in such frames, with a few answers. Under a low budget a frame holds two.
@@ -198,7 +199,12 @@ impl FrameBuilder {
     pub fn fits(&self, now: Time, player: &mut Player) -> bool {
         let packets = 2 + self.bytes() / MAX_DATAGRAM;
         let bytes = self.bytes() + packets * player.outlet.carrier.overhead() + player.most_owed_bytes();
-        bytes <= player.traffic.room(now)
+        bytes
+            <= if self.is_only_finals {
+                player.traffic.room_for_finals(now)
+            } else {
+                player.traffic.room(now)
+            }
     }
 
     /// Sends the player's answers and frame, if there is anything in it. Returns how many bytes their last packet holds.

@@ -18,7 +18,7 @@ mod viewer;
 use std::time::Duration;
 
 use quayside_wire::{Schedule, TICK, Time, Watch};
-use quayside_world::Tick;
+use quayside_world::{TICKS_PER_SECOND, Tick};
 
 pub use self::bandwidth::{MAY_BUNCH_BY, Traffic};
 use self::cover::CoverPass;
@@ -31,7 +31,7 @@ pub use self::viewer::Viewer;
 use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
 use super::peers::PeerTable;
-use super::sessions::{Duty, Matchmaker};
+use super::sessions::{Bill, Duty, Matchmaker};
 use super::view::{Neighbours, SHOWN_BY, Snapshot, Snapshots};
 
 /// A round starts when its provisional view comes, or if there is none, this long after its tick starts.
@@ -251,7 +251,7 @@ impl Round {
                     let (is_ready, may_be_covered) =
                         (partnership.is_ready(), partnership.may_be_covered(now, &partners.peers));
                     let billed = partnership.bill(self.ticks, may_be_covered, &partners.peers);
-                    sender.bill(player, billed as usize, (self.ticks - self.missed) as usize);
+                    sender.bill(player, billed, (self.ticks - self.missed) as usize);
                     player.tell_partner(now, partners, sender.outgoing);
                     let had_room = sender.send_frame(player, may_be_covered);
                     // Partners step in for everyone, and could do nothing for one whom their own traffic has held back.
@@ -281,9 +281,9 @@ struct Sender<'a> {
 
 impl Sender<'_> {
     /// Counts so many ticks from the player's partner. Those beyond the `usual` number for a round are from a stall.
-    fn bill(&self, player: &mut Player, ticks: usize, usual: usize) {
+    fn bill(&self, player: &mut Player, Bill { ticks, told }: Bill, usual: usize) {
         let Show { now, schedule, snapshots, .. } = self.show;
-        if ticks > 0 {
+        if ticks + told > 0 {
             let cues = cues::partners_bytes(
                 schedule.tick_at(now),
                 &snapshots.cues,
@@ -293,7 +293,10 @@ impl Sender<'_> {
                 FrameBuilder::performers_bytes(snapshots.provisional(self.show.round).performers.len());
             let band = band >> u8::from(player.traffic.is_low());
             let (bytes, recent) = (FrameBuilder::cover_bytes(player) + band + cues, ticks.min(usual));
-            player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes, recent * bytes);
+            // Ticks are billed as halves of pairs, but a partner that steps in now and then sends them singly.
+            let singles = if player.traffic.is_low() { told * bytes / 3 } else { 0 };
+            let bytes = bytes.saturating_sub(player.traffic.lent_to_a_partner() / TICKS_PER_SECOND as usize);
+            player.traffic.spend_for_a_partner(now, (ticks - recent) * bytes + singles, recent * bytes);
         }
     }
 
@@ -308,12 +311,13 @@ impl Sender<'_> {
         let is_low = may_be_covered && player.traffic.is_low();
         let is_narrow = (is_low || player.traffic.is_narrow()) && !pace.is_thin();
         if is_narrow && self.show.may_wait(&player.sight) {
-            return true;
+            return !is_low;
         }
         // The partner may not be sending after all, so provisional state must not take the room of the next final ticks.
         let needed = FrameBuilder::cover_bytes(player) * if is_low { 8 } else { 3 };
         if may_be_covered && player.traffic.room(now) < needed {
-            return self.send_finals(player, Tick(u64::MAX));
+            // One who waits for their pair must not keep the partner sending, as that takes the room of everything else.
+            return self.send_finals(player, Tick(u64::MAX)) && !is_low;
         }
         let next_final = player.sight.next_final;
         self.frame.begin(now, player, pace);
@@ -329,12 +333,14 @@ impl Sender<'_> {
         let chosen = player.sight.next_final;
         if let Some(in_packet) = self.finish(player, next_final) {
             viewer::fill_packet(player, now, ticks, in_packet, &self.show.snapshots.pieces, self.outgoing);
+        } else if player.traffic.is_low() && player.sight.next_final != chosen {
+            self.send_finals(player, Tick(u64::MAX));
+            return false;
         }
         player.sight.next_final == chosen
     }
 
-    /// Sends the final ticks up to `last`, and nothing else. Returns whether any were sent, or only wait for the
-    /// next pair.
+    /// Sends the final ticks up to `last`, and nothing else. Returns whether any were sent.
     fn send_finals(&mut self, player: &mut Player, last: Tick) -> bool {
         if !self.may_serve {
             return false;
@@ -342,14 +348,14 @@ impl Sender<'_> {
         self.offer_cues(player);
         let (first, is_low) = (player.sight.next_final, player.traffic.is_low());
         if is_low && self.show.now < player.next_pair {
-            return true;
+            return false;
         }
         // A low budget has little room reserved for a partner that is behind.
         let most_frames = if is_low && player.is_covered_only() { 2 } else { usize::MAX };
         for _ in 0..most_frames {
             let next_final = player.sight.next_final;
             self.frame.begin(self.show.now, player, self.show.pace);
-            self.frame.leave_out_grid();
+            self.frame.hold_only_finals();
             self.show.choose_only_finals(player, last, self.frame, self.found);
             self.finish(player, next_final);
             if player.sight.next_final == next_final {

@@ -2,6 +2,7 @@
 
 use quayside_wire::{CrowdWriter, MAX_DATAGRAM, Time, Watch};
 
+use super::bandwidth;
 use super::congestion::Congestion;
 use super::crowd::CrowdSender;
 use crate::gate::connections::{Outgoing, Player};
@@ -36,10 +37,9 @@ pub fn hear_watch(player: &mut Player, arrived: Time, watch: Watch, pieces: &Pie
             watch.receipt.into_iter().for_each(|receipt| crowd.hear_receipt(receipt, viewer.serial));
         }
     }
-    let budget =
-        usize::from(watch.budget_kbit.clamp(*Watch::BUDGETS_KBIT.start(), *Watch::BUDGETS_KBIT.end())) * 125;
+    let budget = bandwidth::bytes_a_second(watch.budget_kbit);
     watch.receipt.into_iter().for_each(|receipt| viewer.congestion.hear(arrived, receipt, budget));
-    player.traffic.set_limits(budget, viewer.congestion.limit());
+    player.traffic.set_limits(watch.budget_kbit, viewer.congestion.limit());
 }
 
 /// Fills the rest of the packet that a frame of so many `ticks` has ended, and that holds `in_packet` bytes. Even when there

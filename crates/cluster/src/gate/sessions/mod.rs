@@ -21,7 +21,7 @@ use self::bans::BanList;
 pub use self::door::Hello;
 use self::door::{Arrival, Door};
 use self::drain::{DRAINING, Drain};
-pub use self::partnership::{Duty, Matchmaker, Partnership};
+pub use self::partnership::{Bill, Duty, Matchmaker, Partnership};
 use self::relief::Referrals;
 pub use self::retired::Retired;
 use self::standby::Standbys;

@@ -31,6 +31,13 @@ pub enum Duty {
     Spectate,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Bill {
+    pub ticks: usize,
+    /// How many ticks the partner has newly told of, whether they are billed now or were before.
+    pub told: usize,
+}
+
 /// A player's partner, as their own gate knows it.
 #[derive(Debug, Default)]
 pub struct Partnership {
@@ -123,7 +130,7 @@ impl Partnership {
     /// How many ticks of the partner's to count against the player's traffic, in a round that comes so many `ticks` after
     /// the last: all of those if the player `may_be_covered`, and any more that the partner has told of.
     #[inline]
-    pub fn bill(&mut self, ticks: u64, may_be_covered: bool, peers: &PeerTable) -> u64 {
+    pub fn bill(&mut self, ticks: u64, may_be_covered: bool, peers: &PeerTable) -> Bill {
         let run = self.peer(peers).filter(|_| self.is_in_use()).and_then(|peer| peer.it_covered.as_ref());
         let told = run.filter(|run| *run.end() > self.billed_through).map_or(0, |run| {
             let first = self.billed_through.next().max(*run.start()).max(self.ready_from);
@@ -133,7 +140,7 @@ impl Partnership {
         let guessed = if may_be_covered { ticks.min(MOST_BILLED) } else { 0 };
         let ahead = (self.billed_ahead + guessed).min(MOST_BILLED);
         self.billed_ahead = if may_be_covered { ahead.saturating_sub(told) } else { 0 };
-        guessed + told.saturating_sub(ahead)
+        Bill { ticks: (guessed + told.saturating_sub(ahead)) as usize, told: told as usize }
     }
 
     /// Whether the partner has sent the player this tick.

@@ -32,7 +32,7 @@ packet had reached the bots' machine by 461 ms, and a bot was slow to read it. P
 | 99.75 to 99.87% accepted from 250 to 300 ms away | Nearly all in the first seconds of a sudden lag, and also on idle machines. Either copies that cross a real network are counted as in time when they were not, or looking for packets every 5.6 ms loses some at the window's edge. Counting the network's least delay did not cure it. [Later told apart, in part](guards-missed-for-a-reason.md#the-windows-edge) |
 | An input missing from provisional state for 150 ms | It comes at 53 s in `peak.toml` and 270 s in `full-house.toml`, at any size, just as those who left come back. So it is likely a fault in how a new body's first inputs are shown, and not a stall. [It was](guards-missed-for-a-reason.md#a-newcomers-inputs) |
 | Up to 315 kbit in a second | Only on busy machines. We could not make it happen in virtual time, and guess that packets bunch after the gate has counted them |
-| `hundred-thousand.toml` | **It collapsed** when inputs rose to 3 million a second, where 0b08bf4 had 53 late ticks. With 6 shards on 12 machines the log fell seconds behind, clients changed gate 353,000 times, and it never recovered. A slow log makes every answer overdue, and so has every input copied, which may feed it. The check also found 1.4 million inputs unanswered when the bots gave up, and two intents ended while their players were heard. Run once, on 24c6337 |
+| `hundred-thousand.toml` | **It collapsed** when inputs rose to 3 million a second, where 0b08bf4 had 53 late ticks. With 6 shards on 12 machines the log fell seconds behind, clients changed gate 353,000 times, and it never recovered. A slow log makes every answer overdue, and so has every input copied, which may feed it. The check also found 1.4 million inputs unanswered when the bots gave up, and two intents ended while their players were heard. Run once, on 24c6337. [Since traced](a-slow-log.md) |
 
 With a gate frozen for 250 ms every ten seconds of `peak.toml`, the freezes made no tick late. That run's five late ticks were one slow seal.
 

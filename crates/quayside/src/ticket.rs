@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys, misuse};
 use quayside_wire::{Area, PlayerId, Profile, Ticket};
-use quayside_world::PlayerRole;
+use quayside_world::{PlayerRole, Venue};
 
 use crate::admission::WayIn;
 
@@ -51,6 +51,11 @@ impl Options {
         let config = Config::load(&self.config)?;
         let issuer = keys::ticket_issuer(&config)?;
         let way_in = self.admission.then(|| WayIn::of(&config)).transpose()?;
+        if let Some(doubt) = self.zone.as_ref().and_then(|zone| doubt(&config.venue, zone, self.role)) {
+            eprintln!(
+                "warning: {doubt}. Unless the venue has changed since it opened, this ticket will be refused"
+            );
+        }
         let area = self.zone.map_or(Area::Anywhere, Area::Zone);
         let expires = wall_time() + Duration::from_secs(self.valid_s.into());
         let profile = Profile::new(self.role, &self.name.unwrap_or_default(), &self.look.unwrap_or_default())
@@ -65,5 +70,30 @@ impl Options {
             }
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Why the venue, as it opened, would turn away a ticket for this zone.
+fn doubt(venue: &Venue, name: &str, role: PlayerRole) -> Option<String> {
+    let Some(zone) = venue.zones.get(name) else {
+        let names = Vec::from_iter(venue.zones.keys().map(String::as_str));
+        return Some(format!("`{name}` is none of the venue's zones ({})", names.join(", ")));
+    };
+    (!zone.admits.contains(&role)).then(|| format!("the zone `{name}` does not admit this --role"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_zone_that_is_misspelt_or_closed_to_the_role_is_doubted() {
+        let mut venue = Venue::plaza();
+        assert_eq!(doubt(&venue, "pit", PlayerRole::Fan), None);
+        assert!(doubt(&venue, "pti", PlayerRole::Fan).unwrap().contains("pit"));
+
+        venue.zones.get_mut("pit").unwrap().admits = [PlayerRole::Performer].into();
+        assert!(doubt(&venue, "pit", PlayerRole::Fan).unwrap().contains("--role"));
+        assert_eq!(doubt(&venue, "pit", PlayerRole::Performer), None);
     }
 }

@@ -66,7 +66,8 @@ impl Options {
 
 pub fn read(path: &Path) -> anyhow::Result<VenueFile> {
     let name = path.display().to_string();
-    let text = fs::read_to_string(path).with_context(|| {
+    let bytes = fs::read(path).with_context(|| misuse!("cannot read {name}"))?;
+    let text = String::from_utf8(bytes).map_err(|_| {
         misuse!("cannot read {name} as a venue; a glTF scene must first go through `quayside venue import`")
     })?;
     Ok(VenueFile::from_toml(&name, &text).map_err(|error| misuse!("{error}"))?)

@@ -23,6 +23,9 @@ const PAUSED_AFTER_MS = 100;
 /** The whole crowd is played this much faster or slower while its delay changes. */
 const CROWD_SLEW = 0.1;
 
+/** `join` gives up if no connection has opened by then, as the Rust client does. */
+const GIVE_UP_AFTER_MS = 10_000;
+
 /** A client that meets more than so many people forgets those it met first. */
 const MOST_PEOPLE = 20_000;
 
@@ -70,6 +73,7 @@ export class Client {
   #catchesUpUntil: number | undefined;
   /** When a player who was turned away tries again. */
   #rejoinsAt = Infinity;
+  #hasReachedGate = false;
   #closedBy: Setback | undefined;
 
   /** Starts to connect, and keeps trying, also when it is turned away, until it is closed or ended. */
@@ -81,7 +85,11 @@ export class Client {
     session.viewing.setWantsCrowd(options.wholeCrowd ?? false);
     this.setBudget(options.budgetKbit ?? 300);
     this.#board = new Switchboard(options.dial ?? dial, {
-      opened: (role) => (role === "standby" ? session.standby.onOpen(micros()) : session.opened(micros())),
+      opened: (role) => {
+        this.#hasReachedGate = true;
+        if (role === "standby") session.standby.onOpen(micros());
+        else session.opened(micros());
+      },
       received: (role, packet) => this.#receive(role, packet),
       closed: (role) => {
         if (role === "standby") (this.#board.hangUp(role), session.standby.hangUp());
@@ -92,11 +100,12 @@ export class Client {
     });
   }
 
-  /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in. */
+  /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in, or no gate can be reached. */
   static async join(admission: Admission, options: Options = {}): Promise<Client> {
     const client = new Client(admission, options);
     const unsubscribe = client.subscribe((it) => it.kind === "turnedAway" && client.#end(it.reason));
-    await client.next("connected").finally(unsubscribe);
+    const patience = setTimeout(() => client.#hasReachedGate || client.#end("Unreachable"), GIVE_UP_AFTER_MS);
+    await client.next("connected").finally(() => (unsubscribe(), clearTimeout(patience)));
     return client;
   }
 

@@ -2,7 +2,7 @@ import type { CueRefusal } from "./wire/show.js";
 import type { Reason, Turnaway } from "./wire/down.js";
 
 /** `Gone` is for a client that was closed, or whose body is no longer in the venue. */
-export type Setback = Turnaway | Reason | "Backlogged" | "Gone";
+export type Setback = Turnaway | Reason | "Unreachable" | "Backlogged" | "Gone";
 
 const AT_FAULT = "The venue did not understand this client. Update it, and join again.";
 
@@ -11,7 +11,8 @@ export const ADVICE: Record<Setback, string> = {
   Full: "The venue is full. Wait for someone to leave.",
   Overloaded: "The venue is too busy to let anyone in. Try again in a moment.",
   Closed: "The doors are closed. Come back when they open.",
-  NoSuchArea: "Your ticket is for an area that this venue does not have. Ask for another.",
+  NoSuchArea:
+    "Your ticket is for an area that this venue does not have, or where you may not stand. Ask for another.",
   TooOften: "You have left and come back too often. Try again in a few minutes.",
   BadTicket: "Your ticket has expired or is not for this venue. Sign in again for a new one.",
   Replaced: "You have joined from somewhere else. Carry on there, or join again here.",
@@ -25,6 +26,9 @@ export const ADVICE: Record<Setback, string> = {
   Malformed: AT_FAULT,
   Forbidden: AT_FAULT,
   Flood: AT_FAULT,
+  Unreachable:
+    "No gate could be reached. Check that the venue is running, and the admission's `gates`. " +
+    "Gates with a self-signed certificate also need its `certificates`.",
   Backlogged: "Too many inputs have no answer. Wait until the venue can be reached.",
   Gone: "You are not in the venue. Join first.",
 };

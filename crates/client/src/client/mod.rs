@@ -85,7 +85,7 @@ fn describe(reason: Turnaway) -> &'static str {
         Turnaway::Overloaded => "the venue is too busy to let anyone in",
         Turnaway::Closed => "the doors are closed",
         Turnaway::TooOften => "the player has left and come back too often",
-        Turnaway::NoSuchArea => "the ticket's area is not in this venue",
+        Turnaway::NoSuchArea => "the ticket's area is not in this venue, or is closed to its role",
     }
 }
 

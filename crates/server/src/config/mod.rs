@@ -59,8 +59,9 @@ pub struct Post {
 impl Config {
     pub fn load(path: &Path) -> Result<Config, Misuse> {
         let name = path.display();
-        let text = fs::read_to_string(path)
-            .map_err(|error| misuse!("cannot read {name}: {error}; `quayside init` writes such a file"))?;
+        let text = fs::read_to_string(path).map_err(|error| {
+            misuse!("cannot read {name}: {error}; name the cluster.toml that `quayside up` or `quayside init` wrote")
+        })?;
         let mut config: Config = toml::from_str(&text).map_err(|error| misuse!("{name}: {error}"))?;
         config.path = path.to_owned();
         config.validate().map_err(|flaw| misuse!("{name}: {flaw}"))?;

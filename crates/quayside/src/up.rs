@@ -149,7 +149,7 @@ fn check_has_disks(config: &Config, home: &Home) -> anyhow::Result<()> {
 fn introduce(config: &Config, home: &Home, page: Option<String>, console: &str) -> anyhow::Result<()> {
     println!("Starting {} parts on {} labelled machines.", config.parts.len(), config.machines().len());
     for (gate, public) in config.gates() {
-        println!("  {gate}  https://{public}");
+        println!("  {gate}  {public}");
     }
     if let Trust::Pinned(hashes) = gate::trust(config)? {
         hashes.iter().for_each(|hash| println!("  SHA-256 {hash} of the gates' certificate"));

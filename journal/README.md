@@ -19,6 +19,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Making the step fast](making-the-step-fast.md): from 607 to 87 ns a body.
 - [Effort, giving way and jostling](effort-giving-way-and-jostling.md): one set of parameters against recorded crowds.
 - [A crowd that is alive](a-crowd-that-is-alive.md): from a crystal to a pit that sways, and what real steering showed.
+- [Finishing the crowd](finishing-the-crowd.md): a step in SIMD throughout, gates that no crowd drives, circle pits that hold, and 2,000 random venues.
 - [Where joiners land](where-joiners-land.md): dealing out places without knowing where anyone is.
 - [The shape of a venue](the-shape-of-a-venue.md): convex slabs and not a height map, telling a roof from a floor, and a terrain that travels once.
 - [Easing newcomers in](easing-newcomers-in.md): why a joiner starts as a speck on the floor, and why feet kick it.

@@ -36,6 +36,8 @@ Those marked † were found by reading, and their tests were written with the fi
 
 ## What is left
 
+The first two were [mended later](finishing-the-crowd.md).
+
 - On sites 167 and 263 a fan slips out of a 2 cm crack between two zones that were closed on them. They are outside both in every tick, but the straight line between two ticks cuts a corner, which the check counts
   as going through. On site 264 a new block walls a fan in, inside a zone, as it would anywhere. So `SITES=168` and above fail.
 - The importer is slow on hundreds of huge faces that cross each other, and nothing limits how many blocks an operator may pile on one spot.

@@ -6,7 +6,7 @@
     tools/crowd/wave.py run/bodies.csv
 
 A real run has no twin in which nobody shoves, and the pit's own sway is as large as the wave. So this takes the mean of
-eight shoves, and does the same at moments without one to show what is left of the sway.
+eight shoves, and gives how far that moves toward the stage from its hindmost point after the shove.
 """
 
 import sys
@@ -17,20 +17,21 @@ from measure import Export
 SHOVES = range(28, 78, 7)
 
 
-def surge(export, second, ahead):
-    """Centimetres toward the stage in each 0.2 s, less its drift, of 30 people so many metres ahead of the shovers."""
+def path(export, second, ahead):
+    """Centimetres toward the stage, each 0.2 s for 5 s, of 30 people so many metres ahead of the shovers."""
     patch = np.argsort(np.abs(export.at(second) - complex(100, 24 - ahead)))[:30]
-    south = lambda after: -100 * export.at(second + after)[patch].imag.mean()
-    return [south(after) - south(0) - (south(0) - south(-1)) * after for after in np.arange(0, 2.5, 0.2)]
+    return [-100 * export.at(second + after)[patch].imag.mean() for after in np.arange(0, 5, 0.2)]
 
 
 def main(export):
     print("shovers:", [int(export.inside(second, 95, 24, 105, 28.5).sum()) for second in SHOVES])
-    for name, shift, ahead in [("shove", 0, 2), ("shove", 0, 5), ("shove", 0, 8), ("no shove", -2.6, 8)]:
-        surges = np.array([surge(export, second + shift, ahead) for second in SHOVES])
-        peak = surges[:, surges.mean(axis=0).argmax()]
-        error = peak.std(ddof=1) / np.sqrt(len(peak))
-        print(f"{name}, {ahead} m ahead: {peak.mean():.0f} cm, give or take {error:.0f}; each {peak.round()}")
+    for ahead in (2, 5, 8):
+        paths = np.array([path(export, second, ahead) for second in SHOVES])
+        end = paths.mean(axis=0).argmax()
+        start = paths.mean(axis=0)[: end + 1].argmin()
+        moved = paths[:, end] - paths[:, start]
+        error = moved.std(ddof=1) / np.sqrt(len(moved))
+        print(f"{ahead} m ahead, from {start / 5} to {end / 5} s: {moved.mean():.0f} cm, give or take {error:.0f}")
 
 
 if __name__ == "__main__":

@@ -62,6 +62,7 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 ## Gates and players
 
 - [A gate for each machine](a-gate-for-each-machine.md): the whole crowd at every gate, and a thread for each core.
+- [What a player costs](what-a-player-costs.md): packets, five tries at cheaper ones, and fewer bytes between machines.
 - [The cost of a packet](the-cost-of-a-packet.md): the transports, and congestion control for frames that go stale.
 - [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
 - [Frames that stand alone](frames-that-stand-alone.md): 96 bodies a tick in 300 kbit/s.

@@ -31,6 +31,12 @@ macro_rules! messages {
             $($kind($kind),)*
         }
 
+        /// The first bytes of a [`Message`], which can be read without the rest.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+        pub enum MessageTag {
+            $($kind,)*
+        }
+
         impl Message {
             pub(crate) fn route(&self) -> Route {
                 match self {

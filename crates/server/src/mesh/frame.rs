@@ -4,7 +4,8 @@
 use std::hash::BuildHasher;
 
 use quayside_cluster::lineage::{Estrangement, Lineage};
-use quayside_cluster::{Address, Layout};
+use quayside_cluster::message::MessageTag;
+use quayside_cluster::{Address, Layout, Message};
 use quayside_world::RULES_VERSION;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub enum Flaw {
     Version { what: &'static str, theirs: u32, ours: u32 },
     #[error("its layout is {theirs:?} and ours is {ours:?}; give every part the same configuration file")]
     Layout { theirs: Layout, ours: Layout },
+    #[error("it sent a halo, and is no sim node; its key may have been stolen")]
+    StrangersHalo,
     #[error("it says that it is {0}, and its certificate does not")]
     Impostor(Address),
     #[error("another {0} runs where the cluster's file says, so this one has been replaced; stop it")]
@@ -115,6 +118,14 @@ pub fn encode(value: &impl Serialize, frame: &mut Vec<u8>) {
 
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, Flaw> {
     Ok(postcard::from_bytes(frame)?)
+}
+
+/// A halo is compressed, and may be a great deal of work to read. So its sender is checked first, and not with the others'.
+pub fn decode_message(from: Address, frame: &[u8]) -> Result<Message, Flaw> {
+    if !matches!(from, Address::Sim(_)) && decode::<MessageTag>(frame)? == MessageTag::Halo {
+        return Err(Flaw::StrangersHalo);
+    }
+    decode(frame)
 }
 
 /// Cuts a stream into frames. It holds only bytes that have really come, whatever a header claims.

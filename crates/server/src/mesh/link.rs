@@ -146,7 +146,9 @@ impl Link {
     fn unpack(&mut self, ours: &Hello, inbox: &mut Vec<(Address, Message)>) -> Result<(), Breakage> {
         while let Some(frame) = self.inbound.take_at_most(self.longest_frame())? {
             match self.route {
-                Some(route) if self.greeted => inbox.push((route.peer, frame::decode(frame)?)),
+                Some(route) if self.greeted => {
+                    inbox.push((route.peer, frame::decode_message(route.peer, frame)?))
+                }
                 _ => {
                     let theirs = ours.meet(frame)?;
                     self.verify(theirs.from)?;

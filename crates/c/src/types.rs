@@ -266,3 +266,18 @@ pub struct Cue {
     /// How many ticks of it have gone by when it starts.
     pub elapsed: u32,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Also one that has room in an intent's bits, and no meaning yet.
+    #[test]
+    fn a_stance_is_sent_as_it_was_given_or_refused() {
+        for stance in 0..=u8::MAX {
+            let intent = Intent { heading: 0.0, facing: 0.0, pace: 0.0, stance, jump: 0, shove: 0, emote: 0 };
+            let sent = intent.packed().map(|intent| intent.stance() as u8);
+            assert!(sent.map_or(stance > 2, |sent| sent == stance), "{stance}");
+        }
+    }
+}

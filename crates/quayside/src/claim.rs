@@ -22,7 +22,7 @@ impl Options {
         let (place, notice) = (StorePlace::of(&config)?, Operator::new(config)?.notice()?);
         let (history, ours) = (History::create(&place)?, &notice.lineage);
         let last = history
-            .hand_to(ours, notice.archived)
+            .hand_to(ours, notice.head.stored())
             .map_err(|error| misuse!("cannot claim {place}: {error}"))?;
         println!("{place} is now claimed by {ours}.");
         if last < notice.head.stored() {

@@ -67,7 +67,7 @@ impl History {
         self.put(&[Claim { number, excused_through, ..Claim::after(None, ours) }.file()])
     }
 
-    /// The same for a running cluster, whose history has reached `archived`, unless that would mix two histories.
+    /// The same for a running cluster, whose last stored file ends at `archived`, unless that would mix two histories.
     /// Gives the last tick that the store has.
     pub fn hand_to(&self, ours: &Lineage, archived: Tick) -> Result<Tick, HistoryError> {
         let earlier = match self.claim() {

@@ -66,6 +66,12 @@ struct Shipment {
     end: (Tick, Head),
 }
 
+impl Shipment {
+    fn segments(&self) -> impl Iterator<Item = Tick> {
+        self.files.iter().filter_map(|file| Kind::Segment.tick_of(&file.name))
+    }
+}
+
 impl Uploader {
     pub fn new(sharing: Sharing, build: &str) -> Uploader {
         let (recent, excused_through, hole, uploads_to_survey, gaps) = Default::default();
@@ -100,6 +106,12 @@ impl Uploader {
         };
         if before.is_none() && !is_excused && !self.may_begin(upload) {
             self.mend(history, upload.after.stored())?;
+        }
+        // Two courses that both store a tick meet at its name. They need not if either has left ticks out.
+        let stores_every_tick =
+            shipment.segments().count() as u64 * SEGMENT_TICKS == shipment.end.0.since(upload.after.stored());
+        if !(follows_own && stores_every_tick) {
+            history.check_course(upload.after, &shipment.files, shipment.end.0)?;
         }
         if new_claim {
             history.put(&[Claim::after(claim, ours).file()])?;

@@ -105,6 +105,9 @@ impl Stopped {
             Some(_) => last_segments(&remains, &header, last)?,
             None => (old.last_segments(&remains, stored.max(remains.archived.0), last)?, Link::default()),
         };
+        if self.lineage.is_some() {
+            store.check_course(head, &files, last).map_err(|error| misuse!("{error}"))?;
+        }
 
         let snapshot = self.latest_checkpoint(&remains, sealed)?;
         let (from, mut replayer, mut inputs) = (snapshot.checkpoint.tick, Replayer::new(&snapshot), 0);

@@ -108,6 +108,14 @@ impl Hall {
         self.uploader = Uploader::new(Sharing::Shared, "test");
     }
 
+    /// The same cluster as it was after standing empty for so long, as when its machines are put back from snapshots.
+    fn rolled_back_to(self, tick: u64) -> Hall {
+        let mut earlier = Hall::open();
+        earlier.stand_empty(tick);
+        earlier.restart_the_archive();
+        Hall { history: self.history, ..earlier }
+    }
+
     fn lose(&self, last: u64) {
         self.history.delete(vec![Kind::Segment.name(Tick(last))]).unwrap();
     }
@@ -189,4 +197,39 @@ fn a_wrong_digest_of_an_empty_venue_is_stored_for_replay_to_find() {
     hall.run(300, flip).unwrap();
     let replayed = hall.history.replay_to(&hall.history.last_stretch().unwrap(), Tick(6200));
     assert!(replayed.is_err_and(|error| error.to_string().contains("tick 6100 does not replay")));
+}
+
+/// No name is taken, as each course stores only ticks that the other found idle.
+#[test]
+fn a_cluster_that_was_put_back_to_an_idle_time_does_not_write_before_or_after_the_show_that_it_has_lost() {
+    for idle_before_its_own_visit in [0, 600, 9000] {
+        let mut hall = Hall::open();
+        hall.stand_empty(6000);
+        hall.have_a_visit().unwrap();
+        let files = hall.files();
+
+        let mut hall = hall.rolled_back_to(3000);
+        hall.stand_empty(idle_before_its_own_visit);
+        assert!(matches!(hall.have_a_visit(), Err(HistoryError::Fork(_))), "{idle_before_its_own_visit}");
+        assert_eq!(hall.files(), files);
+    }
+}
+
+#[test]
+fn an_archive_that_is_behind_another_or_follows_one_that_died_halfway_is_not_taken_for_a_fork() {
+    for unwritten in [None, Some(6060), Some(6120)] {
+        let mut hall = Hall::open();
+        hall.stand_empty(6000);
+        hall.have_a_visit().unwrap();
+        hall.stand_empty(6000);
+        hall.have_a_visit().unwrap();
+        unwritten.into_iter().for_each(|last| hall.lose(last));
+
+        let mut hall = hall.rolled_back_to(3000);
+        for idle in [3000, 6000] {
+            hall.stand_empty(idle);
+            hall.have_a_visit().unwrap();
+        }
+        assert_eq!(hall.read_through().unwrap(), [Tick(1), Tick(13_200)]);
+    }
 }

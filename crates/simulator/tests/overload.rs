@@ -55,6 +55,15 @@ fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_
     }
 }
 
+/// No other gate has anything to send the log, so the thief's is "most" of those that do. Once shut, the doors would stay so.
+#[test]
+fn a_stolen_key_cannot_close_the_doors_of_an_empty_venue_either() {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(500), flood: 8_000 };
+    for show in shows(|script| Script { players: 0, slow_log: slow_log.clone(), ..script }) {
+        assert!(show.overloaded.is_empty(), "{:?}", show.overloaded);
+    }
+}
+
 /// A pass of 28 ms still fits a tick. One of 40 ms misses a frame in six, which once went undeclared.
 #[test]
 fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() {

@@ -268,7 +268,10 @@ impl Part for Director {
                 self.health.hear_busy(now, node, show);
             }
             (Address::Log(Group::Control, _), Message::Waiting(_)) => self.contact.hear(now),
-            (Address::Log(..), Message::Backlogged(_)) => self.overload.hear_backlogged(),
+            // In an empty venue a stolen key may be the only sender. It must not keep the doors shut.
+            (Address::Log(..), Message::Backlogged(it)) if it.gates > 1 || self.gates.ids().count() <= 1 => {
+                self.overload.hear_backlogged()
+            }
             (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
             (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {

@@ -44,7 +44,10 @@ pub struct Answers {
 /// A shard's leader, ten times a second, to each gate that sends it more than it gets round to. If most gates do, it tells
 /// the directors too, as that is overload (P9).
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Backlogged;
+pub struct Backlogged {
+    /// How many gates do.
+    pub gates: u16,
+}
 
 /// The reply to anything that only a leader can take. What was sent has been dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

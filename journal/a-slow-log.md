@@ -42,8 +42,8 @@ So that shard could nearly carry the crowd, and it was the copies and resends th
 
 With three busy loops it really cannot. It then accepted 47% of the inputs, answered all, and left overload 7 s after the load fell. Nobody changed gate. But 256 ticks were late at the last gate, the worst at 1.5 s.
 
-In virtual time (`simulator/tests/overload.rs`), 48 players make 380 inputs a second for a log that can do 300, or 100. Nobody changes gate, no final tick is skipped, every input is answered,
-and overload is declared and ends within 3 s of the load. At 100, some ticks are still late, and the test allows 800 ms: one input is then 10 ms of work, and so a much coarser share of a turn than on a real machine.
+In virtual time (`simulator/tests/overload.rs`), 48 players make 380 inputs a second for a log that can do 300, or 100. In its two shows nobody changes gate, no final tick is skipped, every input is answered,
+and overload is declared and ends within 3 s of the load. At 100, some ticks are still late, and [one is later](../benchmarks/misses.md#operating) than the 800 ms that the test allows. Of six more shows, two had players change gate. At that speed one input is 10 ms of work, and so a much coarser share of a turn than on a real machine.
 With the leader made to take all that it is sent, and so to warn nobody, the log that can do 300 was sent each input 31 times, players changed gate 379 times, and a tick took 5.9 s.
 
 ## What an input costs

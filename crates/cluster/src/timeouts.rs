@@ -163,11 +163,11 @@ const _: () = {
 
 /// How often a leader sends its followers a heartbeat.
 pub const RAFT_HEARTBEAT_EVERY: Duration = Duration::from_millis(10);
-/// A follower that has heard its leader this lately helps nobody to replace it.
+/// A follower that has heard its leader within this time refuses pre-votes.
 pub const LEASE: Duration = Duration::from_millis(30);
-/// The first in line stands after this much silence, and each of the others one step later.
+/// The first replica in the order campaigns after this much silence, and each of the others a little later.
 pub const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
-/// A leader that has not heard a majority for this long stands down.
+/// A leader that has not heard a majority for this long steps down.
 pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
 
 const _: () = {

@@ -32,13 +32,13 @@ impl Sample {
         self.up + self.down
     }
 
-    /// Only the way up makes a player far, so a lopsided path counts as that way twice.
+    /// The sample with both ways as long as its way up, since only the way up makes a player far.
     fn evened(self) -> Sample {
         Sample { down: self.down + self.skew, ..self }
     }
 }
 
-/// What the samples come to.
+/// What is estimated from the samples.
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
     offset: i64,
@@ -159,7 +159,7 @@ impl Clock {
         let tardiness = tardy.map_or(0, |it| micros(it.1.as_micros() as u64));
         let sample = Sample { up, down, wait, tardiness, skew: 0 };
 
-        // No trip takes less than no time. If these would, one of the clocks has jumped in between.
+        // No trip can take a negative time. If these samples imply one, one of the clocks has jumped in between.
         self.samples.retain(|old| (old.up + sample.down).min(sample.up + old.down) >= -Self::DRIFT_US);
         if self.samples.len() == Self::KEPT {
             self.samples.pop_front();

@@ -137,7 +137,7 @@ impl Distance {
         if let Some(rise) = self.rise.filter(|it| it.count >= PLAIN_AFTER && now >= it.began + FAR_AFTER) {
             self.begin_path(rise, noise);
         } else if self.count > 0 && sample.round_trip() / 2 < self.way - LEAST_JITTER_US {
-            // Its few samples must not borrow the certainty of the old path's many.
+            // A new path has few samples, so it must not inherit the confidence of the old path's many.
             let shorter = Stretch { began: self.since, ..Stretch::new(now).with(sample) };
             self.begin_path(shorter, noise);
             self.stretches[0].began = now;
@@ -149,7 +149,7 @@ impl Distance {
                 self.end_stretch(now, noise);
             }
         }
-        // It takes more to become far than to stay so.
+        // Hysteresis: it takes more evidence to become far than to stay so.
         let doubt = if self.is_far { noise.luck(3, self.count) } else { noise.doubt(self.count) };
         self.is_far = self.way - doubt >= NEAR_US && now >= self.since + FAR_AFTER;
     }

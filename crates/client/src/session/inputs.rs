@@ -14,7 +14,7 @@ use super::holding::Holding;
 
 /// The least time between an input and its repeat. Sooner, and both would often be lost together.
 const REPEAT_GAP: Duration = Duration::from_millis(5);
-/// For the client's own loop, between a packet being due and leaving.
+/// The delay that is allowed for the client's own loop, between a packet being due and its leaving.
 const SLOTH: Duration = Duration::from_millis(3);
 /// A copy leaves for the partner this long before the last moment at which it could, for the sake of a clock that is a little off.
 const COPY_AHEAD: Duration = Duration::from_millis(20);

@@ -246,7 +246,7 @@ impl Standby {
     }
 }
 
-/// The clock's last digits are as good as dice, and a seed still repeats.
+/// The clock's last digits serve as a random number, and a seeded run still repeats exactly.
 fn a_while_after(now: Duration) -> Duration {
     let micros = (now.as_micros() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
     now + DIAL_AFTER + Duration::from_micros(micros % (2 * DIAL_AFTER.as_micros() as u64))

@@ -7,7 +7,8 @@ use quayside_wire::{CrowdPacket, Receipt, Seat, Up, Watch};
 use super::{AT_ONCE, NEVER};
 use crate::crowd::WholeCrowd;
 
-/// A `Watch` takes a ride after the first of these, and goes alone after the second.
+/// After the first of these a `Watch` is added to any packet that is going anyway. After the second it gets a packet
+/// of its own.
 const RIDES_AFTER: Duration = Duration::from_millis(200);
 const GOES_AFTER: Duration = Duration::from_millis(600);
 /// The same while there is news. It is told twice more, as it may be lost.

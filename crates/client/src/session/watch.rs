@@ -1,10 +1,11 @@
-//! Deciding that a gate is of no more use. A dead, a paused and a cut-off gate all say nothing about it.
+//! Decides that a gate has failed. A gate that is dead, paused or cut off does not say so, so this goes by time-outs.
 
 use std::time::Duration;
 
 use quayside_world::Tick;
 
-/// Eighteen frames. Much less, and a hiccup of the cluster would send the whole house to other gates.
+/// A gate that is silent for this long, 18 frames, has failed. With much less, a brief stall of the cluster would
+/// send every player to another gate.
 const SILENT: Patience = Patience::millis(300, 600);
 /// Beyond the round trip. It outlasts an election in the log, which no other gate would cure.
 const UNANSWERED: Patience = Patience::millis(500, 700);

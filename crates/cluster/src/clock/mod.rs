@@ -31,7 +31,7 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 /// The first answers are slowed by handshakes, so a new process asks more often for a while.
 const ASK_EVERY_AT_FIRST: Duration = Duration::from_millis(40);
 const HASTY_ROUNDS: u32 = 5;
-/// A keeper that has been silent for this long has no say.
+/// A keeper's reading counts for this long.
 const SAY_LASTS: Duration = Duration::from_millis(3500);
 /// An answer that took longer is no basis for setting the clock.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
@@ -189,10 +189,11 @@ impl Clock {
         self.next_round
     }
 
-    /// One who is ahead under our own setting has a bad crystal, and moves nobody.
+    /// Moves this clock forward to an asker's, if that is later and goes back to another setting. An asker that is
+    /// ahead under our own setting only has a fast crystal, and is ignored.
     ///
-    /// The question may have been long on its way, so what we take from it is a new setting and not the asker's.
-    /// Under the asker's name, a fresher question could no longer put us right.
+    /// The question may have been delayed, so the time that we take from it gets a new setting and not the asker's.
+    /// Under the asker's setting, a fresher question could no longer correct it.
     fn yield_to_later(&mut self, local: Local, (theirs, setting): (Time, Setting)) {
         if setting != self.setting && self.now(local.uptime).is_some_and(|ours| theirs > ours + APART) {
             self.offset = Some(theirs.0 as i64 - micros(local.uptime));

@@ -134,7 +134,7 @@ impl Backend {
         }
     }
 
-    /// The part of a wake that is urgent, and takes no time.
+    /// Does the part of a wake that is urgent and cheap, so that it need not wait for the crowd to be indexed.
     pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.batcher.wake(now, out);
         self.wake_peers(now, out);
@@ -161,8 +161,8 @@ impl Backend {
 
     fn load(&self) -> Load {
         let busiest = self.frontends.iter().map(|frontend| frontend.busy_percent).max().unwrap_or(0);
-        // An overloaded gate sends half of its frames. If it would have time for all, what overloaded
-        // it is over, and it will be itself again sooner than its players could move.
+        // An overloaded gate sends half of its frames. If it would now have time for all, the overload is ending, and
+        // the gate will recover sooner than its players could move elsewhere.
         let busy_percent = busiest.saturating_mul(1 + u8::from(self.is_overloaded())).min(100);
         let (machine, players_a_thread) = (self.me.machine, self.players() / self.frontends.len() as u32);
         Load {

@@ -24,7 +24,7 @@ const REPEAT_SLOWLY_EVERY: Duration = Duration::from_secs(2);
 pub struct CueCursor {
     /// As the player last said.
     heard: Option<CueNumber>,
-    /// A cue that ended before this tick is nothing to them.
+    /// The tick in which the player came. They are not sent a cue that ended before it.
     came: Tick,
     /// The sheet's last when they were last sent any.
     offered: CueNumber,

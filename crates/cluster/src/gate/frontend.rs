@@ -74,8 +74,8 @@ impl Frontend {
         self.connections.poll_recount()
     }
 
-    /// Starts to bring into the cache those whom a packet is from. It pays to do this for several packets
-    /// before any of them is [`Frontend::received`].
+    /// Prefetches the players whom a packet is from. It pays to do this for several packets before any of them is
+    /// [`Frontend::received`].
     pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
         let players = &self.connections.players;
         let slots = envelopes(packet).flatten().filter_map(|it| players.slot_at(connection, it.seat));
@@ -153,7 +153,7 @@ impl Frontend {
         }
     }
 
-    /// What only one who is in may say, apart from inputs for their own body.
+    /// Handles the messages that only a seated player may send, apart from inputs for their own body.
     fn serve(&mut self, now: Time, arrived: Time, own: BodyId, message: Up) {
         let Frontend { context, connections, sessions, egress, lookups, cues, .. } = self;
         let player = connections.players.get(own).expect("a seat's player is in");

@@ -41,7 +41,7 @@ impl Charts {
         self.charts.extend((0..).map(|i| kept.tick + i).zip(kept.charts.iter().cloned()));
     }
 
-    /// Who swaps halos of `tick`'s state, for the step through the tick after.
+    /// Which lots must exchange halos of `tick`'s state, in order to step the tick after.
     pub fn swap(&self, tick: Tick) -> Option<Swap<'_>> {
         Some(Swap { holding: self.charts.get(&tick)?, stepping: self.charts.get(&tick.next())? })
     }

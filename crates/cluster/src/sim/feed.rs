@@ -38,7 +38,7 @@ pub struct Feed {
     batches: Batches,
 }
 
-/// What has been had from one shard.
+/// What has been received from one shard.
 #[derive(Debug)]
 struct Tap {
     source: Source,
@@ -76,7 +76,8 @@ impl Feed {
         self.aim == Some(tick)
     }
 
-    /// Sets out to get the sealed inputs of `own` for `tick`. Those of `rim` serve prediction, or save a later pull.
+    /// Starts to pull the sealed inputs of `own` for `tick`. Those of `rim` are pulled too, for prediction or to save
+    /// a later pull.
     pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], stage: &Stage) {
         self.aim = Some(tick);
         self.batches = self.batches.split_off(&(tick - 1));
@@ -106,12 +107,13 @@ impl Feed {
             stage.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
             pull.tries += 1;
             let expected = stage.notice.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
-            // A portion may be read from disk, and asking the others too would keep all their disks busy.
+            // A portion may have to be read from a disk, so wait longer. To ask the other replicas too would keep all
+            // their disks busy.
             let patience = match pull.message.bodies {
                 Whose::Sealed { .. } => SLOWEST_ASKING,
                 _ => (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING),
             };
-            // The cap is for a clock that is behind, and for a schedule that has restarted.
+            // The upper bound matters if this node's clock is behind, or the schedule has restarted.
             pull.again = expected.clamp(stage.now + patience, stage.now + SLOWEST_ASKING);
         }
     }
@@ -185,8 +187,8 @@ impl Tap {
         let (known, fresh): (Vec<_>, Vec<_>) = covers.iter().partition(|&&body| is_known(body));
         let since = since.unwrap_or_default();
 
-        // The tag is a hash of the question. A counter would take the answer to a question of this
-        // process's previous life, still on its way, for the answer to a different one.
+        // The tag is a hash of the pull. With a counter, a late answer to a pull from before this process restarted
+        // could be taken for the answer to a different one.
         let hash_of = |bodies: &[BodyId]| Roster::of(bodies.iter().copied()).ids;
         let words = [hash_of(&known), hash_of(&fresh), since.0, far_behind.into()];
         let hash = words.into_iter().fold(Digest::default(), |hash, word| hash.then(from, StateSum(word)));

@@ -31,7 +31,7 @@ pub struct Halos {
     lot: LotId,
     /// By tick and holder.
     received: BTreeMap<(Tick, LotId), Packed<Body>>,
-    /// Regions that were asked for too early, by tick, needer and asker.
+    /// Requests for ticks that this lane has not stepped yet: the region, by tick, needing lot and asking node.
     owed: BTreeMap<(Tick, LotId, NodeId), Bounds>,
     /// When to ask for whatever the next step still lacks.
     ask_at: Option<Time>,

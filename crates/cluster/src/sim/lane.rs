@@ -93,7 +93,7 @@ impl Lane {
         !matches!(self.phase, Phase::Restoring { .. })
     }
 
-    /// Takes up or lays down an owner's duties.
+    /// Starts or stops doing an owner's work, according to whether this node owns the lot.
     pub fn play(&mut self, role: &Role, stage: &Stage) {
         let owns = role.owner == stage.me;
         if owns != self.duties.is_some() {

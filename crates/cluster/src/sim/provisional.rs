@@ -26,7 +26,8 @@ const DEEPEST: u64 = 2 * WINDOW_TICKS;
 const EMPTY_FRAMES: u64 = 30;
 
 pub struct Provisional {
-    /// Tells the worker when what it remembers of this lot is from another stint as owner.
+    /// When this node began to own the lot. By it the worker knows to discard what it kept from an earlier time as
+    /// owner.
     stint: Time,
     basis: Option<Basis>,
     /// The last tick that a pass ran up to.

@@ -127,7 +127,7 @@ fn final_views(bodies: &[Body]) -> Vec<Record> {
     bodies.iter().map(View::of).map(Record::new).collect()
 }
 
-/// Adds those of the scene from `ticks_ago` who have left the lot since.
+/// Adds the bodies that were in the scene of `ticks_ago` and have since left the lot.
 fn with_lingerers(bodies: &[Body], before: &[Record], ticks_ago: u64) -> Vec<Record> {
     let before = before.iter().map(|record| record.aged(ticks_ago));
     let mut before = before.filter(|record| u64::from(record.age()) <= LINGER_TICKS).peekable();

@@ -97,7 +97,8 @@ impl CueSheet {
         while let Some(cue) = self.coming.pop_front_if(|cue| cue.at <= now) {
             if cue.within.is_none_or(|area| place.is_some_and(|place| area.contains(place))) {
                 if is_movement(&cue) {
-                    // One that was to end is ended by the next. One that was not is returned to.
+                    // An earlier movement that has an end is dropped. One without an end holds again once the new one
+                    // is over.
                     self.holding.retain(|held| !is_movement(held) || held.lasts.is_none());
                 }
                 self.holding.push(cue);

@@ -215,7 +215,7 @@ impl<'a> Troupe<'a> {
         for packet in outgoing.chunk_by(|a, b| a.0 == b.0) {
             let now = clock.now();
             for ((index, due), bytes) in packet.iter().map(|&(_, nth)| slot.get(nth)) {
-                // Each of these is quickly done, so it takes several to cover the wait for memory.
+                // Each of these takes far less time than a read of main memory, so prefetch several ahead.
                 let sender = |nth: usize| Some(&players[slot.get(outgoing.get(nth)?.1).0.0 as usize]);
                 warm_ahead::<6>(sent, sender, Player::warm_mouth, Player::warm_for_sending);
                 players[index as usize].handle((now, now), due, bytes, board, backstage);

@@ -1,8 +1,8 @@
-//! Asking memory for many things at once.
+//! Prefetching.
 //!
-//! A thread's players do not fit its cache, and on a shared computer a miss takes 300 ns or more. One player
-//! after another, the misses were most of what the bots cost. So players are dealt with in batches, and while
-//! one is worked on, memory is asked for those who come next, and then for what they point to.
+//! A thread's players do not fit its cache, and on a shared computer a miss takes 300 ns or more. With players
+//! handled one after another, misses were most of what the bots cost. So they are handled in batches, and while one
+//! is worked on, the next ones are prefetched, and then what those point to.
 
 use std::ptr;
 
@@ -22,8 +22,9 @@ pub fn warm_line<T>(value: &T) {
     branches::prefetch_read_data::<T, 0>(value);
 }
 
-/// Call it before the work on the `nth` of a batch, which `player` finds. `first` asks for a player who is
-/// some way ahead, and `deeper` for what a nearer one points to. Memory takes `AHEAD` players' work to answer.
+/// Call it before the work on the `nth` of a batch, which `player` finds. `first` prefetches a player who is some way
+/// ahead, and `deeper` what a nearer one points to. A read of main memory takes as long as the work on `AHEAD`
+/// players.
 #[inline]
 pub fn warm_ahead<'a, const AHEAD: usize>(
     nth: usize,

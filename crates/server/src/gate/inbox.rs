@@ -11,7 +11,7 @@ use super::shared::Shared;
 /// A few dozen players' worth. More would push the first of them out of the cache again.
 const BATCH_BYTES: usize = 4 << 10;
 
-/// Packets wait here for a moment, while the gate has their players brought from memory.
+/// Packets wait here for a moment, while the gate prefetches their players' state.
 #[derive(Default)]
 pub struct Inbox {
     bytes: Vec<u8>,

@@ -14,7 +14,8 @@ pub struct Pacer {
     polls: bool,
     since: Instant,
     packets: u32,
-    /// Time that the machine took away does not count, as it cannot be spent on more players either.
+    /// Time spent asleep. Time in which the thread was kept from running does not count, as it could not be spent on
+    /// more players either.
     rested: Duration,
 }
 

@@ -175,7 +175,7 @@ impl Membership {
         2 * control_replicas > self.layout.replicas.into()
     }
 
-    /// A copy keeps the stamp that gives it away.
+    /// Stamps the folder again, unless it is a copy: that keeps its original's stamp, by which it is known to be one.
     fn restamp(&self) {
         let stamper = self.disk.as_ref().and_then(|disk| disk.stamper.as_ref());
         if let Some(stamper) = stamper.filter(|_| self.provenance.folder != Folder::Copy) {

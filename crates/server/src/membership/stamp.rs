@@ -143,7 +143,7 @@ fn differs(format: u32, rules: &str) -> String {
     )
 }
 
-/// Tells a folder from its copies: a hash of its host, its path, its inode and its birth.
+/// Tells a folder from its copies: a hash of its host, its path, its inode and its creation time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Location(u64);
 

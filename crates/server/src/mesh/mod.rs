@@ -305,7 +305,8 @@ impl Mesh {
         self.close_surplus(slot);
     }
 
-    /// Each link holds a frame's worth of memory, so one key must not be good for any number of them.
+    /// Limits the links of one peer. Each can hold a frame's worth of memory, so one key must not be able to open any
+    /// number of them.
     fn close_surplus(&mut self, newest: usize) {
         let route = self.links[newest].route;
         let older =

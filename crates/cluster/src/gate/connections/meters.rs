@@ -26,7 +26,7 @@ pub struct PlayerMeter {
 }
 
 impl PlayerMeter {
-    /// Whether a new one would be no better for its player.
+    /// Whether its buckets are full, so that it can be forgotten: a new meter would give its player no more.
     pub fn is_rested(&self, now: Time) -> bool {
         self.messages.is_full(now) && self.new_inputs.is_full(now) && self.queries.is_full(now)
     }

@@ -23,7 +23,8 @@ use super::context::Context;
 const ENDING_KEPT: u8 = 10;
 const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
 
-/// Only this seats a player or takes their seat away, so a seat that is in always has its player.
+/// A gate's connections, their seats and their players. Only this type seats or unseats a player, so a seat that is
+/// in always has its player.
 #[derive(Debug, Default)]
 pub struct Connections {
     by_id: FxHashMap<ConnectionId, Connection>,
@@ -190,7 +191,7 @@ impl Connections {
         let is_partner = attempt == 0 && player.is_some_and(|player| player.is_covered_only());
         if is_partner || self.entry(connection, seat).is_some_and(|entry| entry.attempt == attempt) {
             self.end_seat(connection, seat, Ending::Bye);
-            // No ticket would pay for remembering it.
+            // A stranger's seat is not remembered, as no ticket pays for the memory.
             if let Some(open) = self.by_id.get_mut(&connection).filter(|open| open.meter.holders == 0) {
                 open.seats.remove(&seat);
             }
@@ -201,7 +202,7 @@ impl Connections {
         self.close_seat(outlet.connection, seat, Reason::Displaced, "the same player has connected again");
     }
 
-    /// Nothing says whose fault it is, so it is the connection's.
+    /// Refuses a malformed packet. It cannot be blamed on one seat, so the connection is charged for it.
     pub fn refuse_packet(&mut self, connection: ConnectionId, why: &str) {
         if let Some(open) = self.by_id.get(&connection).filter(|open| open.seats.len() <= 1) {
             let seat = open.seats.keys().next().copied().unwrap_or_default();

@@ -11,7 +11,7 @@ use crate::gate::ingress::LastHeard;
 use crate::gate::sessions::{Duty, Partnership};
 use crate::warm::warm_first;
 
-/// Sending answers alone is so little work that it takes several players' to cover the wait for memory.
+/// How many players ahead to prefetch. To send one player's answers takes far less time than a read of main memory.
 const WARM_AHEAD: usize = 4;
 /// Spectators are known by the last so many numbers, which bodies never reach.
 const SPECTATOR_KEYS: u32 = 1 << 24;
@@ -23,7 +23,8 @@ pub struct Slot(pub u32);
 #[derive(Debug, Default)]
 pub struct Players {
     slots: Vec<Player>,
-    /// An `Option` would keep this in a line of the player's that an input has no other use for.
+    /// Whether each slot is in use. An `Option` would put this in a cache line of the player's that handling an input
+    /// does not otherwise read.
     taken: Vec<bool>,
     /// Each slot's `owed_by`, or an earlier one. Apart, so that finding the few that are due reads no player.
     owed_by: Vec<Time>,
@@ -40,7 +41,7 @@ pub struct Players {
     keys_dealt: u32,
     /// For how many this gate is only the partner.
     covered: usize,
-    /// Of those who have just gone, so that coming back earns them nothing.
+    /// The meters of players who have just gone, so that to reconnect does not reset their rate limits.
     meters: FxHashMap<PlayerId, PlayerMeter>,
 }
 

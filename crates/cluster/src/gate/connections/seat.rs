@@ -6,7 +6,7 @@ use quayside_world::BodyId;
 use super::Outlet;
 use crate::message::Epoch;
 
-/// One try by one seat.
+/// One attempt to get into one seat.
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
     pub outlet: Outlet,

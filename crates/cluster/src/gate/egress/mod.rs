@@ -45,7 +45,7 @@ const LONGEST_SLICE: Duration = Duration::from_millis(8);
 const LONGEST_SLICE_WITH_A_QUEUE: Duration = Duration::from_millis(2);
 const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
-/// A player is asked of memory while those before them get their frames.
+/// How many players ahead to prefetch, while earlier ones get their frames.
 const WARM_AHEAD: usize = 2;
 /// Under a low budget, frames of nothing but final ticks are at least this far apart, and so hold two.
 const PAIRS_APART: Duration = Duration::from_millis(60);

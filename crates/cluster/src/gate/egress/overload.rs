@@ -25,7 +25,7 @@ pub struct Strain {
     overloaded: bool,
 }
 
-/// What a gate has time for.
+/// How often a gate has time to send each player a frame.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     round: Duration,

@@ -82,7 +82,7 @@ impl Sight {
     }
 }
 
-/// All that there is to show, to everyone.
+/// The state of the crowd from which all players' frames are cut.
 pub struct Show<'a> {
     pub now: Time,
     pub schedule: Schedule,

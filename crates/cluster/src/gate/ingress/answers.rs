@@ -16,7 +16,7 @@ const UNACCEPTED: [Answer; 4] = [
     Answer::TooOldToTell,
 ];
 
-/// Most inputs that reach a gate are repeats, so answering one again only sets a bit.
+/// One player's latest answers. Most inputs that reach a gate are repeats, so to answer one again only sets a bit.
 #[derive(Debug)]
 #[repr(C)]
 pub struct Answers {
@@ -95,7 +95,7 @@ impl Answers {
         self.strays.len() + self.owed.count_ones() as usize
     }
 
-    /// Hands over all that is owed, a message's worth at a time.
+    /// Hands over all the answers that are still to be sent, a message's worth at a time.
     pub fn pay(&mut self, mut send: impl FnMut(&[(InputNumber, Answer)])) {
         if !self.strays.is_empty() {
             self.set_aside(u32::MAX);

@@ -9,7 +9,7 @@ use crate::gate::connections::Players;
 use crate::message::Heard;
 use crate::timeouts::REPORT_HEARD_EVERY;
 
-/// A packet is told of this often, as a report may be lost.
+/// Each packet is reported this many times, as a report may be lost.
 const REPORTS: u8 = 3;
 
 /// One player's latest packet.

@@ -117,7 +117,7 @@ impl Ingress {
                 objection().is_none() || player.meter.new_inputs.left(now) > KEPT_FOR_NEW_INPUTS
             };
             if player.answers.knows(number) {
-                // What is repeated by a player who is over their traffic is answered once they are not.
+                // A repeat from a player who has used up their bandwidth is answered only once they have some again.
                 if !player.over_pace {
                     player.answers.owe_again(number);
                     player.owed_by = player.owed_by.min(now + REPEAT_WITHIN);
@@ -231,7 +231,7 @@ impl Ingress {
         });
     }
 
-    /// Most deadlines are void by the time they come, so they are met to the millisecond and no closer.
+    /// Most answers leave with a frame before their deadline comes, so deadlines are met only to the millisecond.
     pub fn next_answer_due(&self) -> Time {
         self.answers_due + Duration::from_millis(1)
     }

@@ -61,7 +61,7 @@ struct Joining {
 pub struct Door {
     layout: Layout,
     pub tickets: TicketChecker,
-    /// One with no hello only stands by.
+    /// Tickets that wait to be checked. One that came with no hello is for a standby connection.
     unchecked: FairQueue<(Caller, Option<Hello>, Arc<str>)>,
     checks: Checks,
     /// One for each player, or a ticket would be good for any amount of memory (P11).

@@ -246,7 +246,7 @@ impl Sessions {
         player.tell_partner(context.now, &self.partners, &mut connections.outgoing);
     }
 
-    /// Has a ticket checked. Without a hello, the caller only stands by.
+    /// Queues a ticket to be checked. If it came with no hello, it is for a standby connection.
     fn knock(
         &mut self,
         arrived: Time,

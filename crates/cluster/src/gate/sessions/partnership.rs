@@ -164,7 +164,7 @@ impl Partnership {
     }
 }
 
-/// Deals a frontend's players round its gate's partners.
+/// Assigns a frontend's players to its gate's partners, in turn.
 #[derive(Debug)]
 pub struct Matchmaker {
     pub me: GateId,

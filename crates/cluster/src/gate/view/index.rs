@@ -17,7 +17,7 @@ const EVERYWHERE: f32 = (1 << 25) as f32;
 const BODIES_PER_BUCKET: u32 = 2;
 const LANE_NUMBERS: [u32; SPARE_LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
-/// Where a player's nearest end.
+/// The boundary between a player's nearest neighbours and the rest.
 #[derive(Clone, Copy, Debug)]
 pub struct Edge {
     /// Of the distance to the last of them.

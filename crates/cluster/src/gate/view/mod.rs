@@ -43,7 +43,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 const GRID_EVERY_TICKS: u64 = 15;
 /// Final ticks.
 const CODED_WITHIN: u64 = 3;
-/// How many bodies are looked at to learn how dense the crowd is.
+/// How many bodies are sampled to learn how dense the crowd is.
 const DENSITY_SAMPLES: usize = 16;
 
 #[derive(Debug)]

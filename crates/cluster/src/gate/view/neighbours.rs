@@ -32,7 +32,8 @@ impl Neighbours {
         self.count = 0;
     }
 
-    /// Every lane is written, and kept or not by a sum: a branch here would be a coin toss.
+    /// Every SIMD lane is written, and the length advances only for those that are kept. A branch here would be
+    /// mispredicted half of the time.
     #[inline(always)]
     pub fn add<S: Simd>(&mut self, indices: S::u32s, squares: S::f32s, wanted: S::mask32s) {
         let lanes = self.count..self.count + S::f32s::LEN;

@@ -156,7 +156,8 @@ impl Provisional {
             (view.serial, view.round, view.tick) = (self.serial, self.round, tick);
             view.everyone.draw_sifted(scenes, &mut self.sieve, row_steps);
 
-            // Every record is written, and kept or not by a sum: a branch here would often be guessed wrong.
+            // Every record is written, and the count advances only for those that are kept. A branch here would often
+            // be mispredicted.
             let mut count = 0;
             self.scratch.resize(self.sieve.records().len(), Record::default());
             for record in self.sieve.records() {

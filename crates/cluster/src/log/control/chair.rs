@@ -1,4 +1,4 @@
-//! What only the control group's leader does: it draws up each entry.
+//! What only the control group's leader does: it decides what goes into each entry.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::log::{Job, Settings};
 use crate::{Address, Outbox};
 
 const MOST_PROPOSALS: usize = 64;
-/// Gates face the public, so they cannot crowd out a director.
+/// The most proposals from gates that may wait. Gates are trusted least, and must not crowd out a director's.
 const MOST_FROM_GATES: usize = 16;
 
 #[derive(Debug, Default)]

@@ -1,5 +1,5 @@
-//! The control leader's dealings with those who come and go. None of it outlives the leader: gates ask
-//! again, and shards are asked again.
+//! How the control group's leader handles joins, resumes and leaves. None of this state outlives the leader: gates
+//! ask its successor again, and that asks the shards again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,7 +28,8 @@ const MOST_JOINS_IN_A_TICK: usize = 512;
 const MOST_LEAVES_IN_A_TICK: usize = 2048;
 const INQUIRE_EVERY: Duration = Duration::from_millis(50);
 const MOST_IN_AN_INQUIRY: usize = 4096;
-/// A session that would have to begin after this number gets a new body. So each has numbers for a year.
+/// A session whose input numbers would begin above this gets a new body. So each session has a year's worth of
+/// numbers.
 const LAST_START: InputNumber = InputNumber(1 << 31);
 
 /// How near to a friend one lands, along each axis, if there is room.
@@ -46,8 +47,8 @@ pub struct Door {
     /// All that have spoken to this leader. Any of them may hold a session that is replaced.
     gates: BTreeSet<Address>,
     leaves: BTreeMap<BodyId, Epoch>,
-    /// Answered once the next tick's entry is committed. Only that shows this leader's state to be the latest,
-    /// so only then is a session that it does not know really unknown.
+    /// Requests that are answered once the next tick's entry is committed. Only a commit shows that this leader's
+    /// state is the latest, and so that a session which it does not know really does not exist.
     askers: BTreeSet<Asker>,
     /// The same, for the entry that is on its way.
     in_flight: BTreeSet<Asker>,
@@ -95,7 +96,7 @@ impl Door {
         }
     }
 
-    /// Returns false if the log has no word of the session.
+    /// Returns false if the log has no record of the session.
     fn answer(&mut self, asker @ (session, gate): Asker, state: &State) -> bool {
         if let Some(body) = state.body_of(session) {
             self.presence.name(body);
@@ -132,7 +133,7 @@ impl Door {
         leaving.extend(self.presence.sweep(state).into_iter().map(|body| (body, Departure::ShownOut)));
         leaving
             .extend(std::mem::take(&mut self.spent).into_iter().map(|body| (body, Departure::OutOfNumbers)));
-        // A session that has been replaced meanwhile has no say.
+        // A request from a session that has since been replaced is ignored.
         let is_current = |(body, epoch): &_| state.members.get(body).is_some_and(|it| it.epoch == *epoch);
         let asked = std::mem::take(&mut self.leaves).into_iter().filter(is_current);
         leaving.extend(asked.map(|(body, _)| (body, Departure::Left)));
@@ -279,14 +280,15 @@ impl Door {
     }
 }
 
-/// Whether another session of its player's has begun or ended since its latest hello. A client that still wants a
-/// body says hello again. One that has gone must not put out its successor, or be given a body.
+/// Whether another session of this player's has begun or ended since the request's latest hello. Such a request is
+/// dropped. A client that still wants a body says hello again, and one that has gone must neither replace its
+/// successor nor be given a body.
 fn is_overtaken(request: &JoinRequest, state: &State) -> bool {
     let changed = state.last_change(request.session.player);
     changed.is_some_and(|tick| request.asked < state.open_notice().schedule.start_of(tick))
 }
 
-/// Deals places for one tick's joins.
+/// Chooses where each of one tick's joiners lands.
 struct Dealer<'a> {
     state: &'a State,
     landings: &'a mut Landings,

@@ -1,5 +1,5 @@
 //! Finds the bodies whose players have been gone for long. A gate that is cut off from the control group may still be
-//! serving, so a body that is missed here is shown out only if its shard has missed it too.
+//! serving them, so such a body is removed only if its shard has not heard from its player either.
 
 use std::collections::BTreeSet;
 

@@ -31,7 +31,7 @@ pub struct Minutes {
     pub orders: Vec<Arc<Orders>>,
     /// The sessions of the first orders' joins, in the same order.
     pub sessions: Vec<SessionKey>,
-    /// How far those joins have dealt each area's lattice.
+    /// For each area, how many places of its lattice have been given out, with those joins.
     pub cursors: Vec<(Bounds, u64)>,
     /// These take effect after the orders.
     pub leaving: BTreeMap<BodyId, Departure>,

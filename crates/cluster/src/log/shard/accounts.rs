@@ -1,7 +1,7 @@
 //! What a shard keeps for each body.
 //!
-//! Inputs come in no order of body, and the accounts do not fit the cache. So a batch first finds all its
-//! *folios*, in a table that is small, and then asks for each account a few inputs before it needs it.
+//! Inputs come in no order of body, and the accounts do not fit the processor's cache. So a batch first looks up
+//! where each of its accounts is, in a small table, and then prefetches each account a few inputs before it needs it.
 
 use std::ops::{Index, IndexMut};
 
@@ -13,7 +13,7 @@ use super::recent::Position;
 use crate::message::Epoch;
 use crate::warm::warm;
 
-/// How many inputs' work it takes for memory to answer.
+/// How many inputs ahead an account is prefetched: about as many as are handled in one read of main memory.
 const AHEAD: usize = 12;
 
 #[derive(Debug, Default)]
@@ -47,7 +47,7 @@ pub struct Folio(u32);
 pub struct Accounts {
     folios: FxHashMap<BodyId, Folio>,
     accounts: Vec<Account>,
-    /// Of each one's latest input. A pull reads nothing else, so they are kept together.
+    /// The position of each account's latest input. A pull reads nothing else, so these are kept together.
     latest: Vec<Position>,
     free: Vec<Folio>,
 }
@@ -98,7 +98,7 @@ impl Accounts {
         *latest = push(*latest);
     }
 
-    /// Asks for one of the accounts that are `coming`, and for the latest page of a nearer one.
+    /// Prefetches one of the accounts that are `coming`, and the latest page of answers of a nearer one.
     #[inline]
     pub fn warm(&self, coming: &[Folio]) {
         let account = |ahead: usize| coming.get(ahead).map(|&folio| &self[folio]);

@@ -28,7 +28,7 @@ pub struct Batch {
     pub fenced: Vec<(BodyId, Epoch)>,
     /// No later entry accepts an input for this tick or an earlier one.
     pub sealed: Tick,
-    /// By how many ticks' time the shard grows older without a seal, as it does while the venue waits.
+    /// By how many ticks the shard's age advances without a seal, as it does while the venue waits.
     pub waited: u8,
 }
 
@@ -72,7 +72,7 @@ impl Gathering {
         }
     }
 
-    /// It claims no place in the log, since it leaves out the ticks after `sealed`.
+    /// The answer names no position in the log, since it leaves out the ticks after `sealed`.
     pub fn answer(self, tag: u64, sealed: Tick) -> Inputs {
         let sealed = sealed.min(self.through);
         let inputs = self.inputs.into_iter().filter(|&(tick, _)| tick <= sealed);

@@ -11,8 +11,8 @@ use crate::log::waiting::Waiting;
 use crate::message::{Inputs, PullInputs, Whose};
 use crate::{Address, Outbox};
 
-/// Nothing that a wake says leaves until it ends. So a wake answers with about this many inputs at most,
-/// a fraction of a millisecond's work, and the first lanes are stepping while the last are served.
+/// Messages leave only when a wake ends. So one wake answers with about this many inputs at most, which takes a
+/// fraction of a millisecond, and the first lanes are stepping while the last are served.
 const INPUTS_IN_A_WAKE: usize = 4096;
 
 #[derive(Debug, Default)]

@@ -15,10 +15,10 @@ use crate::log::Job;
 use crate::message::{Answers, Epoch, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};
 
-/// A table that a stall has swollen no longer fits the processor's cache.
+/// A table that grew past this during a stall is shrunk again, so that it fits the processor's cache.
 const ROOM_KEPT: usize = 1 << 14;
 
-/// What is said once an entry is committed.
+/// The replies to send once an entry is committed.
 #[derive(Debug, Default)]
 struct Replies {
     answers: BTreeMap<Address, Vec<(BodyId, InputNumber, Answer)>>,
@@ -187,7 +187,7 @@ impl Desk {
         self.proposed.push_back((propose(&batch), now, std::mem::take(&mut self.replies)));
     }
 
-    /// Says what waited for the entry that `state` has just applied.
+    /// Sends the replies that waited for the entry that `state` has just applied.
     pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
         let (index, _, replies) = self.proposed.pop_front().expect("a leader's entries are all its own");
         assert_eq!(index, state.applied.0, "a leader's entries are all its own");

@@ -69,7 +69,7 @@ impl Ledger {
         }
     }
 
-    /// Asks for the page where the next answer will most likely go.
+    /// Prefetches the page where the next answer will most likely go.
     pub fn warm(&self) {
         self.pages.back().inspect(|page| warm(*page));
     }
@@ -101,7 +101,8 @@ impl Ledger {
     /// that had been answered by then.
     pub fn forget(&mut self, age: Age, floor: InputNumber) {
         self.floor = self.floor.max(floor);
-        // Those who count up have their oldest pages first. Looking at all of everyone's would cost a tick.
+        // An honest player's numbers rise, so their oldest pages are at the front. To scan every page of every body
+        // would take a tick.
         while self.pages.pop_front_if(|page| page.touched < age).is_some() {}
         if self.pages.len() > MOST_PAGES / 2 {
             self.pages.retain(|page| page.touched >= age);
@@ -122,7 +123,7 @@ impl Ledger {
             at
         });
         let page = &mut self.pages[at];
-        // A slow writer can keep a page alive for half an hour, in which the codes come round.
+        // A player who sends seldom can keep one page in use for half an hour, in which the tick codes wrap around.
         if page.written.0 / (TICK_CODES / 4) != sealed.0 / (TICK_CODES / 4) {
             let stale = |code| code >= FIRST_TICK_CODE && sealed.since(page.tick(code)) > TICK_CODES / 4;
             page.codes = page.codes.map(|code| if stale(code) { UNANSWERED } else { code });

@@ -41,7 +41,7 @@ impl Player {
         if self.session.is_spectator() {
             return self.look_about(backstage);
         }
-        // One whose gate has failed it does not know that yet, or goes on playing all the same.
+        // A player whose gate has failed does not know that yet, or goes on playing all the same.
         let is_playing = self.has_a_gate() || self.is_owed_ticks();
         let body = self.session.body().filter(|_| is_playing);
         let Some(witness) = self.witness.as_mut().filter(|witness| Some(witness.body()) == body) else {
@@ -184,7 +184,7 @@ impl Player {
                 Abuse::Pry => abuse::pry(present, rng, packet),
                 Abuse::Rehello => self.burst_and_say_hello(now, ledger.body(), present, backstage),
                 Abuse::Flood | Abuse::Future | Abuse::Stale => {}
-                // These are the raid's.
+                // These abuses are made by the `raid` thread.
                 Abuse::Pester | Abuse::Hoard | Abuse::Knock | Abuse::Idle => {}
             }
             self.send_packet(now, self.call, backstage);

@@ -150,7 +150,7 @@ impl Player {
         !outside && (self.witness.is_none() || leaving.is_some() || outage.is_some())
     }
 
-    /// Whether it is honest and connected, as P4 means that: one whose gate has failed it still is.
+    /// Whether it is honest and connected in the sense of P4, which includes a player whose gate has failed.
     pub(super) fn is_owed_ticks(&self) -> bool {
         let Attendance { leaving, lost_own_line, .. } = &self.attendance;
         self.attendance.is_honest() && leaving.is_none() && !lost_own_line && self.held.is_none()

@@ -30,7 +30,7 @@ use drawing::Easel;
 
 const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
 
-/// What a player has coming, besides its moments.
+/// Something that is scheduled for a player, apart from its turn in each tick.
 #[derive(Clone, Copy, Debug)]
 pub enum Due {
     /// Its session has something to do before its next moment.
@@ -212,7 +212,7 @@ impl Player {
         unanswered.inspect(|input| warm_line(*input)).last().into_iter().for_each(warm_after);
     }
 
-    /// Asks for the parts of it that a packet from the socket touches.
+    /// Prefetches the parts of it that a packet from the socket touches.
     pub fn warm_ears(&self) {
         warm(&self.witness);
         warm(&self.link);

@@ -55,11 +55,11 @@ BUGS = {
     "two-plans": [
         (
             "sim/lane.rs",
-            "Crowd::muster(self.lot, orders, ",
-            """Crowd::muster(self.lot, stage.control.orders(orders.tick.next())
-                .filter(|_| self.duties.is_none() && orders.handoffs.is_empty()).map_or(orders, |next| next), """,
+            "Crowd::muster(self.lot, tick_events, ",
+            """Crowd::muster(self.lot, stage.control.tick_events(tick_events.tick.next())
+                .filter(|_| self.duties.is_none() && tick_events.handoffs.is_empty()).map_or(tick_events, |next| next), """,
         ),
-        ("director/tally.rs", "try_for_each(|report| check(report, orders))", "try_for_each(|_| Ok::<_, Alarm>(()))"),
+        ("director/tally.rs", "try_for_each(|report| check(report, tick_events))", "try_for_each(|_| Ok::<_, Alarm>(()))"),
         ("director/tally.rs", "!= &report {", "!= &report && false {"),
     ],
     # A shard accepts an input for the tick that it has just sealed.

@@ -1,12 +1,12 @@
-//! What is inside the log's entries and bases, whether a disk or another replica gave them.
+//! What is inside the log's entries and snapshots, whether a disk or another replica gave them.
 
 #![no_main]
 
 use quayside_cluster::address::{Group, ShardId};
-use quayside_cluster::log::{check_base, check_entry};
+use quayside_cluster::log::{check_entry, check_snapshot};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for group in [Group::Control, Group::Shard(ShardId(0))] {
-        let _ = (check_entry(group, bytes), check_base(group, bytes));
+        let _ = (check_entry(group, bytes), check_snapshot(group, bytes));
     }
 });

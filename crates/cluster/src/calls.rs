@@ -150,7 +150,7 @@ impl Action {
         }
     }
 
-    /// Without what is large, and is in the orders anyway.
+    /// Without what is large, and is in the tick events anyway.
     pub fn abridged(&self) -> Action {
         match self {
             Action::Venue(_) | Action::Set(SetCommand::Run(_)) => Action::Note(self.to_string()),
@@ -249,11 +249,11 @@ pub struct Found {
     pub since: Tick,
 }
 
-/// One action, with who asked for it and what came of it. It goes into the orders, and so into history.
+/// One action, with who asked for it and what came of it. It goes into the tick events, and so into history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CallRecord {
     pub id: CallId,
-    /// The tick whose orders hold it.
+    /// The tick whose events hold it.
     pub tick: Tick,
     pub by: String,
     pub action: Action,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quayside_wire::{Cue, PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{
-    Body, BodyId, Bounds, Digest, Headcount, Place, PlayerRole, Roster, Terrain, Tick, Venue,
+    Body, BodyId, Bounds, Digest, Headcount, MemberHash, Place, PlayerRole, Terrain, Tick, Venue,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,15 +20,15 @@ numbered! {
     LotId(u16);
     /// Counts the plans that the control group has accepted.
     PlanId(u64);
-    /// Counts casts. Output that names an older cast than the latest may be from a deposed owner.
-    CastId(u64);
+    /// Counts assignments. Output that names an older assignment than the latest may be from a deposed owner.
+    AssignmentId(u64);
 }
 
 /// Everything that happens in one tick apart from inputs. It never changes once it is sealed.
 ///
 /// A body is in at most one of a tick's joins, handoffs and leaves.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Orders {
+pub struct TickEvents {
     pub tick: Tick,
     /// The one plan under which this tick can become final.
     pub plan: PlanId,
@@ -45,19 +45,19 @@ pub struct Orders {
     /// Bodies that a steward moves. Each arrives afresh as a joiner would, and stays in its lot.
     pub relocations: Vec<Join>,
     /// Who is in each lot when the tick is over. A lot beyond the end is empty.
-    pub rosters: Vec<Roster>,
+    pub member_hashes: Vec<MemberHash>,
     /// If it changes: who owns each lot, from this tick on.
-    pub cast: Option<Cast>,
+    pub assignment: Option<Assignment>,
     /// If it changes, as it does in tick 1: the venue of this tick's joins and of every later move. Only a
-    /// generation's first orders have its terrain.
+    /// generation's first tick has its terrain.
     pub venue: Option<Venue>,
     /// If it starts or restarts with this tick.
     pub schedule: Option<Schedule>,
     /// In tick 1: the version of the rules that this world is stepped by.
     pub rules: Option<u32>,
-    /// Those that the log has taken since the orders before, by number. Each is for a later tick, and moves no body.
+    /// Those that the log has taken since the tick before, by number. Each is for a later tick, and moves no body.
     pub cues: Vec<Cue>,
-    /// If a command has changed the set list since the orders before.
+    /// If a command has changed the set list since the tick before.
     pub set: Option<SetChange>,
     /// The digests that were announced for some earlier ticks, each recorded once, for replay to match.
     pub announced: Vec<(Tick, Digest)>,
@@ -65,18 +65,18 @@ pub struct Orders {
     pub calls: Vec<CallRecord>,
 }
 
-impl Orders {
+impl TickEvents {
     pub fn relocated(&self) -> Vec<Body> {
         self.relocations.iter().map(Join::newcomer).collect()
     }
 
-    pub fn roster(&self, lot: LotId) -> Roster {
-        self.rosters.get(lot.index()).copied().unwrap_or_default()
+    pub fn member_hash(&self, lot: LotId) -> MemberHash {
+        self.member_hashes.get(lot.index()).copied().unwrap_or_default()
     }
 
     /// The lots that have anyone in them when the tick is over.
     pub fn peopled(&self) -> impl Iterator<Item = LotId> {
-        (0..self.rosters.len() as u16).map(LotId).filter(|&lot| !self.roster(lot).is_empty())
+        (0..self.member_hashes.len() as u16).map(LotId).filter(|&lot| !self.member_hash(lot).is_empty())
     }
 }
 
@@ -106,46 +106,46 @@ pub struct Handoff {
 
 /// Which nodes step each lot. It never gets shorter: a lot that is not needed is only empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cast {
-    pub id: CastId,
-    pub roles: Vec<Role>,
+pub struct Assignment {
+    pub id: AssignmentId,
+    pub by_lot: Vec<LotAssignment>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Role {
+pub struct LotAssignment {
     pub owner: NodeId,
     /// They run the lot's final lane on the owner's behalf, on other machines. Usually one; more while
     /// one takes over from another.
     pub understudies: Vec<NodeId>,
 }
 
-impl Role {
+impl LotAssignment {
     /// The owner first.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         std::iter::once(self.owner).chain(self.understudies.iter().copied())
     }
 
     pub fn has(&self, node: NodeId) -> bool {
-        self.nodes().any(|cast| cast == node)
+        self.nodes().any(|other| other == node)
     }
 }
 
-impl Cast {
-    pub fn role(&self, lot: LotId) -> Option<&Role> {
-        self.roles.get(lot.index())
+impl Assignment {
+    pub fn of(&self, lot: LotId) -> Option<&LotAssignment> {
+        self.by_lot.get(lot.index())
     }
 
-    pub fn lots(&self) -> impl Iterator<Item = (LotId, &Role)> {
-        (0..).map(LotId).zip(&self.roles)
+    pub fn lots(&self) -> impl Iterator<Item = (LotId, &LotAssignment)> {
+        (0..).map(LotId).zip(&self.by_lot)
     }
 }
 
-/// A change of ownership, as the director proposes it. It goes into the next orders to be sealed.
+/// A change of ownership, as the director proposes it. It goes into the next tick's events to be sealed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    /// Ignored unless its id follows that of the latest cast.
-    pub cast: Option<Cast>,
-    /// A body is left out if it is not in the giver's lot, or the taker is not cast.
+    /// Ignored unless its id follows that of the latest assignment.
+    pub assignment: Option<Assignment>,
+    /// A body is left out if it is not in the giver's lot, or the taker is not assigned.
     pub handoffs: Vec<Handoff>,
     /// Unless empty: from now on a joiner goes to the lot whose rectangle is nearest. At first, to lot 0.
     pub landings: Vec<(LotId, Bounds)>,
@@ -154,22 +154,22 @@ pub struct Plan {
     pub headcount: Option<Headcount>,
 }
 
-/// What holds now, as far as one control replica has heard. It runs ahead of the sealed [`Orders`]:
-/// a node starts on a lot as soon as it is cast, and works on the logged owner's behalf until the tick
-/// from which the cast holds.
+/// What holds now, as far as one control replica has heard. It runs ahead of the sealed [`TickEvents`]:
+/// a node starts on a lot as soon as it is assigned, and works on the logged owner's behalf until the tick
+/// from which the assignment holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Notice {
+pub struct ClusterState {
     /// From 1, and higher whenever anything below has changed. The same on every replica.
     pub version: u64,
     pub lineage: Lineage,
     pub rules: u32,
     pub schedule: Schedule,
     pub venue: Arc<Venue>,
-    pub cast: Cast,
+    pub assignment: Assignment,
     /// The director whose plans are accepted.
     pub director: DirectorId,
     /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
-    /// log keeps all orders and inputs after it. At first it is the empty venue of tick 0.
+    /// log keeps all tick events and inputs after it. At first it is the empty venue of tick 0.
     pub kept: Arc<Checkpoint>,
     /// Every tick up to this one is in the object store, or is idle and needs no file.
     pub archived: Tick,
@@ -191,10 +191,14 @@ pub struct Admission {
     pub ticket_keys: Vec<TicketKey>,
 }
 
-impl Notice {
+impl ClusterState {
     /// The same, with both of its venues on this terrain. It is sent on a bare one.
-    pub fn on(&self, terrain: &Terrain) -> Notice {
-        Notice { venue: self.venue.on(terrain).into(), kept: self.kept.on(terrain).into(), ..self.clone() }
+    pub fn on(&self, terrain: &Terrain) -> ClusterState {
+        ClusterState {
+            venue: self.venue.on(terrain).into(),
+            kept: self.kept.on(terrain).into(),
+            ..self.clone()
+        }
     }
 }
 
@@ -209,7 +213,7 @@ pub enum Proposal {
     Plan(Plan),
     /// Ignored unless it comes from the leading director.
     Overloaded(bool),
-    /// Ignored unless it is later than the one in the notice. `digests` are those of every tick after an
+    /// Ignored unless it is later than the one in the cluster state. `digests` are those of every tick after an
     /// earlier kept checkpoint, up to and including this one.
     Kept {
         checkpoint: Arc<Checkpoint>,

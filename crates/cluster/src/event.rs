@@ -7,7 +7,7 @@ use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::NodeId;
-use crate::control::{Cast, LotId, PlanId};
+use crate::control::{Assignment, LotId, PlanId};
 use crate::lineage::Lineage;
 
 /// Whoever records an event adds the time, and which part it came from.
@@ -42,8 +42,8 @@ pub enum Event {
     Announced { tick: Tick, digest: Digest },
     /// The leading director has proposed a plan that takes bodies from these owners, or gives them some.
     Proposed { involves: Vec<NodeId> },
-    /// The leading director has seen a new cast in the log.
-    Recast(Cast),
+    /// The leading director has seen a new assignment in the log.
+    Reassigned(Assignment),
     /// A director has seen the log declare overload, or the end of it.
     Overloaded(bool),
     /// Two results that must be equal are not. Finality stops here.
@@ -63,7 +63,7 @@ pub enum Event {
     SentOn { players: u32 },
     /// A log replica has been held up in the last tenth of a second.
     Hindered(Hindrance),
-    /// A control replica has applied a longer lineage than it had. Other parts read it in the notice.
+    /// A control replica has applied a longer lineage than it had. Other parts read it in the cluster state.
     Lineage(Box<Lineage>),
     /// An archive will not write to the object store, and says why; or history goes on again.
     StoreRefused(Option<String>),

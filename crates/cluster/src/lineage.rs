@@ -57,7 +57,7 @@ pub struct Lineage {
 
 /// Why two lineages must not be mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Estrangement {
+pub enum LineageMismatch {
     #[error("another world")]
     World,
     #[error("another generation of this world")]
@@ -93,7 +93,7 @@ impl Lineage {
     }
 
     /// Whether one of the two can be an earlier state of the other.
-    pub fn reconcile(&self, other: &Lineage) -> Result<(), Estrangement> {
+    pub fn reconcile(&self, other: &Lineage) -> Result<(), LineageMismatch> {
         let (earlier, later) = if self.starts <= other.starts { (self, other) } else { (other, self) };
         let same_course = match later.start(earlier.starts) {
             Some(start) => earlier.start(earlier.starts) == Some(start),
@@ -102,9 +102,9 @@ impl Lineage {
         };
         match () {
             () if !earlier.is_named() => Ok(()),
-            () if self.world != other.world => Err(Estrangement::World),
-            () if self.generation != other.generation => Err(Estrangement::Generation),
-            () if !same_course => Err(Estrangement::Fork),
+            () if self.world != other.world => Err(LineageMismatch::World),
+            () if self.generation != other.generation => Err(LineageMismatch::Generation),
+            () if !same_course => Err(LineageMismatch::Fork),
             () => Ok(()),
         }
     }
@@ -156,7 +156,7 @@ mod tests {
         assert_eq!((copy.world, copy.cluster == backup.cluster), (backup.world, false));
         for (ours, theirs) in (1..80).flat_map(|ours| (0..80).map(move |theirs| (ours, theirs))) {
             let (live, copy) = (after(backup, 100..100 + ours), after(copy, 200..200 + theirs));
-            assert_eq!(live.reconcile(&copy), Err(Estrangement::Fork));
+            assert_eq!(live.reconcile(&copy), Err(LineageMismatch::Fork));
         }
     }
 
@@ -164,8 +164,8 @@ mod tests {
     fn other_worlds_and_generations_are_refused() {
         let live = after(Lineage::default(), [7, 8]);
         let restored = |first| Lineage::of_generation(live.world, 2, StartId(first));
-        assert_eq!(live.reconcile(&after(Lineage::default(), [9])), Err(Estrangement::World));
-        assert_eq!(live.reconcile(&restored(1)), Err(Estrangement::Generation));
-        assert_eq!(restored(1).reconcile(&restored(2)), Err(Estrangement::Fork));
+        assert_eq!(live.reconcile(&after(Lineage::default(), [9])), Err(LineageMismatch::World));
+        assert_eq!(live.reconcile(&restored(1)), Err(LineageMismatch::Generation));
+        assert_eq!(restored(1).reconcile(&restored(2)), Err(LineageMismatch::Fork));
     }
 }

@@ -106,7 +106,7 @@ impl Permissions {
             return Err(Denial::TooOften(name));
         }
         Ok(match message {
-            // The keepers move their clock forward to an asker's. A gate may ask, but has no say.
+            // The timekeepers move their clock forward to an asker's. A gate may ask, but has no say.
             Message::AskTime(ask) => AskTime { has: None, ..ask }.into(),
             other => other,
         })
@@ -154,14 +154,14 @@ fn is_modest(message: &Message) -> bool {
 fn names_in(message: &Message) -> usize {
     match message {
         Message::Heard(heard) => heard.bodies.len(),
-        Message::Usher(it) => it.joins.len() + it.resumes.len() + it.leaves.len() + it.present.len(),
+        Message::SessionRequest(it) => it.joins.len() + it.resumes.len() + it.leaves.len() + it.present.len(),
         _ => 0,
     }
 }
 
 /// Players' inputs and joins, and whatever gates tell each other, draw no more than they bring.
 fn is_question(to: Address, message: &Message) -> bool {
-    !matches!(to, Address::Gate(_)) && !matches!(message, Message::Submit(_) | Message::Usher(_))
+    !matches!(to, Address::Gate(_)) && !matches!(message, Message::Submit(_) | Message::SessionRequest(_))
 }
 
 #[cfg(test)]
@@ -172,7 +172,7 @@ mod tests {
     use super::*;
     use crate::address::{ReplicaId, ShardId};
     use crate::calls::{Action, Call};
-    use crate::message::{Heard, Inquiry, PullOrders, SessionKey, Setting, Usher};
+    use crate::message::{Heard, Inquiry, PullControl, SessionKey, SessionRequest, Setting};
 
     const GATE: Address = Address::Gate(GateId(0));
     const CONTROL: Address = Address::Log(Group::Control, ReplicaId(0));
@@ -216,7 +216,7 @@ mod tests {
     fn a_gate_cannot_keep_the_log_busy_with_endless_lists_of_players() {
         let nobody = SessionKey { player: PlayerId(1), id: SessionId(1) };
         let floods: [(_, Message); 2] = [
-            (CONTROL, Usher { resumes: vec![nobody; 20_000], ..Usher::default() }.into()),
+            (CONTROL, SessionRequest { resumes: vec![nobody; 20_000], ..SessionRequest::default() }.into()),
             (SHARD, Heard { bodies: vec![(BodyId(1), 0); 20_000] }.into()),
         ];
         for (part, flood) in floods {
@@ -230,7 +230,7 @@ mod tests {
     #[test]
     fn one_gates_flood_of_questions_is_cut_short_and_costs_other_gates_nothing() {
         let mut permissions = Permissions::new(CONTROL);
-        let pull = PullOrders { notice: 0, from: None, cues: None };
+        let pull = PullControl { cluster_state: 0, from: None, cues: None };
         let mut ask = |from| permissions.check(Duration::ZERO, from, pull.into()).is_ok();
         assert_eq!((0..10_000).filter(|_| ask(GATE)).count(), 256);
         assert!(ask(Address::Gate(GateId(1))));

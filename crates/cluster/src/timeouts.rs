@@ -67,7 +67,7 @@ const _: () = {
 /// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.
 pub const SENT_BY: Duration = FINAL_WITHIN.saturating_add(Duration::from_millis(30));
 /// A gate's heartbeats to its partners come with each tick, and this often while there are none.
-pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
+pub const GATE_HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
 /// How long a partner's word that it is not covering holds.
 pub const QUIET_FOR: Duration = Duration::from_millis(75);
 /// A partner that is silent for this long is replaced. Sooner, and each stall would cost its players a handshake.
@@ -85,13 +85,16 @@ const _: () = {
         micros(SENT_BY) + micros(TICK) < 500_000,
         "a covered tick would be older than a player is promised (P4)"
     );
-    assert!(micros(TICK) < micros(HEARTBEAT_EVERY), "a show that is running would have needless heartbeats");
     assert!(
-        micros(HEARTBEAT_EVERY) < micros(QUIET_FOR),
+        micros(TICK) < micros(GATE_HEARTBEAT_EVERY),
+        "a show that is running would have needless heartbeats"
+    );
+    assert!(
+        micros(GATE_HEARTBEAT_EVERY) < micros(QUIET_FOR),
         "a gate would leave room for a quiet partner between two heartbeats"
     );
     assert!(
-        outlasts(LOST_AFTER, HEARTBEAT_EVERY, 20),
+        outlasts(LOST_AFTER, GATE_HEARTBEAT_EVERY, 20),
         "a short stall would cost a gate's players their partners"
     );
 };
@@ -124,22 +127,23 @@ const _: () = {
 // Directors: who is alive, and who leads.
 
 /// How often a node with lanes tells the directors how it is.
-pub const PULSE_EVERY: Duration = Duration::from_millis(50);
-/// Pulses that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
-pub const MISSED_PULSES: u32 = 4;
+pub const NODE_HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
+/// Heartbeats that a node must miss to be taken for dead. Its understudies carry the show meanwhile.
+pub const MISSED_HEARTBEATS: u32 = 4;
 /// The soonest after a link fails that the node at its other end can be taken for dead. A director that has not heard
 /// the log for this long may itself be the one that is cut off, and judges nobody.
-pub const SHORTEST_FATAL_SILENCE: Duration = PULSE_EVERY.saturating_mul(MISSED_PULSES - 1);
+pub const SHORTEST_FATAL_SILENCE: Duration = NODE_HEARTBEAT_EVERY.saturating_mul(MISSED_HEARTBEATS - 1);
 /// How often a spare, of which there may be hundreds, tells the directors how it is.
-pub const SPARE_PULSE_EVERY: Duration = Duration::from_millis(200);
+pub const SPARE_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
 /// How often a leader of the control group that may seal no more tells the directors so.
 pub const WAITING_EVERY: Duration = Duration::from_millis(50);
-/// Orders come every tick, and a log that waits says so nearly as often. This long without either breaks a director's contact.
+/// The control group seals every tick, and a log that waits says so nearly as often. This long without either
+/// breaks a director's contact.
 pub const BLACKOUT: Duration = Duration::from_millis(180);
 /// Back in contact, a director judges nobody until it has had time to hear from everybody.
 pub const TO_LOOK_AROUND: Duration = Duration::from_millis(300);
 /// How often a director tells the others how it is.
-pub const DIRECTOR_BEAT_EVERY: Duration = Duration::from_millis(50);
+pub const DIRECTOR_HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
 /// How long the leading director may be silent or unfit. Each later standby waits a little longer than the one before.
 pub const SUCCEED_AFTER: Duration = Duration::from_millis(200);
 
@@ -150,12 +154,12 @@ const _: () = {
     );
     assert!(outlasts(BLACKOUT, WAITING_EVERY, 2), "a log that waits would seem to be gone");
     assert!(
-        outlasts(TO_LOOK_AROUND, SPARE_PULSE_EVERY, 0),
+        outlasts(TO_LOOK_AROUND, SPARE_HEARTBEAT_EVERY, 0),
         "a director would judge spares that it has had no time to hear"
     );
     assert!(
-        outlasts(SUCCEED_AFTER, DIRECTOR_BEAT_EVERY, 2),
-        "two lost beats would change the leading director"
+        outlasts(SUCCEED_AFTER, DIRECTOR_HEARTBEAT_EVERY, 2),
+        "two lost heartbeats would change the leading director"
     );
 };
 

@@ -19,17 +19,17 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
-        let (place, notice) = (StorePlace::of(&config)?, Operator::new(config)?.notice()?);
-        let (history, ours) = (History::create(&place)?, &notice.lineage);
+        let (place, cluster_state) = (StorePlace::of(&config)?, Operator::new(config)?.cluster_state()?);
+        let (history, ours) = (History::create(&place)?, &cluster_state.lineage);
         let last = history
-            .hand_to(ours, notice.head.stored())
+            .hand_to(ours, cluster_state.head.stored())
             .map_err(|error| misuse!("cannot claim {place}: {error}"))?;
         println!("{place} is now claimed by {ours}.");
-        if last < notice.head.stored() {
+        if last < cluster_state.head.stored() {
             println!(
                 "It lacks ticks {} to {}, so `restore` cannot go past tick {last}.",
                 last.next(),
-                notice.head.stored()
+                cluster_state.head.stored()
             );
             println!("To make it whole from here on, stop the cluster and run `quayside upgrade --anew`.");
         }

@@ -83,7 +83,7 @@ impl Options {
 fn list_calls(history: &History) -> anyhow::Result<()> {
     for stretch in history.stretches()?.iter().filter(|stretch| stretch.is_replayable()) {
         for segment in history.follow(stretch, stretch.start.0) {
-            for call in segment?.0.entries.iter().flat_map(|entry| &entry.orders.calls) {
+            for call in segment?.0.entries.iter().flat_map(|entry| &entry.tick_events.calls) {
                 writeln!(stdout(), "{}", describe(&call.into()))?;
             }
         }

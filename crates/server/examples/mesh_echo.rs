@@ -33,7 +33,7 @@ impl Peer {
         mesh.send(messages.into_iter().map(|message| (to, message)));
         let until = mesh.next_wake().unwrap_or(Instant::now() + Duration::from_millis(100));
         poll.poll(events, Some(until.saturating_duration_since(Instant::now()))).expect("polling works");
-        events.iter().for_each(|event| mesh.notice(event));
+        events.iter().for_each(|event| mesh.handle_event(event));
         let mut inbox = Vec::new();
         mesh.receive(&mut inbox);
         let tag = |(_, message)| if let Message::PullInputs(pull) = message { Some(pull.tag) } else { None };

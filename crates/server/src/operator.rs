@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use quayside_cluster::Address;
-use quayside_cluster::control::Notice;
-use quayside_cluster::message::{Deposit, Survey};
+use quayside_cluster::control::ClusterState;
+use quayside_cluster::message::{CheckpointPart, Survey};
 use quayside_wire::Time;
 use quayside_world::{Block, Venue, units};
 use serde::Deserialize;
@@ -82,15 +82,15 @@ impl Operator {
         self.get(director, "/surveys")
     }
 
-    pub fn deposits(&self, archive: Address) -> anyhow::Result<Vec<Deposit>> {
+    pub fn checkpoint_parts(&self, archive: Address) -> anyhow::Result<Vec<CheckpointPart>> {
         self.get(archive, "/deposits")
     }
 
-    pub fn notice_at(&self, part: Address) -> anyhow::Result<Arc<Notice>> {
+    pub fn cluster_state_at(&self, part: Address) -> anyhow::Result<Arc<ClusterState>> {
         self.get::<Option<_>>(part, "/notice")?.context("the venue has not opened yet")
     }
 
-    pub fn notice(&self) -> anyhow::Result<Arc<Notice>> {
+    pub fn cluster_state(&self) -> anyhow::Result<Arc<ClusterState>> {
         Ok(self.best_informed()?.1)
     }
 
@@ -101,16 +101,16 @@ impl Operator {
 
     /// Returns once the log holds it.
     pub fn rebuild(&self, change: &Rebuild) -> anyhow::Result<()> {
-        let venue = change.applied_to(&self.notice()?.venue).map_err(Misuse)?;
+        let venue = change.applied_to(&self.cluster_state()?.venue).map_err(Misuse)?;
         self.api.call::<Record>("PUT", "venue", &venue.to_toml())?;
-        // The next change starts from a director's notice.
+        // The next change starts from a director's cluster state.
         settle("the log has the change, but no director has heard", || {
-            Ok(self.notice()?.venue.without_terrain() == venue)
+            Ok(self.cluster_state()?.venue.without_terrain() == venue)
         })
     }
 
     /// The part hands its work over, and then idles. If it ended, whatever supervises it would start it again,
-    /// and it would get its work back. Returns once a sim node is out of the cast, or a leader is none.
+    /// and it would get its work back. Returns once a sim node is out of the assignment, or a leader is none.
     pub fn drain(&self, part: Address) -> anyhow::Result<()> {
         let stands_in = |other| match (part, other) {
             (Address::Log(group, _), Address::Log(theirs, _)) => group == theirs,
@@ -127,7 +127,9 @@ impl Operator {
         }
         self.post(part, "/drain", "drain")?;
         settle(&format!("{part} is draining, but nobody has taken its work yet"), || match part {
-            Address::Sim(node) => Ok(self.notice()?.cast.lots().all(|(_, role)| !role.has(node))),
+            Address::Sim(node) => {
+                Ok(self.cluster_state()?.assignment.lots().all(|(_, assigned)| !assigned.has(node)))
+            }
             _ => self.status(part).map(|status| status.draining && !status.leads),
         })
     }
@@ -137,10 +139,12 @@ impl Operator {
         self.post(part, "/leave", "restart")
     }
 
-    /// A director that is cut off has an old notice.
-    fn best_informed(&self) -> anyhow::Result<(Address, Arc<Notice>)> {
-        let answers = self.config.layout.directors().map(|part| anyhow::Ok((part, self.notice_at(part)?)));
-        let best = answers.max_by_key(|answer| answer.as_ref().ok().map(|(_, notice)| notice.version));
+    /// A director that is cut off has an old cluster state.
+    fn best_informed(&self) -> anyhow::Result<(Address, Arc<ClusterState>)> {
+        let answers =
+            self.config.layout.directors().map(|part| anyhow::Ok((part, self.cluster_state_at(part)?)));
+        let best =
+            answers.max_by_key(|answer| answer.as_ref().ok().map(|(_, cluster_state)| cluster_state.version));
         best.expect("a layout has a director").context("no director tells how things stand")
     }
 

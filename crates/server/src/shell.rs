@@ -260,7 +260,7 @@ impl Shell {
         self.receive();
         self.membership.check().map_err(io::Error::other)?;
         self.mesh.introduce_as(self.membership.provenance());
-        // The keepers take the time from any other part that has outlived them, but not from a gate.
+        // The timekeepers take the time from any other part that has outlived them, but not from a gate.
         if matches!(self.launch.me, Address::Gate(_)) && self.clock.is_stranded() {
             return Err(io::Error::other("the venue's clock was set back; start this gate again"));
         }
@@ -268,7 +268,10 @@ impl Shell {
     }
 
     fn receive(&mut self) {
-        self.events.iter().filter(|event| event.token() > NUDGE).for_each(|event| self.mesh.notice(event));
+        self.events
+            .iter()
+            .filter(|event| event.token() > NUDGE)
+            .for_each(|event| self.mesh.handle_event(event));
         let mut received = Vec::new();
         self.mesh.receive(&mut received);
         self.mesh.take_met().iter().for_each(|(peer, theirs)| self.membership.meet(*peer, theirs));
@@ -281,9 +284,9 @@ impl Shell {
                     continue;
                 }
             };
-            if let Message::Bulletin(bulletin) = &message
-                && let Some(notice) = &bulletin.notice
-                && !self.membership.learn(&notice.lineage)
+            if let Message::ControlUpdate(control_update) = &message
+                && let Some(cluster_state) = &control_update.cluster_state
+                && !self.membership.learn(&cluster_state.lineage)
             {
                 continue;
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Done, Job, Replayer, Shipping, Snapshot, Upload};
+use quayside_cluster::archive::{Done, FullCheckpoint, Job, Replayer, Shipping, Upload};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::log::MemoryDisk;
 use quayside_world::{Body, Tick};
@@ -13,7 +13,7 @@ pub struct Disk {
     pub log: MemoryDisk,
     /// A fault has at some time made it lose what was synced.
     pub damaged: bool,
-    snapshots: BTreeMap<Tick, Snapshot>,
+    full_checkpoints: BTreeMap<Tick, FullCheckpoint>,
 }
 
 /// The object store.
@@ -26,18 +26,18 @@ pub struct Store {
 
 impl Store {
     /// From the world's opening, as no show here is long.
-    fn rebuild(&self, checkpoint: Arc<Checkpoint>) -> Option<Snapshot> {
+    fn rebuild(&self, checkpoint: Arc<Checkpoint>) -> Option<FullCheckpoint> {
         let tick_logs = self.uploads.iter().filter(|_| !self.away).flat_map(|upload| &upload.tick_logs);
-        let tick_logs = BTreeMap::from_iter(tick_logs.map(|tick_log| (tick_log.orders.tick, tick_log)));
+        let tick_logs = BTreeMap::from_iter(tick_logs.map(|tick_log| (tick_log.tick_events.tick, tick_log)));
         tick_logs.get(&checkpoint.tick)?;
-        let opening = Checkpoint::opening(tick_logs.get(&Tick(1))?.orders.venue.clone()?);
-        let mut replayer = Replayer::new(&Snapshot { checkpoint: opening.into(), lots: Vec::new() });
+        let opening = Checkpoint::opening(tick_logs.get(&Tick(1))?.tick_events.venue.clone()?);
+        let mut replayer = Replayer::new(&FullCheckpoint { checkpoint: opening.into(), lots: Vec::new() });
         for (_, tick_log) in tick_logs.range(..=checkpoint.tick) {
             let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort();
-            replayer.step(&tick_log.orders, &inputs);
+            replayer.step(&tick_log.tick_events, &inputs);
         }
-        Some(Snapshot { checkpoint, lots: replayer.lots() })
+        Some(FullCheckpoint { checkpoint, lots: replayer.lots() })
     }
 }
 
@@ -53,7 +53,9 @@ impl Disk {
     /// A log's checksums give it away, and it is set aside. Each checkpoint gets two bodies mixed up.
     pub fn corrupt(&mut self) {
         self.log = MemoryDisk::default();
-        for (_, bodies) in self.snapshots.values_mut().flat_map(|snapshot| &mut snapshot.lots) {
+        for (_, bodies) in
+            self.full_checkpoints.values_mut().flat_map(|full_checkpoint| &mut full_checkpoint.lots)
+        {
             let mut damaged = bodies.to_vec();
             if let [first, .., last] = &mut damaged[..] {
                 *first = Body::arrive(first.id, last.place());
@@ -64,21 +66,21 @@ impl Disk {
 
     /// How many entries of the log, and how many checkpoints.
     pub fn holds(&self) -> (usize, usize) {
-        (self.log.entries().len(), self.snapshots.len())
+        (self.log.entries().len(), self.full_checkpoints.len())
     }
 
     /// `on_the_way` is the upload that this archive has started to send.
     pub fn archive(&mut self, job: Job, on_the_way: &mut Option<Arc<Upload>>, store: &mut Store) -> Done {
         match job {
-            Job::Save(snapshot) => {
-                let (tick, synced) = (snapshot.checkpoint.tick, !self.is_full());
-                self.snapshots.extend(synced.then_some((tick, snapshot)));
+            Job::Save(full_checkpoint) => {
+                let (tick, synced) = (full_checkpoint.checkpoint.tick, !self.is_full());
+                self.full_checkpoints.extend(synced.then_some((tick, full_checkpoint)));
                 Done::Saved { tick, synced }
             }
-            Job::Load(tick) => Done::Loaded(tick, self.snapshots.get(&tick).cloned()),
+            Job::Load(tick) => Done::Loaded(tick, self.full_checkpoints.get(&tick).cloned()),
             Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, store.rebuild(checkpoint)),
             Job::DiscardBefore(tick) => {
-                self.snapshots = self.snapshots.split_off(&tick);
+                self.full_checkpoints = self.full_checkpoints.split_off(&tick);
                 Done::Discarded
             }
             Job::Ship(upload) => {

@@ -26,7 +26,7 @@ fn an_input_from_an_outage_does_not_undo_a_newer_one() {
     let shows = shows(4, |seed| Script {
         weather: Weather::Storm,
         length: Duration::from_secs(14),
-        faults: vec![Fault::plain(four, Harm::Kill, Victim::Keepers, four)],
+        faults: vec![Fault::plain(four, Harm::Kill, Victim::Timekeepers, four)],
         ..Script::in_weather(Weather::Calm, seed)
     });
     assert!(shows.iter().all(|show| show.overtaken > 100), "the danger did not arise");

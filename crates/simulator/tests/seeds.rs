@@ -34,11 +34,11 @@ fn a_thousand_shows_keep_every_promise() {
         && show.leaves > 0));
     assert!(most(|show| show.rolled_back > 100), "hardly a late input was looked for in a frame");
     assert!(shows.iter().any(|show| show.schedule_restarts > 0));
-    assert!(shows.iter().filter(|show| show.most_dozing > 0).count() > 30, "hardly a spare dozed");
+    assert!(shows.iter().filter(|show| show.most_dormant > 0).count() > 30, "hardly a spare was dormant");
 }
 
 #[test]
-fn the_shows_that_sieges_and_dozing_spares_took_the_place_of_keep_them_too() {
+fn the_shows_that_sieges_and_dormant_spares_took_the_place_of_keep_them_too() {
     let as_drawn = |seed| {
         let script = Script::in_weather(Script::from_seed(seed).weather, seed);
         Script { nodes: script.nodes % 40, ..script }

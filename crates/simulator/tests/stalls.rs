@@ -118,7 +118,8 @@ fn after_a_long_wait_and_a_power_cut_one_node_and_one_director_go_on_with_slow_a
 /// The standby asks for reports from the old checkpoint, which no archive is there to give.
 #[test]
 fn lanes_do_not_give_up_the_live_world_for_a_standby_that_nobody_is_waiting_for() {
-    let mut faults = vec![fault(Harm::Kill, director(2), 30, 1), fault(Harm::Kill, Victim::Keepers, 40, 4)];
+    let mut faults =
+        vec![fault(Harm::Kill, director(2), 30, 1), fault(Harm::Kill, Victim::Timekeepers, 40, 4)];
     faults.extend(archives().map(|archive| fault(Harm::Kill, archive, 3, 52)));
     stand_still_for_at_most(
         seconds(6),

@@ -7,7 +7,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use quayside_world::scenes::{self, GATE_LINE, Movement, Role, Scene};
-use quayside_world::{Body, Bounds, Cutter, Parcel, Place, TICKS_PER_SECOND, metres, units};
+use quayside_world::{Body, Bounds, Cutter, Place, PlacementUnit, TICKS_PER_SECOND, metres, units};
 
 fn main() -> io::Result<()> {
     let folder = PathBuf::from(std::env::args().nth(1).ok_or(io::Error::other("name a folder to write to"))?);
@@ -35,21 +35,24 @@ fn pit(folder: &Path) -> io::Result<()> {
     let stage = scene.venue.blocks[0].rect;
     let to = Place { x: stage.centre().x, y: stage.max.y };
     film.origin = [to.x, to.y].map(metres);
-    film.pieces = vec![Parcel::NO_PIECE; scene.bodies.len()];
+    film.pieces = vec![PlacementUnit::NO_PIECE; scene.bodies.len()];
     for round in 0..200 {
         if round == 170 {
             scene.cue(0.003, 1, |role| role.movement = Movement::Surf { to });
         }
         scene.run(0.2);
-        let parcel = |(label, (body, &piece)): (u32, (&Body, &u16))| Parcel {
+        let placement_unit = |(label, (body, &piece)): (u32, (&Body, &u16))| PlacementUnit {
             centre: body.place(),
             weight: 1,
             piece,
             label,
         };
-        let mut parcels: Vec<_> = (0..).zip(scene.bodies.iter().zip(&film.pieces)).map(parcel).collect();
-        cutter.cut(&mut parcels, 24);
-        parcels.iter().for_each(|parcel| film.pieces[parcel.label as usize] = parcel.piece);
+        let mut placement_units: Vec<_> =
+            (0..).zip(scene.bodies.iter().zip(&film.pieces)).map(placement_unit).collect();
+        cutter.cut(&mut placement_units, 24);
+        placement_units
+            .iter()
+            .for_each(|placement_unit| film.pieces[placement_unit.label as usize] = placement_unit.piece);
     }
     film.shoot([scene.bodies])
 }

@@ -46,14 +46,14 @@ impl std::fmt::Display for Digest {
 
 /// Who is in a set of bodies. A count alone would miss one body lost and another doubled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct MemberHash {
     pub count: u32,
     pub ids: u64,
 }
 
-impl Roster {
-    pub fn of(bodies: impl IntoIterator<Item = BodyId>) -> Roster {
-        bodies.into_iter().fold(Roster::default(), Roster::add)
+impl MemberHash {
+    pub fn of(bodies: impl IntoIterator<Item = BodyId>) -> MemberHash {
+        bodies.into_iter().fold(MemberHash::default(), MemberHash::add)
     }
 
     pub fn is_empty(self) -> bool {
@@ -61,18 +61,18 @@ impl Roster {
     }
 }
 
-impl Add<BodyId> for Roster {
-    type Output = Roster;
+impl Add<BodyId> for MemberHash {
+    type Output = MemberHash;
 
-    fn add(self, body: BodyId) -> Roster {
-        Roster { count: self.count + 1, ids: self.ids.wrapping_add(mix(body.0.into())) }
+    fn add(self, body: BodyId) -> MemberHash {
+        MemberHash { count: self.count + 1, ids: self.ids.wrapping_add(mix(body.0.into())) }
     }
 }
 
-impl Sub<BodyId> for Roster {
-    type Output = Roster;
+impl Sub<BodyId> for MemberHash {
+    type Output = MemberHash;
 
-    fn sub(self, body: BodyId) -> Roster {
-        Roster { count: self.count - 1, ids: self.ids.wrapping_sub(mix(body.0.into())) }
+    fn sub(self, body: BodyId) -> MemberHash {
+        MemberHash { count: self.count - 1, ids: self.ids.wrapping_sub(mix(body.0.into())) }
     }
 }

@@ -52,8 +52,8 @@ export class Switchboard {
     if (errand === "dial" || errand === "switch") this.#learnFromFailure(now);
     const way = { certificates, plainWebSocket, prefersWebSocket: now < this.#prefersWebSocketUntil };
     if (errand === "dropStandby") this.hangUp("standby");
-    if (errand === "move") this.#recast("present", "old", now);
-    if (errand === "move" || errand === "switch") this.#recast("standby", "present", now);
+    if (errand === "move") this.#changeRole("present", "old", now);
+    if (errand === "move" || errand === "switch") this.#changeRole("standby", "present", now);
     if (errand === "dial") this.#call("present", { ...way, gate: this.#pick(gates) }, now);
     if (errand !== "dialStandby") return;
     const caution = partner && !isListed(admission, partner) && { mustPin: true, plainWebSocket: false };
@@ -77,7 +77,7 @@ export class Switchboard {
     if (this.#cuts >= CUTS_BEFORE_WEBSOCKET) this.#prefersWebSocketUntil = now + PREFER_WEBSOCKET_FOR_MS;
   }
 
-  #recast(from: Role, to: Role, now: number): void {
+  #changeRole(from: Role, to: Role, now: number): void {
     this.hangUp(to);
     this.calls[to] = this.calls[from] && Object.assign(this.calls[from], { since: now });
     delete this.calls[from];

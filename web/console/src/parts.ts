@@ -44,7 +44,7 @@ export class Parts {
 
     const { source, parts } = board;
     const ready = `${parts.filter(isWell).length} of ${parts.length} ready`;
-    write("parts-words", source.kind === "live" ? ready : "in the cast");
+    write("parts-words", source.kind === "live" ? ready : "assigned");
     const part = parts.find(({ name }) => name === this.chosen);
     write("chosen-words", part ? describe(part, work(part)) : "Choose a node to see its work.");
     byId("drain").hidden = part?.health !== "ready";

@@ -124,10 +124,10 @@ impl Dialler {
             Errand::Dial => self.call(now, Role::Present),
             Errand::DialStandby => self.call(now, Role::Standby),
             Errand::DropStandby => self.hang_up(Role::Standby),
-            Errand::Switch => self.recast(now, Role::Standby, Role::Present),
+            Errand::Switch => self.change_role(now, Role::Standby, Role::Present),
             Errand::Move => {
-                self.recast(now, Role::Present, Role::Old);
-                self.recast(now, Role::Standby, Role::Present);
+                self.change_role(now, Role::Present, Role::Old);
+                self.change_role(now, Role::Standby, Role::Present);
             }
         }
     }
@@ -210,7 +210,7 @@ impl Dialler {
         }
     }
 
-    fn recast(&mut self, now: Duration, from: Role, to: Role) {
+    fn change_role(&mut self, now: Duration, from: Role, to: Role) {
         self.hang_up(to);
         self.calls[to as usize] = self.calls[from as usize].take().map(|call| Call { since: now, ..call });
     }

@@ -5,19 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{Body, Roster, StateSum, Tick};
+use quayside_world::{Body, MemberHash, StateSum, Tick};
 
-use super::{Job, LANDMARK_EVERY, Snapshot};
+use super::{FullCheckpoint, HISTORY_CHECKPOINT_EVERY, Job};
 use crate::address::ArchiveId;
-use crate::control::{LotId, Notice, Role};
+use crate::control::{ClusterState, LotAssignment, LotId};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::message::{Deposit, Stored, Withdraw};
+use crate::message::{CheckpointPart, CheckpointSynced, FetchCheckpointPart};
 use crate::packed::Packed;
 use crate::{Address, Event, Layout, Outbox};
 
 /// How many checkpoints are held in memory. One that is pushed out stays on disk.
 pub(super) const MOST_SLOTS: usize = 6;
-/// A deposit is larger than the report that was sent with it, so it may come a little after the `Keep`.
+/// A checkpoint part is larger than the report that was sent with it, so it may come a little after the `SyncCheckpoint`.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// When nobody has given the kept checkpoint after this many rounds of asking, the object store is tried too.
@@ -36,11 +36,11 @@ pub(super) struct CheckpointStore {
     /// One job at a time, so that a slow disk grows no queue.
     disk_busy: bool,
     disk_refuses: bool,
-    landmark: Option<Snapshot>,
+    history_checkpoint: Option<FullCheckpoint>,
     next_wake: Time,
 }
 
-/// One tick's deposits. Once the checkpoint is known, it holds only those that match it.
+/// One tick's checkpoint parts. Once the checkpoint is known, it holds only those that match it.
 #[derive(Debug, Default)]
 struct CheckpointSlot {
     checkpoint: Option<Arc<Checkpoint>>,
@@ -66,12 +66,12 @@ impl CheckpointStore {
             uses: 0,
             disk_busy: false,
             disk_refuses: false,
-            landmark: None,
+            history_checkpoint: None,
             next_wake: Time::NEVER,
         }
     }
 
-    pub fn put_part(&mut self, Deposit { tick, lot, bodies }: Deposit) {
+    pub fn put_part(&mut self, CheckpointPart { tick, lot, bodies }: CheckpointPart) {
         if tick >= self.kept {
             self.slot(tick).put(lot, bodies);
             self.make_room();
@@ -81,7 +81,7 @@ impl CheckpointStore {
     pub fn sync(&mut self, now: Time, from: Address, checkpoint: Arc<Checkpoint>, out: &mut Outbox<Job>) {
         let tick = checkpoint.tick;
         if self.slots.get(&tick).is_some_and(|slot| slot.stored) {
-            out.send(from, Stored { tick });
+            out.send(from, CheckpointSynced { tick });
         } else if tick >= self.kept {
             let slot = self.slot(tick);
             slot.set_checkpoint(now, checkpoint);
@@ -90,9 +90,14 @@ impl CheckpointStore {
         }
     }
 
-    pub fn fetch_part(&self, from: Address, Withdraw { tick, lot }: Withdraw, out: &mut Outbox<Job>) {
+    pub fn fetch_part(
+        &self,
+        from: Address,
+        FetchCheckpointPart { tick, lot }: FetchCheckpointPart,
+        out: &mut Outbox<Job>,
+    ) {
         if let Some(bodies) = self.slots.get(&tick).and_then(|slot| slot.bodies(lot)) {
-            out.send(from, Deposit { tick, lot, bodies });
+            out.send(from, CheckpointPart { tick, lot, bodies });
         }
     }
 
@@ -108,23 +113,24 @@ impl CheckpointStore {
             slot.retry_at = now + SAVE_AGAIN_AFTER;
         }
         if synced {
-            self.layout.directors().for_each(|director| out.send(director, Stored { tick }));
+            self.layout.directors().for_each(|director| out.send(director, CheckpointSynced { tick }));
         }
     }
 
     /// Takes in what was read from the disk. It is checked like bodies from a lane, and is synced again before it
     /// counts.
-    pub fn loaded(&mut self, tick: Tick, snapshot: Option<Snapshot>) {
+    pub fn loaded(&mut self, tick: Tick, full_checkpoint: Option<FullCheckpoint>) {
         self.disk_busy = false;
         let Some(slot) = self.slots.get_mut(&tick) else { return };
-        for (lot, bodies) in snapshot.into_iter().flat_map(|snapshot| snapshot.lots) {
+        for (lot, bodies) in full_checkpoint.into_iter().flat_map(|full_checkpoint| full_checkpoint.lots) {
             slot.put(lot, bodies);
         }
     }
 
-    pub fn wake(&mut self, now: Time, notice: Option<&Notice>, out: &mut Outbox<Job>) {
-        if let Some(notice) = notice.filter(|notice| notice.kept.tick > self.kept) {
-            self.move_on(now, notice.kept.clone(), out);
+    pub fn wake(&mut self, now: Time, cluster_state: Option<&ClusterState>, out: &mut Outbox<Job>) {
+        if let Some(cluster_state) = cluster_state.filter(|cluster_state| cluster_state.kept.tick > self.kept)
+        {
+            self.move_on(now, cluster_state.kept.clone(), out);
         }
         self.next_wake = Time::NEVER;
         let unfinished = self.slots.iter().filter(|(_, slot)| slot.checkpoint.is_some() && !slot.stored);
@@ -134,7 +140,7 @@ impl CheckpointStore {
         ticks.retain(|&(_, tick)| tick >= self.kept);
         ticks.sort_unstable();
         for (_, tick) in ticks {
-            self.advance(now, tick, notice, out);
+            self.advance(now, tick, cluster_state, out);
         }
     }
 
@@ -142,13 +148,13 @@ impl CheckpointStore {
         self.next_wake
     }
 
-    pub fn take_landmark(&mut self) -> Option<Snapshot> {
-        self.landmark.take()
+    pub fn take_history_checkpoint(&mut self) -> Option<FullCheckpoint> {
+        self.history_checkpoint.take()
     }
 
     fn move_on(&mut self, now: Time, kept: Arc<Checkpoint>, out: &mut Outbox<Job>) {
         self.kept = kept.tick;
-        // The one before stays in memory for a node whose notice is a moment older than ours.
+        // The one before stays in memory for a node whose cluster state is a moment older than ours.
         self.slots = self.slots.split_off(&(kept.tick - CHECKPOINT_EVERY));
         self.slots.entry(kept.tick).or_default().set_checkpoint(now, kept);
         self.make_room();
@@ -173,17 +179,23 @@ impl CheckpointStore {
     }
 
     /// Takes the next step toward having a checkpoint on disk.
-    fn advance(&mut self, now: Time, tick: Tick, notice: Option<&Notice>, out: &mut Outbox<Job>) {
+    fn advance(
+        &mut self,
+        now: Time,
+        tick: Tick,
+        cluster_state: Option<&ClusterState>,
+        out: &mut Outbox<Job>,
+    ) {
         let slot = self.slots.get_mut(&tick).expect("it has a slot");
         let missing = Vec::from_iter(slot.missing());
         if missing.is_empty() {
             if now >= slot.retry_at && !self.disk_busy {
-                let snapshot = slot.snapshot();
-                if tick.0.is_multiple_of(LANDMARK_EVERY) {
-                    self.landmark = Some(snapshot.clone());
+                let full_checkpoint = slot.full_checkpoint();
+                if tick.0.is_multiple_of(HISTORY_CHECKPOINT_EVERY) {
+                    self.history_checkpoint = Some(full_checkpoint.clone());
                 }
                 self.disk_busy = true;
-                out.begin(Job::Save(snapshot));
+                out.begin(Job::Save(full_checkpoint));
             }
         } else if !slot.searched && !self.disk_busy {
             (slot.searched, self.disk_busy) = (true, true);
@@ -191,10 +203,13 @@ impl CheckpointStore {
         } else if now >= slot.retry_at {
             let peers = self.layout.archives().filter(|&peer| peer != Address::Archive(self.id));
             for lot in missing {
-                let cast = notice.and_then(|notice| notice.cast.role(lot)).into_iter().flat_map(Role::nodes);
-                let holders = Vec::from_iter(peers.clone().chain(cast.map(Address::Sim)));
+                let nodes = cluster_state
+                    .and_then(|cluster_state| cluster_state.assignment.of(lot))
+                    .into_iter()
+                    .flat_map(LotAssignment::nodes);
+                let holders = Vec::from_iter(peers.clone().chain(nodes.map(Address::Sim)));
                 if let Some(turn) = slot.asked.checked_rem(holders.len()) {
-                    out.send(holders[turn], Withdraw { tick, lot });
+                    out.send(holders[turn], FetchCheckpointPart { tick, lot });
                 }
             }
             slot.asked += 1;
@@ -242,12 +257,15 @@ impl CheckpointSlot {
         wanted.map(|&(lot, ..)| lot).filter(|lot| !self.lots.contains_key(lot))
     }
 
-    fn snapshot(&self) -> Snapshot {
+    fn full_checkpoint(&self) -> FullCheckpoint {
         let checkpoint = self.checkpoint.clone().expect("only a slot with a checkpoint is complete");
-        Snapshot { checkpoint, lots: self.lots.iter().map(|(&lot, bodies)| (lot, bodies.clone())).collect() }
+        FullCheckpoint {
+            checkpoint,
+            lots: self.lots.iter().map(|(&lot, bodies)| (lot, bodies.clone())).collect(),
+        }
     }
 }
 
 fn matches(checkpoint: &Checkpoint, lot: LotId, bodies: &[Body]) -> bool {
-    checkpoint.lots.contains(&(lot, Roster::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies)))
+    checkpoint.lots.contains(&(lot, MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies)))
 }

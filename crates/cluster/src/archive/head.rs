@@ -9,8 +9,8 @@ use std::sync::Arc;
 use quayside_world::{Digest, StateSum, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{LANDMARK_EVERY, Link, SEGMENT_TICKS, Snapshot};
-use crate::control::{Orders, PlanId};
+use super::{FullCheckpoint, HISTORY_CHECKPOINT_EVERY, Link, SEGMENT_TICKS};
+use crate::control::{PlanId, TickEvents};
 
 /// Ticks are stored for this long after the last that was not idle, so that a history does not end with its show.
 pub const STORED_AFTER_ACTIVITY: u64 = 30 * TICKS_PER_SECOND;
@@ -18,7 +18,7 @@ pub const STORED_AFTER_ACTIVITY: u64 = 30 * TICKS_PER_SECOND;
 /// far ticks had got.
 pub const STORED_WHILE_IDLE: u64 = 3600 * TICKS_PER_SECOND;
 
-const _: () = assert!(STORED_WHILE_IDLE.is_multiple_of(LANDMARK_EVERY));
+const _: () = assert!(STORED_WHILE_IDLE.is_multiple_of(HISTORY_CHECKPOINT_EVERY));
 
 /// The end of the archived history: all that is needed to add to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,23 +52,26 @@ impl Head {
         self.idle.after
     }
 
-    /// The head after a segment with these orders and no inputs, if that is to be left out.
-    pub fn skipping<'a>(self, orders: impl Iterator<Item = &'a Orders> + Clone) -> Option<Head> {
-        let last = orders.clone().last()?.tick;
-        let idle = self.idle.extended(orders).filter(|_| !self.stores_idle(last))?;
+    /// The head after a segment with these tick events and no inputs, if that is to be left out.
+    pub fn skipping<'a>(self, tick_events: impl Iterator<Item = &'a TickEvents> + Clone) -> Option<Head> {
+        let last = tick_events.clone().last()?.tick;
+        let idle = self.idle.extended(tick_events).filter(|_| !self.stores_idle(last))?;
         Some(Head { idle, ..self })
     }
 
-    /// The head after a segment with these orders has been stored as the file with this link.
-    pub fn storing<'a>(self, orders: impl Iterator<Item = &'a Orders> + Clone, link: Link) -> Head {
-        let last = orders.clone().last().expect("a segment is never empty");
-        let active = if self.idle.extended(orders.clone()).is_some() { self.active } else { last.tick };
-        let digest = *orders.flat_map(|orders| &orders.announced).last().unwrap_or(&self.idle.digests[1]);
+    /// The head after a segment with these tick events has been stored as the file with this link.
+    pub fn storing<'a>(self, tick_events: impl Iterator<Item = &'a TickEvents> + Clone, link: Link) -> Head {
+        let last = tick_events.clone().last().expect("a segment is never empty");
+        let active = if self.idle.extended(tick_events.clone()).is_some() { self.active } else { last.tick };
+        let digest = *tick_events
+            .flat_map(|tick_events| &tick_events.announced)
+            .last()
+            .unwrap_or(&self.idle.digests[1]);
         Head { link, active, idle: IdleSpan { after: last.tick, plan: last.plan, digests: [digest; 2] } }
     }
 
-    pub fn wants(&self, snapshot: &Snapshot) -> bool {
-        !snapshot.checkpoint.lots.is_empty() || self.stores_idle(snapshot.checkpoint.tick)
+    pub fn wants(&self, full_checkpoint: &FullCheckpoint) -> bool {
+        !full_checkpoint.checkpoint.lots.is_empty() || self.stores_idle(full_checkpoint.checkpoint.tick)
     }
 
     fn stores_idle(&self, tick: Tick) -> bool {
@@ -78,28 +81,29 @@ impl Head {
 
 impl IdleSpan {
     /// Nothing, unless these ticks are idle too. A digest that is not an empty venue's is evidence, and is kept.
-    fn extended<'a>(mut self, orders: impl Iterator<Item = &'a Orders>) -> Option<IdleSpan> {
-        for orders in orders {
-            let Orders { tick, rosters, announced, .. } = orders.clone();
-            let uneventful = Orders { tick, plan: self.plan, rosters, announced, ..Orders::default() };
-            if orders.peopled().next().is_some() || *orders != uneventful {
+    fn extended<'a>(mut self, tick_events: impl Iterator<Item = &'a TickEvents>) -> Option<IdleSpan> {
+        for tick_events in tick_events {
+            let TickEvents { tick, member_hashes, announced, .. } = tick_events.clone();
+            let uneventful =
+                TickEvents { tick, plan: self.plan, member_hashes, announced, ..TickEvents::default() };
+            if tick_events.peopled().next().is_some() || *tick_events != uneventful {
                 return None;
             }
-            for &announced in &orders.announced {
+            for &announced in &tick_events.announced {
                 self.digests[1] = Some(announced).filter(|&it| it == next_if_empty(self.digests[1]))?;
             }
         }
         Some(self)
     }
 
-    /// The orders of the segment that ends at `last`, in a span that ends at `end`. The log recorded the span's digests
-    /// a few at a time, and here its last tick has them all.
-    pub fn orders(&self, last: Tick, end: Tick) -> impl Iterator<Item = Arc<Orders>> {
+    /// The tick events of the segment that ends at `last`, in a span that ends at `end`. The log recorded the
+    /// span's digests a few at a time, and here its last tick has them all.
+    pub fn tick_events(&self, last: Tick, end: Tick) -> impl Iterator<Item = Arc<TickEvents>> {
         let [first, (through, _)] = self.digests;
         (last - (SEGMENT_TICKS - 1)).through(last).map(move |tick| {
             let digests = std::iter::successors(Some(first), |&it| Some(next_if_empty(it))).skip(1);
             let announced = digests.take_while(|&(of, _)| tick == end && of <= through.min(end)).collect();
-            Arc::new(Orders { tick, plan: self.plan, announced, ..Orders::default() })
+            Arc::new(TickEvents { tick, plan: self.plan, announced, ..TickEvents::default() })
         })
     }
 }

@@ -1,8 +1,8 @@
 //! Copies the log to the object store, a segment at a time.
 //!
-//! Any archive can write any segment, so nobody is elected. An archive starts to write when the notice's `archived`
-//! stops advancing, and stops when another archive gets ahead of it. The log keeps whatever is not archived, so while
-//! the store is away the log grows, and the archive does not.
+//! Any archive can write any segment, so nobody is elected. An archive starts to write when the cluster state's
+//! `archived` stops advancing, and stops when another archive gets ahead of it. The log keeps whatever is not
+//! archived, so while the store is away the log grows, and the archive does not.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +10,10 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
-use super::{Head, Job, SEGMENT_TICKS, Shipping, Snapshot, TickLog, Upload};
+use super::{FullCheckpoint, Head, Job, SEGMENT_TICKS, Shipping, TickLog, Upload};
 use crate::address::{ArchiveId, Group, ShardId};
-use crate::control::{Notice, Orders, Proposal};
-use crate::follower::Follower;
+use crate::control::{ClusterState, Proposal, TickEvents};
+use crate::control_client::ControlClient;
 use crate::message::{Inputs, PullInputs, Whose};
 use crate::packed::Packed;
 use crate::source::Source;
@@ -35,9 +35,9 @@ const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 pub(super) struct HistoryWriter {
     layout: Layout,
     id: ArchiveId,
-    /// What the notice says, and since when.
+    /// What the cluster state says, and since when.
     archived: Option<(Tick, Time)>,
-    /// Every tick up to here is in the store. It can be ahead of the notice.
+    /// Every tick up to here is in the store. It can be ahead of the cluster state.
     shipped: (Tick, Head),
     /// The tick of the kept checkpoint. All ticks up to it are known to be sealed.
     kept: Tick,
@@ -48,7 +48,7 @@ pub(super) struct HistoryWriter {
     state: WriterState,
     /// By shard.
     sources: Vec<Source>,
-    landmark: Option<Snapshot>,
+    history_checkpoint: Option<FullCheckpoint>,
     next_wake: Time,
 }
 
@@ -76,14 +76,14 @@ impl HistoryWriter {
             propose_at: Time::default(),
             state: WriterState::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
-            landmark: None,
+            history_checkpoint: None,
             next_wake: Time::NEVER,
         }
     }
 
-    /// Sends a snapshot with the next segment, if this archive writes that.
-    pub fn add_landmark(&mut self, landmark: Snapshot) {
-        self.landmark = Some(landmark);
+    /// Sends a full checkpoint with the next segment, if this archive writes that.
+    pub fn add_history_checkpoint(&mut self, history_checkpoint: FullCheckpoint) {
+        self.history_checkpoint = Some(history_checkpoint);
     }
 
     pub fn hear(&mut self, now: Time, from: Address, inputs: Inputs) {
@@ -116,39 +116,46 @@ impl HistoryWriter {
         }
     }
 
-    pub fn wake(&mut self, now: Time, notice: &Notice, follower: &mut Follower, out: &mut Outbox<Job>) {
+    pub fn wake(
+        &mut self,
+        now: Time,
+        cluster_state: &ClusterState,
+        control: &mut ControlClient,
+        out: &mut Outbox<Job>,
+    ) {
         self.next_wake = Time::NEVER;
-        self.kept = notice.kept.tick;
-        self.reach(notice.archived, notice.head, None, out);
-        self.update_state(now, notice.archived);
+        self.kept = cluster_state.kept.tick;
+        self.reach(cluster_state.archived, cluster_state.head, None, out);
+        self.update_state(now, cluster_state.archived);
         if let WriterState::Gathering(gathering) = &mut self.state {
-            gathering.copy_orders(follower);
+            gathering.copy_tick_events(control);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
-            self.next_wake = gathering.pull(now, &self.sources, notice.schedule, behind, out);
+            self.next_wake = gathering.pull(now, &self.sources, cluster_state.schedule, behind, out);
             if let Some(tick_logs) = gathering.take_if_complete() {
-                let (after, landmark) = (gathering.after, self.landmark.take());
-                let upload = Arc::new(Upload { lineage: notice.lineage, after, tick_logs, landmark });
+                let (after, history_checkpoint) = (gathering.after, self.history_checkpoint.take());
+                let upload =
+                    Arc::new(Upload { lineage: cluster_state.lineage, after, tick_logs, history_checkpoint });
                 self.state = WriterState::Shipping { next: Some((now, Job::Ship(upload.clone()))), upload };
             }
         }
         if let WriterState::Shipping { next, .. } = &mut self.state {
             if let Some((_, mut job)) = next.take_if(|(at, _)| now >= *at) {
                 if let Job::Ship(upload) = &mut job
-                    && upload.lineage != notice.lineage
+                    && upload.lineage != cluster_state.lineage
                 {
-                    Arc::make_mut(upload).lineage = notice.lineage;
+                    Arc::make_mut(upload).lineage = cluster_state.lineage;
                 }
                 out.begin(job);
             }
             self.next_wake = next.as_ref().map_or(Time::NEVER, |(at, _)| *at);
         }
-        follower.keep_from(match &self.state {
-            WriterState::Gathering(gathering) => gathering.next_orders(),
+        control.keep_from(match &self.state {
+            WriterState::Gathering(gathering) => gathering.next_tick_events(),
             _ => None,
         });
-        if self.shipped.0 > notice.archived {
+        if self.shipped.0 > cluster_state.archived {
             if now >= self.propose_at {
-                follower.propose(Proposal::Archived(self.shipped.0, self.shipped.1), out);
+                control.propose(Proposal::Archived(self.shipped.0, self.shipped.1), out);
                 self.propose_at = now + PROPOSE_EVERY;
             }
             self.next_wake = self.next_wake.min(self.propose_at);
@@ -193,7 +200,7 @@ impl HistoryWriter {
             }
             // An upload that is with the store has to be waited for. One that has failed can be dropped.
             WriterState::Shipping { upload, next: Some((_, Job::Ship(_))) }
-                if upload.tick_logs[0].orders.tick <= archived =>
+                if upload.tick_logs[0].tick_events.tick <= archived =>
             {
                 self.state = WriterState::Standby;
             }
@@ -208,7 +215,7 @@ impl HistoryWriter {
         WriterState::Gathering(PendingUpload {
             first,
             after,
-            orders: Vec::new(),
+            tick_events: Vec::new(),
             inputs: vec![Vec::new(); (segments * SEGMENT_TICKS) as usize],
             pulls: vec![pull; self.layout.shards.into()],
         })
@@ -220,7 +227,7 @@ impl HistoryWriter {
 struct PendingUpload {
     first: Tick,
     after: Head,
-    orders: Vec<Arc<Orders>>,
+    tick_events: Vec<Arc<TickEvents>>,
     inputs: Vec<Vec<Packed<Input>>>,
     /// By shard.
     pulls: Vec<Pull>,
@@ -238,13 +245,13 @@ impl PendingUpload {
         self.first + self.inputs.len() as u64 - 1
     }
 
-    fn next_orders(&self) -> Option<Tick> {
-        Some(self.first + self.orders.len() as u64).filter(|&tick| tick <= self.last())
+    fn next_tick_events(&self) -> Option<Tick> {
+        Some(self.first + self.tick_events.len() as u64).filter(|&tick| tick <= self.last())
     }
 
-    fn copy_orders(&mut self, follower: &Follower) {
-        while let Some(orders) = self.next_orders().and_then(|tick| follower.orders(tick)) {
-            self.orders.push(orders.clone());
+    fn copy_tick_events(&mut self, control: &ControlClient) {
+        while let Some(tick_events) = self.next_tick_events().and_then(|tick| control.tick_events(tick)) {
+            self.tick_events.push(tick_events.clone());
         }
     }
 
@@ -290,8 +297,9 @@ impl PendingUpload {
     }
 
     fn take_if_complete(&mut self) -> Option<Vec<TickLog>> {
-        let complete = self.next_orders().is_none() && self.pulls.iter().all(|pull| pull.from > self.last());
-        let tick_log = |(orders, inputs)| TickLog { orders, inputs };
-        complete.then(|| self.orders.drain(..).zip(self.inputs.drain(..)).map(tick_log).collect())
+        let complete =
+            self.next_tick_events().is_none() && self.pulls.iter().all(|pull| pull.from > self.last());
+        let tick_log = |(tick_events, inputs)| TickLog { tick_events, inputs };
+        complete.then(|| self.tick_events.drain(..).zip(self.inputs.drain(..)).map(tick_log).collect())
     }
 }

@@ -15,9 +15,9 @@ use quayside_world::{Body, Input, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::ArchiveId;
-use crate::control::{LotId, Orders};
+use crate::control::{LotId, TickEvents};
+use crate::control_client::ControlClient;
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::follower::Follower;
 use crate::lineage::Lineage;
 use crate::message::{AskOpened, TellOpened};
 use crate::packed::Packed;
@@ -30,7 +30,7 @@ pub use replayer::Replayer;
 /// A segment ends at each multiple of this, whoever writes it. So writing one twice does no harm.
 pub const SEGMENT_TICKS: u64 = 60;
 /// The checkpoints of the multiples of this go to the object store too, for a replay to start from.
-pub const LANDMARK_EVERY: u64 = 10 * CHECKPOINT_EVERY;
+pub const HISTORY_CHECKPOINT_EVERY: u64 = 10 * CHECKPOINT_EVERY;
 
 /// A hash of a stored segment, which holds the link of the one before. So it stands for all history up to there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ pub struct Link(pub [u8; 16]);
 
 /// A checkpoint with its bodies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Snapshot {
+pub struct FullCheckpoint {
     pub checkpoint: Arc<Checkpoint>,
     pub lots: Vec<(LotId, Packed<Body>)>,
 }
@@ -46,7 +46,7 @@ pub struct Snapshot {
 /// All that the log holds about one tick.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TickLog {
-    pub orders: Arc<Orders>,
+    pub tick_events: Arc<TickEvents>,
     /// In any order.
     pub inputs: Vec<Packed<Input>>,
 }
@@ -59,24 +59,24 @@ pub struct Upload {
     pub after: Head,
     /// Consecutive ticks: one whole segment, or several if history is behind.
     pub tick_logs: Vec<TickLog>,
-    pub landmark: Option<Snapshot>,
+    pub history_checkpoint: Option<FullCheckpoint>,
 }
 
 impl Upload {
     pub fn last(&self) -> Tick {
-        self.tick_logs.last().expect("an upload is never empty").orders.tick
+        self.tick_logs.last().expect("an upload is never empty").tick_events.tick
     }
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Sync this to the archive's own disk.
-    Save(Snapshot),
+    Save(FullCheckpoint),
     Load(Tick),
     /// Start to work out this checkpoint's bodies from the object store, or tell if that has been done. It is
     /// answered as a `Load` is, and must not wait for the store.
     Rebuild(Arc<Checkpoint>),
-    /// Delete the snapshots of earlier ticks than this.
+    /// Delete the full checkpoints of earlier ticks than this.
     DiscardBefore(Tick),
     /// Start sending this to the object store. The job must not wait for the store, because checkpoints
     /// queue behind it. No other upload is on its way.
@@ -94,7 +94,7 @@ pub enum Done {
         synced: bool,
     },
     /// Nothing, if it is missing or damaged.
-    Loaded(Tick, Option<Snapshot>),
+    Loaded(Tick, Option<FullCheckpoint>),
     Discarded,
     /// The answer to both [`Job::Ship`] and [`Job::Track`].
     Shipping(Shipping),
@@ -125,7 +125,7 @@ enum StoreSurvey {
 
 #[derive(Debug)]
 pub struct Archive {
-    follower: Follower,
+    control: ControlClient,
     checkpoint_store: CheckpointStore,
     history_writer: HistoryWriter,
     store: StoreSurvey,
@@ -134,7 +134,7 @@ pub struct Archive {
 impl Archive {
     pub fn new(layout: Layout, id: ArchiveId) -> Archive {
         Archive {
-            follower: Follower::new(layout, id.index()),
+            control: ControlClient::new(layout, id.index()),
             checkpoint_store: CheckpointStore::new(layout, id),
             history_writer: HistoryWriter::new(layout, id),
             store: StoreSurvey::Unknown,
@@ -144,7 +144,9 @@ impl Archive {
     /// It is silent until it knows. The asker asks again, and opens no world meanwhile.
     fn answer_roll_call(&mut self, asker: Address, AskOpened { nonce }: AskOpened, out: &mut Outbox<Job>) {
         match self.store {
-            _ if self.follower.notice().is_some() => out.send(asker, TellOpened { nonce, opened: true }),
+            _ if self.control.cluster_state().is_some() => {
+                out.send(asker, TellOpened { nonce, opened: true })
+            }
             StoreSurvey::HasHistory(opened) => out.send(asker, TellOpened { nonce, opened }),
             StoreSurvey::JobIsOut => {}
             StoreSurvey::Unknown => {
@@ -166,22 +168,22 @@ impl Part for Archive {
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
         match message {
-            Message::Deposit(deposit) => self.checkpoint_store.put_part(deposit),
-            Message::Keep(keep) => {
-                if let Some(notice) = self.follower.notice() {
+            Message::CheckpointPart(checkpoint_part) => self.checkpoint_store.put_part(checkpoint_part),
+            Message::SyncCheckpoint(keep) => {
+                if let Some(cluster_state) = self.control.cluster_state() {
                     self.checkpoint_store.sync(
                         now,
                         from,
-                        keep.checkpoint.on(&notice.venue.terrain).into(),
+                        keep.checkpoint.on(&cluster_state.venue.terrain).into(),
                         out,
                     );
                 }
             }
-            Message::Withdraw(withdraw) => self.checkpoint_store.fetch_part(from, withdraw, out),
+            Message::FetchCheckpointPart(fetch) => self.checkpoint_store.fetch_part(from, fetch, out),
             Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
-            Message::Bulletin(bulletin) => self.follower.hear(bulletin),
+            Message::ControlUpdate(control_update) => self.control.hear(control_update),
             Message::AskOpened(ask) => self.answer_roll_call(from, ask, out),
-            Message::NotLeader(hint) => self.follower.redirect(hint),
+            Message::NotLeader(hint) => self.control.redirect(hint),
             _ => {}
         }
     }
@@ -189,7 +191,7 @@ impl Part for Archive {
     fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
         match done {
             Done::Saved { tick, synced } => self.checkpoint_store.saved(now, tick, synced, out),
-            Done::Loaded(tick, snapshot) => self.checkpoint_store.loaded(tick, snapshot),
+            Done::Loaded(tick, full_checkpoint) => self.checkpoint_store.loaded(tick, full_checkpoint),
             Done::Discarded => {}
             Done::HistorySought(found) => {
                 self.store = found.map_or(StoreSurvey::Unknown, StoreSurvey::HasHistory)
@@ -199,18 +201,18 @@ impl Part for Archive {
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
-        let notice = self.follower.notice().cloned();
-        self.checkpoint_store.wake(now, notice.as_deref(), out);
-        if let Some(landmark) = self.checkpoint_store.take_landmark() {
-            self.history_writer.add_landmark(landmark);
+        let cluster_state = self.control.cluster_state().cloned();
+        self.checkpoint_store.wake(now, cluster_state.as_deref(), out);
+        if let Some(history_checkpoint) = self.checkpoint_store.take_history_checkpoint() {
+            self.history_writer.add_history_checkpoint(history_checkpoint);
         }
-        if let Some(notice) = notice {
-            self.history_writer.wake(now, &notice, &mut self.follower, out);
+        if let Some(cluster_state) = cluster_state {
+            self.history_writer.wake(now, &cluster_state, &mut self.control, out);
         }
-        self.follower.wake(now, out);
+        self.control.wake(now, out);
     }
 
     fn next_wake(&self) -> Time {
-        self.follower.next_wake().min(self.checkpoint_store.next_wake()).min(self.history_writer.next_wake())
+        self.control.next_wake().min(self.checkpoint_store.next_wake()).min(self.history_writer.next_wake())
     }
 }

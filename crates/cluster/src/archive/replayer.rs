@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use quayside_world::{Body, BodyId, Events, Input, World};
 
-use super::Snapshot;
-use crate::control::{LotId, Orders};
+use super::FullCheckpoint;
+use crate::control::{LotId, TickEvents};
 use crate::packed::Packed;
 
 pub struct Replayer {
@@ -14,7 +14,7 @@ pub struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(Snapshot { checkpoint, lots }: &Snapshot) -> Replayer {
+    pub fn new(FullCheckpoint { checkpoint, lots }: &FullCheckpoint) -> Replayer {
         let bodies = || lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*body, *lot)));
         let (venue, crowd) = (checkpoint.venue.clone(), bodies().map(|(body, _)| body).collect());
         Replayer {
@@ -27,21 +27,21 @@ impl Replayer {
         &self.world
     }
 
-    /// `orders` are the next tick's, and `inputs` are sorted.
-    pub fn step(&mut self, orders: &Orders, inputs: &[Input]) {
-        assert_eq!(orders.tick, self.world.tick().next(), "ticks are replayed in order");
-        for handoff in &orders.handoffs {
+    /// `tick_events` are the next tick's, and `inputs` are sorted.
+    pub fn step(&mut self, tick_events: &TickEvents, inputs: &[Input]) {
+        assert_eq!(tick_events.tick, self.world.tick().next(), "ticks are replayed in order");
+        for handoff in &tick_events.handoffs {
             self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
         }
-        self.lots.extend(orders.joins.iter().map(|join| (join.body, join.lot)));
-        let joins = Vec::from_iter(orders.joins.iter().map(|join| join.newcomer()));
-        let leaves = Vec::from_iter(orders.leaves.iter().map(|&(body, _)| body));
+        self.lots.extend(tick_events.joins.iter().map(|join| (join.body, join.lot)));
+        let joins = Vec::from_iter(tick_events.joins.iter().map(|join| join.newcomer()));
+        let leaves = Vec::from_iter(tick_events.leaves.iter().map(|&(body, _)| body));
         leaves.iter().for_each(|body| _ = self.lots.remove(body));
         self.world.step(Events {
             joins: &joins,
             leaves: &leaves,
-            relocations: &orders.relocated(),
-            venue: orders.venue.as_ref(),
+            relocations: &tick_events.relocated(),
+            venue: tick_events.venue.as_ref(),
             inputs,
         });
     }

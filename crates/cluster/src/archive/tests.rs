@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quayside_wire::Schedule;
-use quayside_world::{BodyId, InputNumber, Intent, Place, Roster, StateSum, Venue};
+use quayside_world::{BodyId, InputNumber, Intent, MemberHash, Place, StateSum, Venue};
 
 use super::*;
 use crate::address::{DirectorId, Group, NodeId};
-use crate::control::{Notice, Proposal};
-use crate::message::{Bulletin, Deposit, Inputs, Keep, LogIndex, Stored, Whose, Withdraw};
+use crate::control::{ClusterState, Proposal};
+use crate::message::{
+    CheckpointPart, CheckpointSynced, ControlUpdate, FetchCheckpointPart, Inputs, LogIndex, SyncCheckpoint,
+    Whose,
+};
 
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 3 };
 fn arrived() -> Shipping {
@@ -21,7 +24,7 @@ const NODE: Address = Address::Sim(NodeId(0));
 #[derive(Default)]
 struct Machine {
     archive: Option<Archive>,
-    disk: BTreeMap<Tick, Snapshot>,
+    disk: BTreeMap<Tick, FullCheckpoint>,
     full: bool,
     upload: Option<Arc<Upload>>,
     pulls: usize,
@@ -29,7 +32,7 @@ struct Machine {
 
 struct Rig {
     now: Time,
-    notice: Notice,
+    cluster_state: ClusterState,
     machines: [Machine; 3],
     mail: VecDeque<(Address, usize, Message)>,
     /// What the archives have said to directors and nodes.
@@ -38,7 +41,7 @@ struct Rig {
     /// What the store does with an upload.
     shipping: Shipping,
     /// What the store's history comes to.
-    rebuilt: Option<Snapshot>,
+    rebuilt: Option<FullCheckpoint>,
     sent: usize,
     /// The shards answer only in every so many milliseconds.
     shard_pause: u64,
@@ -54,7 +57,7 @@ fn bodies(tick: u64, lot: u16) -> Packed<Body> {
 }
 
 fn checkpoint(tick: u64) -> Arc<Checkpoint> {
-    let lot = |lot: u16| (LotId(lot), Roster::of([BodyId(lot.into())]), StateSum::of(&bodies(tick, lot)));
+    let lot = |lot: u16| (LotId(lot), MemberHash::of([BodyId(lot.into())]), StateSum::of(&bodies(tick, lot)));
     Arc::new(Checkpoint {
         tick: Tick(tick),
         lots: vec![lot(0), lot(1)],
@@ -64,14 +67,14 @@ fn checkpoint(tick: u64) -> Arc<Checkpoint> {
 
 impl Rig {
     fn new() -> Rig {
-        let notice = Notice {
+        let cluster_state = ClusterState {
             lineage: Default::default(),
             head: Default::default(),
             version: 1,
             rules: 1,
             schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
             venue: Venue::plaza().into(),
-            cast: Default::default(),
+            assignment: Default::default(),
             director: DirectorId(0),
             kept: Checkpoint::opening(Venue::plaza()).into(),
             archived: Tick::OPENING,
@@ -82,7 +85,7 @@ impl Rig {
         let (machines, mail, heard, store) = Default::default();
         let mut rig = Rig {
             now: Time(0),
-            notice,
+            cluster_state,
             machines,
             mail,
             heard,
@@ -103,26 +106,27 @@ impl Rig {
 
     fn offer(&mut self, at: usize, tick: u64) {
         for lot in 0..2 {
-            let deposit = Deposit { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
-            self.mail.push_back((NODE, at, deposit.into()));
+            let checkpoint_part =
+                CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
+            self.mail.push_back((NODE, at, checkpoint_part.into()));
         }
-        self.mail.push_back((DIRECTOR, at, Keep { checkpoint: checkpoint(tick) }.into()));
+        self.mail.push_back((DIRECTOR, at, SyncCheckpoint { checkpoint: checkpoint(tick) }.into()));
     }
 
     fn log_kept(&mut self, tick: u64) {
-        self.notice.kept = checkpoint(tick);
-        self.notice.version += 1;
+        self.cluster_state.kept = checkpoint(tick);
+        self.cluster_state.version += 1;
     }
 
     fn has_stored(&self, at: usize, tick: u64) -> bool {
-        self.heard.contains(&(at, Stored { tick: Tick(tick) }.into()))
+        self.heard.contains(&(at, CheckpointSynced { tick: Tick(tick) }.into()))
     }
 
     fn gives_back(&mut self, at: usize, tick: u64) -> bool {
-        self.mail.push_back((NODE, at, Withdraw { tick: Tick(tick), lot: LotId(1) }.into()));
+        self.mail.push_back((NODE, at, FetchCheckpointPart { tick: Tick(tick), lot: LotId(1) }.into()));
         self.run(5);
-        let deposit = Deposit { tick: Tick(tick), lot: LotId(1), bodies: bodies(tick, 1) };
-        self.heard.contains(&(at, deposit.into()))
+        let checkpoint_part = CheckpointPart { tick: Tick(tick), lot: LotId(1), bodies: bodies(tick, 1) };
+        self.heard.contains(&(at, checkpoint_part.into()))
     }
 
     fn run(&mut self, millis: u64) {
@@ -157,9 +161,9 @@ impl Rig {
     fn work(&mut self, at: usize, job: Job) -> Done {
         let machine = &mut self.machines[at];
         match job {
-            Job::Save(snapshot) => {
-                let tick = snapshot.checkpoint.tick;
-                machine.disk.extend((!machine.full).then_some((tick, snapshot)));
+            Job::Save(full_checkpoint) => {
+                let tick = full_checkpoint.checkpoint.tick;
+                machine.disk.extend((!machine.full).then_some((tick, full_checkpoint)));
                 Done::Saved { tick, synced: !machine.full }
             }
             Job::Load(tick) => Done::Loaded(tick, machine.disk.get(&tick).cloned()),
@@ -176,8 +180,9 @@ impl Rig {
             Job::Track => {
                 let tick_logs = &machine.upload.as_ref().unwrap().tick_logs;
                 if self.shipping == arrived() {
-                    self.store
-                        .extend(tick_logs.iter().map(|tick_log| (tick_log.orders.tick, tick_log.clone())));
+                    self.store.extend(
+                        tick_logs.iter().map(|tick_log| (tick_log.tick_events.tick, tick_log.clone())),
+                    );
                 }
                 Done::Shipping(self.shipping.clone())
             }
@@ -186,7 +191,7 @@ impl Rig {
 
     /// The log loses every eleventh request, and answers every other one twice.
     fn deliver(&mut self, at: usize, to: Address, message: Message) {
-        let sealed = self.notice.schedule.tick_at(self.now) - 10;
+        let sealed = self.cluster_state.schedule.tick_at(self.now) - 10;
         self.sent += 1;
         let answer: Message = match (to, message) {
             (Address::Archive(peer), message) => {
@@ -198,20 +203,21 @@ impl Rig {
                     Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)),
                     "history has a hole"
                 );
-                self.notice.archived = self.notice.archived.max(tick);
-                return self.notice.version += 1;
+                self.cluster_state.archived = self.cluster_state.archived.max(tick);
+                return self.cluster_state.version += 1;
             }
-            (_, Message::PullOrders(pull)) => {
+            (_, Message::PullControl(pull)) => {
                 let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
-                let orders = ticks.map(|tick| Arc::new(Orders { tick, ..Orders::default() })).collect();
-                Bulletin {
+                let tick_events =
+                    ticks.map(|tick| Arc::new(TickEvents { tick, ..TickEvents::default() })).collect();
+                ControlUpdate {
                     terrain: Some(Default::default()),
-                    version: self.notice.version,
+                    version: self.cluster_state.version,
                     cues: None,
-                    notice: Some(self.notice.clone().into()),
-                    orders,
+                    cluster_state: Some(self.cluster_state.clone().into()),
+                    tick_events,
                     sealed,
-                    ..Bulletin::default()
+                    ..ControlUpdate::default()
                 }
                 .into()
             }
@@ -233,7 +239,9 @@ impl Rig {
     }
 
     fn assert_history_is_whole_and_fresh(&self) {
-        assert!(self.notice.archived + 3 * SEGMENT_TICKS >= self.notice.schedule.tick_at(self.now));
+        assert!(
+            self.cluster_state.archived + 3 * SEGMENT_TICKS >= self.cluster_state.schedule.tick_at(self.now)
+        );
         for (&tick, tick_log) in &self.store {
             let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort();
@@ -245,13 +253,13 @@ impl Rig {
 #[test]
 fn a_checkpoint_is_stored_only_once_every_lot_matches_and_is_synced() {
     let mut rig = Rig::new();
-    // An archive keeps nothing until it has heard the notice, which has the terrain.
+    // An archive keeps nothing until it has heard the cluster state, which has the terrain.
     rig.run(5);
-    let wrong = Deposit { tick: Tick(30), lot: LotId(1), bodies: bodies(31, 1) };
+    let wrong = CheckpointPart { tick: Tick(30), lot: LotId(1), bodies: bodies(31, 1) };
     rig.mail.push_back((NODE, 0, wrong.into()));
     rig.offer(0, 30);
     rig.run(500);
-    assert!(!rig.has_stored(0, 30), "a wrong deposit was stored");
+    assert!(!rig.has_stored(0, 30), "a wrong checkpoint part was stored");
 
     rig.machines[0].full = true;
     rig.offer(0, 30);
@@ -295,7 +303,7 @@ fn an_archive_with_an_empty_disk_fetches_the_kept_checkpoint_from_a_peer() {
 #[test]
 fn the_kept_checkpoint_is_rebuilt_from_the_store_when_nobody_has_it_and_only_a_true_one_is_given_out() {
     let mut rig = Rig::new();
-    let rebuilt = |tick| Snapshot {
+    let rebuilt = |tick| FullCheckpoint {
         checkpoint: checkpoint(30),
         lots: (0..2).map(|lot| (LotId(lot), bodies(tick, lot))).collect(),
     };
@@ -313,11 +321,11 @@ fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_upload() {
     for _ in 0..20 {
         rig.shipping = Shipping::UnderWay;
         rig.run(10_000);
-        rig.log_kept(rig.notice.schedule.tick_at(rig.now).0 / 30 * 30 - 30);
+        rig.log_kept(rig.cluster_state.schedule.tick_at(rig.now).0 / 30 * 30 - 30);
         rig.shipping = arrived();
         rig.run(25);
     }
-    let behind = rig.notice.schedule.tick_at(rig.now).since(rig.notice.archived);
+    let behind = rig.cluster_state.schedule.tick_at(rig.now).since(rig.cluster_state.archived);
     assert!(behind < 35 * 30, "history is {behind} ticks behind");
 }
 
@@ -349,7 +357,7 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         rig.run(30_000);
         rig.offer(0, 900);
         rig.run(2);
-        assert!(rig.has_stored(0, 900) && rig.notice.archived == Tick::OPENING);
+        assert!(rig.has_stored(0, 900) && rig.cluster_state.archived == Tick::OPENING);
 
         rig.shipping = arrived();
         rig.run(60_000);
@@ -375,14 +383,15 @@ fn later_checkpoints_do_not_crowd_out_the_one_that_a_replay_has_reached() {
 fn a_checkpoint_that_leaves_memory_while_it_is_being_synced_is_read_back() {
     let (mut checkpoint_store, mut out, now) =
         (CheckpointStore::new(LAYOUT, ArchiveId(0)), Outbox::default(), Time(0));
-    let deposit = |tick, lot| Deposit { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
-    (0..2).for_each(|lot| checkpoint_store.put_part(deposit(30, lot)));
+    let checkpoint_part =
+        |tick, lot| CheckpointPart { tick: Tick(tick), lot: LotId(lot), bodies: bodies(tick, lot) };
+    (0..2).for_each(|lot| checkpoint_store.put_part(checkpoint_part(30, lot)));
     checkpoint_store.sync(now, DIRECTOR, checkpoint(30), &mut out);
     checkpoint_store.wake(now, None, &mut out);
     assert!(matches!(out.jobs.pop(), Some(Job::Save(_))));
 
     (2..2 + checkpoint_store::MOST_SLOTS as u64)
-        .for_each(|later| checkpoint_store.put_part(deposit(30 * later, 0)));
+        .for_each(|later| checkpoint_store.put_part(checkpoint_part(30 * later, 0)));
     checkpoint_store.sync(now, DIRECTOR, checkpoint(30), &mut out);
     checkpoint_store.saved(now, Tick(30), true, &mut out);
     checkpoint_store.wake(now, None, &mut out);

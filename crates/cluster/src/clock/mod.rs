@@ -3,14 +3,14 @@
 //! The control replicas keep it. They set it from the median of their wall clocks when none of them has
 //! it, carry it on their monotonic clocks, and from then on let that median steer it only very gently.
 //! So no wall clock that steps can move a show, not even all of them at once. Every process follows the
-//! median of what the keepers say.
+//! median of what the timekeepers say.
 //!
-//! Keepers that all restart set it anew, while others may still have the old time. Nobody's clock can go back,
+//! Timekeepers that all restart set it anew, while others may still have the old time. Nobody's clock can go back,
 //! so of two settings the later wins.
 //!
 //! Wall clocks that were wrong at a cold start leave the venue's clock wrong for as long as any process runs. A
 //! show needs only that all agree, so that is left alone. Only tickets are dated by the world outside, and they are
-//! judged by the median of the keepers' wall clocks, which an operator can put right at any time.
+//! judged by the median of the timekeepers' wall clocks, which an operator can put right at any time.
 //!
 //! An answer says only that the time was read between question and answer, and a clock that lies in that
 //! span is left alone. A slow answer, or a pause, therefore makes a wide span and never a wrong one.
@@ -31,13 +31,13 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 /// The first answers are slowed by handshakes, so a new process asks more often for a while.
 const ASK_EVERY_AT_FIRST: Duration = Duration::from_millis(40);
 const HASTY_ROUNDS: u32 = 5;
-/// A keeper's reading counts for this long.
+/// A timekeeper's reading counts for this long.
 const SAY_LASTS: Duration = Duration::from_millis(3500);
 /// An answer that took longer is no basis for setting the clock.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
 /// Half of the quickest round trip is taken to be spent each way, but no more than this.
 const SURE_TRANSIT: Duration = Duration::from_millis(1);
-/// How long a majority of keepers waits for the others, one of which may have the time already.
+/// How long a majority of timekeepers waits for the others, one of which may have the time already.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(200);
 /// A clock that is ahead loses one part in this many until it is right.
 const FALL_BACK_ONE_IN: i64 = 10;
@@ -93,7 +93,7 @@ pub struct Clock {
     layout: Layout,
     me: Address,
     life: u64,
-    /// The latest from each keeper but this one.
+    /// The latest from each timekeeper but this one.
     readings: Vec<Option<Reading>>,
     offset: Option<Offset>,
     setting: Setting,
@@ -174,12 +174,13 @@ impl Clock {
         self.hasty_rounds = self.hasty_rounds.saturating_sub(self.offset.is_some().into());
         self.next_round = local.uptime + if self.hasty_rounds > 0 { ASK_EVERY_AT_FIRST } else { ASK_EVERY };
         let has = self.now(local.uptime).map(|now| (now, self.setting));
-        for keeper in self.layout.replicas_of(Group::Control).filter(|&keeper| keeper != self.me) {
-            out.send(keeper, AskTime { life: self.life, asked: local.uptime, has });
+        for timekeeper in self.layout.replicas_of(Group::Control).filter(|&timekeeper| timekeeper != self.me)
+        {
+            out.send(timekeeper, AskTime { life: self.life, asked: local.uptime, has });
         }
     }
 
-    /// Whether it is so far ahead of the keepers that it would take a minute to fall back.
+    /// Whether it is so far ahead of the timekeepers that it would take a minute to fall back.
     pub fn is_stranded(&self) -> bool {
         self.excess > 60_000_000 / FALL_BACK_ONE_IN
     }
@@ -205,18 +206,18 @@ impl Clock {
     }
 
     fn hear(&mut self, local: Local, from: Address, TellTime { question, wall, venue, setting }: TellTime) {
-        let Address::Log(Group::Control, keeper) = from else { return };
-        let Some(latest) = self.readings.get_mut(keeper.index()) else { return };
+        let Address::Log(Group::Control, timekeeper) = from else { return };
+        let Some(latest) = self.readings.get_mut(timekeeper.index()) else { return };
         let Some(took) = local.uptime.checked_sub(question.asked) else { return };
         let timely = question.life == self.life && took <= SLOWEST_ANSWER;
         if timely && latest.is_none_or(|latest| latest.asked < question.asked) {
             let transit = latest.map_or(SURE_TRANSIT, |latest| latest.transit).min(took / 2);
             *latest = Some(Reading { asked: question.asked, answered: local.uptime, transit, wall, venue });
             self.correct(local);
-            // Keepers that were each set, and agree, come to name one setting, and the others copy it.
+            // Timekeepers that were each set, and agree, come to name one setting, and the others copy it.
             let agrees = |(ours, theirs): (Time, Time)| ours.since(theirs).max(theirs.since(ours)) <= APART;
             if self.now(local.uptime).zip(venue).is_some_and(agrees) {
-                self.setting = if self.is_keeper() { self.setting.max(setting) } else { setting };
+                self.setting = if self.is_timekeeper() { self.setting.max(setting) } else { setting };
             }
         }
     }
@@ -234,32 +235,32 @@ impl Clock {
         self.corrected = local.uptime;
     }
 
-    /// The median of the keepers' venue clocks. Of two the later, as catching up takes no time.
+    /// The median of the timekeepers' venue clocks. Of two the later, as catching up takes no time.
     fn agreed(&self, local: Local, ours: Option<Offset>) -> Option<Offset> {
         let told = self.recent(local).filter_map(|reading| {
-            // The other keepers have been steered as we have, since they answered.
+            // The other timekeepers have been steered as we have, since they answered.
             let steered = self.steered(local.uptime - reading.answered);
             Some(reading.nearest(Time(reading.venue?.0.saturating_add_signed(steered)), ours, local))
         });
-        let offsets = sorted(told.chain(ours.filter(|_| self.is_keeper())));
+        let offsets = sorted(told.chain(ours.filter(|_| self.is_timekeeper())));
         offsets.get(offsets.len() / 2).copied()
     }
 
-    /// For a keeper that hears a majority, the median of their wall clocks. Of two the earlier, as time
+    /// For a timekeeper that hears a majority, the median of their wall clocks. Of two the earlier, as time
     /// that has been sealed cannot be taken back.
     fn walls(&self, local: Local, ours: Option<Offset>) -> Option<Offset> {
         let own = local.wall_offset();
         let offsets =
             sorted(self.recent(local).map(|reading| reading.nearest(reading.wall, ours, local)).chain([own]));
-        (self.is_keeper() && 2 * offsets.len() > self.readings.len())
+        (self.is_timekeeper() && 2 * offsets.len() > self.readings.len())
             .then(|| offsets[(offsets.len() - 1) / 2])
     }
 
-    /// The median of a majority of the keepers' wall clocks. Of two, the one that is nearer to the venue's clock.
+    /// The median of a majority of the timekeepers' wall clocks. Of two, the one that is nearer to the venue's clock.
     fn measure_walls(&self, local: Local) -> Option<WallOffset> {
         let ours = self.offset_at(local.uptime)?;
         let told = self.recent(local).map(|reading| reading.nearest(reading.wall, Some(ours), local));
-        let offsets = sorted(told.chain(self.is_keeper().then(|| local.wall_offset())));
+        let offsets = sorted(told.chain(self.is_timekeeper().then(|| local.wall_offset())));
         let middle = offsets.get(offsets.len().checked_sub(1)? / 2..=offsets.len() / 2)?;
         let ahead = middle.iter().map(|walls| walls - ours).min_by_key(|ahead| ahead.abs())?;
         let micros = if ahead.abs() > micros(WALLS_APART) { ahead } else { 0 };
@@ -267,7 +268,7 @@ impl Clock {
     }
 
     /// No answer places the time more closely than its round trip does: half of that is unknown between us and a
-    /// keeper, and as much again among the keepers.
+    /// timekeeper, and as much again among the timekeepers.
     fn doubt(&self, local: Local) -> Option<ClockDoubt> {
         let quickest = self.recent(local).map(|reading| 2 * reading.transit).min()?;
         Some(ClockDoubt(quickest.min(MOST_CLOCK_DOUBT)))
@@ -297,7 +298,7 @@ impl Clock {
         self.steering.clamp(-most, most)
     }
 
-    fn is_keeper(&self) -> bool {
+    fn is_timekeeper(&self) -> bool {
         matches!(self.me, Address::Log(Group::Control, _))
     }
 }

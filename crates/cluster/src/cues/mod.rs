@@ -21,7 +21,7 @@ pub use self::set_list::{BadSetList, Item, ItemCue, SetCommand, SetList, SetStat
 pub use self::sheet::{CueSheet, Posted};
 use crate::message::SessionKey;
 
-/// A tick's orders are sealed this many ticks after it starts.
+/// A tick's events are sealed this many ticks after it starts.
 const SEALED_AFTER: u64 = 3;
 /// Each counts from the last sealed tick. A second lets a gate send a far player a cue three times.
 const LEAST_LEAD: u64 = SEALED_AFTER + TICKS_PER_SECOND;
@@ -45,7 +45,7 @@ pub struct PerformersCue {
 pub struct CueBook {
     sheet: Arc<CueSheet>,
     runner: Option<Runner>,
-    /// These go into the next orders, and so into history.
+    /// These go into the next tick's events, and so into history.
     unrecorded: Vec<Cue>,
     set_change: Option<SetChange>,
 }
@@ -106,7 +106,7 @@ impl CueBook {
         Ok(())
     }
 
-    /// Called for every tick, with the cues that its orders have recorded and the bodies that leave in it.
+    /// Called for every tick, with the cues that its events have recorded and the bodies that leave in it.
     pub fn seal(&mut self, tick: Tick, recorded: &[Cue], leavers: impl Iterator<Item = BodyId>) {
         self.set_change = None;
         self.unrecorded.retain(|cue| recorded.last().is_none_or(|last| cue.number > last.number));

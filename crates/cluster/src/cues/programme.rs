@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::set_list::{Playhead, Runner};
 use super::{CueBook, CueSheet, SetList, USUAL_LEAD};
-use crate::control::Orders;
+use crate::control::TickEvents;
 
-/// What commands have made of the set list, for the orders of the next tick. From these, history can run it again.
+/// What commands have made of the set list, for the tick events of the next tick. From these, history can run it again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SetChange {
     /// If it is a new one.
@@ -23,29 +23,29 @@ pub struct SetChange {
 pub struct Programme {
     sealed: Tick,
     sheet: CueSheet,
-    /// Cues that are not in any orders yet, each with its performer.
+    /// Cues that are not in any tick events yet, each with its performer.
     unrecorded: Vec<(Option<BodyId>, CueDraft)>,
     runner: Option<Runner>,
 }
 
 impl Programme {
     /// Goes on by one tick of history.
-    pub fn follow(&mut self, orders: &Orders) {
-        self.sealed = orders.tick;
-        for cue in &orders.cues {
+    pub fn follow(&mut self, tick_events: &TickEvents) {
+        self.sealed = tick_events.tick;
+        for cue in &tick_events.cues {
             let known = self.unrecorded.iter().position(|(by, says)| (*by, says) == (cue.by, &cue.says));
             known.into_iter().for_each(|at| _ = self.unrecorded.remove(at));
-            self.sheet.post(orders.tick, cue.by, cue.says.clone());
+            self.sheet.post(tick_events.tick, cue.by, cue.says.clone());
         }
-        if orders.tick.0.is_multiple_of(TICKS_PER_SECOND) {
-            self.sheet.forget_stale(orders.tick);
+        if tick_events.tick.0.is_multiple_of(TICKS_PER_SECOND) {
+            self.sheet.forget_stale(tick_events.tick);
         }
-        if let Some(SetChange { list, playhead }) = orders.set.clone() {
+        if let Some(SetChange { list, playhead }) = tick_events.set.clone() {
             let list = list.or(self.runner.take().map(|runner| runner.list));
             self.runner = list.zip(playhead).map(|(list, at)| Runner { list, at });
         }
         if let Some(runner) = &mut self.runner {
-            let (drafts, _) = runner.advance(orders.tick + USUAL_LEAD);
+            let (drafts, _) = runner.advance(tick_events.tick + USUAL_LEAD);
             self.unrecorded.extend(drafts.into_iter().map(|draft| (None, draft)));
         }
         self.runner.take_if(|runner| runner.is_over());

@@ -1,17 +1,17 @@
 use quayside_wire::{PlayerId, SessionId};
 
 use super::*;
-use crate::control::Orders;
+use crate::control::TickEvents;
 
 const SINGER: BodyId = BodyId(1);
 
-/// A book, and the history that its orders would make.
+/// A book, and the history that its events would make.
 #[derive(Default)]
 struct Log {
     book: CueBook,
     sealed: Tick,
     history: Vec<Cue>,
-    /// As `restore` would work it out from those orders.
+    /// As `restore` would work it out from those tick events.
     followed: Programme,
 }
 
@@ -23,7 +23,7 @@ impl Log {
             let recorded = self.book.unrecorded().to_vec();
             self.sealed = self.sealed.next();
             let (cues, set) = (recorded.clone(), self.book.set_change());
-            self.followed.follow(&Orders { tick: self.sealed, cues, set, ..Orders::default() });
+            self.followed.follow(&TickEvents { tick: self.sealed, cues, set, ..TickEvents::default() });
             self.book.seal(self.sealed, &recorded, std::iter::empty());
             self.history.extend(recorded);
         }

@@ -10,9 +10,9 @@ use quayside_world::Tick;
 use super::tally::Tally;
 use crate::address::ArchiveId;
 use crate::control::Proposal;
+use crate::control_client::ControlClient;
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::follower::Follower;
-use crate::message::Keep;
+use crate::message::SyncCheckpoint;
 use crate::{Address, Layout, Outbox};
 
 /// How often a request or a proposal is repeated.
@@ -62,11 +62,15 @@ impl Checkpointer {
         &mut self,
         now: Time,
         tally: &Tally,
-        control: &Follower,
+        control: &ControlClient,
         layout: Layout,
         out: &mut Outbox<Job>,
     ) {
-        let Some(kept) = control.notice().map(|notice| notice.kept.tick).filter(|_| now >= self.again) else {
+        let Some(kept) = control
+            .cluster_state()
+            .map(|cluster_state| cluster_state.kept.tick)
+            .filter(|_| now >= self.again)
+        else {
             return;
         };
         self.again = now + AGAIN;
@@ -82,7 +86,7 @@ impl Checkpointer {
                 return control.propose(Proposal::Kept { checkpoint, digests }, out);
             }
             for archive in (0..layout.archives).map(ArchiveId).filter(|archive| !holders.contains(archive)) {
-                out.send(Address::Archive(archive), Keep { checkpoint: checkpoint.clone() });
+                out.send(Address::Archive(archive), SyncCheckpoint { checkpoint: checkpoint.clone() });
             }
         }
     }
@@ -95,14 +99,14 @@ fn majority(layout: Layout) -> usize {
 #[cfg(test)]
 mod tests {
     use quayside_wire::Schedule;
-    use quayside_world::{Body, BodyId, Place, Roster, StateSum, TICKS_PER_SECOND, Venue};
+    use quayside_world::{Body, BodyId, MemberHash, Place, StateSum, TICKS_PER_SECOND, Venue};
 
     use super::*;
     use crate::address::{DirectorId, NodeId};
     use crate::archive::{Archive, Done, Job};
-    use crate::control::{LotId, Notice};
+    use crate::control::{ClusterState, LotId};
     use crate::log::MOST_UNKEPT_TICKS;
-    use crate::message::{Bulletin, Deposit};
+    use crate::message::{CheckpointPart, ControlUpdate};
     use crate::{Message, Part};
 
     const LAYOUT: Layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 3 };
@@ -112,14 +116,14 @@ mod tests {
     /// milliseconds to sync one.
     fn worst_age_of_kept(seconds: u64, save_ms: [u64; 3]) -> u64 {
         let opening = Checkpoint::opening(Venue::plaza());
-        let mut notice = Notice {
+        let mut cluster_state = ClusterState {
             lineage: Default::default(),
             head: Default::default(),
             version: 1,
             rules: 1,
             schedule: Schedule { tick: Tick::OPENING, starts: Time(0) },
             venue: Venue::plaza().into(),
-            cast: Default::default(),
+            assignment: Default::default(),
             director: DirectorId(0),
             kept: opening.clone().into(),
             archived: Tick::OPENING,
@@ -128,24 +132,24 @@ mod tests {
             admission: Default::default(),
         };
         let (mut checkpointer, tally, mut control) =
-            (Checkpointer::default(), Tally::start(&opening), Follower::new(LAYOUT, 0));
+            (Checkpointer::default(), Tally::start(&opening), ControlClient::new(LAYOUT, 0));
         let mut archives = [0, 1, 2].map(|id| (Archive::new(LAYOUT, ArchiveId(id)), None));
         let bodies = [Body::arrive(BodyId(1), Place::default())];
-        let lots = vec![(LotId(0), Roster::of([BodyId(1)]), StateSum::of(&bodies))];
+        let lots = vec![(LotId(0), MemberHash::of([BodyId(1)]), StateSum::of(&bodies))];
         let mut worst = 0;
         for ms in (10..=1000 * seconds).step_by(10) {
             let now = Time(1000 * ms);
-            let bulletin = Bulletin {
+            let control_update = ControlUpdate {
                 terrain: Some(Default::default()),
-                version: notice.version,
-                notice: Some(notice.clone().into()),
-                ..Bulletin::default()
+                version: cluster_state.version,
+                cluster_state: Some(cluster_state.clone().into()),
+                ..ControlUpdate::default()
             };
-            control.hear(bulletin.clone());
-            let mut to_all: Vec<Message> = vec![bulletin.into()];
+            control.hear(control_update.clone());
+            let mut to_all: Vec<Message> = vec![control_update.into()];
             if ms % 1000 == 0 {
                 let tick = Tick(ms / 1000 * CHECKPOINT_EVERY);
-                to_all.push(Deposit { tick, lot: LotId(0), bodies: bodies.to_vec().into() }.into());
+                to_all.push(CheckpointPart { tick, lot: LotId(0), bodies: bodies.to_vec().into() }.into());
                 checkpointer.add(Checkpoint { tick, lots: lots.clone(), ..opening.clone() }.into());
             }
             let mut said = Outbox::<()>::default();
@@ -164,8 +168,8 @@ mod tests {
                 archive.wake(now, &mut out);
                 for job in out.jobs {
                     match job {
-                        Job::Save(snapshot) => {
-                            *saving = Some((ms + save_ms[usize::from(id.0)], snapshot.checkpoint.tick))
+                        Job::Save(full_checkpoint) => {
+                            *saving = Some((ms + save_ms[usize::from(id.0)], full_checkpoint.checkpoint.tick))
                         }
                         Job::Load(tick) => {
                             archive.finish(now, Done::Loaded(tick, None), &mut Outbox::default())
@@ -177,15 +181,15 @@ mod tests {
                     }
                 }
                 for (_, message) in out.messages {
-                    if let Message::Stored(stored) = message {
+                    if let Message::CheckpointSynced(stored) = message {
                         checkpointer.stored(id, stored.tick, LAYOUT);
                     }
                 }
             }
             if let Some((_, Message::Proposal(Proposal::Kept { checkpoint, .. }))) = said.messages.pop() {
-                (notice.kept, notice.version) = (checkpoint, notice.version + 1);
+                (cluster_state.kept, cluster_state.version) = (checkpoint, cluster_state.version + 1);
             }
-            worst = worst.max(ms / 1000 - notice.kept.tick.0 / CHECKPOINT_EVERY);
+            worst = worst.max(ms / 1000 - cluster_state.kept.tick.0 / CHECKPOINT_EVERY);
         }
         worst
     }

@@ -10,15 +10,15 @@ use crate::timeouts::BLACKOUT;
 
 #[derive(Default)]
 pub struct LogContact {
-    last_orders: Option<Tick>,
+    last_tick_events: Option<Tick>,
     heard: Time,
     since: Time,
 }
 
 impl LogContact {
-    /// Takes note of the latest orders, and tells since when the log has been heard without a break, if it is now.
-    pub fn unbroken_since(&mut self, now: Time, last_orders: Option<Tick>) -> Option<Time> {
-        if std::mem::replace(&mut self.last_orders, last_orders) != last_orders {
+    /// Takes note of the latest tick's events, and tells since when the log has been heard without a break, if it is now.
+    pub fn unbroken_since(&mut self, now: Time, last_tick_events: Option<Tick>) -> Option<Time> {
+        if std::mem::replace(&mut self.last_tick_events, last_tick_events) != last_tick_events {
             self.hear(now);
         }
         (self.silence(now) <= BLACKOUT).then_some(self.since)

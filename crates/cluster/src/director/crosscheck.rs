@@ -12,15 +12,15 @@ use quayside_world::{StateSum, Tick};
 
 use super::tally::{Alarm, HELD_TICKS};
 use crate::address::NodeId;
-use crate::control::{Cast, LotId};
+use crate::control::{Assignment, LotId};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::message::{Chase, Report};
+use crate::message::{Report, ResendReports};
 use crate::{Address, Event, Outbox};
 
 /// A second lane that has confirmed nothing for this long does not count as one. It may be unable to catch up
 /// until there is a newer checkpoint to start from, so to wait for it could be to wait for ever.
 const PATIENCE: Duration = Duration::from_secs(10);
-const CHASE_EVERY: Duration = Duration::from_millis(200);
+const ASK_EVERY: Duration = Duration::from_millis(200);
 const MOST_WAITING: usize = 16;
 
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub struct Crosscheck {
     waiting: VecDeque<Arc<Checkpoint>>,
     /// Since when checkpoints have been waiting with none released.
     since: Option<Time>,
-    next_chase: Time,
+    next_ask: Time,
 }
 
 struct Outcome {
@@ -75,44 +75,52 @@ impl Crosscheck {
     }
 
     /// The next checkpoint that may be kept. Earlier ones that are still unconfirmed are given up.
-    pub fn release<Job>(&mut self, now: Time, cast: &Cast, out: &mut Outbox<Job>) -> Option<Arc<Checkpoint>> {
+    pub fn release<Job>(
+        &mut self,
+        now: Time,
+        assignment: &Assignment,
+        out: &mut Outbox<Job>,
+    ) -> Option<Arc<Checkpoint>> {
         let newest = self.waiting.back()?;
-        let at =
-            match self.waiting.iter().position(|waiting| self.unconfirmed(waiting, cast).next().is_none()) {
-                Some(at) => at,
-                None if now.since(*self.since.get_or_insert(now)) > PATIENCE => {
-                    let lots = self.unconfirmed(newest, cast).collect();
-                    out.note(Event::Unconfirmed { tick: newest.tick, lots });
-                    self.waiting.len() - 1
-                }
-                None => {
-                    self.chase(now, cast, out);
-                    return None;
-                }
-            };
+        let at = match self
+            .waiting
+            .iter()
+            .position(|waiting| self.unconfirmed(waiting, assignment).next().is_none())
+        {
+            Some(at) => at,
+            None if now.since(*self.since.get_or_insert(now)) > PATIENCE => {
+                let lots = self.unconfirmed(newest, assignment).collect();
+                out.note(Event::Unconfirmed { tick: newest.tick, lots });
+                self.waiting.len() - 1
+            }
+            None => {
+                self.ask_for_reports(now, assignment, out);
+                return None;
+            }
+        };
         self.since = None;
         self.waiting.drain(..=at).next_back()
     }
 
     /// The second report may have been lost, or sent before this director started.
-    fn chase<Job>(&mut self, now: Time, cast: &Cast, out: &mut Outbox<Job>) {
+    fn ask_for_reports<Job>(&mut self, now: Time, assignment: &Assignment, out: &mut Outbox<Job>) {
         let Some((newest, since)) = self.waiting.back().zip(self.since) else { return };
-        if now < self.next_chase.max(since + CHASE_EVERY) {
+        if now < self.next_ask.max(since + ASK_EVERY) {
             return;
         }
-        for lot in self.unconfirmed(newest, cast) {
+        for lot in self.unconfirmed(newest, assignment) {
             let first = self.results.get(&(newest.tick, lot)).map(|outcome| outcome.first);
-            let nodes = cast.role(lot).into_iter().flat_map(|role| role.nodes());
+            let nodes = assignment.of(lot).into_iter().flat_map(|assigned| assigned.nodes());
             for node in nodes.filter(|&node| Some(node) != first) {
-                out.send(Address::Sim(node), Chase { lot, from: newest.tick });
+                out.send(Address::Sim(node), ResendReports { lot, from: newest.tick });
             }
         }
-        self.next_chase = now + CHASE_EVERY;
+        self.next_ask = now + ASK_EVERY;
     }
 
-    fn unconfirmed(&self, checkpoint: &Checkpoint, cast: &Cast) -> impl Iterator<Item = LotId> {
+    fn unconfirmed(&self, checkpoint: &Checkpoint, assignment: &Assignment) -> impl Iterator<Item = LotId> {
         checkpoint.lots.iter().map(|&(lot, ..)| lot).filter(|&lot| {
-            let has_two_lanes = cast.role(lot).is_some_and(|role| !role.understudies.is_empty());
+            let has_two_lanes = assignment.of(lot).is_some_and(|assigned| !assigned.understudies.is_empty());
             has_two_lanes
                 && !self.results.get(&(checkpoint.tick, lot)).is_some_and(|outcome| outcome.confirmed)
         })

@@ -8,28 +8,28 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::casting::Candidate;
+use super::assigning::Candidate;
 use crate::address::{MachineId, NodeId};
-use crate::control::{Cast, LotId};
-use crate::message::Pulse;
-use crate::sim::DOZING_PULSE_EVERY;
+use crate::control::{Assignment, LotId};
+use crate::message::NodeHeartbeat;
+use crate::sim::DORMANT_HEARTBEAT_EVERY;
 use crate::stall::Trouble;
-use crate::timeouts::{MISSED_PULSES, PULSE_EVERY, SPARE_PULSE_EVERY};
+use crate::timeouts::{MISSED_HEARTBEATS, NODE_HEARTBEAT_EVERY, SPARE_HEARTBEAT_EVERY};
 
 /// A lane this many ticks behind the last final one is not keeping up.
 const BEHIND_TICKS: u64 = 4;
-/// A node whose orders are this many ticks old is not hearing the log.
+/// A node whose events are this many ticks old is not hearing the log.
 const DEAF_TICKS: u64 = 10;
-/// Orders are normally six or seven ticks ahead of finality. At this many the whole show is catching up.
+/// Tick events are normally six or seven ticks ahead of finality. At this many the whole show is catching up.
 const REPLAYING_TICKS: u64 = 30;
 /// How long a new lane has to catch up before its node counts as lagging.
 const TO_CATCH_UP: Duration = Duration::from_millis(1500);
 /// Finality is held up once no tick has become final for this long.
 const HELD_UP: Duration = Duration::from_millis(100);
-/// A node that has been busy with one turn for this long may be hung, so others are cast beside it. It keeps its
+/// A node that has been busy with one turn for this long may be hung, so others are assigned beside it. It keeps its
 /// lanes, and whoever gets through the tick first counts.
 const OVERDUE: Duration = Duration::from_millis(600);
-/// The same for one that is catching up. It has probably met the tick that others are busy with, and to cast more
+/// The same for one that is catching up. It has probably met the tick that others are busy with, and to assign more
 /// and more nodes would only keep them all from their other lots.
 const OVERDUE_CATCHING_UP: Duration = Duration::from_secs(10);
 /// A node that is unhealthy again soon after a quarantine gets one that is twice as long.
@@ -53,9 +53,9 @@ pub struct Health {
 /// How far the show has got, as the director knows it.
 #[derive(Clone, Copy)]
 pub struct ShowProgress<'a> {
-    pub cast: &'a Cast,
+    pub assignment: &'a Assignment,
     pub last_final: Tick,
-    pub last_orders: Tick,
+    pub last_tick_events: Tick,
 }
 
 #[derive(Default)]
@@ -64,43 +64,46 @@ struct Node {
     heard: Time,
     /// Since when it has said nothing but that it is busy.
     busy_since: Option<Time>,
-    /// The last tick that each of its running lanes had stepped, at its last pulse.
+    /// The last tick that each of its running lanes had stepped, at its last heartbeat.
     done: BTreeMap<LotId, Tick>,
-    /// It had no lanes at its last pulse, so the next is not due for a while.
+    /// It had no lanes at its last heartbeat, so the next is not due for a while.
     spare: bool,
-    dozes: bool,
+    dormant: bool,
     draining: bool,
     trouble: Trouble,
     last_ill: Time,
     quarantined_until: Time,
     quarantine: Duration,
-    /// Since when it has been cast for each lot.
-    cast_since: BTreeMap<LotId, Time>,
+    /// Since when it has been assigned to each lot.
+    assigned_since: BTreeMap<LotId, Time>,
     /// The lots whose lanes have caught up.
     ready: BTreeSet<LotId>,
 }
 
 impl Health {
-    pub fn hear(&mut self, now: Time, id: NodeId, pulse: &Pulse, show: ShowProgress) {
+    pub fn hear(&mut self, now: Time, id: NodeId, heartbeat: &NodeHeartbeat, show: ShowProgress) {
         if self.progress.0 != show.last_final {
             self.progress = (show.last_final, now);
         }
         let node = self.nodes.entry(id).or_default();
-        (node.machine, node.heard, node.draining) = (pulse.machine, now, pulse.draining);
-        (node.spare, node.dozes, node.busy_since) = (pulse.orders.is_none(), pulse.dozes, None);
-        node.done = pulse.lanes.iter().copied().collect();
-        node.follow(now, id, show.cast);
+        (node.machine, node.heard, node.draining) = (heartbeat.machine, now, heartbeat.draining);
+        (node.spare, node.dormant, node.busy_since) =
+            (heartbeat.tick_events.is_none(), heartbeat.dormant, None);
+        node.done = heartbeat.lanes.iter().copied().collect();
+        node.follow(now, id, show.assignment);
 
         // If finality is held up, a lane that has only reached the slow tick has not shown that it can get through
         // it.
         let is_held_up = now.since(self.progress.1) > HELD_UP;
         let caught_up = |done: Tick| done + if is_held_up { 0 } else { BEHIND_TICKS } > show.last_final;
         node.ready.retain(|lot| node.done.contains_key(lot));
-        node.ready
-            .extend(node.cast_since.keys().filter(|lot| node.done.get(lot).copied().is_some_and(caught_up)));
+        node.ready.extend(
+            node.assigned_since.keys().filter(|lot| node.done.get(lot).copied().is_some_and(caught_up)),
+        );
 
-        let deaf = pulse.orders.is_none_or(|orders| orders + DEAF_TICKS < show.last_orders);
-        let lost = pulse.stalled.max(node.lag(now, show, deaf));
+        let deaf =
+            heartbeat.tick_events.is_none_or(|tick_events| tick_events + DEAF_TICKS < show.last_tick_events);
+        let lost = heartbeat.stalled.max(node.lag(now, show, deaf));
         self.charge(now, id, lost);
     }
 
@@ -110,7 +113,7 @@ impl Health {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         node.heard = now;
         node.busy_since.get_or_insert(now);
-        node.follow(now, id, show.cast);
+        node.follow(now, id, show.assignment);
         let lost = node.lag(now, show, false);
         self.charge(now, id, lost);
     }
@@ -139,9 +142,9 @@ impl Health {
         let avoided = |machine| self.avoided_until.get(&machine).is_some_and(|&until| now < until);
         alive
             .map(|(&id, node)| {
-                let Node { machine, dozes, ref ready, .. } = *node;
+                let Node { machine, dormant, ref ready, .. } = *node;
                 let busy = node.busy_since.is_some();
-                (id, Candidate { machine, fit: fit(node), busy, avoided: avoided(machine), dozes, ready })
+                (id, Candidate { machine, fit: fit(node), busy, avoided: avoided(machine), dormant, ready })
             })
             .collect()
     }
@@ -155,9 +158,10 @@ impl Health {
 }
 
 impl Node {
-    fn follow(&mut self, now: Time, id: NodeId, cast: &Cast) {
-        let lots = cast.lots().filter(|(_, role)| role.has(id)).map(|(lot, _)| lot);
-        self.cast_since = lots.map(|lot| (lot, self.cast_since.get(&lot).copied().unwrap_or(now))).collect();
+    fn follow(&mut self, now: Time, id: NodeId, assignment: &Assignment) {
+        let lots = assignment.lots().filter(|(_, assigned)| assigned.has(id)).map(|(lot, _)| lot);
+        self.assigned_since =
+            lots.map(|lot| (lot, self.assigned_since.get(&lot).copied().unwrap_or(now))).collect();
     }
 
     /// The lost time to count against this node for not keeping up, since its last message.
@@ -165,23 +169,23 @@ impl Node {
         let keeps_up = |lot| self.done.get(lot).is_some_and(|&done| done + BEHIND_TICKS > show.last_final);
         // Lanes that replay together wait on each other's halos. Replacing one would send its successor back to
         // the checkpoint, and all its neighbours would wait again.
-        let replaying = show.last_final + REPLAYING_TICKS < show.last_orders;
-        let lags = self.cast_since.iter().any(|(lot, &since)| {
+        let replaying = show.last_final + REPLAYING_TICKS < show.last_tick_events;
+        let lags = self.assigned_since.iter().any(|(lot, &since)| {
             (self.ready.contains(lot) || now.since(since) > TO_CATCH_UP)
                 && (deaf || !replaying && !keeps_up(lot))
         });
-        if lags { PULSE_EVERY } else { Duration::ZERO }
+        if lags { NODE_HEARTBEAT_EVERY } else { Duration::ZERO }
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        let has_caught_up = self.cast_since.keys().all(|lot| self.ready.contains(lot));
+        let has_caught_up = self.assigned_since.keys().all(|lot| self.ready.contains(lot));
         self.busy_since
             .is_some_and(|since| now.since(since) > if has_caught_up { OVERDUE } else { OVERDUE_CATCHING_UP })
     }
 
     fn patience(&self) -> Duration {
-        let spare_every = if self.dozes { DOZING_PULSE_EVERY } else { SPARE_PULSE_EVERY };
-        PULSE_EVERY * MISSED_PULSES + if self.spare { spare_every } else { Duration::ZERO }
+        let spare_every = if self.dormant { DORMANT_HEARTBEAT_EVERY } else { SPARE_HEARTBEAT_EVERY };
+        NODE_HEARTBEAT_EVERY * MISSED_HEARTBEATS + if self.spare { spare_every } else { Duration::ZERO }
     }
 
     fn quarantine(&mut self, now: Time) {

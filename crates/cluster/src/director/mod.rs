@@ -1,9 +1,9 @@
 //! A director. Every director adds up reports and announces final ticks, so that none is in a tick's path
-//! alone. The one that the log names also places islands, casts nodes, and has checkpoints kept.
+//! alone. The one that the log names also places islands, assigns nodes, and has checkpoints kept.
 //!
 //! It keeps nothing on disk: it starts from the kept checkpoint and asks the lanes for their reports since.
 
-mod casting;
+mod assigning;
 mod checkpointer;
 mod contact;
 mod crosscheck;
@@ -30,32 +30,34 @@ use self::relief::Gates;
 use self::succession::Succession;
 use self::tally::{Alarm, Tally};
 use crate::address::{DirectorId, Group, NodeId};
-use crate::control::{CastId, Notice, Plan, Proposal};
-use crate::follower::Follower;
-use crate::message::{Beat, Chase, Report};
+use crate::control::{AssignmentId, ClusterState, Plan, Proposal};
+use crate::control_client::ControlClient;
+use crate::message::{DirectorHeartbeat, Report, ResendReports};
 use crate::placement::{PlanInput, Planner, Sizing};
 use crate::stall::{StallMeter, Trouble};
-use crate::timeouts::{ANNOUNCEMENTS_SENT_FOR, DIRECTOR_BEAT_EVERY, SHORTEST_FATAL_SILENCE, TO_LOOK_AROUND};
+use crate::timeouts::{
+    ANNOUNCEMENTS_SENT_FOR, DIRECTOR_HEARTBEAT_EVERY, SHORTEST_FATAL_SILENCE, TO_LOOK_AROUND,
+};
 use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
 
 /// How often it looks at its timers, none of which is in a healthy tick's path.
 const ROUND: Duration = Duration::from_millis(10);
 /// A report that has not come this long after its window closed may have been lost.
-const CHASE_AFTER: Duration = Duration::from_millis(45);
-const CHASE_AGAIN: Duration = Duration::from_millis(30);
+const ASK_FOR_REPORTS_AFTER: Duration = Duration::from_millis(45);
+const ASK_FOR_REPORTS_EVERY: Duration = Duration::from_millis(30);
 /// The most announcements that are sent again for one request.
-const RECAP_TICKS: usize = 64;
+const MOST_RESENT_ANNOUNCEMENTS: usize = 64;
 
 pub struct Director {
     me: DirectorId,
     layout: Layout,
-    control: Follower,
-    /// From the first notice on.
+    control: ControlClient,
+    /// From the first cluster state on.
     tally: Option<Tally>,
     alarmed: bool,
     gates: Gates,
-    /// The latest cast, and everyone in it.
-    cast: (CastId, BTreeSet<NodeId>),
+    /// The latest assignment, and everyone in it.
+    assignment: (AssignmentId, BTreeSet<NodeId>),
     health: Health,
     overload: Overload,
     crosscheck: Crosscheck,
@@ -63,14 +65,14 @@ pub struct Director {
     placing: Placing,
     succession: Succession,
     leads: bool,
-    /// What the notice last said.
+    /// What the cluster state last said.
     declared_overload: Option<bool>,
     draining: bool,
     stalls: StallMeter,
     trouble: Trouble,
     contact: LogContact,
-    next_chase: Time,
-    next_beat: Time,
+    next_ask: Time,
+    next_heartbeat: Time,
     next_wake: Time,
 }
 
@@ -79,11 +81,11 @@ impl Director {
         Director {
             me,
             layout,
-            control: Follower::new(layout, me.index()),
+            control: ControlClient::new(layout, me.index()),
             tally: None,
             alarmed: false,
             gates: Gates::default(),
-            cast: Default::default(),
+            assignment: Default::default(),
             health: Health::default(),
             overload: Overload::default(),
             crosscheck: Crosscheck::default(),
@@ -96,8 +98,8 @@ impl Director {
             stalls: StallMeter::default(),
             trouble: Trouble::default(),
             contact: LogContact::default(),
-            next_chase: Time::default(),
-            next_beat: Time::default(),
+            next_ask: Time::default(),
+            next_heartbeat: Time::default(),
             next_wake: Time::default(),
         }
     }
@@ -111,31 +113,36 @@ impl Director {
         self.tally.as_ref().map_or(Tick::OPENING, Tally::last)
     }
 
-    fn obey(&mut self, notice: &Notice, out: &mut Outbox<PlanInput>) {
-        let kept = notice.kept.tick;
+    fn obey(&mut self, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
+        let kept = cluster_state.kept.tick;
         self.tally.take_if(|tally| tally.last() < kept);
-        self.tally.get_or_insert_with(|| Tally::start(&notice.kept)).forget_before(kept);
+        self.tally.get_or_insert_with(|| Tally::start(&cluster_state.kept)).forget_before(kept);
         self.crosscheck.forget_through(kept);
         self.control.keep_from(Some(kept.next()));
-        if std::mem::replace(&mut self.leads, notice.director == self.me) != self.leads {
+        if std::mem::replace(&mut self.leads, cluster_state.director == self.me) != self.leads {
             out.note(Event::Leads(self.leads));
             self.placing.stand_by();
         }
-        if self.declared_overload.replace(notice.overloaded) != Some(notice.overloaded) {
-            out.note(Event::Overloaded(notice.overloaded));
+        if self.declared_overload.replace(cluster_state.overloaded) != Some(cluster_state.overloaded) {
+            out.note(Event::Overloaded(cluster_state.overloaded));
         }
-        if self.cast.0 != notice.cast.id {
-            self.cast = (notice.cast.id, notice.cast.lots().flat_map(|(_, role)| role.nodes()).collect());
+        if self.assignment.0 != cluster_state.assignment.id {
+            self.assignment = (
+                cluster_state.assignment.id,
+                cluster_state.assignment.lots().flat_map(|(_, assigned)| assigned.nodes()).collect(),
+            );
             if self.leads {
-                out.note(Event::Recast(notice.cast.clone()));
+                out.note(Event::Reassigned(cluster_state.assignment.clone()));
             }
         }
     }
 
-    /// P6: a node that is no longer cast for a lot is not heard, whatever it believes.
+    /// P6: a node that is no longer assigned to a lot is not heard, whatever it believes.
     fn hear_report(&mut self, node: NodeId, report: Report, out: &mut Outbox<PlanInput>) {
-        let role = self.control.notice().and_then(|notice| notice.cast.role(report.lot));
-        if let Some(tally) = self.tally.as_mut().filter(|_| role.is_some_and(|role| role.has(node)))
+        let assigned =
+            self.control.cluster_state().and_then(|cluster_state| cluster_state.assignment.of(report.lot));
+        if let Some(tally) =
+            self.tally.as_mut().filter(|_| assigned.is_some_and(|assigned| assigned.has(node)))
             && let Err(alarm) =
                 self.crosscheck.hear(node, &report, tally.last()).and_then(|()| tally.hear(report))
         {
@@ -149,12 +156,15 @@ impl Director {
         }
     }
 
-    fn announce(&mut self, now: Time, notice: &Notice, out: &mut Outbox<PlanInput>) {
+    fn announce(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
         while let Some(tally) = self.tally.as_mut().filter(|_| !self.alarmed) {
             // With nobody in the venue there is no report to wait for, and the tick would end early.
             let next = tally.last().next();
-            let is_empty = self.control.orders(next).is_some_and(|orders| orders.peopled().next().is_none());
-            if is_empty && now < notice.schedule.window_closes(next) {
+            let is_empty = self
+                .control
+                .tick_events(next)
+                .is_some_and(|tick_events| tick_events.peopled().next().is_none());
+            if is_empty && now < cluster_state.schedule.window_closes(next) {
                 return;
             }
             let (announcement, checkpoint) = match tally.close(&self.control) {
@@ -166,46 +176,49 @@ impl Director {
             let mut gates: Vec<_> = self.gates.ids().map(Address::Gate).collect();
             let first = gates.len() * self.me.index() / usize::from(self.layout.directors);
             gates.rotate_left(first);
-            for to in gates.into_iter().chain(self.cast.1.iter().copied().map(Address::Sim)) {
+            for to in gates.into_iter().chain(self.assignment.1.iter().copied().map(Address::Sim)) {
                 out.send(to, announcement.clone());
             }
             out.note(Event::Announced { tick: next, digest: announcement.digest });
-            let handoffs = self.control.orders(next).into_iter().flat_map(|orders| &orders.handoffs);
+            let handoffs =
+                self.control.tick_events(next).into_iter().flat_map(|tick_events| &tick_events.handoffs);
             if let bodies @ 1.. = handoffs.map(|handoff| handoff.bodies.len() as u32).sum() {
                 out.note(Event::HandedOff { tick: next, bodies });
             }
-            self.overload.announced(now.since(notice.schedule.start_of(next)));
+            self.overload.announced(now.since(cluster_state.schedule.start_of(next)));
             checkpoint.into_iter().for_each(|checkpoint| self.crosscheck.add(checkpoint));
         }
     }
 
-    fn recap(&self, to: Address, from: Tick, out: &mut Outbox<PlanInput>) {
+    fn resend_announcements(&self, to: Address, from: Tick, out: &mut Outbox<PlanInput>) {
         let announced = self.tally.iter().flat_map(|tally| tally.announced_from(from));
-        announced.take(RECAP_TICKS).for_each(|announcement| out.send(to, announcement.clone()));
+        announced.take(MOST_RESENT_ANNOUNCEMENTS).for_each(|announcement| out.send(to, announcement.clone()));
     }
 
-    fn chase(&mut self, now: Time, notice: &Notice, out: &mut Outbox<PlanInput>) {
+    fn ask_for_reports(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
         let from = self.last_final().next();
-        let Some((tally, orders)) = self.tally.as_ref().zip(self.control.orders(from)) else { return };
-        if now < self.next_chase.max(notice.schedule.window_closes(from) + CHASE_AFTER) {
+        let Some((tally, tick_events)) = self.tally.as_ref().zip(self.control.tick_events(from)) else {
+            return;
+        };
+        if now < self.next_ask.max(cluster_state.schedule.window_closes(from) + ASK_FOR_REPORTS_AFTER) {
             return;
         }
-        self.next_chase = now + CHASE_AGAIN;
-        for lot in tally.missing(orders) {
-            let nodes = notice.cast.role(lot).into_iter().flat_map(|role| role.nodes());
-            nodes.for_each(|node| out.send(Address::Sim(node), Chase { lot, from }));
+        self.next_ask = now + ASK_FOR_REPORTS_EVERY;
+        for lot in tally.missing(tick_events) {
+            let nodes = cluster_state.assignment.of(lot).into_iter().flat_map(|assigned| assigned.nodes());
+            nodes.for_each(|node| out.send(Address::Sim(node), ResendReports { lot, from }));
         }
     }
 
-    fn lead_or_stand_by(&mut self, now: Time, notice: &Notice, out: &mut Outbox<PlanInput>) {
+    fn lead_or_stand_by(&mut self, now: Time, cluster_state: &ClusterState, out: &mut Outbox<PlanInput>) {
         let fit = !self.draining && !self.trouble.is_grave(now);
-        let since = self.contact.unbroken_since(now, self.control.last_orders());
+        let since = self.contact.unbroken_since(now, self.control.last_tick_events());
         if !self.leads || since.is_none() {
             self.crosscheck.pause();
         }
         if let Some(tally) = self.tally.as_ref().filter(|_| self.leads) {
             while !self.alarmed
-                && let Some(checkpoint) = self.crosscheck.release(now, &notice.cast, out)
+                && let Some(checkpoint) = self.crosscheck.release(now, &cluster_state.assignment, out)
             {
                 self.checkpointer.add(checkpoint);
             }
@@ -216,36 +229,41 @@ impl Director {
                 self.placing.wake(now, &mut self.health, &self.control, out);
             }
         }
-        if now < self.next_beat {
+        if now < self.next_heartbeat {
             return;
         }
-        self.next_beat = now + DIRECTOR_BEAT_EVERY;
-        let beat = Beat { last_final: self.last_final(), fit };
+        self.next_heartbeat = now + DIRECTOR_HEARTBEAT_EVERY;
+        let heartbeat = DirectorHeartbeat { last_final: self.last_final(), fit };
         let others = self.layout.directors().filter(|&other| other != Address::Director(self.me));
         // One that does not hear the log cannot lead, and must not keep the others from taking over.
-        others.filter(|_| since.is_some()).for_each(|other| out.send(other, beat));
+        others.filter(|_| since.is_some()).for_each(|other| out.send(other, heartbeat));
         if self.leads {
             // The control group seals only so far beyond the last final tick. It also learns from this if its
             // leader alone cannot hear this director's plans.
-            self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, beat));
+            self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, heartbeat));
         }
         self.gates.forget_unheard_since(now - ANNOUNCEMENTS_SENT_FOR);
 
         let overloaded = self.overload.judge(now);
-        if notice.overloaded {
+        if cluster_state.overloaded {
             self.health.shorten_quarantines();
         }
-        let should_lead = |since| self.succession.should_replace(now, notice.director, self.me, fit, since);
-        if self.leads && overloaded != notice.overloaded {
+        let should_lead =
+            |since| self.succession.should_replace(now, cluster_state.director, self.me, fit, since);
+        if self.leads && overloaded != cluster_state.overloaded {
             self.control.propose(Proposal::Overloaded(overloaded), out);
         } else if !self.leads && !self.draining && since.is_some_and(should_lead) {
-            self.control.propose(Proposal::Lead { instead_of: notice.director }, out);
+            self.control.propose(Proposal::Lead { instead_of: cluster_state.director }, out);
         }
     }
 }
 
-fn show_progress(control: &Follower, last_final: Tick) -> Option<ShowProgress<'_>> {
-    Some(ShowProgress { cast: &control.notice()?.cast, last_final, last_orders: control.last_orders()? })
+fn show_progress(control: &ControlClient, last_final: Tick) -> Option<ShowProgress<'_>> {
+    Some(ShowProgress {
+        assignment: &control.cluster_state()?.assignment,
+        last_final,
+        last_tick_events: control.last_tick_events()?,
+    })
 }
 
 impl Part for Director {
@@ -255,13 +273,15 @@ impl Part for Director {
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<PlanInput>) {
         let last_final = self.last_final();
         match (from, message) {
-            (Address::Log(Group::Control, _), Message::Bulletin(bulletin)) => self.control.hear(bulletin),
+            (Address::Log(Group::Control, _), Message::ControlUpdate(control_update)) => {
+                self.control.hear(control_update)
+            }
             (Address::Log(Group::Control, _), Message::NotLeader(hint)) => self.control.redirect(hint),
             (Address::Sim(node), Message::Report(report)) => self.hear_report(node, report, out),
-            (Address::Sim(node), Message::Pulse(pulse)) => {
+            (Address::Sim(node), Message::NodeHeartbeat(heartbeat)) => {
                 let Some(show) = show_progress(&self.control, last_final) else { return };
-                self.health.hear(now, node, &pulse, show);
-                self.overload.hear(&pulse);
+                self.health.hear(now, node, &heartbeat, show);
+                self.overload.hear(&heartbeat);
             }
             (Address::Sim(node), Message::Busy(_)) => {
                 let Some(show) = show_progress(&self.control, last_final) else { return };
@@ -273,20 +293,22 @@ impl Part for Director {
                 self.overload.hear_backlogged()
             }
             (Address::Sim(_), Message::Survey(survey)) => self.placing.hear(survey, last_final),
-            (Address::Sim(_), Message::Recap(recap)) => self.recap(from, recap.from, out),
+            (Address::Sim(_), Message::ResendAnnouncements(request)) => {
+                self.resend_announcements(from, request.from, out)
+            }
             (Address::Gate(gate), Message::Subscribe(subscribe)) => {
                 self.gates.hear(now, gate, subscribe.load);
                 if self.leads {
                     out.send(from, self.gates.partners_of(gate));
                     self.gates.relieve(now, gate).into_iter().for_each(|relief| out.send(from, relief));
                 }
-                let recent = last_final.next() - RECAP_TICKS as u64;
-                self.recap(from, subscribe.next.unwrap_or(last_final).max(recent), out);
+                let recent = last_final.next() - MOST_RESENT_ANNOUNCEMENTS as u64;
+                self.resend_announcements(from, subscribe.next.unwrap_or(last_final).max(recent), out);
             }
-            (Address::Director(other), Message::Beat(beat)) => {
-                self.succession.hear(now, other, beat, last_final)
+            (Address::Director(other), Message::DirectorHeartbeat(heartbeat)) => {
+                self.succession.hear(now, other, heartbeat, last_final)
             }
-            (Address::Archive(archive), Message::Stored(stored)) => {
+            (Address::Archive(archive), Message::CheckpointSynced(stored)) => {
                 self.checkpointer.stored(archive, stored.tick, self.layout);
             }
             _ => {}
@@ -299,11 +321,11 @@ impl Part for Director {
 
     fn wake(&mut self, now: Time, out: &mut Outbox<PlanInput>) {
         self.trouble.add(now, self.stalls.woken(now));
-        if let Some(notice) = self.control.notice().cloned() {
-            self.obey(&notice, out);
-            self.announce(now, &notice, out);
-            self.chase(now, &notice, out);
-            self.lead_or_stand_by(now, &notice, out);
+        if let Some(cluster_state) = self.control.cluster_state().cloned() {
+            self.obey(&cluster_state, out);
+            self.announce(now, &cluster_state, out);
+            self.ask_for_reports(now, &cluster_state, out);
+            self.lead_or_stand_by(now, &cluster_state, out);
         }
         self.control.wake(now, out);
         self.next_wake = self.stalls.expect(now, self.control.next_wake().min(now + ROUND));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_wire::{FINAL_WITHIN, Time};
 
-use crate::message::Pulse;
+use crate::message::NodeHeartbeat;
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// A tick that is final this late had little slack left.
@@ -41,9 +41,9 @@ impl Share {
 }
 
 impl Overload {
-    pub fn hear(&mut self, pulse: &Pulse) {
-        self.frames.bad += pulse.frames_strained;
-        self.frames.all += pulse.frames;
+    pub fn hear(&mut self, heartbeat: &NodeHeartbeat) {
+        self.frames.bad += heartbeat.frames_strained;
+        self.frames.all += heartbeat.frames;
     }
 
     pub fn hear_backlogged(&mut self) {

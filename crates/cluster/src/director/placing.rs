@@ -1,4 +1,4 @@
-//! The leading director's work of placement: collecting surveys for the planner, and keeping every lot cast.
+//! The leading director's work of placement: collecting surveys for the planner, and keeping every lot assigned.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,15 +6,15 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::casting::recast;
+use super::assigning::reassign;
 use super::health::Health;
-use crate::control::{Cast, LotId, Plan, Proposal, Role};
-use crate::follower::Follower;
+use crate::control::{Assignment, LotAssignment, LotId, Plan, Proposal};
+use crate::control_client::ControlClient;
 use crate::message::Survey;
 use crate::placement::{PlanInput, SURVEY_EVERY, Sizing};
 use crate::{Event, Outbox};
 
-const RECAST_EVERY: Duration = Duration::from_millis(25);
+const REASSIGN_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Placing {
@@ -23,7 +23,7 @@ pub struct Placing {
     planning: bool,
     /// How many lots the crowd is spread over, once that has been decided.
     lots: Option<usize>,
-    next_recast: Time,
+    next_reassignment: Time,
 }
 
 impl Placing {
@@ -32,22 +32,37 @@ impl Placing {
         self.surveys.entry(survey.tick).or_default().insert(survey.lot, survey);
     }
 
-    pub fn wake(&mut self, now: Time, health: &mut Health, control: &Follower, out: &mut Outbox<PlanInput>) {
-        let Some((notice, latest)) = control.notice().zip(control.latest_orders()) else { return };
-        if now >= self.next_recast {
-            self.next_recast = now + RECAST_EVERY;
+    pub fn wake(
+        &mut self,
+        now: Time,
+        health: &mut Health,
+        control: &ControlClient,
+        out: &mut Outbox<PlanInput>,
+    ) {
+        let Some((cluster_state, latest)) = control.cluster_state().zip(control.latest_tick_events()) else {
+            return;
+        };
+        if now >= self.next_reassignment {
+            self.next_reassignment = now + REASSIGN_EVERY;
             let peopled = latest.peopled().last().map_or(0, |last| last.index() + 1);
-            let bodies = latest.rosters.iter().map(|roster| roster.count as usize).sum();
+            let bodies = latest.member_hashes.iter().map(|member_hash| member_hash.count as usize).sum();
             let lots =
                 self.sizing.lots_wanted(bodies, health.nodes_available(now), self.lots.unwrap_or(peopled));
             self.lots = Some(lots);
-            if let Some(cast) = recast(&notice.cast, lots.max(peopled), &health.candidates(now)) {
-                propose(Plan { cast: Some(cast), ..Plan::default() }, &notice.cast, control, out);
+            if let Some(assignment) =
+                reassign(&cluster_state.assignment, lots.max(peopled), &health.candidates(now))
+            {
+                propose(
+                    Plan { assignment: Some(assignment), ..Plan::default() },
+                    &cluster_state.assignment,
+                    control,
+                    out,
+                );
             }
         }
         if !self.planning
             && let Some(plan_input) =
-                self.plan_input(control, self.lots.unwrap_or(1).min(notice.cast.roles.len()))
+                self.plan_input(control, self.lots.unwrap_or(1).min(cluster_state.assignment.by_lot.len()))
         {
             self.planning = true;
             out.begin(plan_input);
@@ -55,21 +70,23 @@ impl Placing {
     }
 
     /// From the latest tick of which every lot has sent its survey.
-    fn plan_input(&mut self, control: &Follower, lots: usize) -> Option<PlanInput> {
+    fn plan_input(&mut self, control: &ControlClient, lots: usize) -> Option<PlanInput> {
         let is_whole = |tick, surveys: &BTreeMap<LotId, Survey>| {
-            control.orders(tick).is_some_and(|orders| orders.peopled().all(|lot| surveys.contains_key(&lot)))
+            control
+                .tick_events(tick)
+                .is_some_and(|tick_events| tick_events.peopled().all(|lot| surveys.contains_key(&lot)))
         };
         let (&tick, _) = self.surveys.iter().rev().find(|&(&tick, surveys)| is_whole(tick, surveys))?;
         let surveys = self.surveys.remove(&tick)?.into_values().collect();
         self.surveys = self.surveys.split_off(&tick);
-        let orders = (1..).map_while(|later| control.orders(tick + later).cloned()).collect();
-        Some(PlanInput { surveys, orders, lots, sizing: self.sizing })
+        let tick_events = (1..).map_while(|later| control.tick_events(tick + later).cloned()).collect();
+        Some(PlanInput { surveys, tick_events, lots, sizing: self.sizing })
     }
 
-    pub fn planned(&mut self, plan: Plan, leads: bool, control: &Follower, out: &mut Outbox<PlanInput>) {
+    pub fn planned(&mut self, plan: Plan, leads: bool, control: &ControlClient, out: &mut Outbox<PlanInput>) {
         self.planning = false;
-        if let Some(notice) = control.notice().filter(|_| leads) {
-            propose(plan, &notice.cast, control, out);
+        if let Some(cluster_state) = control.cluster_state().filter(|_| leads) {
+            propose(plan, &cluster_state.assignment, control, out);
         }
     }
 
@@ -79,10 +96,10 @@ impl Placing {
     }
 }
 
-fn propose(plan: Plan, cast: &Cast, control: &Follower, out: &mut Outbox<PlanInput>) {
-    let owner = |role: Option<&Role>| role.map(|role| role.owner);
+fn propose(plan: Plan, assignment: &Assignment, control: &ControlClient, out: &mut Outbox<PlanInput>) {
+    let owner = |assigned: Option<&LotAssignment>| assigned.map(|assigned| assigned.owner);
     let parties = plan.handoffs.iter().flat_map(|handoff| [handoff.giver, handoff.taker]);
-    let mut involves: Vec<_> = parties.filter_map(|lot| owner(cast.role(lot))).collect();
+    let mut involves: Vec<_> = parties.filter_map(|lot| owner(assignment.of(lot))).collect();
     involves.sort();
     involves.dedup();
     if !involves.is_empty() {

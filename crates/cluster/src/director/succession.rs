@@ -8,7 +8,7 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use crate::address::DirectorId;
-use crate::message::Beat;
+use crate::message::DirectorHeartbeat;
 use crate::timeouts::SUCCEED_AFTER;
 
 const STAGGER: Duration = Duration::from_millis(60);
@@ -23,10 +23,10 @@ pub struct Succession {
 }
 
 impl Succession {
-    pub fn hear(&mut self, now: Time, from: DirectorId, beat: Beat, last_final: Tick) {
-        if beat.last_final + BEHIND_TICKS >= last_final {
+    pub fn hear(&mut self, now: Time, from: DirectorId, heartbeat: DirectorHeartbeat, last_final: Tick) {
+        if heartbeat.last_final + BEHIND_TICKS >= last_final {
             self.working.insert(from, now);
-            self.fit.extend(beat.fit.then_some((from, now)));
+            self.fit.extend(heartbeat.fit.then_some((from, now)));
         }
     }
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use quayside_world::{Digest, Tick, Venue};
 
-use crate::control::{LotId, Orders};
-use crate::finality::{Announcement, CHECKPOINT_EVERY, Chart, Checkpoint, Outlook};
-use crate::follower::Follower;
+use crate::control::{LotId, TickEvents};
+use crate::control_client::ControlClient;
+use crate::finality::{Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap, Lookahead};
 use crate::message::Report;
 
 /// A report is kept this long after its tick, to compare the slower lane's with it.
 const COMPARED_TICKS: u64 = 60;
-/// Reports further ahead than this are dropped, and chased when their turn comes.
+/// Reports further ahead than this are dropped, and asked for again when their turn comes.
 pub const HELD_TICKS: u64 = 300;
 
 pub struct Tally {
@@ -21,7 +21,7 @@ pub struct Tally {
     digest: Digest,
     venue: Venue,
     /// Of `last` up to the horizon.
-    charts: VecDeque<Chart>,
+    footprint_maps: VecDeque<FootprintMap>,
     reports: BTreeMap<(Tick, LotId), Report>,
     /// Consecutive, up to `last`.
     announced: VecDeque<Announcement>,
@@ -49,7 +49,7 @@ impl Tally {
             last: from.tick,
             digest: from.digest,
             venue: from.venue.clone(),
-            charts: from.charts.iter().cloned().collect(),
+            footprint_maps: from.footprint_maps.iter().cloned().collect(),
             reports: BTreeMap::new(),
             announced: VecDeque::new(),
         }
@@ -72,39 +72,42 @@ impl Tally {
     }
 
     /// The lots that this tick is waiting for.
-    pub fn missing(&self, orders: &Orders) -> impl Iterator<Item = LotId> {
-        orders.peopled().filter(|&lot| !self.reports.contains_key(&(orders.tick, lot)))
+    pub fn missing(&self, tick_events: &TickEvents) -> impl Iterator<Item = LotId> {
+        tick_events.peopled().filter(|&lot| !self.reports.contains_key(&(tick_events.tick, lot)))
     }
 
     /// Makes the next tick final, if all of it has been reported.
-    pub fn close(&mut self, control: &Follower) -> Result<Option<FinalTick>, Alarm> {
+    pub fn close(&mut self, control: &ControlClient) -> Result<Option<FinalTick>, Alarm> {
         let tick = self.last.next();
-        let (Some(orders), Some(outlook)) = (control.orders(tick), Outlook::after(tick, control)) else {
+        let (Some(tick_events), Some(lookahead)) =
+            (control.tick_events(tick), Lookahead::after(tick, control))
+        else {
             return Ok(None);
         };
-        if self.missing(orders).next().is_some() {
+        if self.missing(tick_events).next().is_some() {
             return Ok(None);
         }
         let reports = self.reports.range((tick, LotId(0))..(tick.next(), LotId(0))).map(|(_, report)| report);
-        reports.clone().try_for_each(|report| check(report, orders))?;
+        reports.clone().try_for_each(|report| check(report, tick_events))?;
 
-        let chart = outlook.chart(reports.clone().flat_map(|report| report.ahead.iter().copied()));
+        let footprint_map =
+            lookahead.footprint_map(reports.clone().flat_map(|report| report.ahead.iter().copied()));
         (self.last, self.digest) =
             (tick, self.digest.then(tick, reports.clone().map(|report| report.sum).sum()));
-        self.charts.pop_front();
-        self.charts.push_back(chart.clone());
-        if let Some(venue) = &orders.venue {
+        self.footprint_maps.pop_front();
+        self.footprint_maps.push_back(footprint_map.clone());
+        if let Some(venue) = &tick_events.venue {
             self.venue = venue.on(&self.venue.terrain);
         }
         let checkpoint = tick.0.is_multiple_of(CHECKPOINT_EVERY).then(|| Checkpoint {
             tick,
             digest: self.digest,
             venue: self.venue.clone(),
-            lots: reports.map(|report| (report.lot, report.roster, report.sum)).collect(),
-            charts: self.charts.iter().cloned().collect(),
+            lots: reports.map(|report| (report.lot, report.member_hash, report.sum)).collect(),
+            footprint_maps: self.footprint_maps.iter().cloned().collect(),
         });
 
-        let announcement = Announcement { tick, digest: self.digest, chart };
+        let announcement = Announcement { tick, digest: self.digest, footprint_map };
         self.announced.push_back(announcement.clone());
         self.reports = self.reports.split_off(&(tick - COMPARED_TICKS, LotId(0)));
         Ok(Some((announcement, checkpoint.map(Arc::new))))
@@ -115,7 +118,7 @@ impl Tally {
         self.announced.iter().skip(self.announced.front().map_or(0, |first| tick.since(first.tick) as usize))
     }
 
-    /// Lanes start from the kept checkpoint, so they can need any chart after it, and none before.
+    /// Lanes start from the kept checkpoint, so they can need any footprint map after it, and none before.
     pub fn forget_before(&mut self, kept: Tick) {
         while self.announced.front().is_some_and(|first| first.tick < kept - COMPARED_TICKS) {
             self.announced.pop_front();
@@ -124,43 +127,43 @@ impl Tally {
 }
 
 /// P6: the lot holds exactly the bodies that the log gives it, under the plan that the log names.
-fn check(report: &Report, orders: &Orders) -> Result<(), Alarm> {
-    let (lot, roster) = (report.lot.0, orders.roster(report.lot));
-    let what = if report.plan != orders.plan {
-        format!("lot {lot} was stepped under plan {}, and the log says {}", report.plan.0, orders.plan.0)
-    } else if report.roster != roster {
+fn check(report: &Report, tick_events: &TickEvents) -> Result<(), Alarm> {
+    let (lot, member_hash) = (report.lot.0, tick_events.member_hash(report.lot));
+    let what = if report.plan != tick_events.plan {
+        format!("lot {lot} was stepped under plan {}, and the log says {}", report.plan.0, tick_events.plan.0)
+    } else if report.member_hash != member_hash {
         format!(
             "the {} bodies of lot {lot} are not the {} that the log gives it",
-            report.roster.count, roster.count
+            report.member_hash.count, member_hash.count
         )
     } else {
         return Ok(());
     };
-    Err(Alarm { tick: orders.tick, what })
+    Err(Alarm { tick: tick_events.tick, what })
 }
 
 #[cfg(test)]
 mod tests {
-    use quayside_world::{BodyId, Roster, StateSum};
+    use quayside_world::{BodyId, MemberHash, StateSum};
 
     use super::*;
     use crate::Layout;
     use crate::control::PlanId;
-    use crate::message::Bulletin;
+    use crate::message::ControlUpdate;
 
     const LOTS: [[u32; 2]; 2] = [[1, 2], [3, 4]];
 
-    fn roster(bodies: [u32; 2]) -> Roster {
-        Roster::of(bodies.map(BodyId))
+    fn member_hash(bodies: [u32; 2]) -> MemberHash {
+        MemberHash::of(bodies.map(BodyId))
     }
 
     fn report(lot: u16) -> Report {
-        let roster = roster(LOTS[usize::from(lot)]);
+        let member_hash = member_hash(LOTS[usize::from(lot)]);
         Report {
             tick: Tick(1),
             lot: LotId(lot),
             plan: PlanId(0),
-            roster,
+            member_hash,
             sum: StateSum(7),
             ahead: Vec::new(),
         }
@@ -168,11 +171,17 @@ mod tests {
 
     /// Whether tick 1 becomes final from these reports.
     fn closes(reports: impl IntoIterator<Item = Report>) -> Result<bool, Alarm> {
-        let mut control = Follower::new(Layout { shards: 1, replicas: 3, directors: 1, archives: 1 }, 0);
+        let mut control = ControlClient::new(Layout { shards: 1, replicas: 3, directors: 1, archives: 1 }, 0);
         control.keep_from(Some(Tick(1)));
-        let orders = |tick| Arc::new(Orders { tick, rosters: LOTS.map(roster).into(), ..Orders::default() });
-        let orders = Tick(1).through(Tick(9)).map(orders).collect();
-        control.hear(Bulletin { orders, sealed: Tick(9), ..Bulletin::default() });
+        let tick_events = |tick| {
+            Arc::new(TickEvents {
+                tick,
+                member_hashes: LOTS.map(member_hash).into(),
+                ..TickEvents::default()
+            })
+        };
+        let tick_events = Tick(1).through(Tick(9)).map(tick_events).collect();
+        control.hear(ControlUpdate { tick_events, sealed: Tick(9), ..ControlUpdate::default() });
         let mut tally = Tally::start(&Checkpoint::opening(Venue::plaza()));
         reports.into_iter().try_for_each(|report| tally.hear(report))?;
         Ok(tally.close(&control)?.is_some())
@@ -186,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_lost_body_is_not_hidden_by_a_doubled_one() {
-        assert!(closes([report(0), Report { roster: roster([2, 4]), ..report(1) }]).is_err());
+        assert!(closes([report(0), Report { member_hash: member_hash([2, 4]), ..report(1) }]).is_err());
     }
 
     #[test]

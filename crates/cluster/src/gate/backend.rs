@@ -14,10 +14,10 @@ use super::sessions::SanctionFeed;
 use super::view::{CrowdView, Snapshot};
 use crate::address::{GateId, MachineId};
 use crate::calls::Sanctions;
-use crate::control::Notice;
+use crate::control::ClusterState;
+use crate::control_client::ControlClient;
 use crate::event::Verdicts;
-use crate::follower::Follower;
-use crate::message::{Load, Subscribe, Usher};
+use crate::message::{Load, SessionRequest, Subscribe};
 use crate::timeouts::RENEW_ANNOUNCEMENTS_EVERY;
 use crate::{Address, Event, Layout, Message, Part};
 
@@ -31,7 +31,7 @@ const TELL_SERVED_EVERY: Duration = Duration::from_secs(1);
 pub enum Update {
     /// Each frontend takes from it what concerns its own players.
     Message(Address, Message),
-    Notice(Arc<Notice>),
+    ClusterState(Arc<ClusterState>),
     Snapshot(Snapshot),
     Peers(PeerTable),
     Sanctions(Arc<Sanctions>),
@@ -75,7 +75,7 @@ pub struct Identity {
 pub struct Backend {
     layout: Layout,
     me: Identity,
-    control: Follower,
+    control: ControlClient,
     crowd: CrowdView,
     batcher: Batcher,
     peers: Peers,
@@ -92,7 +92,7 @@ impl Backend {
     pub fn new(layout: Layout, me: Identity, frontends: usize) -> Backend {
         Backend {
             layout,
-            control: Follower::new(layout, me.id.index()).with_cues(),
+            control: ControlClient::new(layout, me.id.index()).with_cues(),
             me,
             peers: Peers::default(),
             sanctions: SanctionFeed::default(),
@@ -118,11 +118,13 @@ impl Backend {
         if self.is_overloaded() != was_overloaded {
             out.note(Event::Strained(!was_overloaded));
         }
-        let schedule = self.control.notice().map(|notice| notice.schedule);
+        let schedule = self.control.cluster_state().map(|cluster_state| cluster_state.schedule);
         for (to, message) in said.messages.drain(..) {
             match (message, schedule) {
                 (Message::Submit(submit), Some(schedule)) => self.batcher.add(now, to, submit, schedule),
-                (Message::Usher(usher), _) => out.send(to, Usher { thread: nth as u8, ..usher }),
+                (Message::SessionRequest(session_request), _) => {
+                    out.send(to, SessionRequest { thread: nth as u8, ..session_request })
+                }
                 (other, _) => out.send(to, other),
             }
         }
@@ -141,13 +143,13 @@ impl Backend {
     }
 
     fn wake_peers(&mut self, now: Time, out: &mut Out) {
-        let Some(notice) = self.control.notice() else { return };
+        let Some(cluster_state) = self.control.cluster_state() else { return };
         let own = Own {
             sent: self.frontends.iter().map(|frontend| frontend.sent).min().unwrap_or_default(),
             overloaded: self.is_overloaded(),
             address: Some(self.me.address.as_str()).filter(|_| !self.draining),
         };
-        self.updates.extend(self.peers.wake(now, notice.schedule, own, out).map(Update::Peers));
+        self.updates.extend(self.peers.wake(now, cluster_state.schedule, own, out).map(Update::Peers));
     }
 
     pub fn players(&self) -> u32 {
@@ -185,8 +187,8 @@ impl Part for Backend {
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Out) {
         match (from, message) {
             (Address::Sim(node), Message::Scene(scene)) => {
-                if let Some(notice) = self.control.notice() {
-                    self.crowd.hear_scene(now, node, scene, &notice.cast, out);
+                if let Some(cluster_state) = self.control.cluster_state() {
+                    self.crowd.hear_scene(now, node, scene, &cluster_state.assignment, out);
                 }
             }
             (_, Message::Announcement(announcement)) => {
@@ -196,18 +198,21 @@ impl Part for Backend {
                     self.updates.push(Update::Message(from, announcement.into()));
                 }
             }
-            (_, Message::Bulletin(bulletin)) => {
-                let known = self.control.notice().map(|notice| notice.version);
+            (_, Message::ControlUpdate(control_update)) => {
+                let known = self.control.cluster_state().map(|cluster_state| cluster_state.version);
                 let known_cues = self.control.cues().map(|cues| cues.version);
-                self.control.hear(bulletin.clone());
+                self.control.hear(control_update.clone());
                 let cues = self.control.cues().filter(|cues| Some(cues.version) != known_cues);
                 self.updates.extend(cues.map(|cues| Update::Snapshot(Snapshot::Cues(cues.clone()))));
-                let news = self.control.notice().filter(|notice| Some(notice.version) != known);
-                news.inspect(|notice| self.sanctions.expect(notice.admission.sanctions));
-                self.updates.extend(news.cloned().map(Update::Notice));
-                self.updates.push(Update::Message(from, bulletin.into()));
+                let news =
+                    self.control.cluster_state().filter(|cluster_state| Some(cluster_state.version) != known);
+                news.inspect(|cluster_state| self.sanctions.expect(cluster_state.admission.sanctions));
+                self.updates.extend(news.cloned().map(Update::ClusterState));
+                self.updates.push(Update::Message(from, control_update.into()));
             }
-            (Address::Gate(gate), Message::GateHeartbeat(beat)) => self.peers.hear_heartbeat(now, gate, beat),
+            (Address::Gate(gate), Message::GateHeartbeat(heartbeat)) => {
+                self.peers.hear_heartbeat(now, gate, heartbeat)
+            }
             (_, Message::Sanctions(news)) => {
                 self.updates.extend(self.sanctions.hear(news).map(Update::Sanctions))
             }
@@ -244,8 +249,8 @@ impl Part for Backend {
             out.note(Event::Served { players: self.players(), verdicts });
         }
         let overloaded = self.is_overloaded();
-        if let Some(notice) = self.control.notice() {
-            self.crowd.wake(now, notice, overloaded, out, |snapshot| {
+        if let Some(cluster_state) = self.control.cluster_state() {
+            self.crowd.wake(now, cluster_state, overloaded, out, |snapshot| {
                 if let Snapshot::Final(view) = &snapshot
                     && !view.complete
                 {
@@ -257,7 +262,10 @@ impl Part for Backend {
     }
 
     fn next_wake(&self) -> Time {
-        let crowd = self.control.notice().map(|notice| self.crowd.next_wake(notice, self.is_overloaded()));
+        let crowd = self
+            .control
+            .cluster_state()
+            .map(|cluster_state| self.crowd.next_wake(cluster_state, self.is_overloaded()));
         let own = [
             self.batcher.next_wake(),
             self.control.next_wake(),

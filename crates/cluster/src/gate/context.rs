@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quayside_wire::{Terms, Time, describe_venue, venue_tag};
 
 use super::view::Announcements;
-use crate::control::Notice;
+use crate::control::ClusterState;
 
 #[derive(Debug, Default)]
 pub struct Context {
@@ -18,10 +18,10 @@ pub struct Context {
     pub ban_lease: Time,
 }
 
-/// The control group's notice, and what players are told of it.
+/// The cluster state, and what players are told of it.
 #[derive(Debug)]
 pub struct Config {
-    pub notice: Arc<Notice>,
+    pub cluster_state: Arc<ClusterState>,
     pub terms: Terms,
     pub venue: Vec<u8>,
 }
@@ -34,17 +34,21 @@ impl Context {
     }
 
     /// Returns whether players must be told of new terms.
-    pub fn hear_notice(&mut self, notice: Arc<Notice>) -> bool {
+    pub fn hear_cluster_state(&mut self, cluster_state: Arc<ClusterState>) -> bool {
         if let Some(config) = &mut self.config
-            && config.notice.schedule == notice.schedule
-            && config.notice.venue == notice.venue
+            && config.cluster_state.schedule == cluster_state.schedule
+            && config.cluster_state.venue == cluster_state.venue
         {
-            config.notice = notice;
+            config.cluster_state = cluster_state;
             return false;
         }
-        let venue = describe_venue(&notice.venue);
-        let terms = Terms { version: notice.version, schedule: notice.schedule, venue: venue_tag(&venue) };
-        self.config = Some(Config { notice, terms, venue });
+        let venue = describe_venue(&cluster_state.venue);
+        let terms = Terms {
+            version: cluster_state.version,
+            schedule: cluster_state.schedule,
+            venue: venue_tag(&venue),
+        };
+        self.config = Some(Config { cluster_state, terms, venue });
         true
     }
 }

@@ -15,7 +15,7 @@ use super::lookups::{self, Lookups};
 use super::sessions::{Hello, Sessions};
 use super::{Out, Status, Update};
 use crate::address::{GateId, Group};
-use crate::control::Notice;
+use crate::control::ClusterState;
 use crate::event::Verdicts;
 use crate::message::NotLeader;
 use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
@@ -191,7 +191,7 @@ impl Frontend {
         self.context.now = self.context.now.max(now);
         match update {
             Update::Message(from, message) => self.handle(now, from, message),
-            Update::Notice(notice) => self.hear_notice(notice),
+            Update::ClusterState(cluster_state) => self.hear_cluster_state(cluster_state),
             Update::Snapshot(snapshot) => self.egress.add(snapshot, &self.sessions.partners.peers),
             Update::Peers(peers) => {
                 self.egress.note_peers(&self.sessions.partners.peers, &peers);
@@ -206,13 +206,21 @@ impl Frontend {
         }
     }
 
-    fn hear_notice(&mut self, notice: Arc<Notice>) {
+    fn hear_cluster_state(&mut self, cluster_state: Arc<ClusterState>) {
         let Frontend { context, connections, .. } = self;
-        self.sessions.door.tickets.rotate_to(&notice.admission.ticket_keys);
-        if let Some(old) = context.config.as_ref().filter(|old| old.notice.cast.id != notice.cast.id) {
-            self.lookups.exact.recast(&old.notice.cast, &notice.cast, context.announcements.latest());
+        self.sessions.door.tickets.rotate_to(&cluster_state.admission.ticket_keys);
+        if let Some(old) = context
+            .config
+            .as_ref()
+            .filter(|old| old.cluster_state.assignment.id != cluster_state.assignment.id)
+        {
+            self.lookups.exact.reassign(
+                &old.cluster_state.assignment,
+                &cluster_state.assignment,
+                context.announcements.latest(),
+            );
         }
-        if context.hear_notice(notice) {
+        if context.hear_cluster_state(cluster_state) {
             connections.welcome_all(context);
         }
     }
@@ -236,14 +244,14 @@ impl Frontend {
                 Group::Control => sessions.door.follow(leader),
                 Group::Shard(shard) => ingress.follow(shard, leader),
             },
-            (Address::Log(Group::Control, replica), Message::Ushered(ushered)) => {
+            (Address::Log(Group::Control, replica), Message::SessionReply(session_reply)) => {
                 sessions.door.follow(replica);
-                sessions.hear_ushered(ushered, context, connections);
+                sessions.hear_session_reply(session_reply, context, connections);
             }
             (_, Message::WallOffset(offset)) => sessions.door.tickets.set_wall_offset(offset.micros),
             (_, Message::ClockDoubt(doubt)) => ingress.clock_doubt = doubt.0,
-            (_, Message::Bulletin(bulletin)) => {
-                bulletin.leader.into_iter().for_each(|leader| sessions.door.follow(leader));
+            (_, Message::ControlUpdate(control_update)) => {
+                control_update.leader.into_iter().for_each(|leader| sessions.door.follow(leader));
             }
             (_, Message::Announcement(announcement)) => _ = context.announcements.hear(now, &announcement),
             (Address::Director(_), Message::Relief(relief)) => {
@@ -272,9 +280,9 @@ impl Frontend {
         let Frontend { layout, context, connections, sessions, ingress, egress, lookups, cues, .. } = self;
         sessions.wake_drain(now, connections);
 
-        let Some(notice) = context.config.as_ref().map(|config| &config.notice) else { return };
+        let Some(cluster_state) = context.config.as_ref().map(|config| &config.cluster_state) else { return };
         sessions.check_tickets(now, egress.is_overloaded(), context, connections);
-        sessions.door.usher(
+        sessions.door.send_session_request(
             now,
             egress.is_overloaded(),
             connections,
@@ -284,15 +292,22 @@ impl Frontend {
         );
 
         let Connections { players, outgoing, .. } = connections;
-        egress.free_for = ingress.next_close(now, notice.schedule).since(now);
-        egress.wake(now, notice.schedule, context.may_serve(), players, &mut sessions.partners, outgoing);
+        egress.free_for = ingress.next_close(now, cluster_state.schedule).since(now);
+        egress.wake(
+            now,
+            cluster_state.schedule,
+            context.may_serve(),
+            players,
+            &mut sessions.partners,
+            outgoing,
+        );
         if let players @ 1.. = sessions.take_sent_on() {
             out.note(Event::SentOn { players });
         }
         ingress.send_due_answers(now, egress.most_lone_answers(), connections);
         lookups.people.wake(now, *layout, out);
         cues.wake(*layout, out);
-        lookups.exact.wake(now, &notice.cast, context, connections, out);
+        lookups.exact.wake(now, &cluster_state.assignment, context, connections, out);
     }
 
     fn sweep(&mut self, now: Time, out: &mut Out) {

@@ -21,7 +21,7 @@ use super::Out;
 use crate::Address;
 use crate::address::GateId;
 use crate::message::{GateHeartbeat, Relief};
-use crate::timeouts::{HEARTBEAT_EVERY, LOST_AFTER, QUIET_FOR, SENT_BY};
+use crate::timeouts::{GATE_HEARTBEAT_EVERY, LOST_AFTER, QUIET_FOR, SENT_BY};
 
 /// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a
 /// gate which wakes up later than that is never the first to send the tick (P4).
@@ -187,7 +187,8 @@ impl Peers {
             stepped_in |= !was_covering && now < peer.covering_until;
         }
         let (told_heard, told_sent, told_at) = self.told;
-        if stepped_in || (heard, own.sent) != (told_heard, told_sent) || now >= told_at + HEARTBEAT_EVERY {
+        if stepped_in || (heard, own.sent) != (told_heard, told_sent) || now >= told_at + GATE_HEARTBEAT_EVERY
+        {
             self.told = (heard, own.sent, now);
             for (&gate, peer) in &self.peers {
                 peer.heartbeat(now, (self.first_heard, heard), own)
@@ -205,7 +206,7 @@ impl Peers {
     }
 
     pub fn next_wake(&self) -> Time {
-        let heartbeat = if self.peers.is_empty() { Time::NEVER } else { self.told.2 + HEARTBEAT_EVERY };
+        let heartbeat = if self.peers.is_empty() { Time::NEVER } else { self.told.2 + GATE_HEARTBEAT_EVERY };
         self.next_cover.unwrap_or(Time::NEVER).min(heartbeat)
     }
 

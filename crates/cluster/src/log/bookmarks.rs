@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 
 use quayside_world::Tick;
 
-use super::Base;
-use crate::control::Notice;
+use super::LogSnapshot;
+use crate::control::ClusterState;
 
 /// There is one bookmark for this many ticks. While the archive is away only the bookmarks grow in memory, by 170 KB
 /// an hour.
 const STRIDE: u64 = 5;
-const MOST_BASES: usize = 4;
+const MOST_SNAPSHOTS: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Bookmarks {
@@ -20,9 +20,9 @@ pub struct Bookmarks {
     first: u64,
     /// For each stride of ticks: the index of the first entry about it, or about a later one.
     entries: VecDeque<u64>,
-    /// Bases to which the log could be compacted, oldest first. Each has the last tick that the entries it replaces
+    /// Snapshots to which the log could be compacted, oldest first. Each has the last tick that the entries it replaces
     /// are about.
-    bases: VecDeque<(Tick, Base)>,
+    snapshots: VecDeque<(Tick, LogSnapshot)>,
 }
 
 impl Bookmarks {
@@ -43,18 +43,18 @@ impl Bookmarks {
         self.entries.get(stride as usize).copied()
     }
 
-    /// Adds a base to which the log could later be compacted. While the archive is away only the oldest few and the
+    /// Adds a snapshot to which the log could later be compacted. While the archive is away only the oldest few and the
     /// newest are kept, which is enough to free the log soon after the archive is back.
-    pub fn offer_base(&mut self, reach: Tick, base: Base) {
-        self.bases.truncate(MOST_BASES - 1);
-        self.bases.push_back((reach, base));
+    pub fn offer_snapshot(&mut self, reach: Tick, snapshot: LogSnapshot) {
+        self.snapshots.truncate(MOST_SNAPSHOTS - 1);
+        self.snapshots.push_back((reach, snapshot));
     }
 
-    /// The latest base that leaves every tick which a lane or the archive may still ask for.
-    pub fn take_base(&mut self, notice: &Notice) -> Option<Base> {
-        let needed = notice.kept.tick.min(notice.archived);
-        let spent = self.bases.partition_point(|&(reach, _)| reach < needed);
-        let (reach, base) = self.bases.drain(..spent).next_back()?;
+    /// The latest snapshot that leaves every tick which a lane or the archive may still ask for.
+    pub fn take_snapshot(&mut self, cluster_state: &ClusterState) -> Option<LogSnapshot> {
+        let needed = cluster_state.kept.tick.min(cluster_state.archived);
+        let spent = self.snapshots.partition_point(|&(reach, _)| reach < needed);
+        let (reach, snapshot) = self.snapshots.drain(..spent).next_back()?;
         self.cut_through = reach;
         let strides = (reach.0 / STRIDE - self.first).min(self.entries.len() as u64);
         self.entries.drain(..strides as usize);
@@ -62,8 +62,8 @@ impl Bookmarks {
         // The first stride may have begun in an entry that is now cut.
         self.entries
             .iter_mut()
-            .take_while(|entry| **entry <= base.index)
-            .for_each(|entry| *entry = base.index + 1);
-        Some(base)
+            .take_while(|entry| **entry <= snapshot.index)
+            .for_each(|entry| *entry = snapshot.index + 1);
+        Some(snapshot)
     }
 }

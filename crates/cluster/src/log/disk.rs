@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, control, shard};
-use crate::message::{Bulletin, PullInputs};
+use crate::message::{ControlUpdate, PullInputs};
 use crate::{Address, Message, Worker};
 
 /// How much is read at a time. A sync that queues behind a read waits about a millisecond.
@@ -20,9 +20,9 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// Stands for all entries up to `index`. Raft calls it a snapshot.
+/// Raft's snapshot: it stands for all entries up to `index`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Base {
+pub struct LogSnapshot {
     pub index: u64,
     pub term: u64,
     pub summary: Bytes,
@@ -44,7 +44,7 @@ pub struct Write {
     /// Drop every entry.
     pub clear: bool,
     /// Replaces the last one. Entries up to its index are dropped.
-    pub base: Option<Base>,
+    pub snapshot: Option<LogSnapshot>,
     /// Consecutive. They replace all entries from the first one's index on.
     pub entries: Vec<Entry>,
     pub hard_state: HardState,
@@ -53,7 +53,7 @@ pub struct Write {
 /// What a disk holds, apart from the entries themselves.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct DurableState {
-    pub base: Option<Base>,
+    pub snapshot: Option<LogSnapshot>,
     pub hard_state: HardState,
     /// An earlier log of this replica was found corrupt and set aside, at this start or any before. So the world
     /// existed, even if this log is empty.
@@ -93,8 +93,8 @@ pub enum Job {
 #[derive(Debug)]
 pub enum Recall {
     Inputs(PullInputs),
-    /// To be filled with orders, from this tick on.
-    Orders(quayside_world::Tick, Bulletin),
+    /// To be filled with tick events, from this tick on.
+    TickEvents(quayside_world::Tick, ControlUpdate),
 }
 
 #[derive(Debug)]
@@ -125,7 +125,9 @@ impl<D: Disk> Worker<Replica> for D {
                 let entries = entries(self, from).map_while(Result::ok).take_while(|entry| entry.index <= to);
                 let answer = match what {
                     Recall::Inputs(pull) => shard::recall(entries, &pull).map(Message::from),
-                    Recall::Orders(tick, bulletin) => Some(control::recall(entries, tick, bulletin).into()),
+                    Recall::TickEvents(tick, control_update) => {
+                        Some(control::recall(entries, tick, control_update).into())
+                    }
                 };
                 Done::Recalled(answer.map(|answer| (asker, answer)))
             }

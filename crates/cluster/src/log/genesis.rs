@@ -6,17 +6,20 @@ use std::time::Duration;
 
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey, Time};
 use quayside_world::{
-    Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, RULES_VERSION, Roster, StateSum, Tick, Venue,
+    Body, BodyId, Bounds, Digest, Input, InputNumber, MAX_MOVE, MemberHash, RULES_VERSION, StateSum, Tick,
+    Venue,
 };
 
-use super::{Base, Entry, HardState, Unreadable, Write, check_base, check_entry, control, encode, shard};
+use super::{
+    Entry, HardState, LogSnapshot, Unreadable, Write, check_entry, check_snapshot, control, encode, shard,
+};
 use crate::Layout;
 use crate::address::{DirectorId, Group, NodeId};
-use crate::archive::{Head, Link, Snapshot};
+use crate::archive::{FullCheckpoint, Head, Link};
 use crate::calls::{CallRecord, TokenHash};
-use crate::control::{Admission, Cast, CastId, LotId, Notice, Orders, Role};
+use crate::control::{Admission, Assignment, AssignmentId, ClusterState, LotAssignment, LotId, TickEvents};
 use crate::cues::{CueBook, Programme};
-use crate::finality::{Chart, Checkpoint, HORIZON};
+use crate::finality::{Checkpoint, FootprintMap, HORIZON};
 use crate::lineage::Lineage;
 
 /// The first schedule lies this far in the past, so that the first leader starts it afresh.
@@ -50,58 +53,67 @@ pub struct Remains {
     pub archived: (Tick, Head),
     pub residents: Residents,
     /// Both have at least every tick after `kept` and after `archived`.
-    pub orders: BTreeMap<Tick, Arc<Orders>>,
+    pub tick_events: BTreeMap<Tick, Arc<TickEvents>>,
     pub inputs: BTreeMap<Tick, Vec<Input>>,
-    /// Calls are answered before the tick that holds them is sealed. These are its orders, if there were any such.
-    pub unsealed: Option<Orders>,
+    /// Calls are answered before the tick that holds them is sealed. These are its events, if there were any such.
+    pub unsealed: Option<TickEvents>,
     /// The last tick that each shard has sealed.
     pub seals: BTreeMap<Group, Tick>,
 }
 
 impl Remains {
     /// Takes in the longest log of one group, as if all of it were committed. What was not could have been.
-    pub fn read(&mut self, group: Group, base: Option<&Base>, entries: &[Entry]) -> Result<(), Unreadable> {
-        base.map_or(Ok(()), |base| check_base(group, &base.summary))?;
+    pub fn read(
+        &mut self,
+        group: Group,
+        snapshot: Option<&LogSnapshot>,
+        entries: &[Entry],
+    ) -> Result<(), Unreadable> {
+        snapshot.map_or(Ok(()), |snapshot| check_snapshot(group, &snapshot.summary))?;
         entries.iter().try_for_each(|entry| check_entry(group, &entry.data))?;
         match group {
-            Group::Control => self.read_control(base, entries),
-            Group::Shard(_) => self.read_shard(group, base, entries),
+            Group::Control => self.read_control(snapshot, entries),
+            Group::Shard(_) => self.read_shard(group, snapshot, entries),
         }
         Ok(())
     }
 
     /// A group whose log is older than the others', as if from a backup: it has lost acknowledged entries.
     pub fn left_behind(&self) -> Option<Group> {
-        let ordered = self.orders.keys().next_back().copied().unwrap_or_default();
+        let ordered = self.tick_events.keys().next_back().copied().unwrap_or_default();
         let least = self.kept.max(self.archived.0).max(ordered - MOST_TICKS_BEHIND);
         let control = self.seals.values().any(|&sealed| sealed > ordered).then_some(Group::Control);
         control.or(self.seals.iter().find(|(_, sealed)| **sealed < least).map(|(&group, _)| group))
     }
 
-    fn read_control(&mut self, base: Option<&Base>, entries: &[Entry]) {
-        let mut state = base.map(|base| control::State::restore(&base.summary)).unwrap_or_default();
+    fn read_control(&mut self, snapshot: Option<&LogSnapshot>, entries: &[Entry]) {
+        let mut state =
+            snapshot.map(|snapshot| control::State::restore(&snapshot.summary)).unwrap_or_default();
         for minutes in entries.iter().map(control::Minutes::of) {
             state.apply(&minutes);
-            self.orders.extend(minutes.orders.into_iter().map(|orders| (orders.tick, orders)));
+            self.tick_events
+                .extend(minutes.tick_events.into_iter().map(|tick_events| (tick_events.tick, tick_events)));
         }
-        let Some(notice) = &state.notice else { return };
+        let Some(cluster_state) = &state.cluster_state else { return };
         (self.rules, self.kept, self.archived) =
-            (notice.rules, notice.kept.tick, (notice.archived, notice.head));
-        self.unsealed = Some(Orders { rosters: state.rosters.clone(), ..state.answered_calls() })
-            .filter(|orders| !orders.calls.is_empty() || !orders.cues.is_empty());
+            (cluster_state.rules, cluster_state.kept.tick, (cluster_state.archived, cluster_state.head));
+        self.unsealed =
+            Some(TickEvents { member_hashes: state.member_hashes.clone(), ..state.answered_calls() })
+                .filter(|tick_events| !tick_events.calls.is_empty() || !tick_events.cues.is_empty());
         let staying = state.bodies.iter().filter(|(_, body)| !state.leaving.contains(body));
         self.residents.players = staying.map(|(&player, &body)| (body, player)).collect();
-        (self.residents.last_body, self.residents.doors_closed) = (state.last_body, notice.closed);
-        self.residents.ticket_keys = notice.admission.ticket_keys.clone();
+        (self.residents.last_body, self.residents.doors_closed) = (state.last_body, cluster_state.closed);
+        self.residents.ticket_keys = cluster_state.admission.ticket_keys.clone();
         self.residents.programme = state.cues.programme(state.sealed);
         self.residents.profiles = state.profiles;
         (self.residents.banned, self.residents.stewards) = (state.bans.banned, state.staff.stewards);
     }
 
-    fn read_shard(&mut self, group: Group, base: Option<&Base>, entries: &[Entry]) {
-        let sealed = self.seals.entry(group).or_insert(base.map_or(Tick::OPENING, shard::Summary::sealed_in));
+    fn read_shard(&mut self, group: Group, snapshot: Option<&LogSnapshot>, entries: &[Entry]) {
+        let sealed =
+            self.seals.entry(group).or_insert(snapshot.map_or(Tick::OPENING, shard::Summary::sealed_in));
         let answered = &mut self.residents.answered;
-        answered.extend(base.into_iter().flat_map(shard::Summary::highest_in));
+        answered.extend(snapshot.into_iter().flat_map(shard::Summary::highest_in));
         let mut note = |body, number: InputNumber| {
             answered.entry(body).and_modify(|highest| *highest = number.max(*highest)).or_insert(number);
         };
@@ -119,7 +131,7 @@ impl Remains {
 /// A generation that is about to open.
 pub struct Genesis {
     pub lineage: Lineage,
-    pub snapshot: Snapshot,
+    pub full_checkpoint: FullCheckpoint,
     /// Of its opening in the store.
     pub link: Link,
     /// Every body has a player.
@@ -128,21 +140,31 @@ pub struct Genesis {
 
 impl Genesis {
     /// The state of its first tick, which carries on the chain of digests from `earlier`. No lot is empty.
-    pub fn snapshot(tick: Tick, earlier: Digest, venue: Venue, lots: Vec<Vec<Body>>) -> Snapshot {
+    pub fn full_checkpoint(
+        tick: Tick,
+        earlier: Digest,
+        venue: Venue,
+        lots: Vec<Vec<Body>>,
+    ) -> FullCheckpoint {
         let lots = Vec::from_iter((0..).map(LotId).zip(lots));
         let sums = |(lot, bodies): &(LotId, Vec<Body>)| {
-            (*lot, Roster::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
+            (*lot, MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
         };
-        // The charts are true because the orders up to the horizon are sealed, and change nothing.
+        // The footprint maps are true because the tick events up to the horizon are sealed, and change nothing.
         let footprint = |(lot, bodies): &(LotId, Vec<Body>)| {
             Some((*lot, Bounds::around(bodies.iter().map(Body::place))?.grown(HORIZON as i32 * MAX_MOVE)))
         };
-        let charts =
-            vec![Chart { footprints: lots.iter().filter_map(footprint).collect() }; HORIZON as usize + 1];
+        let footprint_maps = vec![
+            FootprintMap { footprints: lots.iter().filter_map(footprint).collect() };
+            HORIZON as usize + 1
+        ];
         let sums = Vec::from_iter(lots.iter().map(sums));
         let digest = earlier.then(tick, sums.iter().map(|&(.., sum)| sum).sum());
-        let checkpoint = Checkpoint { tick, digest, venue, lots: sums, charts }.into();
-        Snapshot { checkpoint, lots: lots.into_iter().map(|(lot, bodies)| (lot, bodies.into())).collect() }
+        let checkpoint = Checkpoint { tick, digest, venue, lots: sums, footprint_maps }.into();
+        FullCheckpoint {
+            checkpoint,
+            lots: lots.into_iter().map(|(lot, bodies)| (lot, bodies.into())).collect(),
+        }
     }
 
     /// What goes on the empty disk of every replica of a group.
@@ -160,14 +182,14 @@ impl Genesis {
                 });
                 let used = (1..=self.residents.last_body.0).map(BodyId).filter(is_ours);
                 let gone = used.filter(|body| !self.residents.players.contains_key(body));
-                let tick = self.snapshot.checkpoint.tick;
+                let tick = self.full_checkpoint.checkpoint.tick;
                 (encode(&shard::Summary::opening(layout.shards, tick, highest.collect(), gone)), Vec::new())
             }
         };
         let hard_state =
             HardState { term: 1, commit: 1 + entries.len() as u64, recovered: true, ..HardState::default() };
         Write {
-            base: Some(Base { index: 1, term: 1, summary: summary.into() }),
+            snapshot: Some(LogSnapshot { index: 1, term: 1, summary: summary.into() }),
             entries,
             hard_state,
             ..Write::default()
@@ -175,27 +197,32 @@ impl Genesis {
     }
 
     fn control(&self, now: Time) -> (control::State, control::Minutes) {
-        let (kept, residents) = (self.snapshot.checkpoint.clone(), &self.residents);
+        let (kept, residents) = (self.full_checkpoint.checkpoint.clone(), &self.residents);
         let (tick, venue) = (kept.tick, kept.venue.clone());
         let schedule = Schedule { tick: tick.next(), starts: now - OPENED_AGO };
         // The director replaces any of these nodes that does not turn up, and finds understudies.
-        let roles = kept.lots.iter().map(|(lot, ..)| Role { owner: NodeId(lot.0), understudies: Vec::new() });
-        let cast = Cast { id: CastId(1), roles: roles.collect() };
-        let unchanged =
-            Orders { rosters: kept.lots.iter().map(|&(_, roster, _)| roster).collect(), ..Orders::default() };
-        let mut orders = Vec::from_iter(
-            tick.next().through(tick + HORIZON).map(|tick| Orders { tick, ..unchanged.clone() }),
+        let by_lot = kept
+            .lots
+            .iter()
+            .map(|(lot, ..)| LotAssignment { owner: NodeId(lot.0), understudies: Vec::new() });
+        let assignment = Assignment { id: AssignmentId(1), by_lot: by_lot.collect() };
+        let unchanged = TickEvents {
+            member_hashes: kept.lots.iter().map(|&(_, member_hash, _)| member_hash).collect(),
+            ..TickEvents::default()
+        };
+        let mut tick_events = Vec::from_iter(
+            tick.next().through(tick + HORIZON).map(|tick| TickEvents { tick, ..unchanged.clone() }),
         );
-        (orders[0].rules, orders[0].schedule) = (Some(RULES_VERSION), Some(schedule));
-        (orders[0].cast, orders[0].venue) = (Some(cast.clone()), Some(venue.clone()));
+        (tick_events[0].rules, tick_events[0].schedule) = (Some(RULES_VERSION), Some(schedule));
+        (tick_events[0].assignment, tick_events[0].venue) = (Some(assignment.clone()), Some(venue.clone()));
         let bans = control::Bans::carried_over(residents.banned.clone());
-        let notice = Notice {
+        let cluster_state = ClusterState {
             version: 1,
             lineage: self.lineage,
             rules: RULES_VERSION,
             schedule,
             venue: venue.into(),
-            cast,
+            assignment,
             director: DirectorId(0),
             kept,
             archived: tick,
@@ -206,13 +233,19 @@ impl Genesis {
         };
         let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
         let mut state =
-            control::State::opening(notice, members, residents.profiles.clone(), residents.last_body);
+            control::State::opening(cluster_state, members, residents.profiles.clone(), residents.last_body);
         (state.bans, state.staff.stewards) = (bans, residents.stewards.clone());
         state.cues = CueBook::opening(tick, residents.programme.clone());
-        (state, control::Minutes { orders: orders.into_iter().map(Arc::new).collect(), ..Default::default() })
+        (
+            state,
+            control::Minutes {
+                tick_events: tick_events.into_iter().map(Arc::new).collect(),
+                ..Default::default()
+            },
+        )
     }
 
     fn bodies(&self) -> impl Iterator<Item = (LotId, &Body)> {
-        self.snapshot.lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*lot, body)))
+        self.full_checkpoint.lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(move |body| (*lot, body)))
     }
 }

@@ -31,9 +31,9 @@ impl MemoryDisk {
             (DurableState { set_aside: true, ..DurableState::default() }, VecDeque::new());
     }
 
-    /// Whether a base has taken the place of the entry at `index`.
+    /// Whether a snapshot has taken the place of the entry at `index`.
     pub fn is_past(&self, index: u64) -> bool {
-        self.durable_state.base.as_ref().is_some_and(|base| base.index >= index)
+        self.durable_state.snapshot.as_ref().is_some_and(|snapshot| snapshot.index >= index)
     }
 
     pub fn term_at(&self, index: u64) -> Option<u64> {
@@ -71,16 +71,16 @@ impl Disk for MemoryDisk {
         if write.clear {
             self.entries.clear();
         }
-        if let Some(base) = &write.base {
-            self.entries.drain(..self.count_before(base.index + 1));
-            self.durable_state.base = Some(base.clone());
+        if let Some(snapshot) = &write.snapshot {
+            self.entries.drain(..self.count_before(snapshot.index + 1));
+            self.durable_state.snapshot = Some(snapshot.clone());
         }
         if let Some(first) = write.entries.first() {
             self.entries.truncate(self.count_before(first.index));
-            let base = self.durable_state.base.as_ref().map_or(0, |base| base.index);
+            let snapshot = self.durable_state.snapshot.as_ref().map_or(0, |snapshot| snapshot.index);
             assert_eq!(
                 first.index,
-                self.entries.back().map_or(base, |last| last.index) + 1,
+                self.entries.back().map_or(snapshot, |last| last.index) + 1,
                 "a hole in the log"
             );
             self.entries.extend(write.entries.iter().cloned());

@@ -1,7 +1,7 @@
 //! The log: Raft groups that answer inputs, seal ticks, and record who is in the venue. See `docs/log.md`.
 //!
 //! A group's leader decides, and an entry records what was decided. So an entry can be read without the
-//! ones before it, and the log on disk is itself the store of old answers, inputs and orders.
+//! ones before it, and the log on disk is itself the store of old answers, inputs and tick events.
 
 mod bookmarks;
 mod consensus;
@@ -25,11 +25,11 @@ use crate::lineage::ClusterId;
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
-pub use control::ORDERS_AFTER;
-pub use disk::{Base, Disk, Done, DurableState, Entry, HardState, Job, Write};
+pub use control::SEAL_EVENTS_AFTER;
+pub use disk::{Disk, Done, DurableState, Entry, HardState, Job, LogSnapshot, Write};
 pub use genesis::{Genesis, Remains, Residents};
 pub use memory_disk::MemoryDisk;
-pub use readable::{Unreadable, check_base, check_entry};
+pub use readable::{Unreadable, check_entry, check_snapshot};
 use shard::Shard;
 
 /// What a replica is told when it starts.
@@ -46,7 +46,7 @@ pub struct Settings {
     pub capacity: u32,
     /// The control group admits only those whose tickets pass this.
     pub tickets: TicketChecker,
-    /// Orders are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
+    /// Tick events are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
     pub most_unkept_ticks: u64,
     /// A shard's leader decides no more than this between two looks at its clock. See [`INPUTS_DECIDED_IN_A_WAKE`].
     pub inputs_in_a_wake: usize,
@@ -54,7 +54,7 @@ pub struct Settings {
     pub copy_of: Option<ClusterId>,
 }
 
-/// A recovery needs every tick's orders and chart since the kept checkpoint, so sim nodes and directors hold them
+/// A recovery needs every tick's events and footprint map since the kept checkpoint, so sim nodes and directors hold them
 /// all. If a majority of the archives stay away for this long, the venue waits for them rather than grow further.
 pub const MOST_UNKEPT_TICKS: u64 = 20 * 60 * TICKS_PER_SECOND;
 
@@ -64,7 +64,7 @@ pub const INPUTS_DECIDED_IN_A_WAKE: usize = 2048;
 /// A group's replicated state machine: a shard, or the control group.
 trait Machine: Send {
     /// Forgets everything, and starts again from a summary that a machine of this group once made.
-    fn restore(&mut self, base: &Base);
+    fn restore(&mut self, snapshot: &LogSnapshot);
 
     /// Takes in a committed entry.
     fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>);
@@ -78,7 +78,7 @@ trait Machine: Send {
     fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time;
 
     /// A summary that can take the place of all entries up to its own, once nobody needs those.
-    fn take_base(&mut self) -> Option<Base>;
+    fn take_snapshot(&mut self) -> Option<LogSnapshot>;
 
     /// Whether it holds something of a world that has opened, or has heard of one.
     fn knows_of_world(&self) -> bool;
@@ -113,9 +113,9 @@ impl Replica {
         };
         let durable_state = disk.durable_state()?;
         let had_log = durable_state.set_aside;
-        if let Some(base) = &durable_state.base {
-            check_base(settings.group, &base.summary)?;
-            machine.restore(base);
+        if let Some(snapshot) = &durable_state.snapshot {
+            check_snapshot(settings.group, &snapshot.summary)?;
+            machine.restore(snapshot);
         }
         let store = Store::load(&settings, durable_state, disk, |entry| {
             machine.apply(entry, &mut Outbox::default())
@@ -149,7 +149,7 @@ impl Replica {
         }
         for to_apply in to_apply {
             match to_apply {
-                ToApply::Base(base) => self.machine.restore(&base),
+                ToApply::LogSnapshot(snapshot) => self.machine.restore(&snapshot),
                 ToApply::Entry(entry) => {
                     self.machine.apply(&entry, out);
                     if self.leading_term.is_none() && self.log.term_led() == Some(entry.term) {
@@ -175,7 +175,8 @@ impl Part for Replica {
     type Done = Done;
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
-        if matches!(message, Message::Submit(_) | Message::Usher(_) | Message::Beat(_)) {
+        if matches!(message, Message::Submit(_) | Message::SessionRequest(_) | Message::DirectorHeartbeat(_))
+        {
             self.log.called_by(now, from);
         }
         match message {
@@ -212,9 +213,9 @@ impl Part for Replica {
         self.log.set_behind_the_world(self.leading_term.is_some() && self.machine.is_behind_the_world());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
         if self.log.may_compact(now)
-            && let Some(base) = self.machine.take_base()
+            && let Some(snapshot) = self.machine.take_snapshot()
         {
-            self.log.compact(base);
+            self.log.compact(snapshot);
         }
         self.settle(now, out);
     }
@@ -236,7 +237,7 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes")
 }
 
-/// Entries and bases come from members of the group, over channels and disks that have checksums.
+/// Entries and snapshots come from members of the group, over channels and disks that have checksums.
 fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> T {
     postcard::from_bytes(bytes).expect("the log was written by a program of another version")
 }

@@ -28,7 +28,7 @@ pub fn check_entry(group: Group, data: &[u8]) -> Result<(), Unreadable> {
     }
 }
 
-pub fn check_base(group: Group, summary: &[u8]) -> Result<(), Unreadable> {
+pub fn check_snapshot(group: Group, summary: &[u8]) -> Result<(), Unreadable> {
     match group {
         Group::Control => check::<control::State>(summary),
         Group::Shard(_) => check::<shard::Summary>(summary),

@@ -7,7 +7,7 @@ use quayside_world::{BodyId, Input, InputNumber, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::ReplicaId;
-use crate::control::{Notice, Orders};
+use crate::control::{ClusterState, TickEvents};
 use crate::cues::CueSheet;
 use crate::packed::Packed;
 
@@ -68,7 +68,7 @@ pub struct SessionKey {
 
 /// A gate to the control group's leader, about who comes and goes. Sent again until it is answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Usher {
+pub struct SessionRequest {
     /// A player who has a body already gets that body, even in a full venue.
     pub joins: Vec<JoinRequest>,
     /// The gate is overloaded, so of these joins only those who have a body are to be let in (P9).
@@ -96,7 +96,7 @@ pub struct JoinRequest {
 
 /// The control group to a gate.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Ushered {
+pub struct SessionReply {
     pub admitted: Vec<Admitted>,
     pub ended: Vec<(SessionKey, SessionEnd)>,
     /// These have too many seats elsewhere, and lose those at this gate.
@@ -195,29 +195,29 @@ pub struct Inputs {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Waiting;
 
-/// Anyone to any control replica. It is answered once there is a newer notice or `from` is sealed, or
+/// Anyone to any control replica. It is answered once there is a newer cluster state or `from` is sealed, or
 /// dropped after a second. A new pull replaces the asker's last one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PullOrders {
+pub struct PullControl {
     /// The version that the asker has, or 0.
-    pub notice: u64,
+    pub cluster_state: u64,
     pub from: Option<Tick>,
     /// The version of the cue sheet that the asker has, if it wants a newer one.
     pub cues: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Bulletin {
-    /// That of the notice which goes with `sealed`. The asker may have restarted since, and have an older one.
+pub struct ControlUpdate {
+    /// That of the cluster state which goes with `sealed`. The asker may have restarted since, and have an older one.
     pub version: u64,
     /// If it is newer than the asker's.
-    pub notice: Option<Arc<Notice>>,
+    pub cluster_state: Option<Arc<ClusterState>>,
     /// Likewise.
     pub cues: Option<Arc<CueSheet>>,
-    /// What the notice leaves out, for an asker that has had no notice yet.
+    /// What the cluster state leaves out, for an asker that has had no cluster state yet.
     pub terrain: Option<quayside_world::Terrain>,
     /// Of consecutive ticks, starting at `from`. There may be more to come. None if `from` is no longer kept.
-    pub orders: Vec<Arc<Orders>>,
+    pub tick_events: Vec<Arc<TickEvents>>,
     /// The last tick that this replica knows to be sealed, and who it believes leads.
     pub sealed: Tick,
     pub leader: Option<ReplicaId>,

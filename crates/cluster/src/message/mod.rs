@@ -75,15 +75,15 @@ messages! {
     Answers: Shard => Gate;
     Backlogged: Shard => Gate | Director;
     NotLeader: Control | Shard => Gate | Director | Archive;
-    Usher: Gate => Control;
-    Ushered: Control => Gate;
+    SessionRequest: Gate => Control;
+    SessionReply: Control => Gate;
     AskPeople: Gate => Control;
     People: Control => Gate;
     Proposal: Director | Archive | Gate => Control;
     PullInputs: Sim | Archive => Shard;
     Inputs: Shard => Sim | Archive;
-    PullOrders: Any => Control;
-    Bulletin: Control => Any;
+    PullControl: Any => Control;
+    ControlUpdate: Control => Any;
 
     // For operators and stewards.
     Call: Director => Control;
@@ -107,12 +107,12 @@ messages! {
     Announcement: Director => Gate | Sim;
     Survey: Sim => Director;
     Report: Sim => Director;
-    Chase: Director => Sim;
-    Recap: Sim => Director;
-    Pulse: Sim => Director;
+    ResendReports: Director => Sim;
+    ResendAnnouncements: Sim => Director;
+    NodeHeartbeat: Sim => Director;
     Busy: Sim => Director;
     Waiting: Control => Director;
-    Beat: Director => Director | Control;
+    DirectorHeartbeat: Director => Director | Control;
 
     // Between gates.
     GateHeartbeat: Gate => Gate;
@@ -129,10 +129,10 @@ messages! {
     ExactReply: Sim => Gate;
 
     // With the archives.
-    Deposit: Sim | Archive => Sim | Archive;
-    Withdraw: Sim | Archive => Sim | Archive;
-    Keep: Director => Archive;
-    Stored: Archive => Director;
+    CheckpointPart: Sim | Archive => Sim | Archive;
+    FetchCheckpointPart: Sim | Archive => Sim | Archive;
+    SyncCheckpoint: Director => Archive;
+    CheckpointSynced: Archive => Director;
 
     // About the time.
     AskTime: Any => Control;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Epoch;
 use crate::Address;
-use crate::log::{Base, Entry};
+use crate::log::{Entry, LogSnapshot};
 
 /// One replica to another of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,13 +88,13 @@ pub struct Fitness {
     pub is_nearly_full: bool,
 }
 
-/// A part of the sender's log: its base, or else the entries that follow `previous`.
+/// A part of the sender's log: its snapshot, or else the entries that follow `previous`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NewState {
     /// Of the whole log.
     pub end: LogEnd,
     pub commit: u64,
-    pub base: Option<Base>,
+    pub snapshot: Option<LogSnapshot>,
     pub previous: LogEnd,
     pub entries: Vec<Entry>,
 }
@@ -119,7 +119,7 @@ pub struct RaftMessage {
     pub reject_hint: u64,
     pub context: Bytes,
     pub entries: Vec<Entry>,
-    pub base: Option<Base>,
+    pub snapshot: Option<LogSnapshot>,
 }
 
 /// Proposals are never forwarded, and reads do not go through Raft.

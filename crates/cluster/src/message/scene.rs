@@ -3,7 +3,7 @@
 use quayside_world::{Body, BodyId, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{CastId, LotId};
+use crate::control::{AssignmentId, LotId};
 use crate::delta::Delta;
 use crate::packed::Packed;
 
@@ -13,7 +13,7 @@ pub enum Lane {
     Final,
 }
 
-/// A gate to every node in the cast, twice a second: send me your [`Scene`]s. It lapses unless it is sent again.
+/// A gate to every node in the assignment, twice a second: send me your [`Scene`]s. It lapses unless it is sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubscribeScenes;
 
@@ -22,8 +22,8 @@ pub struct SubscribeScenes;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scene {
     pub lot: LotId,
-    /// The cast under which the sender believes that it owns the lot. Only provisional scenes are judged by it.
-    pub cast: CastId,
+    /// The assignment under which the sender believes that it owns the lot. Only provisional scenes are judged by it.
+    pub assignment: AssignmentId,
     pub tick: Tick,
     pub lane: Lane,
     pub delta: Delta,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_world::{Body, Bounds, Roster, StateSum, Tick};
+use quayside_world::{Body, Bounds, MemberHash, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::address::MachineId;
@@ -36,7 +36,7 @@ pub struct Report {
     pub tick: Tick,
     pub lot: LotId,
     pub plan: PlanId,
-    pub roster: Roster,
+    pub member_hash: MemberHash,
     pub sum: StateSum,
     /// Where its bodies are now, by the lot that they will be in at the horizon.
     pub ahead: Vec<(LotId, Bounds)>,
@@ -44,44 +44,44 @@ pub struct Report {
 
 /// A director to a lot's nodes: send me your reports again, from this tick on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Chase {
+pub struct ResendReports {
     pub lot: LotId,
     pub from: Tick,
 }
 
 /// A sim node to a director: send me your announcements again, from this tick on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Recap {
+pub struct ResendAnnouncements {
     pub from: Tick,
 }
 
-/// A sim node to every director, several times a second. The counts are since the last pulse.
+/// A sim node to every director, several times a second. The counts are since the last heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct NodeHeartbeat {
     pub machine: MachineId,
     pub draining: bool,
-    /// It is a spare that will not be needed soon, and pulses seldom.
-    pub dozes: bool,
+    /// It is a spare that will not be needed soon, and seldom sends a heartbeat.
+    pub dormant: bool,
     /// How long it was kept from running when it had work to do. Lateness spreads from node to node
     /// through halos, but this does not, so it names the culprit.
     pub stalled: Duration,
     /// The last tick that each of its running lanes has stepped.
     pub lanes: Vec<(LotId, Tick)>,
-    /// The last orders that it has, if it has any lane.
-    pub orders: Option<Tick>,
+    /// The last tick's events that it has, if it has any lane.
+    pub tick_events: Option<Tick>,
     /// Provisional frames that it has owed, and how many of them it missed, or ran while it was strained.
     pub frames: u32,
     pub frames_strained: u32,
 }
 
-/// A sim node to every director, in place of pulses, while one turn of its loop goes on and on. Its process runs
+/// A sim node to every director, in place of heartbeats, while one turn of its loop goes on and on. Its process runs
 /// and can be reached. Whether the turn will ever end, nobody can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Busy;
 
 /// A director to the others, several times a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Beat {
+pub struct DirectorHeartbeat {
     pub last_final: Tick,
     /// It is neither stalling nor leaving.
     pub fit: bool,

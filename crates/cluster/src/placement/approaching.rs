@@ -15,7 +15,7 @@ const TICKS_AHEAD: i32 = 15;
 /// How far off a runner can be who arrives within that time.
 const RUN_UP: i32 = units(2.0);
 /// An island and the bodies that are placed with it are at most this many times the island. Without a bound, touching
-/// pairs and their neighbours would chain into one great parcel, of another shape in every survey.
+/// pairs and their neighbours would chain into one great placement unit, of another shape in every survey.
 const MOST_GROWTH: u32 = 30;
 /// An island is submerged if there are this many other bodies to the square metre around it, and they outnumber it.
 const THICK: f64 = 2.5;

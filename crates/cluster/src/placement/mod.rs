@@ -6,7 +6,7 @@
 
 mod approaching;
 mod census;
-mod parcels;
+mod placement_units;
 mod planner;
 mod sizing;
 mod survey;

@@ -6,8 +6,8 @@ use quayside_world::{Bounds, Cutter, Headcount};
 
 use super::Sizing;
 use super::census::Census;
-use super::parcels::Parcels;
-use crate::control::{Handoff, LotId, Orders, Plan};
+use super::placement_units::PlacementUnits;
+use crate::control::{Handoff, LotId, Plan, TickEvents};
 use crate::message::Survey;
 
 /// All the ground that any venue can have.
@@ -19,7 +19,7 @@ pub struct PlanInput {
     /// Of one tick, from every lot that had anyone in it.
     pub surveys: Vec<Survey>,
     /// Those that have been sealed since that tick, in order, so that their handoffs are not made again.
-    pub orders: Vec<Arc<Orders>>,
+    pub tick_events: Vec<Arc<TickEvents>>,
     /// How many lots to spread the crowd over. Any lot beyond them is emptied.
     pub lots: usize,
     pub sizing: Sizing,
@@ -33,29 +33,37 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// Handoffs, and landings for every lot. The cast is left to the director.
+    /// Handoffs, and landings for every lot. The assignment is left to the director.
     pub fn plan(&mut self, plan_input: PlanInput) -> Plan {
         let mut census = Census::of(&plan_input.surveys);
         plan_input
-            .orders
+            .tick_events
             .iter()
-            .flat_map(|orders| &orders.handoffs)
+            .flat_map(|tick_events| &tick_events.handoffs)
             .for_each(|handoff| census.hand_off(handoff));
         let budget = plan_input.sizing.budget(census.people.len(), plan_input.lots);
-        let mut parcels = Parcels::of(&mut census, budget);
-        self.cutter.cut(&mut parcels.list, plan_input.lots);
+        let mut placement_units = PlacementUnits::of(&mut census, budget);
+        self.cutter.cut(&mut placement_units.list, plan_input.lots);
         let landings = self.cutter.cells(EVERYWHERE).into_iter().map(|(lot, cell)| (LotId(lot), cell));
         let places = census.people.iter().map(|person| person.place);
         let headcount = plan_input.surveys.first().map(|survey| Headcount::of(survey.tick, places));
-        Plan { cast: None, handoffs: handoffs(&census, &parcels), landings: landings.collect(), headcount }
+        Plan {
+            assignment: None,
+            handoffs: handoffs(&census, &placement_units),
+            landings: landings.collect(),
+            headcount,
+        }
     }
 }
 
 /// By giver, then by taker.
-fn handoffs(census: &Census, parcels: &Parcels) -> Vec<Handoff> {
-    let mut takers = vec![LotId::default(); parcels.list.len()];
-    parcels.list.iter().for_each(|parcel| takers[parcel.label as usize] = LotId(parcel.piece));
-    let everyone = census.people.iter().zip(&parcels.labels);
+fn handoffs(census: &Census, placement_units: &PlacementUnits) -> Vec<Handoff> {
+    let mut takers = vec![LotId::default(); placement_units.list.len()];
+    placement_units
+        .list
+        .iter()
+        .for_each(|placement_unit| takers[placement_unit.label as usize] = LotId(placement_unit.piece));
+    let everyone = census.people.iter().zip(&placement_units.labels);
     let moves = everyone.map(|(person, &label)| ((person.lot, takers[label as usize]), person.body));
     let mut moves: Vec<_> = moves.filter(|((giver, taker), _)| giver != taker).collect();
     moves.sort_unstable();

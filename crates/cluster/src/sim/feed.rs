@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{BodyId, Digest, Input, Roster, StateSum, Tick};
+use quayside_world::{BodyId, Digest, Input, MemberHash, StateSum, Tick};
 
 use super::Stage;
 use crate::address::{Group, ReplicaId, ShardId};
@@ -63,7 +63,7 @@ impl Feed {
         Feed { lot, taps, aim: None, batches: Batches::new() }
     }
 
-    /// `rank` is this lane's place in its lot's role, so that no two of its lanes wait on the same replica.
+    /// `rank` is this lane's place in its lot's list of nodes, so that no two of its lanes wait on the same replica.
     pub fn set_rank(&mut self, rank: usize) {
         self.taps.iter_mut().for_each(|tap| tap.source.spread(self.lot.index() + rank));
     }
@@ -84,7 +84,7 @@ impl Feed {
         if own.is_empty() && rim.is_empty() {
             return;
         }
-        let far_behind = stage.notice.schedule.tick_at(stage.now) > tick + PORTION_TICKS;
+        let far_behind = stage.cluster_state.schedule.tick_at(stage.now) > tick + PORTION_TICKS;
         let by_shard = |bodies: &[BodyId]| {
             let mut shares = vec![Vec::new(); stage.layout.shards.into()];
             bodies.iter().for_each(|&body| shares[stage.layout.shard_of(body).index()].push(body));
@@ -106,7 +106,7 @@ impl Feed {
             let replica = tap.source.replica(pull.tries);
             stage.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
             pull.tries += 1;
-            let expected = stage.notice.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
+            let expected = stage.cluster_state.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
             // A portion may have to be read from a disk, so wait longer. To ask the other replicas too would keep all
             // their disks busy.
             let patience = match pull.message.bodies {
@@ -189,7 +189,7 @@ impl Tap {
 
         // The tag is a hash of the pull. With a counter, a late answer to a pull from before this process restarted
         // could be taken for the answer to a different one.
-        let hash_of = |bodies: &[BodyId]| Roster::of(bodies.iter().copied()).ids;
+        let hash_of = |bodies: &[BodyId]| MemberHash::of(bodies.iter().copied()).ids;
         let words = [hash_of(&known), hash_of(&fresh), since.0, far_behind.into()];
         let hash = words.into_iter().fold(Digest::default(), |hash, word| hash.then(from, StateSum(word)));
         let tag = u64::from(lot.0) << LOT_SHIFT | hash.0 >> (u64::BITS - LOT_SHIFT);

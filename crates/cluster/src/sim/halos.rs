@@ -60,7 +60,7 @@ impl Halos {
     /// Everything that the step after `done` can read of other lots, or nothing until all of it is here.
     pub fn gather(&mut self, done: Tick, stage: &mut Stage) -> Option<Vec<Packed<Body>>> {
         self.prefetch(done, stage);
-        let holders = stage.charts.swap(done)?.holders(self.lot);
+        let holders = stage.footprint_maps.swap(done)?.holders(self.lot);
         let halos: Option<_> =
             holders.map(|(holder, _)| self.received.get(&(done, holder)).cloned()).collect();
         if halos.is_some() {
@@ -76,17 +76,19 @@ impl Halos {
     /// Halos for a step that is final already were sent long ago, and will not come unasked.
     fn prefetch(&mut self, done: Tick, stage: &mut Stage) {
         self.next_prefetch = self.next_prefetch.max(done);
-        let end = stage.charts.last_final().min(done + PREFETCH_TICKS);
-        while self.next_prefetch < end && stage.charts.swap(self.next_prefetch).is_some() {
+        let end = stage.footprint_maps.last_final().min(done + PREFETCH_TICKS);
+        while self.next_prefetch < end && stage.footprint_maps.swap(self.next_prefetch).is_some() {
             self.ask(self.next_prefetch, stage);
             self.next_prefetch = self.next_prefetch.next();
         }
     }
 
     fn ask(&self, tick: Tick, stage: &mut Stage) {
-        let holders = stage.charts.swap(tick).into_iter().flat_map(|swap| swap.holders(self.lot));
+        let holders = stage.footprint_maps.swap(tick).into_iter().flat_map(|swap| swap.holders(self.lot));
         for (holder, region) in holders.filter(|&(holder, _)| !self.received.contains_key(&(tick, holder))) {
-            for node in stage.notice.cast.role(holder).into_iter().flat_map(|role| role.nodes()) {
+            for node in
+                stage.cluster_state.assignment.of(holder).into_iter().flat_map(|assigned| assigned.nodes())
+            {
                 stage.out.send(Address::Sim(node), WantHalo { tick, holder, needer: self.lot, region });
             }
         }
@@ -100,18 +102,22 @@ impl Halos {
                 stage.out.send(Address::Sim(asker), self.halo(tick, needer, bodies, region));
             }
         }
-        if self.next_push <= done && stage.charts.last_final() <= done {
+        if self.next_push <= done && stage.footprint_maps.last_final() <= done {
             self.push(done, history, stage);
         }
     }
 
     fn push(&mut self, tick: Tick, history: &History, stage: &mut Stage) {
-        let (Some(swap), Some(bodies)) = (stage.charts.swap(tick), history.bodies(tick)) else { return };
-        let cast = &stage.notice.cast;
-        let Some(mine) = cast.role(self.lot) else { return };
+        let (Some(swap), Some(bodies)) = (stage.footprint_maps.swap(tick), history.bodies(tick)) else {
+            return;
+        };
+        let assignment = &stage.cluster_state.assignment;
+        let Some(mine) = assignment.of(self.lot) else { return };
         for (needer, region) in swap.needers(self.lot) {
             let mut halo = None;
-            for (rank, node) in cast.role(needer).into_iter().flat_map(|role| role.nodes().enumerate()) {
+            for (rank, node) in
+                assignment.of(needer).into_iter().flat_map(|assigned| assigned.nodes().enumerate())
+            {
                 if mine.nodes().nth(rank).unwrap_or(mine.owner) == stage.me {
                     let halo = halo.get_or_insert_with(|| self.halo(tick, needer, bodies, region));
                     stage.out.send(Address::Sim(node), halo.clone());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::Time;
-use quayside_world::{Body, BodyId, Ground, Input, Roster, StateSum, Tick, act_all};
+use quayside_world::{Body, BodyId, Ground, Input, MemberHash, StateSum, Tick, act_all};
 
 use super::Publisher;
 use super::Stage;
@@ -13,13 +13,13 @@ use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
 use super::provisional::{Basis, Provisional, RIM};
-use crate::control::{LotId, Orders, Role};
-use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Outlook};
-use crate::message::{self, Deposit, Report, Withdraw};
+use crate::control::{LotAssignment, LotId, TickEvents};
+use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Lookahead};
+use crate::message::{self, CheckpointPart, FetchCheckpointPart, Report};
 use crate::placement::{SURVEY_EVERY, survey};
 use crate::{Address, Event};
 
-const WITHDRAW_PATIENCE: Duration = Duration::from_millis(40);
+const FETCH_PATIENCE: Duration = Duration::from_millis(40);
 /// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
 const SHOW_BACK_TICKS: u64 = 15;
 
@@ -44,8 +44,8 @@ pub struct Duties {
 }
 
 enum Phase {
-    /// Waiting for the checkpoint's bodies, which must come to this roster and sum.
-    Restoring { expected: (Roster, StateSum), ask_at: Time, tries: usize },
+    /// Waiting for the checkpoint's bodies, which must come to this member hash and sum.
+    Restoring { expected: (MemberHash, StateSum), ask_at: Time, tries: usize },
     /// Waiting for the next tick's halos.
     Gathering,
     /// The next tick's first half is done. Waiting for its seal.
@@ -64,7 +64,7 @@ impl Lane {
     /// Every lane starts from a checkpoint, whether its node is new, restarted or just left behind.
     pub fn start(lot: LotId, from: &Checkpoint, stage: &mut Stage) -> Lane {
         let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
-        let expected = sums.map(|&(_, roster, sum)| (roster, sum)).unwrap_or_default();
+        let expected = sums.map(|&(_, member_hash, sum)| (member_hash, sum)).unwrap_or_default();
         let mut lane = Lane {
             lot,
             done: from.tick,
@@ -76,15 +76,16 @@ impl Lane {
             phase: Phase::Restoring { expected, ask_at: stage.now, tries: 0 },
         };
         // A lot that was empty then has nothing to wait for.
-        lane.restore(Deposit { tick: from.tick, lot, bodies: Default::default() });
+        lane.restore(CheckpointPart { tick: from.tick, lot, bodies: Default::default() });
         stage.out.note(Event::Restored { tick: from.tick, lot });
         lane
     }
 
-    pub fn restore(&mut self, deposit: Deposit) {
+    pub fn restore(&mut self, checkpoint_part: CheckpointPart) {
         let Phase::Restoring { expected, .. } = self.phase else { return };
-        if deposit.tick == self.done && fingerprint(&deposit.bodies) == expected {
-            self.history.push(Stepped { tick: self.done, bodies: deposit.bodies, report: None }, self.done);
+        if checkpoint_part.tick == self.done && fingerprint(&checkpoint_part.bodies) == expected {
+            self.history
+                .push(Stepped { tick: self.done, bodies: checkpoint_part.bodies, report: None }, self.done);
             self.phase = Phase::Gathering;
         }
     }
@@ -94,30 +95,31 @@ impl Lane {
     }
 
     /// Starts or stops doing an owner's work, according to whether this node owns the lot.
-    pub fn play(&mut self, role: &Role, stage: &Stage) {
-        let owns = role.owner == stage.me;
+    pub fn play(&mut self, assigned: &LotAssignment, stage: &Stage) {
+        let owns = assigned.owner == stage.me;
         if owns != self.duties.is_some() {
             let provisional = Provisional::new(stage.now);
             self.duties = owns.then_some(Duties { provisional, shown: self.done - SHOW_BACK_TICKS });
         }
-        self.feed.set_rank(role.nodes().take_while(|&node| node != stage.me).count());
+        self.feed.set_rank(assigned.nodes().take_while(|&node| node != stage.me).count());
     }
 
     /// An owner sends the gates the final ticks that it has not yet.
     pub fn show(&mut self, publisher: &mut Publisher, stage: &mut Stage) {
         let Some(duties) = &mut self.duties else { return };
-        let (now, cast) = (stage.now, stage.notice.cast.id);
-        let unshown = duties.shown.next().max(stage.charts.last_final() - SHOW_BACK_TICKS);
+        let (now, assignment) = (stage.now, stage.cluster_state.assignment.id);
+        let unshown = duties.shown.next().max(stage.footprint_maps.last_final() - SHOW_BACK_TICKS);
         for Stepped { tick, bodies, .. } in self.history.from(unshown) {
-            publisher.show(now, self.lot, cast, *tick, message::Lane::Final, bodies, stage.out);
+            publisher.show(now, self.lot, assignment, *tick, message::Lane::Final, bodies, stage.out);
         }
         duties.shown = self.done;
     }
 
     /// Ends the tick if it was waiting only for its seal and that has come, and says whether it did.
     pub fn conclude(&mut self, stage: &mut Stage) -> bool {
-        let orders = stage.control.orders(self.done.next()).filter(|_| matches!(self.phase, Phase::Moved(_)));
-        orders.is_some_and(|orders| self.step(orders, stage))
+        let tick_events =
+            stage.control.tick_events(self.done.next()).filter(|_| matches!(self.phase, Phase::Moved(_)));
+        tick_events.is_some_and(|tick_events| self.step(tick_events, stage))
     }
 
     /// Goes on to the end of the next tick if it can, and says whether it got there.
@@ -127,38 +129,44 @@ impl Lane {
                 // One archive first, since all of them would each send the whole lot.
                 let archives = stage.layout.archives().cycle().skip(self.lot.index());
                 for archive in archives.take(if *tries == 0 { 1 } else { stage.layout.archives.into() }) {
-                    stage.out.send(archive, Withdraw { tick: self.done, lot: self.lot });
+                    stage.out.send(archive, FetchCheckpointPart { tick: self.done, lot: self.lot });
                 }
-                (*ask_at, *tries) = (stage.now + WITHDRAW_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
+                (*ask_at, *tries) = (stage.now + FETCH_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
             }
             return false;
         }
-        let stepped = stage.control.orders(self.done.next()).is_some_and(|orders| self.step(orders, stage));
+        let stepped = stage
+            .control
+            .tick_events(self.done.next())
+            .is_some_and(|tick_events| self.step(tick_events, stage));
         self.halos.serve(self.done, &self.history, stage);
         stepped
     }
 
-    fn step(&mut self, orders: &Orders, stage: &mut Stage) -> bool {
+    fn step(&mut self, tick_events: &TickEvents, stage: &mut Stage) -> bool {
         let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
-        if !self.feed.is_aimed_at(orders.tick) {
+        if !self.feed.is_aimed_at(tick_events.tick) {
             let rim = self.duties.iter().flat_map(|duties| duties.provisional.rim());
-            let rim = Vec::from_iter(rim.chain(self.expected(orders.tick, stage)));
-            self.feed.aim(orders.tick, &crowd::members(self.lot, orders, &held), &rim, stage);
+            let rim = Vec::from_iter(rim.chain(self.expected(tick_events.tick, stage)));
+            self.feed.aim(tick_events.tick, &crowd::members(self.lot, tick_events, &held), &rim, stage);
         }
         self.feed.wake(stage);
 
         if matches!(self.phase, Phase::Gathering)
             && let Some(halos) = self.halos.gather(self.done, stage)
         {
-            self.phase =
-                Phase::Moved(self.move_crowd(Crowd::muster(self.lot, orders, &held, &halos), orders, stage));
+            self.phase = Phase::Moved(self.move_crowd(
+                Crowd::muster(self.lot, tick_events, &held, &halos),
+                tick_events,
+                stage,
+            ));
         }
 
         let Phase::Moved(moved) = &mut self.phase else { return false };
-        let Some(outlook) = Outlook::after(orders.tick, stage.control) else { return false };
+        let Some(lookahead) = Lookahead::after(tick_events.tick, stage.control) else { return false };
         let Some(inputs) = self.feed.sealed() else { return false };
         let Moved { own, mut rim } = std::mem::take(moved);
-        self.finish(own, &inputs, orders, &outlook, stage);
+        self.finish(own, &inputs, tick_events, &lookahead, stage);
         if let Some(duties) = &mut self.duties {
             act_all(&mut rim, &inputs);
             let own = self.history.bodies(self.done).expect("just stepped").clone();
@@ -175,27 +183,30 @@ impl Lane {
     /// Those who come after `tick`, and whose inputs are wanted already. A newcomer is predicted, and acts, for some ticks
     /// before the final lane gets to their first. And a lane that is replaying need not ask the log again for each who comes.
     fn expected(&self, tick: Tick, stage: &Stage) -> Vec<BodyId> {
-        let later = (1..=PORTION).map_while(|ahead| stage.control.orders(tick + ahead));
-        if stage.control.orders(tick + PORTION / 2).is_some() {
-            later.flat_map(|orders| crowd::arrivals(self.lot, orders)).collect()
+        let later = (1..=PORTION).map_while(|ahead| stage.control.tick_events(tick + ahead));
+        if stage.control.tick_events(tick + PORTION / 2).is_some() {
+            later.flat_map(|tick_events| crowd::arrivals(self.lot, tick_events)).collect()
         } else {
-            later.flat_map(|orders| crowd::newcomers(self.lot, orders)).collect()
+            later.flat_map(|tick_events| crowd::newcomers(self.lot, tick_events)).collect()
         }
     }
 
     /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.
-    fn move_crowd(&mut self, mut crowd: Crowd, orders: &Orders, stage: &mut Stage) -> Moved {
+    fn move_crowd(&mut self, mut crowd: Crowd, tick_events: &TickEvents, stage: &mut Stage) -> Moved {
         let owns = self.duties.is_some();
         let rim = crowd.own..crowd.own + if owns { crowd.gather_rim(RIM) } else { 0 };
         stage.solver.advance(&self.ground, &mut crowd.bodies, rim.end);
-        if owns && orders.tick.0.is_multiple_of(SURVEY_EVERY) && !orders.roster(self.lot).is_empty() {
-            let survey = survey(self.lot, orders.tick, &crowd.bodies, crowd.own, stage.solver.touches());
-            stage.out.send(Address::Director(stage.notice.director), survey);
+        if owns
+            && tick_events.tick.0.is_multiple_of(SURVEY_EVERY)
+            && !tick_events.member_hash(self.lot).is_empty()
+        {
+            let survey = survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, stage.solver.touches());
+            stage.out.send(Address::Director(stage.cluster_state.director), survey);
         }
         let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };
-        crowd::come_and_go(&mut moved.own, orders, |join| join.lot == self.lot);
-        crowd::come_and_go(&mut moved.rim, orders, |_| false);
-        if let Some(venue) = &orders.venue {
+        crowd::come_and_go(&mut moved.own, tick_events, |join| join.lot == self.lot);
+        crowd::come_and_go(&mut moved.rim, tick_events, |_| false);
+        if let Some(venue) = &tick_events.venue {
             self.ground = Arc::new(self.ground.rebuilt(venue, moved.own.iter_mut().chain(&mut moved.rim)));
         }
         moved
@@ -206,40 +217,40 @@ impl Lane {
         &mut self,
         mut bodies: Vec<Body>,
         inputs: &[Input],
-        orders: &Orders,
-        outlook: &Outlook,
+        tick_events: &TickEvents,
+        lookahead: &Lookahead,
         stage: &mut Stage,
     ) {
-        let (tick, lot, plan, owner) = (orders.tick, self.lot, orders.plan, self.duties.is_some());
+        let (tick, lot, plan, owner) = (tick_events.tick, self.lot, tick_events.plan, self.duties.is_some());
         act_all(&mut bodies, inputs);
-        let (roster, sum) = fingerprint(&bodies);
-        let report = (!roster.is_empty() || !orders.roster(lot).is_empty()).then(|| Report {
+        let (member_hash, sum) = fingerprint(&bodies);
+        let report = (!member_hash.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
             tick,
             lot,
             plan,
-            roster,
+            member_hash,
             sum,
-            ahead: outlook.ahead(lot, &bodies),
+            ahead: lookahead.ahead(lot, &bodies),
         });
         if let Some(report) = &report {
             stage.layout.directors().for_each(|director| stage.out.send(director, report.clone()));
-            stage.out.note(Event::Stepped { tick, lot, plan, bodies: roster.count, owner });
+            stage.out.note(Event::Stepped { tick, lot, plan, bodies: member_hash.count, owner });
         }
-        self.history.push(Stepped { tick, bodies: bodies.into(), report }, stage.notice.kept.tick);
+        self.history.push(Stepped { tick, bodies: bodies.into(), report }, stage.cluster_state.kept.tick);
         (self.done, self.phase) = (tick, Phase::Gathering);
 
-        if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && !roster.is_empty() {
-            let deposit = self.deposit(tick).expect("just stepped");
-            stage.layout.archives().for_each(|archive| stage.out.send(archive, deposit.clone()));
+        if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && !member_hash.is_empty() {
+            let checkpoint_part = self.checkpoint_part(tick).expect("just stepped");
+            stage.layout.archives().for_each(|archive| stage.out.send(archive, checkpoint_part.clone()));
         }
     }
 
-    pub fn deposit(&self, tick: Tick) -> Option<Deposit> {
-        self.history.bodies(tick).map(|bodies| Deposit { tick, lot: self.lot, bodies: bodies.clone() })
+    pub fn checkpoint_part(&self, tick: Tick) -> Option<CheckpointPart> {
+        self.history.bodies(tick).map(|bodies| CheckpointPart { tick, lot: self.lot, bodies: bodies.clone() })
     }
 
-    /// The chart that the lane is waiting for, if it is.
-    pub fn needs_chart(&self) -> Option<Tick> {
+    /// The footprint map that the lane is waiting for, if it is.
+    pub fn needs_footprint_map(&self) -> Option<Tick> {
         matches!(self.phase, Phase::Gathering).then_some(self.done.next())
     }
 
@@ -251,6 +262,6 @@ impl Lane {
     }
 }
 
-fn fingerprint(bodies: &[Body]) -> (Roster, StateSum) {
-    (Roster::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
+fn fingerprint(bodies: &[Body]) -> (MemberHash, StateSum) {
+    (MemberHash::of(bodies.iter().map(|body| body.id)), StateSum::of(bodies))
 }

@@ -80,18 +80,18 @@ impl Provisional {
 
     /// The one pass of this frame, if it is due, and how many that were due have gone by without one.
     pub fn pass(&mut self, lot: LotId, feed: &Feed, stride: u64, stage: &Stage) -> Option<(Pass, u64)> {
-        let schedule = stage.notice.schedule;
+        let schedule = stage.cluster_state.schedule;
         let basis =
             self.basis.as_ref().filter(|_| self.due(stage.now, (schedule, stride)) <= stage.now)?.clone();
         let frame = schedule.tick_at(stage.now);
         let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last + stride));
-        let orders = basis.tick.next().through(frame).filter_map(|tick| stage.control.orders(tick));
-        let is_empty = orders.clone().all(|orders| orders.roster(lot).is_empty());
+        let tick_events = basis.tick.next().through(frame).filter_map(|tick| stage.control.tick_events(tick));
+        let is_empty = tick_events.clone().all(|tick_events| tick_events.member_hash(lot).is_empty());
         self.empty_frames = if is_empty { self.empty_frames + 1 } else { 0 };
         if self.empty_frames > EMPTY_FRAMES {
             return None;
         }
-        let (orders, inputs) = (orders.cloned().collect(), feed.batches().clone());
-        Some((Pass { lot, stint: self.stint, basis, frame, orders, inputs }, missed))
+        let (tick_events, inputs) = (tick_events.cloned().collect(), feed.batches().clone());
+        Some((Pass { lot, stint: self.stint, basis, frame, tick_events, inputs }, missed))
     }
 }

@@ -7,7 +7,7 @@ use quayside_wire::{Record, Time, View};
 use quayside_world::{Body, Tick};
 
 use crate::address::GateId;
-use crate::control::{CastId, LotId};
+use crate::control::{AssignmentId, LotId};
 use crate::delta::{Bodies, Codec, Notes};
 use crate::message::{ExactQuery, ExactReply, Lane, ResendScene, Scene};
 use crate::timeouts::SCENES_SENT_FOR;
@@ -30,7 +30,7 @@ pub struct Publisher {
 
 #[derive(Debug, Default)]
 struct Shown {
-    cast: CastId,
+    assignment: AssignmentId,
     tick: Tick,
     bodies: Bodies,
 }
@@ -47,7 +47,7 @@ impl Publisher {
         &mut self,
         now: Time,
         lot: LotId,
-        cast: CastId,
+        assignment: AssignmentId,
         tick: Tick,
         lane: Lane,
         bodies: &[Body],
@@ -63,9 +63,9 @@ impl Publisher {
             Lane::Provisional => with_lingerers(bodies, &base.bodies.records, tick.since(base.tick)),
             Lane::Final => final_views(bodies),
         });
-        let scene = Scene { lot, cast, tick, lane, delta: self.codec.encode(&base.bodies, &bodies) };
+        let scene = Scene { lot, assignment, tick, lane, delta: self.codec.encode(&base.bodies, &bodies) };
         self.gates.keys().for_each(|&gate| out.send(Address::Gate(gate), scene.clone()));
-        self.last_shown.insert((lot, lane), Shown { cast, tick, bodies });
+        self.last_shown.insert((lot, lane), Shown { assignment, tick, bodies });
     }
 
     /// Sends one gate a scene that stands alone: the latest provisional one, or a final one, whose bodies
@@ -77,9 +77,9 @@ impl Publisher {
         history: impl Fn(LotId, Tick) -> Option<&'a [Body]>,
         out: &mut Outbox<Job>,
     ) {
-        let mut alone = |cast, tick, bodies: &Bodies| Scene {
+        let mut alone = |assignment, tick, bodies: &Bodies| Scene {
             lot,
-            cast,
+            assignment,
             tick,
             lane,
             delta: self.codec.encode(&Bodies::default(), bodies),
@@ -91,11 +91,12 @@ impl Publisher {
             (Lane::Final, _) => history(lot, tick).map(|bodies| {
                 // With the tick before, it is the very base that the owner's next scene names.
                 let before = Bodies::default().then(final_views(history(lot, tick - 1).unwrap_or_default()));
-                alone(CastId::default(), tick, &before.then(final_views(bodies)))
+                alone(AssignmentId::default(), tick, &before.then(final_views(bodies)))
             }),
-            (Lane::Provisional, _) => {
-                self.last_shown.get(&(lot, lane)).map(|shown| alone(shown.cast, shown.tick, &shown.bodies))
-            }
+            (Lane::Provisional, _) => self
+                .last_shown
+                .get(&(lot, lane))
+                .map(|shown| alone(shown.assignment, shown.tick, &shown.bodies)),
         };
         if let Some(scene) = scene {
             out.send(Address::Gate(gate), scene.clone());

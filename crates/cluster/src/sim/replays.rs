@@ -70,18 +70,18 @@ impl Replays {
 
     /// Runs each as far as it can go in one turn, and says whether any could go further.
     pub fn run(&mut self, stage: &mut Stage) -> bool {
-        if stage.charts.last_final() > self.progress.0 {
-            self.progress = (stage.charts.last_final(), stage.now);
+        if stage.footprint_maps.last_final() > self.progress.0 {
+            self.progress = (stage.footprint_maps.last_final(), stage.now);
         }
-        let (is_stuck, notice) = (self.is_stuck(stage.now), stage.notice);
+        let (is_stuck, cluster_state) = (self.is_stuck(stage.now), stage.cluster_state);
         self.replays.retain(|&lot, replay| {
-            let is_cast = notice.cast.role(lot).is_some_and(|role| role.has(stage.me));
-            let is_overtaken = replay.lane.as_ref().is_some_and(|lane| lane.done < notice.kept.tick);
-            is_cast && !is_overtaken && (is_stuck || stage.now.since(replay.asked) < UNWANTED)
+            let is_assigned = cluster_state.assignment.of(lot).is_some_and(|assigned| assigned.has(stage.me));
+            let is_overtaken = replay.lane.as_ref().is_some_and(|lane| lane.done < cluster_state.kept.tick);
+            is_assigned && !is_overtaken && (is_stuck || stage.now.since(replay.asked) < UNWANTED)
         });
         let mut unfinished = false;
         for (&lot, replay) in &mut self.replays {
-            let lane = replay.lane.get_or_insert_with(|| Lane::start(lot, &notice.kept, stage));
+            let lane = replay.lane.get_or_insert_with(|| Lane::start(lot, &cluster_state.kept, stage));
             unfinished |= (0..TICKS_A_TURN).all(|_| lane.done < replay.through && lane.advance(stage));
             lane.halos.serve(lane.done, &lane.history, stage);
         }

@@ -10,7 +10,7 @@ use super::Sim;
 use super::crowd::come_and_go;
 use super::feed::{Batches, absorb, is_among};
 use super::provisional::Basis;
-use crate::control::{LotId, Orders};
+use crate::control::{LotId, TickEvents};
 use crate::{Event, Worker};
 
 /// One frame's work: from the last final state up to the present, however many inputs came late.
@@ -21,7 +21,7 @@ pub struct Pass {
     pub basis: Basis,
     pub frame: Tick,
     /// As many as are sealed.
-    pub orders: Vec<Arc<Orders>>,
+    pub tick_events: Vec<Arc<TickEvents>>,
     pub inputs: Batches,
 }
 
@@ -75,10 +75,10 @@ impl Worker<Sim> for Rollback {
             self.solver.advance(&basis.ground, &mut bodies, count);
             stepped += count as u32;
 
-            if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
+            if let Some(tick_events) = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick) {
                 let near = |place| region.is_some_and(|region| region.contains(place));
-                come_and_go(&mut bodies, orders, |join| join.lot == *lot || near(join.place));
-                own.extend(orders.joins.iter().filter(|join| join.lot == *lot).map(|join| join.body));
+                come_and_go(&mut bodies, tick_events, |join| join.lot == *lot || near(join.place));
+                own.extend(tick_events.joins.iter().filter(|join| join.lot == *lot).map(|join| join.body));
             }
             act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));
         }

@@ -241,7 +241,7 @@ fn a_changed_venue_is_announced_and_can_be_fetched_however_long_it_is() {
     venue
         .blocks
         .extend((0..500).map(|height| Block { rect: Bounds::from_metres([0.0, 0.0, 1.0, 1.0]), height }));
-    (rig.notice.version, rig.notice.venue) = (2, venue.clone().into());
+    (rig.cluster_state.version, rig.cluster_state.venue) = (2, venue.clone().into());
     rig.packets.clear();
     rig.run(ms(200));
     let tag = rig

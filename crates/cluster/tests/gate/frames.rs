@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::address::NodeId;
-use quayside_cluster::control::{CastId, LotId};
+use quayside_cluster::control::{AssignmentId, LotId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
 use quayside_cluster::message::Lane;
 use quayside_cluster::sim::Publisher;
@@ -280,9 +280,9 @@ fn a_final_tick_goes_with_the_next_frame_and_costs_no_packet() {
 fn a_deposed_owner_is_not_shown_to_anyone() {
     let mut rig = small_venue();
     rig.admit([1]);
-    rig.notice.version += 1;
-    rig.notice.cast.id = CastId(2);
-    rig.notice.cast.roles.iter_mut().for_each(|role| role.owner = NodeId(9));
+    rig.cluster_state.version += 1;
+    rig.cluster_state.assignment.id = AssignmentId(2);
+    rig.cluster_state.assignment.by_lot.iter_mut().for_each(|assigned| assigned.owner = NodeId(9));
     rig.run(ms(300));
     rig.packets.clear();
     rig.run(ms(500));
@@ -333,14 +333,16 @@ fn a_body_in_a_handoff_is_shown_once_whether_two_lots_have_it_or_none() {
     rig.admit([1]);
     let (mut publisher, mut out) = (Publisher::default(), Outbox::<()>::default());
     publisher.subscribe(rig.now, Default::default());
-    rig.lose = Box::new(|_, message| matches!(message, Message::Scene(scene) if scene.cast == CastId(1)));
+    rig.lose = Box::new(
+        |_, message| matches!(message, Message::Scene(scene) if scene.assignment == AssignmentId(1)),
+    );
     rig.packets.clear();
 
     for (in_giver, in_taker) in [(true, false), (false, false), (false, false), (true, true), (false, true)] {
         let tick = rig.tick().next();
         let all = rig.crowd.at(tick);
         for (lot, bodies) in [(0, &all[usize::from(!in_giver)..]), (1, &all[..usize::from(in_taker)])] {
-            publisher.show(rig.now, LotId(lot), CastId(2), tick, Lane::Provisional, bodies, &mut out);
+            publisher.show(rig.now, LotId(lot), AssignmentId(2), tick, Lane::Provisional, bodies, &mut out);
             rig.tell(Address::Sim(NodeId(lot)), out.messages.pop().unwrap().1);
         }
         rig.run(SCHEDULE.start_of(tick).since(rig.now) + ms(5));
@@ -387,8 +389,8 @@ fn any_bodys_exact_state_can_be_asked_for_at_a_limited_rate() {
 fn an_understudy_shows_the_final_ticks_of_an_owner_that_has_died() {
     let mut rig = small_venue();
     rig.admit(1..=20);
-    rig.notice.version += 1;
-    rig.notice.cast.roles[1].understudies.push(NodeId(7));
+    rig.cluster_state.version += 1;
+    rig.cluster_state.assignment.by_lot[1].understudies.push(NodeId(7));
     rig.run(ms(200));
     rig.lose = Box::new(|from, _| from == Address::Sim(NodeId(1)));
     rig.packets.clear();

@@ -28,7 +28,7 @@ fn a_player_who_wastes_their_own_traffic_does_not_make_the_gate_seem_stalled() {
             }
             rig.run(ms(5));
             let unsent = rig.gate.frontends[0].status().sent.next();
-            let age = rig.now.since(rig.notice.schedule.start_of(unsent));
+            let age = rig.now.since(rig.cluster_state.schedule.start_of(unsent));
             assert!(age < ms(430), "{pings_in_ten_steps} in ten, at step {step}: {age:?}");
         }
     }

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
 use quayside_cluster::calls::{LogPosition, PullSanctions};
-use quayside_cluster::control::{Cast, CastId, LotId, Notice, Role};
-use quayside_cluster::finality::{Announcement, Chart, Checkpoint};
+use quayside_cluster::control::{Assignment, AssignmentId, ClusterState, LotAssignment, LotId};
+use quayside_cluster::finality::{Announcement, Checkpoint, FootprintMap};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
 use quayside_cluster::message::{
-    Admitted, Answers, Bulletin, Epoch, Lane, NotLeader, People, SessionEnd, SessionKey, Submit, Usher,
-    Ushered,
+    Admitted, Answers, ControlUpdate, Epoch, Lane, NotLeader, People, SessionEnd, SessionKey, SessionReply,
+    SessionRequest, Submit,
 };
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
@@ -53,7 +53,7 @@ pub struct Rig {
     pub gate: Gate,
     pub now: Time,
     pub crowd: Crowd,
-    pub notice: Notice,
+    pub cluster_state: ClusterState,
     pub leader: ReplicaId,
     /// Says which of the messages to the gate are lost.
     pub lose: Loss,
@@ -95,15 +95,16 @@ impl Rig {
     }
 
     pub fn of_gate(id: GateId, crowd: Crowd, lots: u16) -> Rig {
-        let roles = (0..lots).map(|lot| Role { owner: NodeId(lot), understudies: Vec::new() }).collect();
-        let notice = Notice {
+        let by_lot =
+            (0..lots).map(|lot| LotAssignment { owner: NodeId(lot), understudies: Vec::new() }).collect();
+        let cluster_state = ClusterState {
             lineage: Default::default(),
             head: Default::default(),
             version: 1,
             rules: RULES_VERSION,
             schedule: SCHEDULE,
             venue: Arc::new(crowd.venue.clone()),
-            cast: Cast { id: CastId(1), roles },
+            assignment: Assignment { id: AssignmentId(1), by_lot },
             director: DirectorId(0),
             kept: Arc::new(Checkpoint::opening(crowd.venue.clone())),
             archived: Tick(0),
@@ -121,7 +122,7 @@ impl Rig {
             ),
             now: SCHEDULE.starts,
             crowd,
-            notice,
+            cluster_state,
             leader: ReplicaId(0),
             lose: Box::new(|_, _| false),
             packet_cost: Duration::ZERO,
@@ -250,9 +251,14 @@ impl Rig {
     }
 
     fn announce(&mut self, tick: Tick) {
-        let footprints =
-            self.notice.cast.lots().map(|(lot, _)| (lot, Bounds::at(Place::default()))).collect();
-        let announcement = Announcement { tick, digest: digest(tick), chart: Chart { footprints } };
+        let footprints = self
+            .cluster_state
+            .assignment
+            .lots()
+            .map(|(lot, _)| (lot, Bounds::at(Place::default())))
+            .collect();
+        let announcement =
+            Announcement { tick, digest: digest(tick), footprint_map: FootprintMap { footprints } };
         self.tell(Address::Director(DirectorId(0)), announcement.into());
     }
 
@@ -270,7 +276,7 @@ impl Rig {
             self.publishers[usize::from(lot)].show(
                 self.now,
                 LotId(lot),
-                CastId(1),
+                AssignmentId(1),
                 tick,
                 lane,
                 &bodies,
@@ -283,20 +289,22 @@ impl Rig {
 
     fn serve(&mut self, to: Address, message: Message) {
         match (to, message) {
-            (_, Message::PullOrders(pull)) if pull.notice < self.notice.version => {
-                let notice = Some(Arc::new(self.notice.clone()));
+            (_, Message::PullControl(pull)) if pull.cluster_state < self.cluster_state.version => {
+                let cluster_state = Some(Arc::new(self.cluster_state.clone()));
                 self.tell(
                     to,
-                    Bulletin {
-                        version: self.notice.version,
-                        notice,
+                    ControlUpdate {
+                        version: self.cluster_state.version,
+                        cluster_state,
                         terrain: Some(Default::default()),
-                        ..Bulletin::default()
+                        ..ControlUpdate::default()
                     }
                     .into(),
                 );
             }
-            (Address::Log(_, replica), Message::Submit(_) | Message::Usher(_)) if replica != self.leader => {
+            (Address::Log(_, replica), Message::Submit(_) | Message::SessionRequest(_))
+                if replica != self.leader =>
+            {
                 self.tell(to, NotLeader { leader: Some(self.leader) }.into());
             }
             (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),
@@ -314,12 +322,12 @@ impl Rig {
                 self.committing.push_back((self.now + COMMIT, to, people.into()));
             }
             (_, Message::PullSanctions(PullSanctions { asked, .. })) => {
-                let sanctions = self.notice.admission.sanctions;
+                let sanctions = self.cluster_state.admission.sanctions;
                 let position = LogPosition { asked, last: sanctions, applied: sanctions, sanctions };
                 self.committing.push_back((self.now + COMMIT, to, position.into()));
             }
             (Address::Gate(_), message) => self.to_gates.push(message),
-            (_, Message::Usher(usher)) => self.usher(to, usher),
+            (_, Message::SessionRequest(session_request)) => self.session_request(to, session_request),
             (_, Message::Subscribe(subscribe)) => {
                 let first = subscribe.next.unwrap_or(self.next_announced);
                 first.through(self.next_announced - 1).for_each(|tick| self.announce(tick));
@@ -359,18 +367,20 @@ impl Rig {
 
     /// Whoever has no body in the crowd finds the venue full. A session's id is its epoch, and the thousands
     /// of its input numbers.
-    fn usher(&mut self, leader: Address, usher: Usher) {
+    fn session_request(&mut self, leader: Address, session_request: SessionRequest) {
         let had = |session: SessionKey| (BodyId(session.player.0 as u32), Epoch(session.id.0 as u32));
         let left = |session| (session, SessionEnd::Left(had(session).0, had(session).1));
-        let mut ushered =
-            Ushered { ended: usher.leaves.into_iter().map(left).collect(), ..Ushered::default() };
-        for session in usher.joins.iter().map(|join| join.session).chain(usher.resumes) {
+        let mut session_reply = SessionReply {
+            ended: session_request.leaves.into_iter().map(left).collect(),
+            ..SessionReply::default()
+        };
+        for session in session_request.joins.iter().map(|join| join.session).chain(session_request.resumes) {
             let (body, epoch) = had(session);
-            let why = if usher.crowded { Turnaway::Overloaded } else { Turnaway::Full };
+            let why = if session_request.crowded { Turnaway::Overloaded } else { Turnaway::Full };
             match self.crowd.homes.binary_search_by_key(&body, |&(id, _)| id) {
                 Ok(_) => {
                     let last_input = InputNumber(1000 * epoch.0);
-                    ushered.admitted.push(Admitted {
+                    session_reply.admitted.push(Admitted {
                         session,
                         body,
                         epoch,
@@ -379,9 +389,9 @@ impl Rig {
                         role: self.crowd.role_of(body),
                     });
                 }
-                Err(_) => ushered.ended.push((session, SessionEnd::TurnedAway(why))),
+                Err(_) => session_reply.ended.push((session, SessionEnd::TurnedAway(why))),
             }
         }
-        self.committing.push_back((self.now + COMMIT, leader, ushered.into()));
+        self.committing.push_back((self.now + COMMIT, leader, session_reply.into()));
     }
 }

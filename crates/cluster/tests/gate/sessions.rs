@@ -3,7 +3,7 @@
 use quayside_cluster::Address;
 use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::{SessionKey, Ushered};
+use quayside_cluster::message::{SessionKey, SessionReply};
 use quayside_wire::{Answer, Down, PlayerId, Purpose, Reason, Refusal, Seat, SessionId, Up, VERSION};
 use quayside_world::{BodyId, InputNumber};
 
@@ -84,7 +84,7 @@ fn a_seat_that_the_log_calls_one_too_many_is_closed() {
     let session = SessionKey { player: PlayerId(1), id: SessionId(0) };
     let surplus = vec![(BodyId(1), session), (BodyId(2), session)];
     let control = Address::Log(Group::Control, ReplicaId(0));
-    rig.tell(control, Ushered { surplus, ..Ushered::default() }.into());
+    rig.tell(control, SessionReply { surplus, ..SessionReply::default() }.into());
     rig.run(ms(50));
     let is_displaced = |connection| {
         rig.heard(connection)

@@ -3,7 +3,7 @@
 use quayside_cluster::Address;
 use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::cues::CueBook;
-use quayside_cluster::message::Bulletin;
+use quayside_cluster::message::ControlUpdate;
 use quayside_wire::{
     CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, PlayerId, Seat, Up, View, WhoDown, WhoUp,
 };
@@ -16,8 +16,8 @@ use crate::small_venue;
 impl Rig {
     fn post_cues(&mut self, book: &CueBook) {
         let cues = Some(book.sheet().clone());
-        let bulletin = Bulletin { cues, ..Bulletin::default() };
-        self.tell(Address::Log(Group::Control, ReplicaId(0)), bulletin.into());
+        let control_update = ControlUpdate { cues, ..ControlUpdate::default() };
+        self.tell(Address::Log(Group::Control, ReplicaId(0)), control_update.into());
     }
 
     fn cue_messages(&self, player: u32) -> Vec<CueDown> {

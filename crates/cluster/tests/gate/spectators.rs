@@ -102,7 +102,7 @@ fn a_spectators_ticket_has_one_seat_at_a_gate_and_none_while_the_doors_are_close
     (1..=2).for_each(|nth| come(&mut rig, nth, nth.into()));
     assert_eq!((rig.gate.players(), &rig.closes[..]), (1, &[(ConnectionId(1), Reason::Replaced)][..]));
 
-    (rig.notice.closed, rig.notice.version) = (true, rig.notice.version + 1);
+    (rig.cluster_state.closed, rig.cluster_state.version) = (true, rig.cluster_state.version + 1);
     rig.run(ms(300));
     come(&mut rig, 3, 3);
     assert!(rig.heard(3).any(|(_, it)| matches!(it, Down::TurnedAway(it) if it.reason == Turnaway::Closed)));
@@ -209,7 +209,7 @@ fn a_gate_that_wakes_from_a_pause_believes_no_answer_that_waited_for_it() {
     rig.paused_until = rig.now + ms(1000);
     rig.run(ms(1000));
     // A ban has been logged meanwhile, and the sanction itself is slow to come.
-    rig.notice.admission.sanctions = 1;
+    rig.cluster_state.admission.sanctions = 1;
     rig.lose = Box::new(|_, _| false);
     assert!(answers.borrow().len() >= 3);
     answers.take().into_iter().for_each(|(from, answer)| rig.tell(from, answer));

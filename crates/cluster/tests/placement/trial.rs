@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::control::{LotId, Orders};
+use quayside_cluster::control::{LotId, TickEvents};
 use quayside_cluster::message::Survey;
 use quayside_cluster::placement::{PlanInput, Planner, SURVEY_EVERY, Sizing, survey};
 use quayside_world::scenes::Scene;
@@ -27,7 +27,7 @@ pub struct Trial {
     landings: Vec<(LotId, Bounds)>,
     surveys: Vec<Survey>,
     /// Sealed, and not yet in effect.
-    orders: VecDeque<Arc<Orders>>,
+    tick_events: VecDeque<Arc<TickEvents>>,
     /// Of the whole crowd, as the check would find them.
     islands: Islands,
 }
@@ -61,7 +61,7 @@ impl Trial {
             lot_count: 1,
             landings: Vec::new(),
             surveys: Vec::new(),
-            orders: VecDeque::new(),
+            tick_events: VecDeque::new(),
             islands: Islands::default(),
         }
     }
@@ -107,8 +107,12 @@ impl Trial {
     }
 
     fn hand_off(&mut self) {
-        let Some(orders) = self.orders.pop_front_if(|orders| orders.tick == self.scene.tick) else { return };
-        for handoff in &orders.handoffs {
+        let Some(tick_events) =
+            self.tick_events.pop_front_if(|tick_events| tick_events.tick == self.scene.tick)
+        else {
+            return;
+        };
+        for handoff in &tick_events.handoffs {
             for body in &handoff.bodies {
                 let lot = std::mem::replace(&mut self.lots[body.0 as usize - 1], handoff.taker);
                 assert_eq!(lot, handoff.giver, "body {body} was asked of a lot that does not have it");
@@ -141,7 +145,7 @@ impl Trial {
         self.lot_count = Sizing::default().lots_wanted(self.lots.len(), self.nodes, self.lot_count);
         let plan_input = PlanInput {
             surveys: self.surveys.clone(),
-            orders: self.orders.iter().cloned().collect(),
+            tick_events: self.tick_events.iter().cloned().collect(),
             lots: self.lot_count,
             ..PlanInput::default()
         };
@@ -150,6 +154,10 @@ impl Trial {
         self.figures.plan_times.push(started.elapsed());
         self.landings = plan.landings;
         let tick = self.scene.tick + PLAN_DELAY;
-        self.orders.push_back(Arc::new(Orders { tick, handoffs: plan.handoffs, ..Orders::default() }));
+        self.tick_events.push_back(Arc::new(TickEvents {
+            tick,
+            handoffs: plan.handoffs,
+            ..TickEvents::default()
+        }));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quayside_cluster::Address;
-use quayside_cluster::control::Cast;
+use quayside_cluster::control::Assignment;
 use quayside_world::{Bounds, Tick, Venue, metres};
 use serde::Serialize;
 
@@ -15,7 +15,8 @@ pub struct Board {
     pub source: Source,
     pub venue: FloorPlan,
     /// By lot: its owner, and then its understudies.
-    pub cast: Vec<Vec<String>>,
+    #[serde(rename = "cast")]
+    pub assignment: Vec<Vec<String>>,
     pub parts: Vec<Part>,
     pub past: Past,
 }
@@ -75,15 +76,19 @@ impl FloorPlan {
     }
 }
 
-pub fn names(cast: &Cast) -> Vec<Vec<String>> {
-    cast.roles.iter().map(|role| role.nodes().map(|node| Address::Sim(node).to_string()).collect()).collect()
+pub fn names(assignment: &Assignment) -> Vec<Vec<String>> {
+    assignment
+        .by_lot
+        .iter()
+        .map(|assigned| assigned.nodes().map(|node| Address::Sim(node).to_string()).collect())
+        .collect()
 }
 
 pub const REBUILT: &str = "A barrier has changed";
 
 /// The news of each lot that has another owner.
-pub fn recastings(old: &Cast, new: &Cast) -> Vec<String> {
-    let owners = old.lots().zip(&new.roles).map(|((lot, old), new)| (lot.0, old.owner, new.owner));
+pub fn reassignments(old: &Assignment, new: &Assignment) -> Vec<String> {
+    let owners = old.lots().zip(&new.by_lot).map(|((lot, old), new)| (lot.0, old.owner, new.owner));
     let news =
         |(lot, old, new)| format!("{} takes lot {lot} over from {}", Address::Sim(new), Address::Sim(old));
     owners.filter(|(_, old, new)| old != new).map(news).collect()

@@ -58,7 +58,7 @@ impl Chronicle {
     pub fn hear(&mut self, part: Address, at: Time, event: &Event) {
         match (part, event) {
             (Address::Log(group, _), &Event::Sealed { tick }) => {
-                // A lane reports a tick only once it has the orders of a later one.
+                // A lane reports a tick only once it has the events of a later one.
                 let waiter = if group == Group::Control { tick - HORIZON } else { tick };
                 keep_first(&mut self.passage(waiter).sealed, group, at);
             }

@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use quayside_cluster::control::LotId;
-use quayside_cluster::message::{Deposit, Survey};
+use quayside_cluster::message::{CheckpointPart, Survey};
 use quayside_rehearsal::replay::Still;
 use quayside_world::{BodyId, Groups, Place, Tick, metres};
 
@@ -84,8 +84,8 @@ impl Overview {
     }
 
     /// Surveys do not carry pressure. Checkpoints do.
-    pub fn press(&mut self, deposits: &[Deposit]) {
-        for body in deposits.iter().flat_map(|deposit| deposit.bodies.iter()) {
+    pub fn press(&mut self, checkpoint_parts: &[CheckpointPart]) {
+        for body in checkpoint_parts.iter().flat_map(|checkpoint_part| checkpoint_part.bodies.iter()) {
             if let Some(index) = find(&self.dots, &body.id) {
                 self.dots[index as usize].newtons = body.squeeze() as u16;
             }

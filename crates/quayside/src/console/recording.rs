@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::control::{Cast, Orders, Role};
+use quayside_cluster::control::{Assignment, LotAssignment, TickEvents};
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::replay::{self, Projector, ReplayError};
 use quayside_server::{misuse, recorder};
@@ -28,13 +28,13 @@ pub struct Recording {
     index: Index,
 }
 
-/// What the orders say that no checkpoint does, each from the tick that says it.
+/// What the tick events say that no checkpoint does, each from the tick that says it.
 #[derive(Default)]
 struct Index {
     /// Of the latest generation, which is the one that is shown.
     opening: Tick,
     last: Tick,
-    casts: BTreeMap<Tick, Cast>,
+    assignments: BTreeMap<Tick, Assignment>,
     venues: BTreeMap<Tick, Venue>,
     digests: BTreeMap<Tick, Digest>,
     chronicle: Chronicle,
@@ -51,8 +51,8 @@ impl Recording {
 
     fn read(place: &Path) -> Result<Recording, ReplayError> {
         let (history, mut index) = (replay::open(place)?, Index::default());
-        let orders_of = |&(last, _): &(Tick, u64)| -> Result<Vec<Arc<Orders>>, ReplayError> {
-            Ok(history.segment(last)?.entries.into_iter().map(|entry| entry.orders).collect())
+        let tick_events_of = |&(last, _): &(Tick, u64)| -> Result<Vec<Arc<TickEvents>>, ReplayError> {
+            Ok(history.segment(last)?.entries.into_iter().map(|entry| entry.tick_events).collect())
         };
         let (mut segments, stretch) = (history.segments()?, history.stretches()?.pop());
         if let Some((stretch, cut)) =
@@ -60,25 +60,31 @@ impl Recording {
         {
             let (tick, venue) =
                 (stretch.start.0, history.state(stretch, stretch.start.0)?.checkpoint.venue.clone());
-            let (schedule, cast) = (Some(cut.schedule), Some(cut.cast.clone()));
-            index.note(&Orders { tick, schedule, cast, venue: Some(venue), ..Orders::default() });
+            let (schedule, assignment) = (Some(cut.schedule), Some(cut.assignment.clone()));
+            index.note(&TickEvents {
+                tick,
+                schedule,
+                assignment,
+                venue: Some(venue),
+                ..TickEvents::default()
+            });
         }
         index.opening = stretch.map_or(Tick::OPENING, |stretch| stretch.start.0);
         segments.retain(|&(last, _)| last > index.opening);
         for segments in segments.chunks(SEGMENTS_AT_ONCE) {
-            let orders: Result<Vec<_>, _> = segments.par_iter().map(orders_of).collect();
-            orders?.iter().flatten().for_each(|orders| index.note(orders));
+            let tick_events: Result<Vec<_>, _> = segments.par_iter().map(tick_events_of).collect();
+            tick_events?.iter().flatten().for_each(|tick_events| index.note(tick_events));
         }
         Ok(Recording { projector: Projector::new(history)?.into(), index })
     }
 
     fn board(&self, tick: Tick) -> anyhow::Result<Reply> {
-        let cast = in_force(&self.index.casts, tick).cloned().unwrap_or_default();
-        let nodes = BTreeSet::from_iter(cast.roles.iter().flat_map(Role::nodes));
+        let assignment = in_force(&self.index.assignments, tick).cloned().unwrap_or_default();
+        let nodes = BTreeSet::from_iter(assignment.by_lot.iter().flat_map(LotAssignment::nodes));
         Ok(Reply::json(&Board {
             source: Source::Recording { last: self.last() },
             venue: FloorPlan::of(in_force(&self.index.venues, tick).context("the history has no venue")?),
-            cast: board::names(&cast),
+            assignment: board::names(&assignment),
             parts: nodes.into_iter().map(|node| Part::new(Address::Sim(node), Health::Unknown)).collect(),
             past: self.index.chronicle.past(tick),
         }))
@@ -110,27 +116,31 @@ impl Route for Recording {
 }
 
 impl Index {
-    fn note(&mut self, orders: &Orders) {
-        let (tick, mut news) = (orders.tick, Vec::new());
+    fn note(&mut self, tick_events: &TickEvents) {
+        let (tick, mut news) = (tick_events.tick, Vec::new());
         self.last = tick;
-        news.extend(orders.calls.iter().map(ToString::to_string));
-        self.digests.extend(orders.announced.iter().copied());
+        news.extend(tick_events.calls.iter().map(ToString::to_string));
+        self.digests.extend(tick_events.announced.iter().copied());
         news.extend(
-            orders
+            tick_events
                 .cues
                 .iter()
                 .map(|cue| format!("Cue for tick {}: {} {}", cue.says.tick, cue.says.topic, cue.says.data)),
         );
-        orders.schedule.into_iter().for_each(|schedule| self.chronicle.keep_time_by(schedule));
-        if let Some(cast) = &orders.cast {
-            news.extend(in_force(&self.casts, tick).into_iter().flat_map(|old| board::recastings(old, cast)));
-            self.casts.insert(tick, cast.clone());
+        tick_events.schedule.into_iter().for_each(|schedule| self.chronicle.keep_time_by(schedule));
+        if let Some(assignment) = &tick_events.assignment {
+            news.extend(
+                in_force(&self.assignments, tick)
+                    .into_iter()
+                    .flat_map(|old| board::reassignments(old, assignment)),
+            );
+            self.assignments.insert(tick, assignment.clone());
         }
-        if let Some(venue) = &orders.venue {
+        if let Some(venue) = &tick_events.venue {
             news.extend(in_force(&self.venues, tick).map(|_| board::REBUILT.to_owned()));
             self.venues.insert(tick, venue.clone());
         }
-        if let bodies @ 1.. = orders.handoffs.iter().map(|handoff| handoff.bodies.len() as u32).sum() {
+        if let bodies @ 1.. = tick_events.handoffs.iter().map(|handoff| handoff.bodies.len() as u32).sum() {
             self.chronicle.handed_off(tick, bodies);
         }
         let at = self.chronicle.start_of(tick).unwrap_or_default();

@@ -78,8 +78,8 @@ impl Crowd {
         if self.playing.as_ref().is_some_and(|playing| playing.songs.contains(&(song, first))) {
             return Ok(());
         }
-        let Ok(notice) = self.operator.notice() else { return Ok(()) };
-        let (began, beat) = (notice.schedule.start_of(first), 60.0 / f64::from(Song::nth(song).bpm));
+        let Ok(cluster_state) = self.operator.cluster_state() else { return Ok(()) };
+        let (began, beat) = (cluster_state.schedule.start_of(first), 60.0 / f64::from(Song::nth(song).bpm));
         let missed_s = ((wall_time() + COUNT_IN).since(began).as_secs_f64() / beat).ceil() * beat;
         if missed_s > f64::from(SONG_S) - LEAST_LEFT_S {
             return Ok(());

@@ -40,11 +40,11 @@ fn parts_start_on_full_disks_and_nothing_is_lost_when_all_are_killed_later() {
         assert_eq!(show.launcher.reap(), []);
     }
 
-    let keepers = Vec::from_iter(config.parts.keys().copied().filter(|part| part.has_disk()));
-    keepers.iter().for_each(|&part| show.launcher.kill(part));
-    keepers.iter().for_each(|&part| show.launcher.start(part).unwrap());
+    let timekeepers = Vec::from_iter(config.parts.keys().copied().filter(|part| part.has_disk()));
+    timekeepers.iter().for_each(|&part| show.launcher.kill(part));
+    timekeepers.iter().for_each(|&part| show.launcher.start(part).unwrap());
     show.play_on();
-    assert!(keepers.iter().all(|&part| !show.log_of(part).contains("corrupt")));
+    assert!(timekeepers.iter().all(|&part| !show.log_of(part).contains("corrupt")));
     show.close();
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::address::{GateId, NodeId};
-use quayside_cluster::message::PullOrders;
+use quayside_cluster::message::PullControl;
 use quayside_server::archive::History;
 use quayside_server::config::Size;
 use quayside_server::mesh::Mesh;
@@ -53,9 +53,9 @@ fn a_node_and_a_gate_are_added_take_work_and_are_drained_with_no_input_lost() {
         }
     }
     assert!(show.status(gate).players > 0);
-    // So few bodies need one owner. The newcomer is cast when the first goes, and owns when the second does.
+    // So few bodies need one owner. The newcomer is assigned when the first goes, and owns when the second does.
     let operator = show.operator();
-    let lot = || operator.notice().unwrap().cast.roles[0].clone();
+    let lot = || operator.cluster_state().unwrap().assignment.by_lot[0].clone();
     for _ in 0..10 {
         let owner = lot().owner;
         if owner != node {
@@ -181,14 +181,14 @@ fn replicas_with_flipped_bytes_recover_from_their_peers_and_never_answer_wrongly
     show.close();
 }
 
-/// Asks a control replica for the notice, over and over, until it is answered or `enough`.
+/// Asks a control replica for the cluster state, over and over, until it is answered or `enough`.
 fn is_answered(config: &Config, hello: Hello, enough: impl Fn() -> bool) -> bool {
     let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(16));
     let (mut mesh, mut inbox) = (Mesh::open_as(config, hello, poll.registry()).unwrap(), Vec::new());
     wait_until("it is answered or refused", || {
-        mesh.send([(part("control-0"), PullOrders { notice: 0, from: None, cues: None }.into())]);
+        mesh.send([(part("control-0"), PullControl { cluster_state: 0, from: None, cues: None }.into())]);
         poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
-        events.iter().for_each(|event| mesh.notice(event));
+        events.iter().for_each(|event| mesh.handle_event(event));
         mesh.receive(&mut inbox);
         !inbox.is_empty() || enough()
     });

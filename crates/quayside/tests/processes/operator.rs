@@ -55,7 +55,7 @@ fn nothing_is_done_or_shown_without_the_operators_token() {
 
         up.join().await;
         let operator = operator(up);
-        assert_eq!(*operator.notice().unwrap().venue, up.config.venue);
+        assert_eq!(*operator.cluster_state().unwrap().venue, up.config.venue);
         assert!(operator.ask_all(|part| !operator.status(part).unwrap().draining).into_values().all(|it| it));
     });
 }
@@ -97,16 +97,16 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
         operate(&up.config, "add-barrier 1 1 2 2 --height 1").unwrap();
         operate(&up.config, &format!("move-barrier 1 {}", rect.map(|it| it.to_string()).join(" "))).unwrap();
         let barrier = Block { rect: Bounds::from_metres(rect), height: units(1.0) };
-        let later = operator.notice().unwrap().kept.tick + 120;
+        let later = operator.cluster_state().unwrap().kept.tick + 120;
         let pushed = final_state(&mut client, body, later).await;
-        let ground = Ground::new(&operator.notice().unwrap().venue);
+        let ground = Ground::new(&operator.cluster_state().unwrap().venue);
         assert!(ground.depth_in_solid(&standing) > units(0.1));
         assert!(ground.depth_in_solid(&pushed) < units(0.01), "the barrier is not solid");
-        wait_until("it is archived", || operator.notice().unwrap().archived > later + 120);
+        wait_until("it is archived", || operator.cluster_state().unwrap().archived > later + 120);
 
         with_history(up, |history| {
             let mut venues = Vec::new();
-            let note = |step: replay::Step| venues.extend(step.entry.orders.venue.clone());
+            let note = |step: replay::Step| venues.extend(step.entry.tick_events.venue.clone());
             let outcome = replay::replay(&history, replay::Options::default(), note).unwrap();
             assert_eq!((venues.len(), venues[2].blocks[1]), (3, barrier));
             assert_eq!((outcome.mismatches, outcome.ticks > later.0), (0, true));
@@ -118,7 +118,7 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
 fn seeking_in_any_order_shows_what_a_replay_from_the_start_does() {
     with_venue(async |up| {
         let (operator, (client, _)) = (operator(up), up.join().await);
-        while operator.notice().unwrap().archived < Tick(420) {
+        while operator.cluster_state().unwrap().archived < Tick(420) {
             act(&client).await;
         }
         with_history(up, |history| {
@@ -137,10 +137,10 @@ fn seeking_in_any_order_shows_what_a_replay_from_the_start_does() {
 }
 
 #[test]
-fn a_drained_node_leaves_the_cast_until_it_is_restarted_and_the_last_two_cannot_be_drained() {
+fn a_drained_node_leaves_the_assignment_until_it_is_restarted_and_the_last_two_cannot_be_drained() {
     with_nodes(3, async |up| {
         let (operator, (mut client, body)) = (operator(up), up.join().await);
-        let lot = || operator.notice().unwrap().cast.roles[0].clone();
+        let lot = || operator.cluster_state().unwrap().assignment.by_lot[0].clone();
         let drained = lot().owner;
         operate(&up.config, &format!("drain sim-{}", drained.0)).unwrap();
         let acted = act(&client).await;

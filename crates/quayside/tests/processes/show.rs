@@ -124,7 +124,7 @@ impl Show {
     /// Returns once every player has had ten more inputs accepted, and a later checkpoint is kept.
     pub fn play_on(&self) {
         let counts = || self.players.iter().map(|player| player.accepted.load(Ordering::Relaxed));
-        let kept = || self.operator().notice().map(|notice| notice.kept.tick);
+        let kept = || self.operator().cluster_state().map(|cluster_state| cluster_state.kept.tick);
         let (counted, was_kept) = (Vec::from_iter(counts()), kept().unwrap_or_default());
         wait_until("everyone has played on", || counts().zip(&counted).all(|(now, then)| now >= then + 10));
         wait_until("a checkpoint is kept", || kept().is_ok_and(|kept| kept > was_kept));
@@ -139,7 +139,9 @@ impl Show {
         let told = BTreeMap::from_iter(visits.iter().map(|visit| (visit.body, visit.accepted.clone())));
         let last = *told.values().flatten().max().unwrap();
         // A digest is logged a second or two after its tick.
-        wait_until("it is archived", || self.operator().notice().is_ok_and(|it| it.archived > last + 90));
+        wait_until("it is archived", || {
+            self.operator().cluster_state().is_ok_and(|it| it.archived > last + 90)
+        });
         assert_eq!(self.launcher.reap(), []);
         for kept_out in visits.iter().filter_map(|visit| visit.kept_out.as_ref()) {
             assert!(self.declared_overload(kept_out), "a player was turned away by a venue with room");
@@ -151,7 +153,7 @@ impl Show {
                 .inputs
                 .iter()
                 .filter(|input| !input.is_lapse())
-                .for_each(|input| logged.entry(input.body).or_default().push(entry.orders.tick));
+                .for_each(|input| logged.entry(input.body).or_default().push(entry.tick_events.tick));
         };
         let history = History::of(&self.launcher.config).unwrap();
         assert_eq!(replay::replay(&history, replay::Options::default(), note).unwrap().mismatches, 0);

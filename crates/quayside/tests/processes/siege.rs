@@ -82,8 +82,8 @@ fn a_gates_key_does_not_close_the_doors_and_the_attempt_is_counted() {
                 .map(|replica| (replica, Call::by_operator(1, Action::Doors { closed: true }).into())),
         );
         poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
-        events.iter().for_each(|event| thief.notice(event));
+        events.iter().for_each(|event| thief.handle_event(event));
         thief.receive(&mut Vec::new());
     }
-    assert!(!operator.notice().unwrap().closed);
+    assert!(!operator.cluster_state().unwrap().closed);
 }

@@ -62,8 +62,10 @@ fn an_empty_venue_stops_storing_files_and_still_replays_upgrades_and_restores() 
     let idle_through = loop {
         let before = archived(&up.config);
         wait_until("more is archived", || archived(&up.config) > before);
-        if let Some(notice) = operator.notice().ok().filter(|it| it.archived >= it.head.stored() + 120) {
-            break notice.archived;
+        if let Some(cluster_state) =
+            operator.cluster_state().ok().filter(|it| it.archived >= it.head.stored() + 120)
+        {
+            break cluster_state.archived;
         }
         assert!(before < Tick(10 * STORED_AFTER_ACTIVITY), "the venue is never idle");
     };

@@ -51,8 +51,13 @@ fn run_briefly(folder: &Path) -> Lineage {
     let operator = Operator::new(up.config.clone()).unwrap();
     let stamp = |part| Stamp::lineage_in(&folder.join(format!("show/parts/{part}")));
     let parts = Vec::from_iter(up.config.parts.keys().filter(|part| part.has_disk()));
-    let logged =
-        || operator.notice().ok().map(|notice| notice.lineage).filter(|it| it.starts > earlier.starts);
+    let logged = || {
+        operator
+            .cluster_state()
+            .ok()
+            .map(|cluster_state| cluster_state.lineage)
+            .filter(|it| it.starts > earlier.starts)
+    };
     wait_until("all are stamped", || {
         parts.iter().all(|part| stamp(part).is_some() && stamp(part) == logged())
     });
@@ -92,7 +97,10 @@ fn a_folder_of_another_world_or_of_a_copy_that_has_gone_on_is_refused_by_name_an
 }
 
 pub fn archived(config: &Config) -> Tick {
-    Operator::new(config.clone()).unwrap().notice().map_or(Tick::OPENING, |notice| notice.archived)
+    Operator::new(config.clone())
+        .unwrap()
+        .cluster_state()
+        .map_or(Tick::OPENING, |cluster_state| cluster_state.archived)
 }
 
 fn wait_for_more_history(config: &Config) {
@@ -123,13 +131,15 @@ fn a_backup_that_is_tried_out_leaves_productions_store_alone_until_an_operator_g
     config.save().unwrap();
     let up = Up::start(&live, 2);
     wait_for_more_history(&up.config);
-    let ours = Operator::new(up.config.clone()).unwrap().notice().unwrap().lineage;
+    let ours = Operator::new(up.config.clone()).unwrap().cluster_state().unwrap().lineage;
     up.stop(Signal::INT);
 
     copy(&live, &trial);
     let (before, up) = (contents(&store), Up::start(&trial, 2));
-    let (said, theirs) =
-        (refusal_of_the_store(&up.config), Operator::new(up.config.clone()).unwrap().notice().unwrap());
+    let (said, theirs) = (
+        refusal_of_the_store(&up.config),
+        Operator::new(up.config.clone()).unwrap().cluster_state().unwrap(),
+    );
     assert!([ours, theirs.lineage].iter().all(|it| said.contains(&it.cluster.to_string())), "{said}");
     up.stop(Signal::INT);
     assert!(contents(&store) == before);

@@ -89,17 +89,17 @@ impl Performance {
     /// Plays the script, and then listens until every input has its answer, for half a minute at most.
     /// `progress` is shown the record so far, once a second.
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
-        let (clock, cast) = (Clock::start(), self.cast());
-        let scribe = Scribe::new(self.blank_record(cast.len()));
+        let (clock, roles) = (Clock::start(), self.roles());
+        let scribe = Scribe::new(self.blank_record(roles.len()));
         thread::scope(|scope| {
-            let spawn = |cast| {
+            let spawn = |roles| {
                 let scribe = scribe.clone();
-                let perform = move || Troupe::new(self, cast, scribe, clock)?.perform();
+                let perform = move || Troupe::new(self, roles, scribe, clock)?.perform();
                 thread::Builder::new().name("bots".into()).spawn_scoped(scope, perform)
             };
-            let shares = cast.chunks(cast.len().div_ceil(self.threads_for(cast.len())).max(1));
+            let shares = roles.chunks(roles.len().div_ceil(self.threads_for(roles.len())).max(1));
             let mut threads = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
-            threads.extend(Raid::new(self, &cast).map(|raid| scope.spawn(move || raid.perform(clock))));
+            threads.extend(Raid::new(self, &roles).map(|raid| scope.spawn(move || raid.perform(clock))));
             let (mut second, mut cpu) = (0, cpu_micros());
             while !threads.iter().all(|thread| thread.is_finished()) {
                 thread::sleep(Duration::from_millis(20));
@@ -144,12 +144,12 @@ impl Performance {
     }
 
     /// This part's players, with those who first dial the same gate next to each other.
-    fn cast(&self) -> Vec<Role> {
+    fn roles(&self) -> Vec<Role> {
         let (of, gates) = ((self.of.get() - self.witnesses.parts) as usize, self.gates.len());
-        let mut cast = role::deal(&self.scenario);
-        cast.sort_by_key(|role| (role.first_gate(gates), role.player));
+        let mut roles = role::deal(&self.scenario);
+        roles.sort_by_key(|role| (role.first_gate(gates), role.player));
 
-        let (players, witnesses) = (cast.len(), (self.witnesses.players as usize).min(cast.len()));
+        let (players, witnesses) = (roles.len(), (self.witnesses.players as usize).min(roles.len()));
         let witnesses_before = |nth: usize| nth * witnesses / players;
         let part_of = |nth: usize, role: &Role| match witnesses_before(nth) {
             before if before < witnesses_before(nth + 1) => of + before % self.witnesses.parts as usize,
@@ -157,7 +157,7 @@ impl Performance {
             _ => nth * of / players,
         };
         let ours =
-            cast.into_iter().enumerate().filter(|(nth, role)| part_of(*nth, role) == self.part as usize);
+            roles.into_iter().enumerate().filter(|(nth, role)| part_of(*nth, role) == self.part as usize);
         ours.map(|(_, role)| role).collect()
     }
 

@@ -53,8 +53,8 @@ fn dial_every(abuse: Abuse) -> Option<Duration> {
 }
 
 impl<'a> Raid<'a> {
-    /// None if no cue of this cast calls for one.
-    pub fn new(performance: &'a Performance, cast: &[Role]) -> Option<Raid<'a>> {
+    /// None if no cue of these roles calls for one.
+    pub fn new(performance: &'a Performance, roles: &[Role]) -> Option<Raid<'a>> {
         let Performance { scenario, start, issuer, gates, .. } = performance;
         let raider = |role: &Role, cue: usize| {
             let cue = scenario.crowds[role.crowd].cues[cue];
@@ -71,7 +71,7 @@ impl<'a> Raid<'a> {
             })
         };
         let raiders = Vec::from_iter(
-            cast.iter().flat_map(|role| role.cues.iter().filter_map(move |&cue| raider(role, cue))),
+            roles.iter().flat_map(|role| role.cues.iter().filter_map(move |&cue| raider(role, cue))),
         );
         (!raiders.is_empty()).then(|| Raid {
             performance,

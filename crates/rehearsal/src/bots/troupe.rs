@@ -69,7 +69,7 @@ pub struct Troupe<'a> {
 impl<'a> Troupe<'a> {
     pub fn new(
         performance: &'a Performance,
-        cast: &[Role],
+        roles: &[Role],
         scribe: Arc<Scribe>,
         clock: Clock,
     ) -> io::Result<Troupe<'a>> {
@@ -81,10 +81,10 @@ impl<'a> Troupe<'a> {
             wheel: Wheel::new(clock.now().min(performance.start).0 / 1000),
             packet: Vec::new(),
         };
-        let mut cast: Vec<_> = cast.iter().collect();
-        cast.sort_by_key(|role| role.phase);
+        let mut roles: Vec<_> = roles.iter().collect();
+        roles.sort_by_key(|role| role.phase);
         let player = |(index, role): (u32, &Role)| Player::new(index, role, &backstage);
-        let players: Vec<_> = (0..).zip(cast).map(player).collect();
+        let players: Vec<_> = (0..).zip(roles).map(player).collect();
         let first_moments = players.iter().map(|player| player.moment(0)).collect();
         Ok(Troupe {
             clock,

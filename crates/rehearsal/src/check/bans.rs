@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use quayside_cluster::calls::Action;
-use quayside_cluster::control::Orders;
-use quayside_cluster::log::ORDERS_AFTER;
+use quayside_cluster::control::TickEvents;
+use quayside_cluster::log::SEAL_EVENTS_AFTER;
 use quayside_wire::{PlayerId, Time};
 use quayside_world::{BodyId, Tick};
 
@@ -25,29 +25,30 @@ pub struct LoggedBans {
 }
 
 impl LoggedBans {
-    pub fn follow(&mut self, orders: &Orders) {
-        for call in orders.calls.iter().filter(|call| call.refused.is_none()) {
+    pub fn follow(&mut self, tick_events: &TickEvents) {
+        for call in tick_events.calls.iter().filter(|call| call.refused.is_none()) {
             match call.action {
                 Action::Ban { player, .. } => {
-                    _ = self.banned.entry(player).or_insert((orders.tick, call.body))
+                    _ = self.banned.entry(player).or_insert((tick_events.tick, call.body))
                 }
                 Action::Unban { player } => _ = self.banned.remove(&player),
                 _ => {}
             }
         }
-        let banned = orders.players.iter().filter(|player| self.banned.contains_key(player));
-        self.joined_while_banned.extend(banned.map(|&player| (orders.tick, player)));
+        let banned = tick_events.players.iter().filter(|player| self.banned.contains_key(player));
+        self.joined_while_banned.extend(banned.map(|&player| (tick_events.tick, player)));
     }
 
-    /// For each of the scenario's bans: from when it was due until the orders that hold it were due to be sealed, and no gate sent that player
-    /// another frame or welcome. One that never reached the log takes until the end.
+    /// For each of the scenario's bans: from when it was due until the tick events that hold it were due to be
+    /// sealed, and no gate sent that player another frame or welcome. One that never reached the log takes until
+    /// the end.
     pub fn spans(&self, evidence: &Evidence, calendar: &Calendar) -> Vec<Range<Time>> {
         let span = |(player, at)| {
             let due = evidence.manifest.start + at;
             let logged = self
                 .banned
                 .get(&player)
-                .map_or(evidence.manifest.end, |&(tick, _)| calendar.start_of(tick) + ORDERS_AFTER);
+                .map_or(evidence.manifest.end, |&(tick, _)| calendar.start_of(tick) + SEAL_EVENTS_AFTER);
             let served = evidence.record.show.served_after_ban.get(&player).copied().unwrap_or(due);
             due..due.max(logged).max(served)
         };

@@ -124,7 +124,7 @@ mod tests {
             let venue = Arc::new((venue.clone(), Ground::new(venue)));
             Arc::new(State { bodies, berths: Vec::new(), venue })
         };
-        let (entry, starts) = (Entry { orders: Arc::default(), inputs: Vec::new() }, Default::default());
+        let (entry, starts) = (Entry { tick_events: Arc::default(), inputs: Vec::new() }, Default::default());
         let frame = Frame { entry, starts, before: state(before), after: state(after), touches: Vec::new() };
         Contacts::of(&frame, true).trespasses
     }

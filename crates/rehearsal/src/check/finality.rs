@@ -106,7 +106,7 @@ pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
     let (gates, undelivered) = (Vec::from_iter(stages.heard.keys().copied()), Delivery::default());
     let passage = |tick: Tick| {
         let due = walk.calendar.due(tick);
-        // A lane reports a tick only once it has the orders of a later one.
+        // A lane reports a tick only once it has the events of a later one.
         let needed = |group| if group == Group::Control { tick + HORIZON } else { tick };
         let sealed = last_of(stages.sealed.iter().map(|(&group, seals)| seals.reached(needed(group))));
         let stepped =

@@ -56,7 +56,7 @@ impl<'a> IslandWatch<'a> {
                 largest,
                 merges: churn.merges,
                 splits: churn.splits,
-                handoffs: frame.entry.orders.handoffs.iter().map(|handoff| handoff.bodies.len()).sum(),
+                handoffs: frame.entry.tick_events.handoffs.iter().map(|handoff| handoff.bodies.len()).sum(),
             });
         }
         if self.evidence.after_warmup().contains(&at)

@@ -1,13 +1,13 @@
 //! P6: every body is in exactly one lot in every tick, and that lot was stepped with just those bodies.
 //!
 //! The lots are worked out here from joins, handoffs and leaves alone, and only then compared with the
-//! rosters that the log states and with what the lanes say they stepped.
+//! member hashes that the log states and with what the lanes say they stepped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::Event;
-use quayside_cluster::control::{Cast, LotId, Orders, PlanId};
-use quayside_world::{BodyId, Roster, Tick};
+use quayside_cluster::control::{Assignment, LotId, PlanId, TickEvents};
+use quayside_world::{BodyId, MemberHash, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evidence;
@@ -23,8 +23,8 @@ pub struct Berth {
 #[derive(Default)]
 pub struct Ownership {
     berths: FxHashMap<BodyId, Berth>,
-    rosters: BTreeMap<LotId, Roster>,
-    cast: Cast,
+    member_hashes: BTreeMap<LotId, MemberHash>,
+    assignment: Assignment,
     /// For each tick from 1: its plan, and the size of each lot that has anyone.
     plans: Vec<(PlanId, Vec<(LotId, u32)>)>,
     /// When each body joined, and left.
@@ -44,41 +44,45 @@ impl Ownership {
         self.plan(tick).into_iter().flat_map(|(_, lots)| lots).map(|&(lot, _)| lot)
     }
 
-    /// Takes the next orders, and the number of bodies that the replay has after them.
-    pub fn follow(&mut self, orders: &Orders, replayed: usize) {
-        let tick = orders.tick;
-        self.shift_all(orders);
-        self.rosters.retain(|_, roster| !roster.is_empty());
-        let stated = BTreeMap::from_iter(orders.peopled().map(|lot| (lot, orders.roster(lot))));
-        if stated != self.rosters {
+    /// Takes the next tick's events, and the number of bodies that the replay has after them.
+    pub fn follow(&mut self, tick_events: &TickEvents, replayed: usize) {
+        let tick = tick_events.tick;
+        self.shift_all(tick_events);
+        self.member_hashes.retain(|_, member_hash| !member_hash.is_empty());
+        let stated =
+            BTreeMap::from_iter(tick_events.peopled().map(|lot| (lot, tick_events.member_hash(lot))));
+        if stated != self.member_hashes {
             self.breach(format!(
-                "the rosters of tick {tick} are not what joins, handoffs and leaves add up to"
+                "the member hashes of tick {tick} are not what joins, handoffs and leaves add up to"
             ));
         }
         if self.berths.len() != replayed {
             self.breach(format!("in tick {tick}, {} bodies have a lot, of {replayed}", self.berths.len()));
         }
-        if let Some(cast) = &orders.cast {
-            self.cast = cast.clone();
+        if let Some(assignment) = &tick_events.assignment {
+            self.assignment = assignment.clone();
         }
-        let owners =
-            BTreeSet::from_iter(self.rosters.keys().map(|&lot| self.cast.role(lot).map(|role| role.owner)));
+        let owners = BTreeSet::from_iter(
+            self.member_hashes.keys().map(|&lot| self.assignment.of(lot).map(|assigned| assigned.owner)),
+        );
         if owners.contains(&None) {
             self.breach(format!("in tick {tick}, a lot has bodies and no owner"));
         }
         self.most_owners = self.most_owners.max(owners.len());
         self.most_bodies = self.most_bodies.max(replayed);
-        self.plans
-            .push((orders.plan, self.rosters.iter().map(|(&lot, roster)| (lot, roster.count)).collect()));
+        self.plans.push((
+            tick_events.plan,
+            self.member_hashes.iter().map(|(&lot, member_hash)| (lot, member_hash.count)).collect(),
+        ));
     }
 
-    fn shift_all(&mut self, orders: &Orders) {
-        let joins = orders.joins.iter().map(|join| (join.body, None, Some(join.lot)));
-        let leaves = orders.leaves.iter().map(|&(body, lot)| (body, Some(lot), None));
-        let handoffs = orders.handoffs.iter();
+    fn shift_all(&mut self, tick_events: &TickEvents) {
+        let joins = tick_events.joins.iter().map(|join| (join.body, None, Some(join.lot)));
+        let leaves = tick_events.leaves.iter().map(|&(body, lot)| (body, Some(lot), None));
+        let handoffs = tick_events.handoffs.iter();
         let handoffs =
             handoffs.flat_map(|it| it.bodies.iter().map(|&body| (body, Some(it.giver), Some(it.taker))));
-        let (tick, mut named) = (orders.tick, FxHashSet::default());
+        let (tick, mut named) = (tick_events.tick, FxHashSet::default());
         for (body, from, to) in handoffs.chain(joins).chain(leaves) {
             let reused = from.is_none() && self.stays.contains_key(&body);
             let now = self.berth(body).map(|berth| berth.lot);
@@ -92,15 +96,17 @@ impl Ownership {
     }
 
     fn shift(&mut self, tick: Tick, body: BodyId, to: Option<LotId>) {
-        if let Some(roster) = self.berths.remove(&body).and_then(|it| self.rosters.get_mut(&it.lot)) {
-            *roster = *roster - body;
+        if let Some(member_hash) =
+            self.berths.remove(&body).and_then(|it| self.member_hashes.get_mut(&it.lot))
+        {
+            *member_hash = *member_hash - body;
         }
         let (joined, left) = self.stays.entry(body).or_insert((tick, None));
         *left = to.is_none().then_some(tick);
         if let Some(lot) = to {
             self.berths.insert(body, Berth { lot, joined: *joined });
-            let roster = self.rosters.entry(lot).or_default();
-            *roster = *roster + body;
+            let member_hash = self.member_hashes.entry(lot).or_default();
+            *member_hash = *member_hash + body;
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_cluster::control::Orders;
+use quayside_cluster::control::TickEvents;
 use quayside_wire::{Cue, MAX_PERFORMERS, Time};
 use quayside_world::{BodyId, PlayerRole, TICKS_PER_SECOND, Tick};
 
@@ -23,7 +23,7 @@ const TO_GET_IT_LATE: Duration = Duration::from_secs(10);
 pub struct Programme {
     /// Each with the ticks in which they were in the venue.
     performers: BTreeMap<BodyId, Range<Tick>>,
-    /// Each with the tick whose orders hold it.
+    /// Each with the tick whose events hold it.
     cues: Vec<(Tick, Cue)>,
 }
 
@@ -37,13 +37,13 @@ pub struct Shown {
 }
 
 impl Programme {
-    pub fn follow(&mut self, orders: &Orders) {
-        let joins = orders.joins.iter().filter(|join| join.role == PlayerRole::Performer);
-        self.performers.extend(joins.map(|join| (join.body, orders.tick..Tick(u64::MAX))));
-        for (body, _) in &orders.leaves {
-            self.performers.get_mut(body).into_iter().for_each(|stay| stay.end = orders.tick);
+    pub fn follow(&mut self, tick_events: &TickEvents) {
+        let joins = tick_events.joins.iter().filter(|join| join.role == PlayerRole::Performer);
+        self.performers.extend(joins.map(|join| (join.body, tick_events.tick..Tick(u64::MAX))));
+        for (body, _) in &tick_events.leaves {
+            self.performers.get_mut(body).into_iter().for_each(|stay| stay.end = tick_events.tick);
         }
-        self.cues.extend(orders.cues.iter().map(|cue| (orders.tick, cue.clone())));
+        self.cues.extend(tick_events.cues.iter().map(|cue| (tick_events.tick, cue.clone())));
     }
 
     pub fn shown(

@@ -227,7 +227,7 @@ fn run(evidence: &Evidence) -> Run {
     }
 }
 
-/// Orders and checkpoints included.
+/// Tick events and checkpoints included.
 fn archive_bytes(evidence: &Evidence) -> Option<u64> {
     let files = [evidence.history.segments().ok()?, evidence.history.checkpoints().ok()?];
     Some(files.iter().flatten().map(|&(_, bytes)| bytes).sum())

@@ -45,7 +45,7 @@ pub struct State {
 /// When each tick starts, by the log.
 #[derive(Clone, Debug, Default)]
 pub struct Calendar {
-    /// Each schedule, and the tick whose orders brought it in.
+    /// Each schedule, and the tick whose events brought it in.
     pub schedules: Vec<(Tick, Schedule)>,
 }
 
@@ -87,8 +87,8 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         let stepper = scope.spawn(move || Framer::run(evidence, &sender));
         let batches = std::iter::repeat_with(|| Vec::from_iter(frames.iter().take(BATCH)));
         for batch in batches.take_while(|batch| !batch.is_empty()) {
-            batch.iter().for_each(|frame| programme.follow(&frame.entry.orders));
-            batch.iter().for_each(|frame| bans.follow(&frame.entry.orders));
+            batch.iter().for_each(|frame| programme.follow(&frame.entry.tick_events));
+            batch.iter().for_each(|frame| bans.follow(&frame.entry.tick_events));
             rayon::scope(|tasks| {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
@@ -137,8 +137,8 @@ impl Framer {
 
     fn frame(&mut self, Step { entry, touches, world }: Step) -> Frame {
         self.digests.push(world.digest());
-        self.calendar.schedules.extend(entry.orders.schedule.map(|schedule| (world.tick(), schedule)));
-        self.ownership.follow(&entry.orders, world.bodies().len());
+        self.calendar.schedules.extend(entry.tick_events.schedule.map(|schedule| (world.tick(), schedule)));
+        self.ownership.follow(&entry.tick_events, world.bodies().len());
         let after = Arc::new(State {
             bodies: world.bodies().to_vec(),
             berths: world
@@ -146,7 +146,7 @@ impl Framer {
                 .iter()
                 .map(|body| self.ownership.berth(body.id).unwrap_or_default())
                 .collect(),
-            venue: if entry.orders.venue.is_some() {
+            venue: if entry.tick_events.venue.is_some() {
                 ground(world.venue())
             } else {
                 self.state.venue.clone()
@@ -173,7 +173,7 @@ impl Walk<'_> {
 
 impl Frame {
     pub fn tick(&self) -> Tick {
-        self.entry.orders.tick
+        self.entry.tick_events.tick
     }
 }
 

@@ -26,7 +26,7 @@ use crate::run::Stage;
 use crate::scenario::{Harm, Scenario, Target};
 
 const REWIND_BY: Duration = Duration::from_secs(10);
-/// A plan goes into orders that are sealed 200 ms or more before their tick can be final. One that we
+/// A plan goes into tick events that are sealed 200 ms or more before their tick can be final. One that we
 /// learn of later than this is let pass, so that a strike is certain to come first.
 const PROPOSAL_IS_FRESH: Duration = Duration::from_millis(100);
 /// While a fault waits for a handoff, or for a leader to hit.

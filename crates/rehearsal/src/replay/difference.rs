@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use quayside_cluster::archive::Snapshot;
+use quayside_cluster::archive::FullCheckpoint;
 use quayside_world::{Body, BodyId, Tick, World};
 
 /// How an archived checkpoint differs from the replay of its tick.
@@ -17,7 +17,7 @@ pub struct Difference {
 }
 
 impl Difference {
-    pub(super) fn between(archived: &Snapshot, replayed: &World) -> Option<Difference> {
+    pub(super) fn between(archived: &FullCheckpoint, replayed: &World) -> Option<Difference> {
         let mut sides = BTreeMap::<BodyId, (Vec<&Body>, Option<&Body>)>::new();
         for body in archived.lots.iter().flat_map(|(_, bodies)| bodies.iter()) {
             sides.entry(body.id).or_default().0.push(body);

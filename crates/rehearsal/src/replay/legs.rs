@@ -18,7 +18,7 @@ const LEGS_IN_HAND: usize = 4;
 /// What came of stepping one leg.
 #[derive(Default)]
 struct Leg {
-    /// Each tick's digest, and those that its orders record.
+    /// Each tick's digest, and those that its events record.
     ticks: Vec<(Digest, Vec<(Tick, Digest)>)>,
     /// How the checkpoint at its end differs: in its bodies, or else in its venue or digest.
     difference: Option<Difference>,
@@ -32,8 +32,11 @@ pub fn replay_side_by_side(
     options: Options,
     mut export: Option<Export>,
 ) -> Result<Outcome, ReplayError> {
-    each_stretch(history, options, |stretch, landmarks, ledger| {
-        let ends = landmarks.iter().copied().filter(|&tick| ledger.compared < tick && tick <= stretch.last);
+    each_stretch(history, options, |stretch, history_checkpoints, ledger| {
+        let ends = history_checkpoints
+            .iter()
+            .copied()
+            .filter(|&tick| ledger.compared < tick && tick <= stretch.last);
         let starts = Vec::from_iter([ledger.compared].into_iter().chain(ends));
         let legs = Vec::from_iter(
             starts.iter().enumerate().map(|(nth, &start)| (start, starts.get(nth + 1).copied())),
@@ -65,7 +68,7 @@ impl Leg {
         for segment in segments.by_ref().take(count) {
             for entry in segment?.0.entries {
                 step(&mut world, &entry, options.pieces)?;
-                leg.ticks.push((world.digest(), entry.orders.announced.clone()));
+                leg.ticks.push((world.digest(), entry.tick_events.announced.clone()));
                 rows.iter_mut().try_for_each(|rows| rows.add(&world))?;
             }
         }

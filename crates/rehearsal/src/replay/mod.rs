@@ -106,8 +106,8 @@ pub fn replay(
     options: Options,
     mut watch: impl FnMut(Step),
 ) -> Result<Outcome, ReplayError> {
-    each_stretch(history, options, |stretch, landmarks, ledger| {
-        replay_stretch(history, stretch, landmarks, options, ledger, &mut watch)
+    each_stretch(history, options, |stretch, history_checkpoints, ledger| {
+        replay_stretch(history, stretch, history_checkpoints, options, ledger, &mut watch)
     })
 }
 
@@ -118,7 +118,7 @@ fn each_stretch(
     mut replay: impl FnMut(&Stretch, &[Tick], &mut Ledger) -> Result<u64, ReplayError>,
 ) -> Result<Outcome, ReplayError> {
     let began = Instant::now();
-    let landmarks = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
+    let history_checkpoints = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
     let (mut outcome, mut stepped, stretches) = (Outcome::default(), 0, history.stretches()?);
     let first = stretches.iter().rposition(|stretch| stretch.start.0 <= options.from).unwrap_or_default();
     for (nth, stretch) in stretches.iter().enumerate().skip(first) {
@@ -126,10 +126,15 @@ fn each_stretch(
             .notes
             .extend(stretch.opening.as_ref().map(|it| format!("At tick {}: {}", it.tick, it.account)));
         if stretch.is_replayable() {
-            let (start, landmarks) =
-                sound_landmarks(history, stretch, &landmarks, options.from, &mut outcome.notes);
+            let (start, history_checkpoints) = sound_history_checkpoints(
+                history,
+                stretch,
+                &history_checkpoints,
+                options.from,
+                &mut outcome.notes,
+            );
             let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome };
-            stepped += replay(stretch, &landmarks, &mut ledger)?;
+            stepped += replay(stretch, &history_checkpoints, &mut ledger)?;
             outcome = ledger.outcome;
         } else if nth + 1 < stretches.len() {
             outcome.notes.push(format!("{}.", ReplayError::rules_of(stretch)));
@@ -142,7 +147,7 @@ fn each_stretch(
 }
 
 /// Where to start for a replay from `from`, and the checkpoints after that. History can do without one that is damaged.
-fn sound_landmarks(
+fn sound_history_checkpoints(
     history: &History,
     stretch: &Stretch,
     all: &[Tick],
@@ -166,7 +171,7 @@ fn sound_landmarks(
 fn replay_stretch(
     history: &History,
     stretch: &Stretch,
-    landmarks: &[Tick],
+    history_checkpoints: &[Tick],
     options: Options,
     ledger: &mut Ledger,
     watch: &mut impl FnMut(Step),
@@ -178,8 +183,8 @@ fn replay_stretch(
         for segment in segments {
             for entry in segment?.0.entries {
                 let touches = step(&mut world, &entry, options.pieces)?;
-                ledger.enter(world.digest(), &entry.orders.announced);
-                if landmarks.binary_search(&world.tick()).is_ok() {
+                ledger.enter(world.digest(), &entry.tick_events.announced);
+                if history_checkpoints.binary_search(&world.tick()).is_ok() {
                     ledger.note(Difference::between(&history.state(stretch, world.tick())?, &world));
                 }
                 watch(Step { entry, touches, world: &world });
@@ -190,24 +195,29 @@ fn replay_stretch(
 }
 
 fn world_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<World, ReplayError> {
-    let snapshot = history.state(stretch, tick)?;
-    let bodies = snapshot.lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()).collect();
-    Ok(World::restore(tick, snapshot.checkpoint.digest, snapshot.checkpoint.venue.clone(), bodies))
+    let full_checkpoint = history.state(stretch, tick)?;
+    let bodies = full_checkpoint.lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()).collect();
+    Ok(World::restore(
+        tick,
+        full_checkpoint.checkpoint.digest,
+        full_checkpoint.checkpoint.venue.clone(),
+        bodies,
+    ))
 }
 
 fn step(
     world: &mut World,
-    Entry { orders, inputs }: &Entry,
+    Entry { tick_events, inputs }: &Entry,
     pieces: Option<usize>,
 ) -> Result<Vec<Touch>, ReplayError> {
-    if orders.tick != world.tick().next() {
+    if tick_events.tick != world.tick().next() {
         return Err(ReplayError::Gap(world.tick().next()));
     }
     // A log that lets a body in twice is wrong. That shows as a mismatch, and need not end the replay.
-    let mut joins = Vec::from_iter(orders.joins.iter().map(|join| join.newcomer()));
+    let mut joins = Vec::from_iter(tick_events.joins.iter().map(|join| join.newcomer()));
     joins.retain(|body| world.body(body.id).is_none());
     joins.dedup_by_key(|body| body.id);
-    let leaves: Vec<BodyId> = orders.leaves.iter().map(|&(body, _)| body).collect();
+    let leaves: Vec<BodyId> = tick_events.leaves.iter().map(|&(body, _)| body).collect();
 
     let pieces = pieces.map(|count| {
         let (mut pieces, ground) = (Piece::cut(world.bodies(), count), world.ground());
@@ -222,8 +232,8 @@ fn step(
     moved.act(Events {
         joins: &joins,
         leaves: &leaves,
-        relocations: &orders.relocated(),
-        venue: orders.venue.as_ref(),
+        relocations: &tick_events.relocated(),
+        venue: tick_events.venue.as_ref(),
         inputs,
     });
     Ok(touches)
@@ -238,7 +248,7 @@ struct Ledger {
 }
 
 impl Ledger {
-    /// Takes the next tick's digest, and the earlier ones that its orders record.
+    /// Takes the next tick's digest, and the earlier ones that its events record.
     fn enter(&mut self, replayed: Digest, announced: &[(Tick, Digest)]) {
         self.waiting.push_back(replayed);
         announced.iter().for_each(|&(tick, digest)| self.compare(tick, digest));

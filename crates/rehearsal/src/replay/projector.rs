@@ -11,7 +11,7 @@ use super::{ReplayError, step, world_at};
 pub struct Projector {
     history: History,
     stretch: Stretch,
-    landmarks: Vec<Tick>,
+    history_checkpoints: Vec<Tick>,
     world: World,
     lots: FxHashMap<BodyId, LotId>,
     /// The rest of the segment in hand.
@@ -32,7 +32,7 @@ impl Projector {
     pub fn new(history: History) -> Result<Projector, ReplayError> {
         let stretch = history.last_stretch()?;
         let mut projector = Projector {
-            landmarks: history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect(),
+            history_checkpoints: history.checkpoints()?.into_iter().map(|(tick, _)| tick).collect(),
             world: world_at(&history, &stretch, stretch.start.0)?,
             lots: FxHashMap::default(),
             ahead: Default::default(),
@@ -44,9 +44,14 @@ impl Projector {
 
     /// Who touches whom is found by the next step, so the history must hold the tick after this one.
     pub fn show(&mut self, tick: Tick) -> Result<Still, ReplayError> {
-        let landmark = self.landmarks.iter().copied().rfind(|&landmark| landmark <= tick).unwrap_or_default();
-        if !(landmark..=tick).contains(&self.world.tick()) {
-            self.jump_to(landmark)?;
+        let history_checkpoint = self
+            .history_checkpoints
+            .iter()
+            .copied()
+            .rfind(|&history_checkpoint| history_checkpoint <= tick)
+            .unwrap_or_default();
+        if !(history_checkpoint..=tick).contains(&self.world.tick()) {
+            self.jump_to(history_checkpoint)?;
         }
         while self.world.tick() < tick {
             self.step()?;
@@ -56,9 +61,10 @@ impl Projector {
         Ok(Still { digest, bodies, lots, touches: self.step()? })
     }
 
-    fn jump_to(&mut self, landmark: Tick) -> Result<(), ReplayError> {
-        let lots = self.history.state(&self.stretch, landmark)?.lots;
-        (self.world, self.ahead) = (world_at(&self.history, &self.stretch, landmark)?, Default::default());
+    fn jump_to(&mut self, history_checkpoint: Tick) -> Result<(), ReplayError> {
+        let lots = self.history.state(&self.stretch, history_checkpoint)?.lots;
+        (self.world, self.ahead) =
+            (world_at(&self.history, &self.stretch, history_checkpoint)?, Default::default());
         self.lots = lots.iter().flat_map(|(lot, bodies)| bodies.iter().map(|body| (body.id, *lot))).collect();
         Ok(())
     }
@@ -70,11 +76,11 @@ impl Projector {
             self.ahead = read?.0.entries.into_iter();
         }
         let entry = self.ahead.next().ok_or(ReplayError::Gap(tick))?;
-        for handoff in &entry.orders.handoffs {
+        for handoff in &entry.tick_events.handoffs {
             self.lots.extend(handoff.bodies.iter().map(|&body| (body, handoff.taker)));
         }
-        self.lots.extend(entry.orders.joins.iter().map(|join| (join.body, join.lot)));
-        entry.orders.leaves.iter().for_each(|(body, _)| _ = self.lots.remove(body));
+        self.lots.extend(entry.tick_events.joins.iter().map(|join| (join.body, join.lot)));
+        entry.tick_events.leaves.iter().for_each(|(body, _)| _ = self.lots.remove(body));
         step(&mut self.world, &entry, None)
     }
 }

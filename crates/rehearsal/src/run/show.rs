@@ -195,9 +195,11 @@ impl<'a> Show<'a> {
     /// An empty venue stores its ticks only once something happens again, and the check needs them all.
     fn end_idleness(&self) {
         let Ok(operator) = Operator::new(self.stage.launcher.config.clone()) else { return };
-        if let Some(notice) = operator.notice().ok().filter(|notice| notice.kept.lots.is_empty()) {
+        if let Some(cluster_state) =
+            operator.cluster_state().ok().filter(|cluster_state| cluster_state.kept.lots.is_empty())
+        {
             // If this fails the archive is waited for in vain, which is reported.
-            _ = operator.set_doors(notice.closed);
+            _ = operator.set_doors(cluster_state.closed);
         }
     }
 

@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use quayside_cluster::address::{ArchiveId, Group, NodeId, ReplicaId, ShardId};
-use quayside_cluster::control::{Cast, CastId, Plan, Proposal, Role};
+use quayside_cluster::control::{Assignment, AssignmentId, LotAssignment, Plan, Proposal};
+use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::finality::Checkpoint;
-use quayside_cluster::follower::Follower;
 use quayside_cluster::message::{
-    JoinRequest, LogIndex, PullInputs, SessionKey, Submit, Submitted, TellOpened, Usher, Whose,
+    JoinRequest, LogIndex, PullInputs, SessionKey, SessionRequest, Submit, Submitted, TellOpened, Whose,
 };
 use quayside_cluster::{Address, Layout, Message, Outbox};
 use quayside_server::{Shell, keys};
@@ -45,7 +45,7 @@ struct Turn<'a> {
     now: Time,
     layout: Layout,
     schedule: Schedule,
-    follower: &'a Follower,
+    control: &'a ControlClient,
     arrivals: Vec<(Address, Message)>,
     out: &'a mut Outbox<()>,
     figures: &'a mut Figures,
@@ -66,32 +66,32 @@ impl Load {
             Address::Archive(ArchiveId(0)) => Box::new(pull(None)),
             _ => Box::new(|_| Time::NEVER),
         };
-        let (mut follower, mut out) = (Follower::new(layout, fastrand::usize(..)), Outbox::default());
+        let (mut control, mut out) = (ControlClient::new(layout, fastrand::usize(..)), Outbox::default());
         let (mut figures, mut warming) = (Figures::default(), Figures::default());
         while Instant::now() < self.until {
             let (now, mut arrivals) = (shell.now(), Vec::new());
             for (from, message) in shell.arrivals() {
                 match message {
-                    Message::Bulletin(bulletin) => follower.hear(bulletin),
+                    Message::ControlUpdate(control_update) => control.hear(control_update),
                     Message::AskOpened(ask) => out.send(from, TellOpened { nonce: ask.nonce, opened: false }),
                     message => arrivals.push((from, message)),
                 }
             }
-            follower.wake(now, &mut out);
+            control.wake(now, &mut out);
             let figures = if Instant::now() < self.from { &mut warming } else { &mut figures };
-            let due = follower.notice().map_or(Time::NEVER, |notice| {
+            let due = control.cluster_state().map_or(Time::NEVER, |cluster_state| {
                 act(Turn {
                     now,
                     layout,
-                    schedule: notice.schedule,
-                    follower: &follower,
+                    schedule: cluster_state.schedule,
+                    control: &control,
                     arrivals,
                     out: &mut out,
                     figures,
                 })
             });
             shell.dispatch(&mut out);
-            shell.wait(due.min(follower.next_wake())).unwrap();
+            shell.wait(due.min(control.next_wake())).unwrap();
         }
         let mut all = self.figures.lock().unwrap();
         (all.sent, all.accepted) = (all.sent + figures.sent, all.accepted + figures.accepted);
@@ -111,8 +111,8 @@ fn join(gate: u64, layout: Layout, issuer: TicketIssuer) -> impl FnMut(&mut Turn
     let mut next_ask = Time(0);
     move |turn| {
         for (_, message) in &turn.arrivals {
-            let Message::Ushered(ushered) = message else { continue };
-            ushered.admitted.iter().for_each(|admitted| _ = outside.remove(&admitted.session.player));
+            let Message::SessionReply(session_reply) = message else { continue };
+            session_reply.admitted.iter().for_each(|admitted| _ = outside.remove(&admitted.session.player));
         }
         outside.first_key_value()?;
         if turn.now >= next_ask {
@@ -123,8 +123,11 @@ fn join(gate: u64, layout: Layout, issuer: TicketIssuer) -> impl FnMut(&mut Turn
                 ticket: ticket.clone(),
                 asked: turn.now,
             };
-            let usher = Usher { joins: outside.iter().map(ask).collect(), ..Usher::default() };
-            layout.replicas_of(Group::Control).for_each(|replica| turn.out.send(replica, usher.clone()));
+            let session_request =
+                SessionRequest { joins: outside.iter().map(ask).collect(), ..SessionRequest::default() };
+            layout
+                .replicas_of(Group::Control)
+                .for_each(|replica| turn.out.send(replica, session_request.clone()));
         }
         Some(next_ask)
     }
@@ -197,7 +200,7 @@ struct Tap {
 fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
     let mut taps = BTreeMap::<ShardId, Tap>::new();
     let mut kept = Tick::OPENING;
-    move |Turn { now, layout, schedule, follower, arrivals, out, figures }| {
+    move |Turn { now, layout, schedule, control, arrivals, out, figures }| {
         for (from, message) in arrivals {
             let (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) = (from, message)
             else {
@@ -234,23 +237,30 @@ fn pull(lane: Option<u32>) -> impl FnMut(Turn) -> Time {
         let tick = taps.values().map(|tap| tap.from - 30).min().unwrap_or_default();
         if lane.is_none() && tick > kept + 30 {
             kept = tick;
-            follower.propose(Proposal::Archived(tick, Default::default()), out);
+            control.propose(Proposal::Archived(tick, Default::default()), out);
         }
         next
     }
 }
 
-/// A director, which casts one lot for all to join, and claims a checkpoint of whatever has been archived.
-fn keep(Turn { layout, follower, out, .. }: Turn) -> Time {
-    if let Some(notice) = follower.notice().filter(|notice| notice.cast.roles.is_empty()) {
-        let roles = vec![Role { owner: NodeId(0), understudies: Vec::new() }];
-        let plan = Plan { cast: Some(Cast { id: CastId(notice.cast.id.0 + 1), roles }), ..Plan::default() };
+/// A director, which assigns one lot for all to join, and claims a checkpoint of whatever has been archived.
+fn keep(Turn { layout, control, out, .. }: Turn) -> Time {
+    if let Some(cluster_state) =
+        control.cluster_state().filter(|cluster_state| cluster_state.assignment.by_lot.is_empty())
+    {
+        let by_lot = vec![LotAssignment { owner: NodeId(0), understudies: Vec::new() }];
+        let plan = Plan {
+            assignment: Some(Assignment { id: AssignmentId(cluster_state.assignment.id.0 + 1), by_lot }),
+            ..Plan::default()
+        };
         let replicas = layout.replicas_of(Group::Control);
         replicas.for_each(|replica| out.send(replica, Proposal::Plan(plan.clone())));
     }
-    if let Some(notice) = follower.notice().filter(|notice| notice.archived > notice.kept.tick) {
-        let checkpoint = Checkpoint { tick: notice.archived, ..(*notice.kept).clone() }.into();
-        follower.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);
+    if let Some(cluster_state) =
+        control.cluster_state().filter(|cluster_state| cluster_state.archived > cluster_state.kept.tick)
+    {
+        let checkpoint = Checkpoint { tick: cluster_state.archived, ..(*cluster_state.kept).clone() }.into();
+        control.propose(Proposal::Kept { checkpoint, digests: Vec::new() }, out);
     }
     Time::NEVER
 }

@@ -338,7 +338,7 @@ components:
       type: object
       required: [tick, by, action, player, body, refused]
       properties:
-        tick: { type: integer, description: The tick whose orders hold the call }
+        tick: { type: integer, description: The tick whose events hold the call }
         by: { type: string, description: "`operator`, or a steward's name" }
         action: { type: string, description: In words }
         player: { type: [string, "null"] }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Head, IdleSpan, Link, Replayer, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::archive::{FullCheckpoint, Head, IdleSpan, Link, Replayer, SEGMENT_TICKS};
 use quayside_cluster::finality::Checkpoint;
 use quayside_world::{RULES_VERSION, Tick};
 
@@ -110,8 +110,8 @@ impl History {
                 expected = Some(file.link);
                 return Ok((file.segment, file.link));
             };
-            let orders = idle.orders(last, file.last - SEGMENT_TICKS);
-            let entries = orders.map(|orders| Entry { orders, inputs: Vec::new() }).collect();
+            let tick_events = idle.tick_events(last, file.last - SEGMENT_TICKS);
+            let entries = tick_events.map(|tick_events| Entry { tick_events, inputs: Vec::new() }).collect();
             Ok((Segment { entries }, in_hand.insert(file).previous))
         })
     }
@@ -140,7 +140,8 @@ impl History {
             )
         } else if last >= stretch.last && stretch.end.is_some_and(|end| end != link) {
             "is not what the next generation was opened from".to_owned()
-        } else if !segment.entries.iter().map(|it| it.orders.tick).eq(ticks.take(segment.entries.len())) {
+        } else if !segment.entries.iter().map(|it| it.tick_events.tick).eq(ticks.take(segment.entries.len()))
+        {
             "holds other ticks than it is named for".to_owned()
         } else {
             return Ok(SegmentFile { last, previous, link, idle, segment });
@@ -173,20 +174,20 @@ impl History {
     }
 
     /// The state of a stretch's world at its start, or at a stored checkpoint.
-    pub fn state(&self, stretch: &Stretch, tick: Tick) -> Result<Snapshot, HistoryError> {
+    pub fn state(&self, stretch: &Stretch, tick: Tick) -> Result<FullCheckpoint, HistoryError> {
         if tick == Tick::OPENING {
             let first = self.segment(Tick(1))?.entries.into_iter().next();
-            let venue = first.and_then(|entry| entry.orders.venue.clone());
+            let venue = first.and_then(|entry| entry.tick_events.venue.clone());
             let venue = venue.ok_or_else(|| HistoryError::Hole("the venue of tick 1".into()))?;
-            return Ok(Snapshot { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
+            return Ok(FullCheckpoint { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
         }
-        let (world, snapshot) =
-            self.read(Kind::Checkpoint, tick, |file| Ok((file.header.world, file.snapshot()?)))?;
+        let (world, full_checkpoint) =
+            self.read(Kind::Checkpoint, tick, |file| Ok((file.header.world, file.full_checkpoint()?)))?;
         if world != stretch.header.world {
             let (name, ours) = (Kind::Checkpoint.name(tick), stretch.header.world);
             return Err(HistoryError::Fork(format!("{name} is of world {world}, in the history of {ours}")));
         }
-        Ok(snapshot)
+        Ok(full_checkpoint)
     }
 
     /// Steps to `tick` from the last sound checkpoint before it, and holds each tick to the digest that was
@@ -204,12 +205,17 @@ impl History {
         let mut segments = self.follow(stretch, start);
         while replayer.world().tick() < tick {
             let missing = || HistoryError::Hole(format!("tick {tick}"));
-            for entry in
-                segments.next().ok_or_else(missing)??.0.entries.iter().filter(|it| it.orders.tick <= tick)
+            for entry in segments
+                .next()
+                .ok_or_else(missing)??
+                .0
+                .entries
+                .iter()
+                .filter(|it| it.tick_events.tick <= tick)
             {
-                replayer.step(&entry.orders, &entry.inputs);
+                replayer.step(&entry.tick_events, &entry.inputs);
                 digests.push(replayer.world().digest());
-                let mut announced = entry.orders.announced.iter().filter(|(tick, _)| *tick >= start);
+                let mut announced = entry.tick_events.announced.iter().filter(|(tick, _)| *tick >= start);
                 if let Some((tick, _)) =
                     announced.find(|(tick, it)| digests.get(tick.since(start) as usize) != Some(it))
                 {

@@ -3,10 +3,10 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use quayside_cluster::archive::Snapshot;
+use quayside_cluster::archive::FullCheckpoint;
 use quayside_world::Tick;
 
-use super::format::{decode_snapshot, encode_snapshot};
+use super::format::{decode_full_checkpoint, encode_full_checkpoint};
 use crate::files::Files;
 
 pub struct Checkpoints {
@@ -22,14 +22,15 @@ impl Checkpoints {
     }
 
     /// It is synced when this returns.
-    pub fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
-        self.files.replace(&self.path(snapshot.checkpoint.tick), &encode_snapshot(snapshot))
+    pub fn save(&self, full_checkpoint: &FullCheckpoint) -> io::Result<()> {
+        self.files
+            .replace(&self.path(full_checkpoint.checkpoint.tick), &encode_full_checkpoint(full_checkpoint))
     }
 
-    pub fn load(&self, tick: Tick) -> Option<Snapshot> {
+    pub fn load(&self, tick: Tick) -> Option<FullCheckpoint> {
         let read = match self.files.read(&self.path(tick)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-            read => read.and_then(|bytes| decode_snapshot(&bytes).map_err(io::Error::other)),
+            read => read.and_then(|bytes| decode_full_checkpoint(&bytes).map_err(io::Error::other)),
         };
         read.inspect_err(|error| tracing::warn!(%tick, %error, "a checkpoint is unreadable")).ok()
     }

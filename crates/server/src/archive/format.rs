@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Snapshot, TickLog};
-use quayside_cluster::control::Orders;
+use quayside_cluster::archive::{FullCheckpoint, TickLog};
+use quayside_cluster::control::TickEvents;
 use quayside_cluster::packed::Packed;
 use quayside_world::{BodyId, Input, InputNumber, Intent};
 use rustc_hash::FxHashMap;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stored::{Damaged, FORMAT, compress, damaged, decompress, encode};
 
-const SNAPSHOT_MARK: [u8; 4] = [b'Q', b'C', b'K', FORMAT];
+const FULL_CHECKPOINT_MARK: [u8; 4] = [b'Q', b'C', b'K', FORMAT];
 
 /// Consecutive ticks of the log.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,15 +25,15 @@ pub struct Segment {
 /// All that the log holds about one tick.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
-    pub orders: Arc<Orders>,
+    pub tick_events: Arc<TickEvents>,
     /// Sorted.
     pub inputs: Vec<Input>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Columns {
-    /// Each tick's orders, and how many inputs it has.
-    ticks: Vec<(Arc<Orders>, u32)>,
+    /// Each tick's events, and how many inputs it has.
+    ticks: Vec<(Arc<TickEvents>, u32)>,
     /// From the body of the input before, in the same tick.
     body_gaps: Vec<u32>,
     /// From the number that would have been next.
@@ -47,7 +47,7 @@ impl Segment {
         let entry = |tick_log: &TickLog| {
             let mut inputs = Vec::from_iter(tick_log.inputs.iter().flat_map(|inputs| inputs.iter().copied()));
             inputs.sort_unstable_by_key(|input| u64::from(input.body.0) << 32 | u64::from(input.number.0));
-            Entry { orders: tick_log.orders.clone(), inputs }
+            Entry { tick_events: tick_log.tick_events.clone(), inputs }
         };
         Segment { entries: tick_logs.iter().map(entry).collect() }
     }
@@ -56,7 +56,7 @@ impl Segment {
         let (mut columns, mut intents) = (Columns::default(), <[Vec<u8>; 4]>::default());
         let mut latest = FxHashMap::<BodyId, (InputNumber, Intent)>::default();
         for entry in &self.entries {
-            columns.ticks.push((entry.orders.clone(), entry.inputs.len() as u32));
+            columns.ticks.push((entry.tick_events.clone(), entry.inputs.len() as u32));
             let mut body = 0;
             for input in &entry.inputs {
                 let (number, intent) =
@@ -83,7 +83,7 @@ impl Segment {
         }
         let mut latest = FxHashMap::<BodyId, (InputNumber, Intent)>::default();
         let mut rows = 0..total;
-        let entry = |(orders, count)| {
+        let entry = |(tick_events, count)| {
             let mut body = BodyId(0);
             let input = |row: usize| {
                 body = BodyId(body.0.saturating_add(body_gaps[row]));
@@ -92,7 +92,7 @@ impl Segment {
                 *intent = changed(*intent, intents.each_ref().map(|column| column[row]));
                 Input { body, number: *number, intent: *intent }
             };
-            Entry { orders, inputs: rows.by_ref().take(count as usize).map(input).collect() }
+            Entry { tick_events, inputs: rows.by_ref().take(count as usize).map(input).collect() }
         };
         Ok(Segment { entries: ticks.into_iter().map(entry).collect() })
     }
@@ -115,11 +115,12 @@ fn changed(old: Intent, [turn, glance, pace, deeds]: [u8; 4]) -> Intent {
 }
 
 /// A checkpoint on an archive's own disk. The folder's stamp says whose it is.
-pub(super) fn encode_snapshot(snapshot: &Snapshot) -> Vec<u8> {
-    [&SNAPSHOT_MARK[..], &compress(&encode(snapshot))].concat()
+pub(super) fn encode_full_checkpoint(full_checkpoint: &FullCheckpoint) -> Vec<u8> {
+    [&FULL_CHECKPOINT_MARK[..], &compress(&encode(full_checkpoint))].concat()
 }
 
-pub fn decode_snapshot(bytes: &[u8]) -> Result<Snapshot, Damaged> {
-    let frame = bytes.strip_prefix(&SNAPSHOT_MARK).ok_or_else(|| damaged("it starts with the wrong mark"))?;
+pub fn decode_full_checkpoint(bytes: &[u8]) -> Result<FullCheckpoint, Damaged> {
+    let frame =
+        bytes.strip_prefix(&FULL_CHECKPOINT_MARK).ok_or_else(|| damaged("it starts with the wrong mark"))?;
     postcard::from_bytes(&decompress(frame)?).map_err(damaged)
 }

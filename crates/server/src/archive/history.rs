@@ -9,7 +9,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
-use quayside_cluster::archive::{SEGMENT_TICKS, Snapshot};
+use quayside_cluster::archive::{FullCheckpoint, SEGMENT_TICKS};
 use quayside_world::Tick;
 use tokio::runtime::Runtime;
 
@@ -117,8 +117,8 @@ impl History {
         self.read(Kind::Segment, last, |file| Ok(file.segment()?.2))
     }
 
-    pub fn checkpoint(&self, tick: Tick) -> Result<Snapshot, HistoryError> {
-        self.read(Kind::Checkpoint, tick, Unpacked::snapshot)
+    pub fn checkpoint(&self, tick: Tick) -> Result<FullCheckpoint, HistoryError> {
+        self.read(Kind::Checkpoint, tick, Unpacked::full_checkpoint)
     }
 
     /// The last tick and the size in bytes of each segment, in order.

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use quayside_cluster::Worker;
 use quayside_cluster::address::ArchiveId;
-use quayside_cluster::archive::{Archive, Done, Job, Shipping, Snapshot, Upload};
+use quayside_cluster::archive::{Archive, Done, FullCheckpoint, Job, Shipping, Upload};
 use quayside_cluster::finality::Checkpoint;
 
 use crate::files::Files;
@@ -31,7 +31,7 @@ pub use chain::Stretch;
 pub use checkpoints::Checkpoints;
 pub use claim::Claim;
 pub use folder::FolderStore;
-pub use format::{Entry, Segment, decode_snapshot};
+pub use format::{Entry, Segment, decode_full_checkpoint};
 pub use history::{History, HistoryError};
 pub use place::StorePlace;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked};
@@ -61,7 +61,7 @@ pub struct ArchiveWorker {
     uploads: SyncSender<Arc<Upload>>,
     receipts: Receiver<Shipping>,
     reach: Reach,
-    rebuilding: Option<JoinHandle<Option<Snapshot>>>,
+    rebuilding: Option<JoinHandle<Option<FullCheckpoint>>>,
     seeking: Option<JoinHandle<Option<bool>>>,
 }
 
@@ -123,7 +123,7 @@ impl ArchiveWorker {
         None
     }
 
-    fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<Snapshot> {
+    fn rebuild(&mut self, checkpoint: Arc<Checkpoint>) -> Option<FullCheckpoint> {
         if let Some(done) = self.rebuilding.take_if(|thread| thread.is_finished()) {
             return done.join().ok().flatten();
         }
@@ -134,7 +134,7 @@ impl ArchiveWorker {
             if replayer.world().digest() != checkpoint.digest {
                 return Err(HistoryError::Fork(format!("the store's tick {tick} is not this cluster's")));
             }
-            Ok(Snapshot { checkpoint, lots: replayer.lots() })
+            Ok(FullCheckpoint { checkpoint, lots: replayer.lots() })
         };
         let rebuild = move || {
             let rebuilt = replay().inspect_err(|error| {
@@ -155,9 +155,9 @@ impl ArchiveWorker {
 impl Worker<Archive> for ArchiveWorker {
     fn work(&mut self, job: Job) -> Done {
         match job {
-            Job::Save(snapshot) => {
-                let tick = snapshot.checkpoint.tick;
-                let saved = self.checkpoints.save(&snapshot);
+            Job::Save(full_checkpoint) => {
+                let tick = full_checkpoint.checkpoint.tick;
+                let saved = self.checkpoints.save(&full_checkpoint);
                 let saved =
                     saved.inspect_err(|error| tracing::warn!(%tick, %error, "cannot save a checkpoint"));
                 Done::Saved { tick, synced: saved.is_ok() }

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::io::Read;
 
-use quayside_cluster::archive::{Head, IdleSpan, Link, SEGMENT_TICKS, Snapshot};
+use quayside_cluster::archive::{FullCheckpoint, Head, IdleSpan, Link, SEGMENT_TICKS};
 use quayside_cluster::calls::{CallRecord, TokenHash};
-use quayside_cluster::control::Cast;
+use quayside_cluster::control::Assignment;
 use quayside_cluster::cues::Programme;
 use quayside_cluster::lineage::{Lineage, WorldId};
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
@@ -114,11 +114,11 @@ pub struct Opening {
     pub pruned: Option<Cut>,
 }
 
-/// What a generation's own first orders would have said.
+/// What the events of a generation's own first tick would have said.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cut {
     pub schedule: Schedule,
-    pub cast: Cast,
+    pub assignment: Assignment,
 }
 
 /// A file that is ready to be stored.
@@ -131,21 +131,24 @@ pub struct StoredFile {
 impl StoredFile {
     /// The file of the segment that follows `head`, and the head after it.
     pub fn segment(header: &Header, head: Head, segment: &Segment) -> (StoredFile, Head) {
-        let orders = segment.entries.iter().map(|entry| &*entry.orders);
-        let (first, last) =
-            orders.clone().next().zip(orders.clone().next_back()).expect("a segment is never empty");
+        let tick_events = segment.entries.iter().map(|entry| &*entry.tick_events);
+        let (first, last) = tick_events
+            .clone()
+            .next()
+            .zip(tick_events.clone().next_back())
+            .expect("a segment is never empty");
         let idle = Some(head.idle).filter(|idle| idle.after.next() < first.tick);
         // A generation's last segment may be short.
         let named = Tick(last.tick.0.next_multiple_of(SEGMENT_TICKS));
         let (file, link) =
             StoredFile::new(Kind::Segment, named, header, &(head.link, idle, segment.columns()));
-        (file, head.storing(orders, link))
+        (file, head.storing(tick_events, link))
     }
 
     /// The same, but there is no file if the segment is idle and need not be stored.
     pub fn segment_unless_idle(header: &Header, head: Head, segment: &Segment) -> (Option<StoredFile>, Head) {
         let has_inputs = segment.entries.iter().any(|entry| !entry.inputs.is_empty());
-        match head.skipping(segment.entries.iter().map(|entry| &*entry.orders)).filter(|_| !has_inputs) {
+        match head.skipping(segment.entries.iter().map(|entry| &*entry.tick_events)).filter(|_| !has_inputs) {
             Some(head) => (None, head),
             None => {
                 let (file, head) = StoredFile::segment(header, head, segment);
@@ -154,8 +157,8 @@ impl StoredFile {
         }
     }
 
-    pub fn checkpoint(header: &Header, snapshot: &Snapshot) -> StoredFile {
-        StoredFile::new(Kind::Checkpoint, snapshot.checkpoint.tick, header, snapshot).0
+    pub fn checkpoint(header: &Header, full_checkpoint: &FullCheckpoint) -> StoredFile {
+        StoredFile::new(Kind::Checkpoint, full_checkpoint.checkpoint.tick, header, full_checkpoint).0
     }
 
     pub fn opening(header: &Header, opening: &Opening) -> (StoredFile, Link) {
@@ -206,7 +209,7 @@ impl Unpacked {
         Ok((previous, idle, Segment::from_columns(columns)?))
     }
 
-    pub fn snapshot(&self) -> Result<Snapshot, Damaged> {
+    pub fn full_checkpoint(&self) -> Result<FullCheckpoint, Damaged> {
         self.content(Kind::Checkpoint)
     }
 

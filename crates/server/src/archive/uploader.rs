@@ -80,7 +80,7 @@ impl Uploader {
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
     pub fn may_begin(&self, upload: &Upload) -> bool {
-        self.sharing == Sharing::Scattered || upload.tick_logs[0].orders.tick == Tick(1)
+        self.sharing == Sharing::Scattered || upload.tick_logs[0].tick_events.tick == Tick(1)
     }
 
     /// Tells how history now ends. If the store is refused, nothing has been written to it.
@@ -178,14 +178,16 @@ impl Uploader {
 
     fn pack(&self, upload: &Upload) -> Shipment {
         let header = Header::new(&upload.lineage, &self.build);
-        let (first, mut head, mut segments) = (upload.tick_logs[0].orders.tick, upload.after, Vec::new());
+        let (first, mut head, mut segments) =
+            (upload.tick_logs[0].tick_events.tick, upload.after, Vec::new());
         for tick_logs in upload.tick_logs.chunks(SEGMENT_TICKS as usize) {
             let file;
             (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(tick_logs));
             segments.extend(file);
         }
-        let landmark = upload.landmark.iter().filter(|it| head.wants(it));
-        let files = landmark.map(|it| StoredFile::checkpoint(&header, it)).chain(segments).collect();
+        let history_checkpoint = upload.history_checkpoint.iter().filter(|it| head.wants(it));
+        let files =
+            history_checkpoint.map(|it| StoredFile::checkpoint(&header, it)).chain(segments).collect();
         Shipment { after: (first - 1, upload.after), files, end: (upload.last(), head) }
     }
 

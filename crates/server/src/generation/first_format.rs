@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Context;
 use quayside_cluster::address::Group;
-use quayside_cluster::archive::{SEGMENT_TICKS, Snapshot};
-use quayside_cluster::control::{Handoff, Join, LotId, Orders};
+use quayside_cluster::archive::{FullCheckpoint, SEGMENT_TICKS};
+use quayside_cluster::control::{Handoff, Join, LotId, TickEvents};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::log::Remains;
 use quayside_wire::PlayerId;
@@ -32,21 +32,21 @@ mod frozen {
     pub type Bounds = (Place, Place);
     /// Its size, zones and blocks.
     pub type Venue = (Place, BTreeMap<String, Bounds>, Vec<(Bounds, i32)>);
-    type Roster = (u32, u64);
+    type MemberHash = (u32, u64);
     type Schedule = (u64, u64);
     /// The giver, the taker and the bodies.
     type Handoff = (u16, u16, Vec<u32>);
-    type Cast = (u64, Vec<(u16, Vec<u16>)>);
+    type Assignment = (u64, Vec<(u16, Vec<u16>)>);
 
     #[derive(Clone, Default, Serialize, Deserialize)]
-    pub struct Orders {
+    pub struct TickEvents {
         pub tick: u64,
         pub plan: u64,
         pub handoffs: Vec<Handoff>,
         pub joins: Vec<(u32, Place, u16)>,
         pub leaves: Vec<(u32, u16)>,
-        pub rosters: Vec<Roster>,
-        pub cast: Option<Cast>,
+        pub member_hashes: Vec<MemberHash>,
+        pub assignment: Option<Assignment>,
         pub venue: Option<Venue>,
         pub schedule: Option<Schedule>,
         pub rules: Option<u32>,
@@ -58,8 +58,8 @@ mod frozen {
         pub tick: u64,
         pub digest: u64,
         pub venue: Venue,
-        lots: Vec<(u16, Roster, u64)>,
-        charts: Vec<Vec<(u16, Bounds)>>,
+        lots: Vec<(u16, MemberHash, u64)>,
+        footprint_maps: Vec<Vec<(u16, Bounds)>>,
     }
 
     #[derive(Deserialize)]
@@ -80,7 +80,7 @@ mod frozen {
     #[derive(Deserialize)]
     pub enum Proposal {
         Lead(u8),
-        Plan(Option<Cast>, Vec<Handoff>, Vec<(u16, Bounds)>),
+        Plan(Option<Assignment>, Vec<Handoff>, Vec<(u16, Bounds)>),
         Overloaded(bool),
         Kept(Checkpoint, Vec<u64>),
         Archived(u64),
@@ -90,7 +90,7 @@ mod frozen {
 
     #[derive(Deserialize)]
     pub struct Minutes {
-        pub orders: Vec<Orders>,
+        pub tick_events: Vec<TickEvents>,
         pub players: Vec<u64>,
         cursors: Vec<(Bounds, u64)>,
         pub leaving: Vec<u32>,
@@ -98,12 +98,12 @@ mod frozen {
     }
 
     #[derive(Deserialize)]
-    pub struct Notice {
+    pub struct ClusterState {
         version: u64,
         pub rules: u32,
         schedule: Schedule,
         venue: Venue,
-        cast: Cast,
+        assignment: Assignment,
         director: u8,
         pub kept: Checkpoint,
         pub archived: u64,
@@ -111,13 +111,13 @@ mod frozen {
         pub closed: bool,
     }
 
-    /// The beginning of the control group's base.
+    /// The beginning of the control group's snapshot.
     #[derive(Deserialize)]
     pub struct State {
-        pub notice: Option<Notice>,
+        pub cluster_state: Option<ClusterState>,
         sealed: u64,
         plan: u64,
-        rosters: Vec<Roster>,
+        member_hashes: Vec<MemberHash>,
         /// Each body's player, first tick and lot.
         pub members: BTreeMap<u32, (u64, u64, u16)>,
         pub leaving: Vec<u32>,
@@ -133,7 +133,7 @@ mod frozen {
         pub sealed: u64,
     }
 
-    /// The beginning of a shard's base.
+    /// The beginning of a shard's snapshot.
     #[derive(Deserialize)]
     pub struct Summary {
         pub sealed: u64,
@@ -143,51 +143,53 @@ mod frozen {
 
     #[derive(Default, Serialize)]
     pub struct Segment {
-        pub ticks: Vec<(Orders, u32)>,
+        pub ticks: Vec<(TickEvents, u32)>,
         pub body_gaps: Vec<u32>,
         pub number_gaps: Vec<i32>,
         pub intents: [Vec<u8>; 4],
     }
 }
 
-/// The orders that are still in the log, as they were written.
+/// The tick events that are still in the log, as they were written.
 #[derive(Default)]
-pub struct Tail(BTreeMap<Tick, frozen::Orders>);
+pub struct Tail(BTreeMap<Tick, frozen::TickEvents>);
 
 impl Tail {
     pub fn read(&mut self, group: Group, log: &Log, remains: &mut Remains) -> anyhow::Result<()> {
-        let base = log.base.as_ref().map(|base| &base.summary[..]);
+        let snapshot = log.snapshot.as_ref().map(|snapshot| &snapshot.summary[..]);
         let entries = log.entries.iter().map(|entry| &entry.data[..]).filter(|data| !data.is_empty());
         match group {
-            Group::Control => self.read_control(base, entries, remains),
-            Group::Shard(_) => read_shard(group, base, entries, remains),
+            Group::Control => self.read_control(snapshot, entries, remains),
+            Group::Shard(_) => read_shard(group, snapshot, entries, remains),
         }
     }
 
     fn read_control<'a>(
         &mut self,
-        base: Option<&[u8]>,
+        snapshot: Option<&[u8]>,
         entries: impl Iterator<Item = &'a [u8]>,
-        Remains { rules, kept, archived: (archived, _), residents, orders: converted, .. }: &mut Remains,
+        Remains { rules, kept, archived: (archived, _), residents, tick_events: converted, .. }: &mut Remains,
     ) -> anyhow::Result<()> {
-        if let Some(base) = base {
-            let frozen::State { notice, members, leaving, last_body, .. } = postcard::from_bytes(base)?;
-            let notice = notice.context("its base has no notice")?;
-            (*rules, *kept, *archived) = (notice.rules, Tick(notice.kept.tick), Tick(notice.archived));
-            (residents.last_body, residents.doors_closed) = (BodyId(last_body), notice.closed);
+        if let Some(snapshot) = snapshot {
+            let frozen::State { cluster_state, members, leaving, last_body, .. } =
+                postcard::from_bytes(snapshot)?;
+            let cluster_state = cluster_state.context("its snapshot has no cluster state")?;
+            (*rules, *kept, *archived) =
+                (cluster_state.rules, Tick(cluster_state.kept.tick), Tick(cluster_state.archived));
+            (residents.last_body, residents.doors_closed) = (BodyId(last_body), cluster_state.closed);
             residents.players = members.iter().map(|(&body, it)| (BodyId(body), PlayerId(it.0))).collect();
             leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
         }
         for entry in entries {
             let minutes: frozen::Minutes = postcard::from_bytes(entry)?;
-            for orders in minutes.orders {
-                for (&(body, ..), &player) in orders.joins.iter().zip(&minutes.players) {
+            for tick_events in minutes.tick_events {
+                for (&(body, ..), &player) in tick_events.joins.iter().zip(&minutes.players) {
                     residents.players.insert(BodyId(body), PlayerId(player));
                     residents.last_body = BodyId(body);
                 }
-                *rules = orders.rules.unwrap_or(*rules);
-                converted.insert(Tick(orders.tick), convert(&orders).into());
-                self.0.insert(Tick(orders.tick), orders);
+                *rules = tick_events.rules.unwrap_or(*rules);
+                converted.insert(Tick(tick_events.tick), convert(&tick_events).into());
+                self.0.insert(Tick(tick_events.tick), tick_events);
             }
             minutes.leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
             for (_, proposal) in minutes.proposals {
@@ -214,8 +216,8 @@ impl Tail {
             for tick in first.through(last).take(SEGMENT_TICKS as usize) {
                 let (_, sealed) =
                     self.0.range(..=tick).next_back().context("the log lacks unarchived ticks")?;
-                let (plan, rosters) = (sealed.plan, sealed.rosters.clone());
-                let unsealed = frozen::Orders { tick: tick.0, plan, rosters, ..Default::default() };
+                let (plan, member_hashes) = (sealed.plan, sealed.member_hashes.clone());
+                let unsealed = frozen::TickEvents { tick: tick.0, plan, member_hashes, ..Default::default() };
                 let (inputs, mut body) = (inputs(remains, tick), 0);
                 segment.ticks.push((
                     if sealed.tick == tick.0 { sealed.clone() } else { unsealed },
@@ -241,11 +243,11 @@ impl Tail {
 
 fn read_shard<'a>(
     group: Group,
-    base: Option<&[u8]>,
+    snapshot: Option<&[u8]>,
     entries: impl Iterator<Item = &'a [u8]>,
     remains: &mut Remains,
 ) -> anyhow::Result<()> {
-    let summary = base.map(postcard::from_bytes::<frozen::Summary>).transpose()?;
+    let summary = snapshot.map(postcard::from_bytes::<frozen::Summary>).transpose()?;
     let (mut last_seal, mut answered) = summary.map(|it| (it.sealed, it.highest)).unwrap_or_default();
     for entry in entries {
         let frozen::Batch { accepted, refused, sealed, .. } = postcard::from_bytes(entry)?;
@@ -270,8 +272,8 @@ fn read_shard<'a>(
     Ok(())
 }
 
-/// A checkpoint, as bodies of today's rules. It has no sums and no charts.
-pub fn snapshot(bytes: &[u8]) -> anyhow::Result<Snapshot> {
+/// A checkpoint, as bodies of today's rules. It has no sums and no footprint maps.
+pub fn full_checkpoint(bytes: &[u8]) -> anyhow::Result<FullCheckpoint> {
     let plain = decompress(bytes.strip_prefix(b"QCP\x01").context("it has the wrong mark")?)?;
     let (old, lots): (frozen::Checkpoint, Vec<(u16, Vec<u8>)>) = postcard::from_bytes(&plain)?;
     let body = |bytes: &[u8]| {
@@ -284,11 +286,11 @@ pub fn snapshot(bytes: &[u8]) -> anyhow::Result<Snapshot> {
         lots.iter().map(|(lot, bytes)| (LotId(*lot), bytes.chunks_exact(BODY_BYTES).map(body).collect()));
     let (tick, digest) = (Tick(old.tick), Digest(old.digest));
     let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(venue(&old.venue)) }.into();
-    Ok(Snapshot { checkpoint, lots: lots.collect() })
+    Ok(FullCheckpoint { checkpoint, lots: lots.collect() })
 }
 
 /// As much as is needed to step a tick.
-fn convert(old: &frozen::Orders) -> Orders {
+fn convert(old: &frozen::TickEvents) -> TickEvents {
     let handoff = |(giver, taker, bodies): &(u16, u16, Vec<u32>)| Handoff {
         giver: LotId(*giver),
         taker: LotId(*taker),
@@ -301,13 +303,13 @@ fn convert(old: &frozen::Orders) -> Orders {
         lot: LotId(lot),
         role: Default::default(),
     };
-    Orders {
+    TickEvents {
         tick: Tick(old.tick),
         handoffs: old.handoffs.iter().map(handoff).collect(),
         joins: old.joins.iter().map(join).collect(),
         leaves: old.leaves.iter().map(|&(body, lot)| (BodyId(body), LotId(lot))).collect(),
         venue: old.venue.as_ref().map(venue),
-        ..Orders::default()
+        ..TickEvents::default()
     }
 }
 
@@ -358,14 +360,14 @@ mod tests {
     #[test]
     fn a_fan_on_the_old_stage_opens_where_they_stood_and_is_only_then_eased_off() {
         let (fan, stood) = (BodyId(1), Place::from_metres(100.0, 6.0));
-        let step = |snapshot: &Snapshot, ticks: u64| {
-            let (mut replayer, from) = (Replayer::new(snapshot), snapshot.checkpoint.tick);
+        let step = |full_checkpoint: &FullCheckpoint, ticks: u64| {
+            let (mut replayer, from) = (Replayer::new(full_checkpoint), full_checkpoint.checkpoint.tick);
             for tick in from.next().through(from + ticks) {
-                replayer.step(&Orders { tick, ..Orders::default() }, &[]);
+                replayer.step(&TickEvents { tick, ..TickEvents::default() }, &[]);
             }
             replayer
         };
-        let old = snapshot(&checkpoint_with_a_fan_at(stood)).unwrap();
+        let old = full_checkpoint(&checkpoint_with_a_fan_at(stood)).unwrap();
         let ending = Ending {
             replayer: step(&old, 30),
             residents: Residents { players: [(fan, PlayerId(7))].into(), ..Residents::default() },
@@ -374,7 +376,7 @@ mod tests {
             horizon: Tick(90),
             account: String::new(),
         };
-        let opening = Generation::after(ending, "new").unwrap().genesis.snapshot;
+        let opening = Generation::after(ending, "new").unwrap().genesis.full_checkpoint;
 
         let after = |ticks| *step(&opening, ticks).world().body(fan).unwrap();
         assert_eq!((after(0).place(), after(0).elevation()), (stood, units(2.0)));

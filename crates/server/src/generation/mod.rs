@@ -11,7 +11,7 @@ mod upgrade;
 use std::path::Path;
 
 use quayside_cluster::Address;
-use quayside_cluster::archive::{LANDMARK_EVERY, Link, Replayer};
+use quayside_cluster::archive::{HISTORY_CHECKPOINT_EVERY, Link, Replayer};
 use quayside_cluster::lineage::{Lineage, StartId};
 use quayside_cluster::log::{Disk, Genesis, Residents};
 use quayside_world::{Body, Intent, Tick};
@@ -50,7 +50,8 @@ impl Generation {
     /// Everyone stands still where they were, until their player is back. A body without a player is left out.
     fn after(ending: Ending, build: &str) -> anyhow::Result<Generation> {
         let Ending { replayer, mut residents, header: earlier, link, horizon, account } = ending;
-        let (world, tick) = (replayer.world(), Tick(horizon.next().0.next_multiple_of(LANDMARK_EVERY)));
+        let (world, tick) =
+            (replayer.world(), Tick(horizon.next().0.next_multiple_of(HISTORY_CHECKPOINT_EVERY)));
         residents.players.retain(|&body, _| world.body(body).is_some());
         residents.profiles.retain(|body, _| residents.players.contains_key(body));
         residents.programme = residents.programme.moved_to(tick);
@@ -65,7 +66,7 @@ impl Generation {
         let lots = lots.filter(|bodies| !bodies.is_empty()).collect();
         // The first rules let fans on the stage. They open where they stood, and are then eased off it.
         let venue = world.venue().clone().with_stage_kept();
-        let snapshot = Genesis::snapshot(tick, world.digest(), venue, lots);
+        let full_checkpoint = Genesis::full_checkpoint(tick, world.digest(), venue, lots);
 
         let lineage =
             Lineage::of_generation(earlier.world, earlier.generation + 1, StartId(getrandom::u64()?));
@@ -87,12 +88,12 @@ impl Generation {
             pruned: None,
         };
         let (opening, link) = StoredFile::opening(&header, &opening);
-        let files = [StoredFile::checkpoint(&header, &snapshot), opening];
-        Ok(Generation { genesis: Genesis { lineage, snapshot, link, residents }, files })
+        let files = [StoredFile::checkpoint(&header, &full_checkpoint), opening];
+        Ok(Generation { genesis: Genesis { lineage, full_checkpoint, link, residents }, files })
     }
 
     fn tick(&self) -> Tick {
-        self.genesis.snapshot.checkpoint.tick
+        self.genesis.full_checkpoint.checkpoint.tick
     }
 
     /// Makes the folder of every part that has a disk, in `parts`.
@@ -105,7 +106,7 @@ impl Generation {
             match part {
                 Address::Log(group, _) => EngineDisk::open(&files, &folder.join("log"))?
                     .write(&self.genesis.first_write(config.layout, group, now))?,
-                _ => Checkpoints::open(files.clone(), &folder)?.save(&self.genesis.snapshot)?,
+                _ => Checkpoints::open(files.clone(), &folder)?.save(&self.genesis.full_checkpoint)?,
             }
         }
         Ok(())

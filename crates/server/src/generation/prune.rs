@@ -43,13 +43,15 @@ fn choose_cut(history: &History, stretch: &Stretch, before: Time) -> Result<Opti
     let (mut schedule, mut old, mut kept) =
         (Register::at_start_of(stretch).schedule, stretch.start.0, Tick::OPENING);
     for read in history.follow(stretch, stretch.start.0) {
-        for orders in read?.0.entries.iter().map(|entry| &entry.orders) {
-            schedule = orders.schedule.or(schedule);
+        for tick_events in read?.0.entries.iter().map(|entry| &entry.tick_events) {
+            schedule = tick_events.schedule.or(schedule);
             // Never past a tick that is too young, though a wrong clock may date later ones earlier.
-            if old.next() == orders.tick && schedule.is_some_and(|it| it.start_of(orders.tick) <= before) {
-                old = orders.tick;
+            if old.next() == tick_events.tick
+                && schedule.is_some_and(|it| it.start_of(tick_events.tick) <= before)
+            {
+                old = tick_events.tick;
             }
-            kept = orders.announced.last().map_or(kept, |&(tick, _)| tick);
+            kept = tick_events.announced.last().map_or(kept, |&(tick, _)| tick);
         }
         if kept > old {
             break;
@@ -64,13 +66,13 @@ fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Openin
     let (mut register, mut link) = (Register::at_start_of(stretch), Link::default());
     for read in history.follow(stretch, stretch.start.0) {
         let (segment, its_link) = read?;
-        segment.entries.iter().for_each(|entry| register.follow(&entry.orders));
+        segment.entries.iter().for_each(|entry| register.follow(&entry.tick_events));
         link = its_link;
-        if segment.entries.last().is_some_and(|entry| entry.orders.tick >= tick) {
+        if segment.entries.last().is_some_and(|entry| entry.tick_events.tick >= tick) {
             break;
         }
     }
-    let Register { residents, schedule, cast } = register;
+    let Register { residents, schedule, assignment } = register;
     Ok(Opening {
         tick,
         after: (tick, link),
@@ -84,6 +86,6 @@ fn opening_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<Openin
         stewards: residents.stewards,
         ticket_keys: residents.ticket_keys,
         programme: residents.programme,
-        pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), cast }),
+        pruned: Some(Cut { schedule: schedule.expect("the cut was dated by it"), assignment }),
     })
 }

@@ -1,7 +1,7 @@
-//! What the orders of a history add up to, apart from the bodies. No checkpoint holds this.
+//! What the tick events of a history add up to, apart from the bodies. No checkpoint holds this.
 
 use quayside_cluster::calls::Action;
-use quayside_cluster::control::{Cast, Orders};
+use quayside_cluster::control::{Assignment, TickEvents};
 use quayside_cluster::log::Residents;
 use quayside_wire::Schedule;
 
@@ -11,7 +11,7 @@ use crate::archive::Stretch;
 pub(super) struct Register {
     pub residents: Residents,
     pub schedule: Option<Schedule>,
-    pub cast: Cast,
+    pub assignment: Assignment,
 }
 
 impl Register {
@@ -28,22 +28,22 @@ impl Register {
             programme: opening.programme,
             ..Residents::default()
         };
-        let (schedule, cast) = opening.pruned.map(|cut| (cut.schedule, cut.cast)).unzip();
-        Register { residents, schedule, cast: cast.unwrap_or_default() }
+        let (schedule, assignment) = opening.pruned.map(|cut| (cut.schedule, cut.assignment)).unzip();
+        Register { residents, schedule, assignment: assignment.unwrap_or_default() }
     }
 
-    pub fn follow(&mut self, orders: &Orders) {
+    pub fn follow(&mut self, tick_events: &TickEvents) {
         let residents = &mut self.residents;
         residents
             .players
-            .extend(orders.joins.iter().map(|join| join.body).zip(orders.players.iter().copied()));
-        residents.profiles.extend(orders.profiles.iter().cloned());
-        for (body, _) in &orders.leaves {
+            .extend(tick_events.joins.iter().map(|join| join.body).zip(tick_events.players.iter().copied()));
+        residents.profiles.extend(tick_events.profiles.iter().cloned());
+        for (body, _) in &tick_events.leaves {
             residents.players.remove(body);
             residents.profiles.remove(body);
         }
-        residents.last_body = orders.joins.last().map_or(residents.last_body, |join| join.body);
-        for call in orders.calls.iter().filter(|call| call.refused.is_none()) {
+        residents.last_body = tick_events.joins.last().map_or(residents.last_body, |join| join.body);
+        for call in tick_events.calls.iter().filter(|call| call.refused.is_none()) {
             match call.action {
                 Action::Ban { player, .. } => _ = residents.banned.insert(player, call.clone()),
                 Action::Unban { player } => _ = residents.banned.remove(&player),
@@ -54,8 +54,8 @@ impl Register {
                 _ => {}
             }
         }
-        residents.programme.follow(orders);
-        self.schedule = orders.schedule.or(self.schedule);
-        orders.cast.iter().for_each(|cast| self.cast.clone_from(cast));
+        residents.programme.follow(tick_events);
+        self.schedule = tick_events.schedule.or(self.schedule);
+        tick_events.assignment.iter().for_each(|assignment| self.assignment.clone_from(assignment));
     }
 }

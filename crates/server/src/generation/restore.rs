@@ -104,9 +104,9 @@ fn read(history: &History, stretch: &Stretch) -> Result<(Ending, Option<String>)
             }
             read => read?,
         };
-        for orders in segment.entries.iter().map(|entry| &entry.orders) {
-            register.follow(orders);
-            last = orders.tick;
+        for tick_events in segment.entries.iter().map(|entry| &entry.tick_events) {
+            register.follow(tick_events);
+            last = tick_events.tick;
         }
         link = its_link;
     }

@@ -6,17 +6,17 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use quayside_cluster::address::Group;
-use quayside_cluster::archive::{Link, Replayer, SEGMENT_TICKS, Snapshot};
-use quayside_cluster::control::Orders;
+use quayside_cluster::archive::{FullCheckpoint, Link, Replayer, SEGMENT_TICKS};
+use quayside_cluster::control::TickEvents;
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::lineage::{Lineage, WorldId};
-use quayside_cluster::log::{Base, Disk, Entry, Remains};
+use quayside_cluster::log::{Disk, Entry, LogSnapshot, Remains};
 use quayside_cluster::{Address, Layout};
 use quayside_world::{Input, RULES_VERSION, Tick};
 
 use super::{Ending, first_format};
 use crate::archive::stored::FIRST_FORMATS_BUILD;
-use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_snapshot};
+use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_full_checkpoint};
 use crate::files::Files;
 use crate::log::EngineDisk;
 use crate::membership::{Found, Stamp};
@@ -34,7 +34,7 @@ pub struct Stopped {
 
 /// One replica's.
 pub struct Log {
-    pub base: Option<Base>,
+    pub snapshot: Option<LogSnapshot>,
     pub entries: Vec<Entry>,
 }
 
@@ -66,14 +66,17 @@ impl Stopped {
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
             let log = self.longest_log(group, scratch)?;
             let read = match self.lineage {
-                Some(_) => remains.read(group, log.base.as_ref(), &log.entries).map_err(anyhow::Error::from),
+                Some(_) => {
+                    remains.read(group, log.snapshot.as_ref(), &log.entries).map_err(anyhow::Error::from)
+                }
                 None => old.read(group, &log, &mut remains),
             };
             read.with_context(|| {
                 misuse!("cannot read the log of {}", Address::Log(group, Default::default()))
             })?;
         }
-        let sealed = *remains.orders.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
+        let sealed =
+            *remains.tick_events.keys().next_back().ok_or_else(|| misuse!("no world has opened here"))?;
         if let Some(group) = remains.left_behind() {
             return Err(misuse!(
                 "the folders of {group} are older than the others in {}, so acknowledged inputs would be lost. Put \
@@ -82,14 +85,15 @@ impl Stopped {
             )
             .into());
         }
-        // Calls and inputs may have been accepted for ticks whose orders were never sealed. In those nothing else happens.
-        let called = remains.unsealed.take().map(|orders| (orders.tick, Arc::new(orders)));
-        remains.orders.extend(called);
+        // Calls and inputs may have been accepted for ticks whose events were never sealed. In those nothing else
+        // happens.
+        let called = remains.unsealed.take().map(|tick_events| (tick_events.tick, Arc::new(tick_events)));
+        remains.tick_events.extend(called);
         // A generation ends with a file, which accounts for any idle ticks before it.
         let (archived, head) = remains.archived;
         let least = if self.lineage.is_some() && head.stored() < archived { archived.next() } else { sealed };
         let last =
-            remains.inputs.keys().chain(remains.orders.keys()).fold(least, |last, &tick| last.max(tick));
+            remains.inputs.keys().chain(remains.tick_events.keys()).fold(least, |last, &tick| last.max(tick));
         remains.inputs.values_mut().for_each(|inputs| inputs.sort_unstable());
 
         let stored = store.segments()?.last().map_or(Tick::OPENING, |&(tick, _)| tick);
@@ -109,11 +113,12 @@ impl Stopped {
             store.check_course(head, &files, last).map_err(|error| misuse!("{error}"))?;
         }
 
-        let snapshot = self.latest_checkpoint(&remains, sealed)?;
-        let (from, mut replayer, mut inputs) = (snapshot.checkpoint.tick, Replayer::new(&snapshot), 0);
+        let full_checkpoint = self.latest_checkpoint(&remains, sealed)?;
+        let (from, mut replayer, mut inputs) =
+            (full_checkpoint.checkpoint.tick, Replayer::new(&full_checkpoint), 0);
         for tick in from.next().through(last) {
             let entry = entry(&remains, tick)?;
-            replayer.step(&entry.orders, &entry.inputs);
+            replayer.step(&entry.tick_events, &entry.inputs);
             inputs += entry.inputs.len();
         }
         let account = match header.rules {
@@ -166,24 +171,25 @@ impl Stopped {
     }
 
     /// An archive saves only what is final, so one that is later than the kept one is as good.
-    fn latest_checkpoint(&self, remains: &Remains, sealed: Tick) -> anyhow::Result<Snapshot> {
+    fn latest_checkpoint(&self, remains: &Remains, sealed: Tick) -> anyhow::Result<FullCheckpoint> {
         let folders = self.layout.archives().map(|archive| self.parts.join(archive.to_string()));
         let paths = folders.flat_map(|folder| Files::real().list(&folder).unwrap_or_default());
         let decode = |bytes: Vec<u8>| match self.lineage {
-            Some(_) => decode_snapshot(&bytes).ok(),
-            None => first_format::snapshot(&bytes).ok(),
+            Some(_) => decode_full_checkpoint(&bytes).ok(),
+            None => first_format::full_checkpoint(&bytes).ok(),
         };
         let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "checkpoint"));
-        let snapshots = paths.filter_map(|path| decode(fs::read(path).ok()?));
-        let opening = remains.orders.get(&Tick(1)).and_then(|orders| orders.venue.clone());
-        let opening =
-            opening.map(|venue| Snapshot { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
-        let usable =
-            snapshots.chain(opening).filter(|it| (remains.kept..=sealed).contains(&it.checkpoint.tick));
+        let full_checkpoints = paths.filter_map(|path| decode(fs::read(path).ok()?));
+        let opening = remains.tick_events.get(&Tick(1)).and_then(|tick_events| tick_events.venue.clone());
+        let opening = opening
+            .map(|venue| FullCheckpoint { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
+        let usable = full_checkpoints
+            .chain(opening)
+            .filter(|it| (remains.kept..=sealed).contains(&it.checkpoint.tick));
         let kept = remains.kept;
         let lost =
             || misuse!("no archive has the checkpoint of tick {kept}; run the world until one is kept");
-        Ok(usable.max_by_key(|snapshot| snapshot.checkpoint.tick).ok_or_else(lost)?)
+        Ok(usable.max_by_key(|full_checkpoint| full_checkpoint.checkpoint.tick).ok_or_else(lost)?)
     }
 }
 
@@ -194,7 +200,7 @@ impl Log {
             fs::copy(&file, copy.join(file.file_name().expect("it was listed")))?;
         }
         let mut disk = EngineDisk::open(&Files::real(), copy)?;
-        let mut log = Log { base: disk.base()?, entries: Vec::new() };
+        let mut log = Log { snapshot: disk.snapshot()?, entries: Vec::new() };
         while let entries @ [_, ..] = &disk.read(log.end().1 + 1, READ_BYTES)?[..] {
             log.entries.extend_from_slice(entries);
         }
@@ -204,20 +210,23 @@ impl Log {
 
     /// Its last term and index.
     fn end(&self) -> (u64, u64) {
-        let base = self.base.as_ref().map(|base| (base.term, base.index));
-        self.entries.last().map(|entry| (entry.term, entry.index)).or(base).unwrap_or_default()
+        let snapshot = self.snapshot.as_ref().map(|snapshot| (snapshot.term, snapshot.index));
+        self.entries.last().map(|entry| (entry.term, entry.index)).or(snapshot).unwrap_or_default()
     }
 }
 
 fn entry(remains: &Remains, tick: Tick) -> anyhow::Result<archive::Entry> {
-    let orders = match (remains.orders.get(&tick), remains.orders.range(..tick).next_back()) {
-        (Some(orders), _) => orders.clone(),
-        (None, Some((_, last))) => {
-            Arc::new(Orders { tick, plan: last.plan, rosters: last.rosters.clone(), ..Orders::default() })
-        }
+    let tick_events = match (remains.tick_events.get(&tick), remains.tick_events.range(..tick).next_back()) {
+        (Some(tick_events), _) => tick_events.clone(),
+        (None, Some((_, last))) => Arc::new(TickEvents {
+            tick,
+            plan: last.plan,
+            member_hashes: last.member_hashes.clone(),
+            ..TickEvents::default()
+        }),
         (None, None) => anyhow::bail!("the log no longer has tick {tick}"),
     };
-    Ok(archive::Entry { orders, inputs: inputs(remains, tick).to_vec() })
+    Ok(archive::Entry { tick_events, inputs: inputs(remains, tick).to_vec() })
 }
 
 pub fn inputs(remains: &Remains, tick: Tick) -> &[Input] {

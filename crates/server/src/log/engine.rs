@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use quayside_cluster::log::{Base, Disk, DurableState, Entry, Write};
+use quayside_cluster::log::{Disk, DurableState, Entry, LogSnapshot, Write};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustix::fs::{StatVfs, fstatvfs};
@@ -96,7 +96,7 @@ impl EngineDisk {
 
     /// If a file is missing, the engine passes over it and all before it.
     fn vet_first_entry(&mut self) -> io::Result<()> {
-        let wanted = self.base()?.map_or(0, |base| base.index) + 1;
+        let wanted = self.snapshot()?.map_or(0, |snapshot| snapshot.index) + 1;
         match self.engine.first_index(GROUP) {
             Some(first) if first > wanted => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -118,7 +118,7 @@ impl EngineDisk {
     }
 
     /// Every format so far has written it in the same way, unlike the rest of the durable state.
-    pub(crate) fn base(&self) -> io::Result<Option<Base>> {
+    pub(crate) fn snapshot(&self) -> io::Result<Option<LogSnapshot>> {
         self.get(SNAPSHOT_KEY)
     }
 
@@ -132,9 +132,9 @@ impl EngineDisk {
         if write.clear {
             batch.add_command(GROUP, Command::Clean);
         }
-        if let Some(base) = &write.base {
-            batch.add_command(GROUP, Command::Compact { index: base.index + 1 });
-            batch.put(GROUP, SNAPSHOT_KEY.to_vec(), encode(base))?;
+        if let Some(snapshot) = &write.snapshot {
+            batch.add_command(GROUP, Command::Compact { index: snapshot.index + 1 });
+            batch.put(GROUP, SNAPSHOT_KEY.to_vec(), encode(snapshot))?;
         }
         let entries = write.entries.iter().cloned();
         let entries = entries.map(|Entry { index, term, data }| eraftpb::Entry {
@@ -164,8 +164,8 @@ impl EngineDisk {
 
     /// If live entries are in its oldest fifth, the engine copies them to free those files, which would
     /// hold up syncs for as long as it took. So it is asked only when that fifth is dead.
-    fn purge(&mut self, base: u64) -> raft_engine::Result<()> {
-        let dead = self.files.iter().take_while(|&&last| last <= base).count();
+    fn purge(&mut self, snapshot: u64) -> raft_engine::Result<()> {
+        let dead = self.files.iter().take_while(|&&last| last <= snapshot).count();
         if dead > self.files.len() / 5 {
             self.engine.purge_expired_files()?;
             self.files.drain(..self.files.len().saturating_sub(self.file_count()));
@@ -182,7 +182,7 @@ impl Disk for EngineDisk {
 
     fn durable_state(&mut self) -> io::Result<DurableState> {
         Ok(DurableState {
-            base: self.get(SNAPSHOT_KEY)?,
+            snapshot: self.get(SNAPSHOT_KEY)?,
             hard_state: self.get(HARD_STATE_KEY)?.unwrap_or_default(),
             set_aside: self.set_aside,
         })
@@ -199,8 +199,8 @@ impl Disk for EngineDisk {
             _ => {}
         }
         self.note_files();
-        if let (Ok(()), Some(base)) = (&written, &write.base)
-            && let Err(error) = self.purge(base.index)
+        if let (Ok(()), Some(snapshot)) = (&written, &write.snapshot)
+            && let Err(error) = self.purge(snapshot.index)
         {
             tracing::warn!("cannot free old log files yet: {error}");
         }

@@ -10,7 +10,7 @@ use std::io;
 use std::path::PathBuf;
 
 use quayside_cluster::address::Group;
-use quayside_cluster::lineage::{ClusterId, Estrangement, Lineage};
+use quayside_cluster::lineage::{ClusterId, Lineage, LineageMismatch};
 use quayside_cluster::{Address, Layout};
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,7 @@ pub enum Folder {
 
 impl Provenance {
     /// It comes out the same from either side.
-    pub fn reconcile(&self, other: &Provenance) -> Result<(), Estrangement> {
+    pub fn reconcile(&self, other: &Provenance) -> Result<(), LineageMismatch> {
         self.lineage.reconcile(&other.lineage)?;
         // A backup is never ahead of the world that it was taken from. This one has been run somewhere else.
         let has_run_elsewhere = |copy: &Provenance, original: &Provenance| {
@@ -46,7 +46,7 @@ impl Provenance {
                 && copy.lineage.starts > original.lineage.starts
         };
         if has_run_elsewhere(self, other) || has_run_elsewhere(other, self) {
-            return Err(Estrangement::Fork);
+            return Err(LineageMismatch::Fork);
         }
         Ok(())
     }
@@ -61,8 +61,8 @@ pub(crate) struct Membership {
     /// Control replicas that have said that their folders are copies.
     copies: BTreeSet<Address>,
     /// Control replicas that were last heard to be of another world or course.
-    strangers: BTreeMap<Address, (Estrangement, Lineage)>,
-    contradiction: Option<(Estrangement, Lineage)>,
+    strangers: BTreeMap<Address, (LineageMismatch, Lineage)>,
+    contradiction: Option<(LineageMismatch, Lineage)>,
 }
 
 struct Disk {

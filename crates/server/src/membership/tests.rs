@@ -37,7 +37,7 @@ fn one_stranger_cannot_make_a_part_end_and_a_majority_does_naming_both() {
 #[test]
 fn a_folder_that_has_run_elsewhere_is_refused_though_the_world_has_not_gone_on_since() {
     let original = says(Folder::Original, &[1, 2]);
-    assert_eq!(original.reconcile(&says(Folder::Copy, &[1, 2, 3])), Err(Estrangement::Fork));
+    assert_eq!(original.reconcile(&says(Folder::Copy, &[1, 2, 3])), Err(LineageMismatch::Fork));
     assert_eq!(original.reconcile(&says(Folder::Copy, &[1, 2])), Ok(()));
     assert_eq!(original.reconcile(&says(Folder::Original, &[1, 2, 3])), Ok(()));
 }

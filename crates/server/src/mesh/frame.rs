@@ -3,7 +3,7 @@
 
 use std::hash::BuildHasher;
 
-use quayside_cluster::lineage::{Estrangement, Lineage};
+use quayside_cluster::lineage::{Lineage, LineageMismatch};
 use quayside_cluster::message::MessageTag;
 use quayside_cluster::{Address, Layout, Message};
 use quayside_world::RULES_VERSION;
@@ -39,7 +39,7 @@ pub enum Flaw {
     #[error("another {0} runs where the cluster's file says, so this one has been replaced; stop it")]
     Replaced(Address),
     #[error("it belongs to {why}: it has {theirs}, and this part has {ours}")]
-    Estranged { why: Estrangement, theirs: Box<Lineage>, ours: Box<Lineage> },
+    Mismatched { why: LineageMismatch, theirs: Box<Lineage>, ours: Box<Lineage> },
 }
 
 /// Large messages have a connection of their own, so that small ones never wait behind them.
@@ -99,7 +99,7 @@ impl Hello {
 
     /// Checks that the other side is of this world, and on its course.
     pub fn accept(&self, theirs: &Provenance) -> Result<(), Flaw> {
-        self.provenance.reconcile(theirs).map_err(|why| Flaw::Estranged {
+        self.provenance.reconcile(theirs).map_err(|why| Flaw::Mismatched {
             why,
             theirs: theirs.lineage.into(),
             ours: self.provenance.lineage.into(),

@@ -107,7 +107,7 @@ impl Mesh {
     }
 
     /// Takes note of an event for one of the mesh's tokens.
-    pub fn notice(&mut self, event: &mio::event::Event) {
+    pub fn handle_event(&mut self, event: &mio::event::Event) {
         let slot = event.token().0 - FIRST_TOKEN;
         if event.token() == LISTENER {
             self.accept();

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_cluster::control::{LotId, Notice};
-use quayside_cluster::message::{Deposit, Survey};
+use quayside_cluster::control::{ClusterState, LotId};
+use quayside_cluster::message::{CheckpointPart, Survey};
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
@@ -32,31 +32,34 @@ impl Diary {
 
 #[derive(Default)]
 pub(super) struct Glimpses {
-    pub notice: Option<Arc<Notice>>,
+    pub cluster_state: Option<Arc<ClusterState>>,
     events: VecDeque<(Time, Event)>,
-    /// Each lot's latest. Only the leading director gets surveys, and only archives get every deposit.
+    /// Each lot's latest. Only the leading director gets surveys, and only archives get every checkpoint part.
     surveys: BTreeMap<LotId, Survey>,
-    deposits: BTreeMap<LotId, Deposit>,
+    checkpoint_parts: BTreeMap<LotId, CheckpointPart>,
 }
 
 impl Glimpses {
     pub fn cares_for(me: Address, message: &Message) -> bool {
         match message {
-            Message::Bulletin(bulletin) => bulletin.notice.is_some(),
+            Message::ControlUpdate(control_update) => control_update.cluster_state.is_some(),
             Message::Survey(_) => true,
-            Message::Deposit(_) => matches!(me, Address::Archive(_)),
+            Message::CheckpointPart(_) => matches!(me, Address::Archive(_)),
             _ => false,
         }
     }
 
     pub fn overhear(&mut self, message: &Message) {
         match message {
-            Message::Bulletin(bulletin) => {
-                let notices = self.notice.take().into_iter().chain(bulletin.notice.clone());
-                self.notice = notices.max_by_key(|notice| notice.version);
+            Message::ControlUpdate(control_update) => {
+                let cluster_states =
+                    self.cluster_state.take().into_iter().chain(control_update.cluster_state.clone());
+                self.cluster_state = cluster_states.max_by_key(|cluster_state| cluster_state.version);
             }
             Message::Survey(survey) => _ = self.surveys.insert(survey.lot, survey.clone()),
-            Message::Deposit(deposit) => _ = self.deposits.insert(deposit.lot, deposit.clone()),
+            Message::CheckpointPart(checkpoint_part) => {
+                _ = self.checkpoint_parts.insert(checkpoint_part.lot, checkpoint_part.clone())
+            }
             _ => {}
         }
     }
@@ -77,13 +80,19 @@ impl Glimpses {
         self.surveys.values().filter(|survey| self.is_fresh(survey.tick)).cloned().collect()
     }
 
-    pub fn deposits(&self) -> Vec<Deposit> {
-        self.deposits.values().filter(|deposit| self.is_fresh(deposit.tick)).cloned().collect()
+    pub fn checkpoint_parts(&self) -> Vec<CheckpointPart> {
+        self.checkpoint_parts
+            .values()
+            .filter(|checkpoint_part| self.is_fresh(checkpoint_part.tick))
+            .cloned()
+            .collect()
     }
 
     /// Whether a lot's data of this tick is still to be shown. An emptied lot just stops sending. One that is
     /// changing owners is silent for a shorter time.
     fn is_fresh(&self, tick: Tick) -> bool {
-        self.notice.as_ref().is_some_and(|notice| tick + TICKS_PER_SECOND >= notice.kept.tick)
+        self.cluster_state
+            .as_ref()
+            .is_some_and(|cluster_state| tick + TICKS_PER_SECOND >= cluster_state.kept.tick)
     }
 }

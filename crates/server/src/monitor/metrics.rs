@@ -8,7 +8,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Registry, Unit};
 use quayside_cluster::Event;
-use quayside_cluster::control::Notice;
+use quayside_cluster::control::ClusterState;
 use quayside_wire::FINAL_WITHIN;
 
 use super::Status;
@@ -80,7 +80,7 @@ impl Metrics {
     }
 
     /// In the OpenMetrics text format.
-    pub fn encode(&self, status: &Status, notice: Option<&Notice>) -> String {
+    pub fn encode(&self, status: &Status, cluster_state: Option<&ClusterState>) -> String {
         let mut registry = Registry::with_prefix("quayside");
         let counters = [
             ("messages_sent", "Messages to other parts", &self.messages_sent),
@@ -105,7 +105,7 @@ impl Metrics {
         counters.into_iter().for_each(|(name, help, counter)| registry.register(name, help, counter.clone()));
         registry.register("inputs", "Answers to inputs that this gate gave", self.answers.clone());
         for (name, help, value) in
-            own_gauges(status).into_iter().chain(notice.into_iter().flat_map(venue_gauges))
+            own_gauges(status).into_iter().chain(cluster_state.into_iter().flat_map(venue_gauges))
         {
             registry.register(name, help, ConstGauge::new(value));
         }
@@ -172,12 +172,16 @@ fn own_gauges(status: &Status) -> [Reading; 13] {
 }
 
 /// What the control group last told this part.
-fn venue_gauges(notice: &Notice) -> [Reading; 4] {
+fn venue_gauges(cluster_state: &ClusterState) -> [Reading; 4] {
     [
-        ("overloaded", "1 if the venue refuses joins because of overload", notice.overloaded.into()),
-        ("doors_closed", "1 if an operator has closed the doors", notice.closed.into()),
-        ("kept_tick", "The tick of the checkpoint that a recovery starts from", notice.kept.tick.0 as i64),
-        ("archived_tick", "The last tick that is in the object store", notice.archived.0 as i64),
+        ("overloaded", "1 if the venue refuses joins because of overload", cluster_state.overloaded.into()),
+        ("doors_closed", "1 if an operator has closed the doors", cluster_state.closed.into()),
+        (
+            "kept_tick",
+            "The tick of the checkpoint that a recovery starts from",
+            cluster_state.kept.tick.0 as i64,
+        ),
+        ("archived_tick", "The last tick that is in the object store", cluster_state.archived.0 as i64),
     ]
 }
 

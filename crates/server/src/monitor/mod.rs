@@ -134,18 +134,18 @@ impl Monitor {
         }
     }
 
-    /// Complains, once, when the venue's clock, the keepers' wall clocks and this machine's come apart.
-    pub fn compare_clocks(&self, venue: Option<Time>, keepers: WallOffset, own: Time) {
+    /// Complains, once, when the venue's clock, the timekeepers' wall clocks and this machine's come apart.
+    pub fn compare_clocks(&self, venue: Option<Time>, timekeepers: WallOffset, own: Time) {
         let Some(venue) = venue else { return };
-        let own_ahead = (own.0 as i64 - venue.0 as i64).saturating_sub(keepers.micros);
-        let apart = [keepers.micros, own_ahead].map(|micros| micros.abs() > CLOCKS_APART_US);
+        let own_ahead = (own.0 as i64 - venue.0 as i64).saturating_sub(timekeepers.micros);
+        let apart = [timekeepers.micros, own_ahead].map(|micros| micros.abs() > CLOCKS_APART_US);
         let mut vitals = self.vitals();
-        vitals.wall_offset = keepers;
+        vitals.wall_offset = timekeepers;
         let were_apart = std::mem::replace(&mut vitals.clocks_apart, apart);
         drop(vitals);
         if apart[0] && !were_apart[0] {
             tracing::error!(
-                ahead_s = keepers.micros / 1_000_000,
+                ahead_s = timekeepers.micros / 1_000_000,
                 "the control replicas' wall clocks are far from the venue's clock: they are wrong, or were at the \
                  cold start. Tickets are judged by them, so see that they are right now"
             );

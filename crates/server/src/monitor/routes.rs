@@ -84,17 +84,20 @@ impl Routes {
 fn tell(request: &Request, monitor: &Monitor) -> Reply {
     match request.path.as_str() {
         "/metrics" => {
-            let notice = monitor.glimpse(|glimpses| glimpses.notice.clone());
-            Reply::content(OPEN_METRICS, monitor.metrics.encode(&monitor.status(), notice.as_deref()).into())
+            let cluster_state = monitor.glimpse(|glimpses| glimpses.cluster_state.clone());
+            Reply::content(
+                OPEN_METRICS,
+                monitor.metrics.encode(&monitor.status(), cluster_state.as_deref()).into(),
+            )
         }
         "/status" => Reply::json(&monitor.status()),
         "/diary" => {
             let after = request.parameter("after").and_then(|micros| micros.parse().ok());
             packed(monitor.diary(Time(after.unwrap_or(0))))
         }
-        "/notice" => packed(monitor.glimpse(|glimpses| glimpses.notice.clone())),
+        "/notice" => packed(monitor.glimpse(|glimpses| glimpses.cluster_state.clone())),
         "/surveys" => packed(monitor.glimpse(|glimpses| glimpses.surveys())),
-        "/deposits" => packed(monitor.glimpse(|glimpses| glimpses.deposits())),
+        "/deposits" => packed(monitor.glimpse(|glimpses| glimpses.checkpoint_parts())),
         _ => Reply::text(404, "get /healthz, /readyz, /metrics or /status, or post to /drain or /leave"),
     }
 }

@@ -55,7 +55,7 @@ pub struct Status {
     pub waits: Option<String>,
     /// The time by which it judges tickets: the median of the control replicas' wall clocks.
     pub ticket_time: Option<Time>,
-    /// From the latest notice that it has: the kept checkpoint, and why joins are refused, if they are.
+    /// From the latest cluster state that it has: the kept checkpoint, and why joins are refused, if they are.
     pub kept_tick: Option<Tick>,
     pub overloaded: bool,
     pub closed: bool,
@@ -79,7 +79,7 @@ pub(super) struct Vitals {
     pub touch: Option<Touch>,
     pub certificate_ends: Option<Time>,
     pub wall_offset: WallOffset,
-    /// Whether the keepers' wall clocks are far from the venue's clock, and this machine's from theirs.
+    /// Whether the timekeepers' wall clocks are far from the venue's clock, and this machine's from theirs.
     pub clocks_apart: [bool; 2],
     /// When the part's loop last turned, and the venue's time then.
     pub turned: Option<(Instant, Option<Time>)>,
@@ -136,15 +136,15 @@ impl Vitals {
         };
         let ticket_time = time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros)));
         let has_expired = self.certificate_ends.is_some_and(|ends| ticket_time > Some(ends));
-        let notice = self.glimpses.notice.as_deref();
+        let cluster_state = self.glimpses.cluster_state.as_deref();
         Status {
             healthy,
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
             cut_off: self.touch.as_ref().and_then(lack).or(has_expired.then(|| EXPIRED.into())),
             ticket_time,
-            kept_tick: notice.map(|notice| notice.kept.tick),
-            overloaded: notice.is_some_and(|notice| notice.overloaded),
-            closed: notice.is_some_and(|notice| notice.closed),
+            kept_tick: cluster_state.map(|cluster_state| cluster_state.kept.tick),
+            overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),
+            closed: cluster_state.is_some_and(|cluster_state| cluster_state.closed),
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),
@@ -155,31 +155,31 @@ impl Vitals {
         }
     }
 
-    /// By the latest notice's schedule. That need not start the latest, as the venue's clock can be set back.
+    /// By the latest cluster state's schedule. That need not start the latest, as the venue's clock can be set back.
     fn age_of(&self, tick: Tick, now: Time) -> Option<Duration> {
-        Some(now.since(self.glimpses.notice.as_ref()?.schedule.start_of(tick)))
+        Some(now.since(self.glimpses.cluster_state.as_ref()?.schedule.start_of(tick)))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::control::Notice;
+    use quayside_cluster::control::ClusterState;
     use quayside_cluster::finality::Checkpoint;
-    use quayside_cluster::message::Bulletin;
+    use quayside_cluster::message::ControlUpdate;
     use quayside_wire::Schedule;
     use quayside_world::Venue;
 
     use super::*;
 
-    fn bulletin(version: u64, schedule: Schedule) -> Bulletin {
-        let notice = Notice {
+    fn control_update(version: u64, schedule: Schedule) -> ControlUpdate {
+        let cluster_state = ClusterState {
             lineage: Default::default(),
             head: Default::default(),
             version,
             rules: 1,
             schedule,
             venue: Venue::plaza().into(),
-            cast: Default::default(),
+            assignment: Default::default(),
             director: Default::default(),
             kept: Checkpoint::opening(Venue::plaza()).into(),
             archived: Tick::OPENING,
@@ -187,11 +187,11 @@ mod tests {
             closed: false,
             admission: Default::default(),
         };
-        Bulletin {
+        ControlUpdate {
             version,
-            notice: Some(notice.into()),
+            cluster_state: Some(cluster_state.into()),
             terrain: Some(Default::default()),
-            ..Bulletin::default()
+            ..ControlUpdate::default()
         }
     }
 
@@ -213,7 +213,7 @@ mod tests {
         let new = Schedule { tick: Tick(500), starts: Time(1_000_000_000) };
         let mut vitals = Vitals::default();
         for (version, schedule) in [(1, old), (2, new), (1, old)] {
-            vitals.glimpses.overhear(&bulletin(version, schedule).into());
+            vitals.glimpses.overhear(&control_update(version, schedule).into());
         }
         let (lag, heard) =
             (Duration::from_millis(450), Event::HeardFinal { tick: new.tick, digest: Default::default() });

@@ -4,10 +4,10 @@ use std::io;
 use std::path::Path;
 
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
-use quayside_cluster::archive::Snapshot;
+use quayside_cluster::archive::FullCheckpoint;
 use quayside_cluster::control::LotId;
 use quayside_cluster::finality::Checkpoint;
-use quayside_cluster::log::{Base, Disk, DurableState, Entry, HardState, MemoryDisk, Write};
+use quayside_cluster::log::{Disk, DurableState, Entry, HardState, LogSnapshot, MemoryDisk, Write};
 use quayside_server::archive::{Checkpoints, FolderStore};
 use quayside_server::files::Files;
 use quayside_server::log::EngineDisk;
@@ -37,18 +37,19 @@ impl Log {
     pub fn new(seed: u64, steps: u64, entry_bytes: usize) -> Log {
         let (mut rng, mut model) = (fastrand::Rng::with_seed(seed), MemoryDisk::default());
         let (mut writes, mut contents) = (Vec::new(), vec![read_all(&mut model)]);
-        let (mut base, mut last) = (0, 0);
+        let (mut snapshot, mut last) = (0, 0);
         for term in 1..=steps {
-            let hard_state = HardState { term, commit: base, ..HardState::default() };
+            let hard_state = HardState { term, commit: snapshot, ..HardState::default() };
             let mut write = Write { hard_state, ..Write::default() };
             match term % 11 {
-                3 => last = rng.u64(base..last),
-                6 | 10 => base = last - 1,
-                8 => (write.clear, base, last) = (true, last + 5, last + 5),
+                3 => last = rng.u64(snapshot..last),
+                6 | 10 => snapshot = last - 1,
+                8 => (write.clear, snapshot, last) = (true, last + 5, last + 5),
                 _ => {}
             }
-            if write.hard_state.commit != base {
-                write.base = Some(Base { index: base, term, summary: vec![term as u8; 9].into() });
+            if write.hard_state.commit != snapshot {
+                write.snapshot =
+                    Some(LogSnapshot { index: snapshot, term, summary: vec![term as u8; 9].into() });
             }
             for _ in 0..rng.u8(1..4) {
                 last += 1;
@@ -65,8 +66,9 @@ impl Log {
 
 fn read_all(disk: &mut impl Disk) -> (DurableState, Vec<Entry>) {
     let durable_state = disk.durable_state().unwrap();
-    let entries =
-        disk.read(durable_state.base.as_ref().map_or(0, |base| base.index) + 1, usize::MAX).unwrap();
+    let entries = disk
+        .read(durable_state.snapshot.as_ref().map_or(0, |snapshot| snapshot.index) + 1, usize::MAX)
+        .unwrap();
     (durable_state, entries)
 }
 
@@ -100,10 +102,10 @@ impl Workload for Log {
 /// Each checkpoint is saved twice, as after a restart, and then those before the one before are discarded.
 pub struct SavedCheckpoints;
 
-fn snapshot(tick: usize) -> Snapshot {
+fn full_checkpoint(tick: usize) -> FullCheckpoint {
     let checkpoint = Checkpoint { tick: Tick(tick as u64), ..Checkpoint::opening(Venue::plaza()) }.into();
     let bodies = (0..50).map(|id| Body::arrive(BodyId(id * tick as u32), Place::default()));
-    Snapshot { checkpoint, lots: vec![(LotId(0), Vec::from_iter(bodies).into())] }
+    FullCheckpoint { checkpoint, lots: vec![(LotId(0), Vec::from_iter(bodies).into())] }
 }
 
 impl Workload for SavedCheckpoints {
@@ -118,7 +120,7 @@ impl Workload for SavedCheckpoints {
     }
 
     fn step(&self, checkpoints: &mut Checkpoints, step: usize) -> io::Result<()> {
-        checkpoints.save(&snapshot(step / 2))?;
+        checkpoints.save(&full_checkpoint(step / 2))?;
         checkpoints.discard_before(Tick((step / 2).saturating_sub(1) as u64))
     }
 
@@ -127,7 +129,7 @@ impl Workload for SavedCheckpoints {
         for tick in 0..self.steps() / 2 {
             let is_owed = 2 * tick < done && done / 2 <= tick + 1;
             match checkpoints.load(Tick(tick as u64)) {
-                Some(loaded) => assert!(loaded == snapshot(tick), "checkpoint {tick} is wrong"),
+                Some(loaded) => assert!(loaded == full_checkpoint(tick), "checkpoint {tick} is wrong"),
                 None => assert!(!is_owed, "checkpoint {tick} is lost, after {done} steps"),
             }
         }

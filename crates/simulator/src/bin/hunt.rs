@@ -43,14 +43,14 @@ fn many(first: u64, end: u64, script: impl Fn(u64) -> Script + Sync) -> bool {
     let kept: Vec<Summary> = (first..end).par_bridge().filter_map(play).collect();
     let total = |count: fn(&Summary) -> u64| kept.iter().map(count).sum::<u64>();
     println!(
-        "{} ticks, {} inputs accepted, {} handoffs, {} faults, {} elections, {} recasts, {} dozing spares cast, {} restarts of the schedule",
+        "{} ticks, {} inputs accepted, {} handoffs, {} faults, {} elections, {} reassignments, {} dormant spares assigned, {} restarts of the schedule",
         total(|show| show.ticks),
         total(|show| show.accepted),
         total(|show| show.handoffs),
         total(|show| show.faults),
         total(|show| show.elections),
-        total(|show| show.recasts),
-        total(|show| show.roused),
+        total(|show| show.reassignments),
+        total(|show| show.dormant_assigned),
         total(|show| show.schedule_restarts),
     );
     if let cues @ 1.. = total(|show| show.cues) {

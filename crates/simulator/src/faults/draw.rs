@@ -132,7 +132,7 @@ fn siege(length: Duration, dice: &mut Dice) -> Vec<Fault> {
     vec![Fault::plain(at, harm, besieged, SIEGE), blow]
 }
 
-/// Now and then the keepers restart while wall clocks are wrong, and so set the venue's clock anew.
+/// Now and then the timekeepers restart while wall clocks are wrong, and so set the venue's clock anew.
 fn upheaval(length: Duration, dice: &mut Dice) -> Vec<Fault> {
     if !dice.random_ratio(1, 12) {
         return Vec::new();
@@ -140,7 +140,7 @@ fn upheaval(length: Duration, dice: &mut Dice) -> Vec<Fault> {
     let skew = Harm::Skew { ms: *SKEWS_MS.choose(dice).expect("some skews") };
     let mut faults = vec![Fault::plain(up_to(length / 3, dice), skew, Victim::Majority, length / 2)];
     for _ in 0..2 {
-        let victim = *[Victim::Keepers, Victim::All].choose(dice).expect("some victims");
+        let victim = *[Victim::Timekeepers, Victim::All].choose(dice).expect("some victims");
         faults.push(Fault::plain(up_to(length, dice), Harm::Kill, victim, up_to(length / 20, dice)));
     }
     faults
@@ -205,7 +205,18 @@ impl Menu {
         use Victim::*;
         let Menu { mut harms, mut victims, .. } = Menu::of_squalls(dice);
         harms.extend([Harm::Fray, Harm::Fray, Harm::Swamp, Harm::Swamp, Harm::MoveBarrier]);
-        victims.extend([Any, Any, Leader, Majority, Keepers, AllDirectors, MostArchives, Many, AllSims, All]);
+        victims.extend([
+            Any,
+            Any,
+            Leader,
+            Majority,
+            Timekeepers,
+            AllDirectors,
+            MostArchives,
+            Many,
+            AllSims,
+            All,
+        ]);
         let cues = vec![Cue::None, Cue::None, Cue::Handoff, Cue::Seal, Cue::Election, Cue::Recovery];
         let kinds = *[2, 4, usize::MAX].choose(dice).expect("some counts");
         let harms = harms.sample(dice, kinds).copied().collect();

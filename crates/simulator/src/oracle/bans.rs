@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::calls::{Action, Call, CallId, CallRecord, CallReply, Reply, Request};
-use quayside_cluster::control::Orders;
+use quayside_cluster::control::TickEvents;
 use quayside_wire::{CueDown, Down, Finding, PlayerId, envelopes};
 use quayside_world::BodyId;
 
@@ -79,13 +79,13 @@ impl Bans {
     /// Returns the bodies that stewards have taken out.
     pub fn verdict<'a>(
         &self,
-        orders: impl Iterator<Item = &'a Orders>,
+        tick_events: impl Iterator<Item = &'a TickEvents>,
         summary: &mut Summary,
     ) -> Result<BTreeSet<BodyId>, Breach> {
         let (mut logged, mut banned) = (BTreeMap::new(), BTreeSet::new());
         let (mut expelled, mut inside) = (BTreeSet::new(), BTreeMap::new());
-        for orders in orders {
-            for call in orders.calls.iter().filter(|call| self.called.contains_key(&call.id)) {
+        for tick_events in tick_events {
+            for call in tick_events.calls.iter().filter(|call| self.called.contains_key(&call.id)) {
                 promise!(10, logged.insert(call.id, call).is_none(), "{call:?} was logged twice");
                 match call.action {
                     Action::Ban { player, .. } => summary.bans += u64::from(banned.insert(player)),
@@ -96,16 +96,16 @@ impl Bans {
                     expelled.extend(inside.get(&player));
                 }
             }
-            for (join, &player) in orders.joins.iter().zip(&orders.players) {
+            for (join, &player) in tick_events.joins.iter().zip(&tick_events.players) {
                 promise!(
                     11,
                     !banned.contains(&player),
                     "{player:?} joined in tick {}, while banned",
-                    orders.tick
+                    tick_events.tick
                 );
                 inside.insert(player, join.body);
             }
-            inside.retain(|_, body| orders.leaves.iter().all(|(gone, _)| gone != body));
+            inside.retain(|_, body| tick_events.leaves.iter().all(|(gone, _)| gone != body));
         }
         for (id, record) in &self.confirmed {
             promise!(10, logged.get(id) == Some(&record), "{record:?} was confirmed, and is not in the log");

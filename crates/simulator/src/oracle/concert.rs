@@ -1,10 +1,10 @@
-//! Cues and who is who: what clients are told, held against the orders.
+//! Cues and who is who: what clients are told, held against the tick events.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_client::Event as Told;
-use quayside_cluster::control::Orders;
+use quayside_cluster::control::TickEvents;
 use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, PlayerId};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
@@ -15,7 +15,7 @@ use crate::{Breach, Summary};
 /// A cue is owed in time to those who had been in for so many ticks when it began.
 const SETTLED_IN: u64 = 90;
 
-type AllOrders = BTreeMap<Tick, Arc<Orders>>;
+type AllTickEvents = BTreeMap<Tick, Arc<TickEvents>>;
 
 #[derive(Debug, Default)]
 pub struct Concert {
@@ -77,8 +77,8 @@ impl Concert {
         Ok(())
     }
 
-    pub fn unsettled(&self, orders: &AllOrders) -> Option<String> {
-        let logged = logged(orders);
+    pub fn unsettled(&self, tick_events: &AllTickEvents) -> Option<String> {
+        let logged = logged(tick_events);
         let ends = |cue: &Cue| {
             let follows = |next: &&&Cue| {
                 next.says.topic == cue.says.topic
@@ -104,11 +104,11 @@ impl Concert {
         unjudged
             .map(|(_, given)| given)
             .or(unrecorded)
-            .map(|given| format!("{given:?} has no verdict, or is not in the orders"))
+            .map(|given| format!("{given:?} has no verdict, or is not in the tick events"))
     }
 
-    pub fn verdict(&self, orders: &AllOrders, summary: &mut Summary) -> Result<(), Breach> {
-        let logged = logged(orders);
+    pub fn verdict(&self, tick_events: &AllTickEvents, summary: &mut Summary) -> Result<(), Breach> {
+        let logged = logged(tick_events);
         for (client, listener) in &self.listeners {
             for cue in listener.cues.values() {
                 promise!(
@@ -136,7 +136,8 @@ impl Concert {
             );
             summary.cues_refused += u64::from(matches!(verdict, Some(Some(Err(_)))));
         }
-        let joins = orders.values().flat_map(|it| it.joins.iter().map(|join| join.body).zip(&it.players));
+        let joins =
+            tick_events.values().flat_map(|it| it.joins.iter().map(|join| join.body).zip(&it.players));
         let players = BTreeMap::from_iter(joins);
         for (body, player) in &self.claims {
             promise!(5, players.get(body) == Some(&player), "{body:?} was said to be {player:?}'s");
@@ -146,6 +147,6 @@ impl Concert {
     }
 }
 
-fn logged(orders: &AllOrders) -> BTreeMap<CueNumber, &Cue> {
-    orders.values().flat_map(|orders| &orders.cues).map(|cue| (cue.number, cue)).collect()
+fn logged(tick_events: &AllTickEvents) -> BTreeMap<CueNumber, &Cue> {
+    tick_events.values().flat_map(|tick_events| &tick_events.cues).map(|cue| (cue.number, cue)).collect()
 }

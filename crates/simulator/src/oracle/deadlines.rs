@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
-use quayside_cluster::control::Orders;
+use quayside_cluster::control::TickEvents;
 use quayside_wire::{FINAL_WITHIN, Schedule, Time};
 use quayside_world::Tick;
 
@@ -39,8 +39,8 @@ impl Outage {
 }
 
 impl Deadlines {
-    pub fn schedule(&mut self, orders: &Orders) {
-        self.schedules.extend(orders.schedule.map(|schedule| (orders.tick, schedule)));
+    pub fn schedule(&mut self, tick_events: &TickEvents) {
+        self.schedules.extend(tick_events.schedule.map(|schedule| (tick_events.tick, schedule)));
     }
 
     pub fn schedule_of(&self, tick: Tick) -> Option<Schedule> {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_cluster::control::{Cast, LotId};
+use quayside_cluster::control::{Assignment, LotId};
 use quayside_cluster::delta::{Bodies, Codec, Decoder};
 use quayside_cluster::message::Lane;
 use quayside_cluster::{Address, Message};
@@ -28,7 +28,7 @@ pub struct Fencing {
 #[derive(Default)]
 struct Known {
     /// The latest that it has been sent.
-    cast: Cast,
+    assignment: Assignment,
     /// A scene has to be decoded to be dyed. The last that could be stands in for one that has overtaken its base.
     scenes: BTreeMap<LotId, (Decoder<Tick>, Bodies)>,
 }
@@ -36,19 +36,24 @@ struct Known {
 impl Fencing {
     pub fn delivering(&mut self, from: Address, to: (Address, Duration), message: &mut Message) {
         let Address::Gate(_) = to.0 else { return };
-        let Known { cast, scenes } = self.gates.entry(to).or_default();
+        let Known { assignment, scenes } = self.gates.entry(to).or_default();
         match message {
-            Message::Bulletin(bulletin) => {
-                if let Some(notice) = bulletin.notice.as_ref().filter(|notice| notice.cast.id > cast.id) {
-                    *cast = notice.cast.clone();
+            Message::ControlUpdate(control_update) => {
+                if let Some(cluster_state) = control_update
+                    .cluster_state
+                    .as_ref()
+                    .filter(|cluster_state| cluster_state.assignment.id > assignment.id)
+                {
+                    *assignment = cluster_state.assignment.clone();
                 }
             }
             Message::Scene(scene) if scene.lane == Lane::Provisional => {
                 let (decoder, bodies) = scenes.entry(scene.lot).or_default();
                 let decoded = decoder.hear(&mut self.codec, scene.tick, scene.delta.clone());
-                let deposed = cast.role(scene.lot).is_some_and(|role| Address::Sim(role.owner) != from);
+                let deposed =
+                    assignment.of(scene.lot).is_some_and(|assigned| Address::Sim(assigned.owner) != from);
                 decoded.into_iter().take(1).for_each(|(_, this)| *bodies = this);
-                if deposed && scene.cast < cast.id {
+                if deposed && scene.assignment < assignment.id {
                     let dyed =
                         bodies.records.iter().map(|record| Record::new(View { z: DYE, ..record.view() }));
                     scene.delta =

@@ -19,15 +19,15 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
     let mut late = 0;
     for tick in basis.tick.next().through(*frame) {
         let (mut joins, mut leaves, mut relocated) = (Vec::new(), Vec::new(), Vec::new());
-        if let Some(orders) = pass.orders.iter().find(|orders| orders.tick == tick) {
-            for join in &orders.joins {
+        if let Some(tick_events) = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick) {
+            for join in &tick_events.joins {
                 if join.lot == *lot || region.is_some_and(|region| region.contains(join.place)) {
                     joins.push(join.newcomer());
                 }
                 own.extend((join.lot == *lot).then_some(join.body));
             }
-            relocated = orders.relocated();
-            leaves.extend(orders.leaves.iter().map(|&(body, _)| body));
+            relocated = tick_events.relocated();
+            leaves.extend(tick_events.leaves.iter().map(|&(body, _)| body));
         }
         let batches = pass.inputs.get(&tick).into_iter().flatten();
         let mut inputs: Vec<Input> = batches.flat_map(|batch| batch.iter().copied()).collect();

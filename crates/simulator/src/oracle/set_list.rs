@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_cluster::calls::Action;
-use quayside_cluster::control::Orders;
+use quayside_cluster::control::TickEvents;
 use quayside_cluster::cues::SetCommand;
 use quayside_world::Tick;
 
@@ -12,17 +12,20 @@ use super::promise;
 use crate::Breach;
 use crate::concert::{ITEM_TICKS, ITEMS, SET_TOPIC};
 
-/// From the tick whose orders record a call to its effect: two seconds, and the tenth that sealing takes.
+/// From the tick whose events record a call to its effect: two seconds, and the tenth that sealing takes.
 const TAKES_EFFECT_AFTER: u64 = 63;
 
 /// Returns in how many ticks a set list was playing.
-pub fn check(orders: &BTreeMap<Tick, Arc<Orders>>) -> Result<u64, Breach> {
-    let cues = Vec::from_iter(orders.values().flat_map(|orders| &orders.cues).map(|cue| &cue.says));
+pub fn check(tick_events: &BTreeMap<Tick, Arc<TickEvents>>) -> Result<u64, Breach> {
+    let cues =
+        Vec::from_iter(tick_events.values().flat_map(|tick_events| &tick_events.cues).map(|cue| &cue.says));
     // Ticks from the start of the list.
     let (mut playhead, mut paused, mut played) = (None::<u64>, false, 0);
     // The cues that the last call leads to are recorded a few ticks after it.
-    let last = orders.keys().next_back().map_or(Tick::OPENING, |&last| last - 30);
-    for (&tick, Orders { calls, .. }) in orders.range(..=last).map(|(tick, orders)| (tick, &**orders)) {
+    let last = tick_events.keys().next_back().map_or(Tick::OPENING, |&last| last - 30);
+    for (&tick, TickEvents { calls, .. }) in
+        tick_events.range(..=last).map(|(tick, tick_events)| (tick, &**tick_events))
+    {
         for call in calls.iter().filter(|call| call.refused.is_none()) {
             match &call.action {
                 Action::Note(note) if note.starts_with("run a set list") => {

@@ -277,17 +277,19 @@ impl Show {
         let (dice, layout) = (&mut self.dice, self.script.layout);
         let all = || self.hosts.keys().copied();
         let anyone = named.or_else(|| all().choose(dice)).expect("there are parts");
-        let role = self.oracle.cast().roles.choose(dice);
+        let assigned = self.oracle.assignment().by_lot.choose(dice);
         let is_replica = |address: &Address| matches!(address, Address::Log(..));
         let leaders = self.havoc.leaders.iter().copied();
         match victim {
             Victim::Any => [anyone].into(),
             Victim::Part(address) => [address].into(),
-            Victim::Owner => role.map(|role| Address::Sim(role.owner)).into_iter().collect(),
+            Victim::Owner => assigned.map(|assigned| Address::Sim(assigned.owner)).into_iter().collect(),
             Victim::Understudies => {
-                role.into_iter().flat_map(|role| role.nodes().skip(1)).map(Address::Sim).collect()
+                assigned.into_iter().flat_map(|assigned| assigned.nodes().skip(1)).map(Address::Sim).collect()
             }
-            Victim::WholeRole => role.into_iter().flat_map(|role| role.nodes()).map(Address::Sim).collect(),
+            Victim::WholeRole => {
+                assigned.into_iter().flat_map(|assigned| assigned.nodes()).map(Address::Sim).collect()
+            }
             Victim::Gate => {
                 all().filter(|one| matches!(one, Address::Gate(_))).sample(dice, 1).into_iter().collect()
             }
@@ -298,7 +300,7 @@ impl Show {
             Victim::Archive => layout.archives().choose(dice).into_iter().collect(),
             Victim::MostArchives => layout.archives().sample(dice, 2).into_iter().collect(),
             Victim::AllDirectors => layout.directors().collect(),
-            Victim::Keepers => layout.replicas_of(Group::Control).collect(),
+            Victim::Timekeepers => layout.replicas_of(Group::Control).collect(),
             Victim::Newcomers => {
                 [Address::Sim(NodeId(self.script.nodes - 1)), Address::Gate(GateId(self.script.gates - 1))]
                     .into()

@@ -46,7 +46,9 @@ impl Show {
         ];
         // Whichever tick comes next.
         for tick in Tick(1).through(Tick(30 * (self.agenda.now.as_secs() + 1))) {
-            lies.push(Announcement { tick, digest: Default::default(), chart: Default::default() }.into());
+            lies.push(
+                Announcement { tick, digest: Default::default(), footprint_map: Default::default() }.into(),
+            );
         }
         for to in Vec::from_iter(self.hosts.keys().copied()) {
             lies.iter().for_each(|lie| self.send(THIEF, to, lie.clone()));

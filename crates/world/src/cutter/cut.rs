@@ -1,9 +1,9 @@
 //! One straight cut: where it is best made, and who falls on which side.
 
-use super::Parcel;
+use super::PlacementUnit;
 use crate::{Axis, Bounds, units};
 
-/// How far a parcel may stray over a cut before it changes sides. More saves handoffs of those who only
+/// How far a placement unit may stray over a cut before it changes sides. More saves handoffs of those who only
 /// sway, and widens every halo.
 const SLACK: i32 = units(0.5);
 /// Whoever is this close to a cut is in the halo of the other side.
@@ -15,7 +15,7 @@ pub struct Cut {
     pub at: i32,
 }
 
-/// For each piece, which way its parcels lean: -1 if it is on the low side of the cut in hand, 1 if it is on
+/// For each piece, which way its placement units lean: -1 if it is on the low side of the cut in hand, 1 if it is on
 /// the high side, and 0 if it is on neither.
 pub struct Leanings(Vec<i8>);
 
@@ -30,18 +30,25 @@ impl Leanings {
         high.iter().for_each(|&piece| self.0[usize::from(piece)] = 1);
     }
 
-    /// Where a parcel counts as being.
-    fn along(&self, axis: Axis, parcel: &Parcel) -> i32 {
-        let leaning = self.0.get(usize::from(parcel.piece)).copied().unwrap_or(0);
-        parcel.centre.along(axis).saturating_add(i32::from(leaning) * SLACK)
+    /// Where a placement unit counts as being.
+    fn along(&self, axis: Axis, placement_unit: &PlacementUnit) -> i32 {
+        let leaning = self.0.get(usize::from(placement_unit.piece)).copied().unwrap_or(0);
+        placement_unit.centre.along(axis).saturating_add(i32::from(leaning) * SLACK)
     }
 }
 
 impl Cut {
     /// The cut that comes nearest to leaving `wanted` weight on its low side.
-    pub fn leaving(mut wanted: u64, axis: Axis, parcels: &[Parcel], leanings: &Leanings) -> Cut {
-        let mut keys: Vec<_> =
-            parcels.iter().map(|parcel| (leanings.along(axis, parcel), parcel.weight)).collect();
+    pub fn leaving(
+        mut wanted: u64,
+        axis: Axis,
+        placement_units: &[PlacementUnit],
+        leanings: &Leanings,
+    ) -> Cut {
+        let mut keys: Vec<_> = placement_units
+            .iter()
+            .map(|placement_unit| (leanings.along(axis, placement_unit), placement_unit.weight))
+            .collect();
         let (mut rest, mut at) = (&mut keys[..], 0);
         // Quickselect, by weight and not by count.
         while !rest.is_empty() {
@@ -57,27 +64,35 @@ impl Cut {
         Cut { axis, at }
     }
 
-    pub fn weight_below(self, parcels: &[Parcel], leanings: &Leanings) -> u64 {
-        parcels
+    pub fn weight_below(self, placement_units: &[PlacementUnit], leanings: &Leanings) -> u64 {
+        placement_units
             .iter()
-            .map(|parcel| u64::from(parcel.weight) * u64::from(self.is_below(parcel, leanings)))
+            .map(|placement_unit| {
+                u64::from(placement_unit.weight) * u64::from(self.is_below(placement_unit, leanings))
+            })
             .sum()
     }
 
     /// The weight that has to be sent across it in every tick.
-    pub fn seam(self, parcels: &[Parcel]) -> u64 {
-        let near = |parcel: &&Parcel| parcel.centre.along(self.axis).abs_diff(self.at) <= SEAM.unsigned_abs();
-        weight(parcels.iter().filter(near))
+    pub fn seam(self, placement_units: &[PlacementUnit]) -> u64 {
+        let near = |placement_unit: &&PlacementUnit| {
+            placement_unit.centre.along(self.axis).abs_diff(self.at) <= SEAM.unsigned_abs()
+        };
+        weight(placement_units.iter().filter(near))
     }
 
     /// The low side, and the high side.
-    pub fn divide<'a>(self, parcels: &'a mut [Parcel], leanings: &Leanings) -> [&'a mut [Parcel]; 2] {
+    pub fn divide<'a>(
+        self,
+        placement_units: &'a mut [PlacementUnit],
+        leanings: &Leanings,
+    ) -> [&'a mut [PlacementUnit]; 2] {
         let mut below = 0;
-        for index in 0..parcels.len() {
-            parcels.swap(below, index);
-            below += usize::from(self.is_below(&parcels[below], leanings));
+        for index in 0..placement_units.len() {
+            placement_units.swap(below, index);
+            below += usize::from(self.is_below(&placement_units[below], leanings));
         }
-        parcels.split_at_mut(below).into()
+        placement_units.split_at_mut(below).into()
     }
 
     pub fn halves(self, cell: Bounds) -> [Bounds; 2] {
@@ -90,11 +105,11 @@ impl Cut {
         [low, high]
     }
 
-    fn is_below(self, parcel: &Parcel, leanings: &Leanings) -> bool {
-        leanings.along(self.axis, parcel) < self.at
+    fn is_below(self, placement_unit: &PlacementUnit, leanings: &Leanings) -> bool {
+        leanings.along(self.axis, placement_unit) < self.at
     }
 }
 
-pub fn weight<'a>(parcels: impl IntoIterator<Item = &'a Parcel>) -> u64 {
-    parcels.into_iter().map(|parcel| u64::from(parcel.weight)).sum()
+pub fn weight<'a>(placement_units: impl IntoIterator<Item = &'a PlacementUnit>) -> u64 {
+    placement_units.into_iter().map(|placement_unit| u64::from(placement_unit.weight)).sum()
 }

@@ -2,7 +2,7 @@
 //!
 //! It is recursive coordinate bisection (Berger and Bokhari, 1987) with a memory: a cut stays where it
 //! is until one side is too heavy or the crowd has changed its shape, and whoever is close to a cut stays
-//! on the side that they were on. It deals in *parcels*, which it never divides: a whole island, or one
+//! on the side that they were on. It deals in *placement units*, which it never divides: a whole island, or one
 //! body of an island that is too big.
 
 mod cut;
@@ -13,16 +13,16 @@ use tree::{Round, Tree};
 
 /// Something to be kept in one piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Parcel {
+pub struct PlacementUnit {
     pub centre: Place,
     pub weight: u32,
-    /// The piece that it is in, or [`Parcel::NO_PIECE`].
+    /// The piece that it is in, or [`PlacementUnit::NO_PIECE`].
     pub piece: u16,
     /// For the caller to know it by.
     pub label: u32,
 }
 
-impl Parcel {
+impl PlacementUnit {
     pub const NO_PIECE: u16 = u16::MAX;
 }
 
@@ -37,15 +37,15 @@ impl Cutter {
     /// Asking whether a cut should be turned costs more than all the rest, so it is done once in this many.
     const REVIEW_EVERY: u64 = 5;
 
-    /// Puts each parcel in a piece below `pieces`, and leaves them in another order. One that
+    /// Puts each placement unit in a piece below `pieces`, and leaves them in another order. One that
     /// outweighs a piece's share is given a piece, and from then on weighs that share.
-    pub fn cut(&mut self, parcels: &mut [Parcel], pieces: usize) {
-        let pieces = pieces.clamp(1, Parcel::NO_PIECE.into());
-        level(parcels, pieces);
+    pub fn cut(&mut self, placement_units: &mut [PlacementUnit], pieces: usize) {
+        let pieces = pieces.clamp(1, PlacementUnit::NO_PIECE.into());
+        level(placement_units, pieces);
         let mut loads = vec![0; pieces];
-        for parcel in &*parcels {
-            if let Some(load) = loads.get_mut(usize::from(parcel.piece)) {
-                *load += u64::from(parcel.weight);
+        for placement_unit in &*placement_units {
+            if let Some(load) = loads.get_mut(usize::from(placement_unit.piece)) {
+                *load += u64::from(placement_unit.weight);
             }
         }
         let mut tree = match self.tree.take().and_then(|tree| tree.without_pieces_from(pieces as u16)) {
@@ -53,8 +53,8 @@ impl Cutter {
             None => Tree::Uncut((0..pieces as u16).collect()),
         };
         self.rounds += 1;
-        let mut round = Round::new(parcels, pieces, self.rounds.is_multiple_of(Self::REVIEW_EVERY));
-        tree.deal(parcels, &mut round);
+        let mut round = Round::new(placement_units, pieces, self.rounds.is_multiple_of(Self::REVIEW_EVERY));
+        tree.deal(placement_units, &mut round);
         self.tree = Some(tree);
     }
 
@@ -67,18 +67,23 @@ impl Cutter {
     }
 }
 
-/// Lowers the heaviest parcels to the share that the other pieces are left with. Otherwise such a parcel
+/// Lowers the heaviest placement units to the share that the other pieces are left with. Otherwise such a placement unit
 /// would claim several pieces, and all but one of them would be empty.
-fn level(parcels: &mut [Parcel], pieces: usize) {
+fn level(placement_units: &mut [PlacementUnit], pieces: usize) {
     let mut share = u64::MAX;
     for _ in 0..pieces {
-        let heavy = parcels.iter().filter(|parcel| u64::from(parcel.weight) > share).count();
-        let rest = cut::weight(parcels.iter().filter(|parcel| u64::from(parcel.weight) <= share));
+        let heavy =
+            placement_units.iter().filter(|placement_unit| u64::from(placement_unit.weight) > share).count();
+        let rest = cut::weight(
+            placement_units.iter().filter(|placement_unit| u64::from(placement_unit.weight) <= share),
+        );
         let lower = rest.div_ceil(pieces.saturating_sub(heavy).max(1) as u64).max(1);
         if lower >= share {
             break;
         }
         share = lower;
     }
-    parcels.iter_mut().for_each(|parcel| parcel.weight = share.min(parcel.weight.into()) as u32);
+    placement_units
+        .iter_mut()
+        .for_each(|placement_unit| placement_unit.weight = share.min(placement_unit.weight.into()) as u32);
 }

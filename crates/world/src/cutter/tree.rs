@@ -1,6 +1,6 @@
 //! The cuts within cuts, and when one of them is moved or made anew.
 
-use super::Parcel;
+use super::PlacementUnit;
 use super::cut::{Cut, Leanings, weight};
 use crate::{Axis, Bounds};
 
@@ -8,7 +8,7 @@ use crate::{Axis, Bounds};
 /// room for the cuts within it.
 const TOLERANCE: f64 = 0.25;
 /// A cut is moved only if that takes at least this part of a share off each piece of its heavier side. So a
-/// large parcel, which tips whichever side it is on, is not passed to and fro.
+/// large placement unit, which tips whichever side it is on, is not passed to and fro.
 const WORTH_MOVING: f64 = 0.04;
 /// A cut is turned, and all within it made anew, if that makes its seam this many times lighter.
 const WORTH_TURNING: u64 = 2;
@@ -24,7 +24,7 @@ pub enum Tree {
 pub struct Round {
     /// The mean weight of a piece.
     share: f64,
-    /// By piece: the mean of its parcels' centres, if it has any.
+    /// By piece: the mean of its placement units' centres, if it has any.
     middles: Vec<Option<[i64; 2]>>,
     leanings: Leanings,
     review: bool,
@@ -56,25 +56,27 @@ impl Tree {
         self
     }
 
-    pub fn deal(&mut self, parcels: &mut [Parcel], round: &mut Round) {
+    pub fn deal(&mut self, placement_units: &mut [PlacementUnit], round: &mut Round) {
         match self {
             Tree::Uncut(pieces) => match pieces[..] {
-                [piece] => return parcels.iter_mut().for_each(|parcel| parcel.piece = piece),
-                _ => *self = round.fork(pieces, parcels),
+                [piece] => {
+                    return placement_units.iter_mut().for_each(|placement_unit| placement_unit.piece = piece);
+                }
+                _ => *self = round.fork(pieces, placement_units),
             },
             Tree::Fork(cut, sides) => {
                 let [low, high] = sides.each_ref().map(Tree::pieces);
                 round.leanings.set(&low, &high);
-                *cut = round.balanced(*cut, [low.len(), high.len()], parcels);
-                if round.review && round.should_turn(*cut, [low.len(), high.len()], parcels) {
-                    *self = round.fork(&[low, high].concat(), parcels);
+                *cut = round.balanced(*cut, [low.len(), high.len()], placement_units);
+                if round.review && round.should_turn(*cut, [low.len(), high.len()], placement_units) {
+                    *self = round.fork(&[low, high].concat(), placement_units);
                 }
             }
         }
         let Tree::Fork(cut, sides) = self else { unreachable!("several pieces have been forked") };
         round.leanings.set(&sides[0].pieces(), &sides[1].pieces());
-        for (side, parcels) in sides.iter_mut().zip(cut.divide(parcels, &round.leanings)) {
-            side.deal(parcels, round);
+        for (side, placement_units) in sides.iter_mut().zip(cut.divide(placement_units, &round.leanings)) {
+            side.deal(placement_units, round);
         }
     }
 
@@ -103,19 +105,19 @@ impl Tree {
 }
 
 impl Round {
-    pub fn new(parcels: &[Parcel], pieces: usize, review: bool) -> Round {
+    pub fn new(placement_units: &[PlacementUnit], pieces: usize, review: bool) -> Round {
         let mut sums = vec![[0; 3]; pieces];
-        for parcel in parcels {
-            if let Some([x, y, total]) = sums.get_mut(usize::from(parcel.piece)) {
-                let weight = i64::from(parcel.weight);
-                *x += weight * i64::from(parcel.centre.x);
-                *y += weight * i64::from(parcel.centre.y);
+        for placement_unit in placement_units {
+            if let Some([x, y, total]) = sums.get_mut(usize::from(placement_unit.piece)) {
+                let weight = i64::from(placement_unit.weight);
+                *x += weight * i64::from(placement_unit.centre.x);
+                *y += weight * i64::from(placement_unit.centre.y);
                 *total += weight;
             }
         }
         let middles = sums.iter().map(|&[x, y, total]| (total > 0).then(|| [x / total, y / total])).collect();
         Round {
-            share: weight(parcels) as f64 / pieces as f64,
+            share: weight(placement_units) as f64 / pieces as f64,
             middles,
             leanings: Leanings::new(pieces),
             review,
@@ -123,26 +125,27 @@ impl Round {
     }
 
     /// A new cut, along whichever axis has the lighter seam. Pieces go to the side where they are now.
-    fn fork(&mut self, pieces: &[u16], parcels: &[Parcel]) -> Tree {
+    fn fork(&mut self, pieces: &[u16], placement_units: &[PlacementUnit]) -> Tree {
         let counts = [pieces.len() / 2, pieces.len().div_ceil(2)];
-        let longer =
-            Bounds::around(parcels.iter().map(|parcel| parcel.centre)).map_or(Axis::X, Bounds::longer_axis);
+        let longer = Bounds::around(placement_units.iter().map(|placement_unit| placement_unit.centre))
+            .map_or(Axis::X, Bounds::longer_axis);
         let forks = [longer, longer.other()].map(|axis| {
             let mut low = pieces.to_vec();
             low.sort_by_key(|&piece| self.middles[usize::from(piece)].map(|middle| middle[axis as usize]));
             let high = low.split_off(counts[0]);
             self.leanings.set(&low, &high);
-            (self.even_cut(axis, counts, parcels), [low, high])
+            (self.even_cut(axis, counts, placement_units), [low, high])
         });
-        let (cut, sides) = forks.into_iter().min_by_key(|(cut, _)| cut.seam(parcels)).expect("there are two");
+        let (cut, sides) =
+            forks.into_iter().min_by_key(|(cut, _)| cut.seam(placement_units)).expect("there are two");
         Tree::Fork(cut, Box::new(sides.map(Tree::Uncut)))
     }
 
     /// The same cut, unless a side is too heavy and moving it helps. `counts` are of each side's pieces.
-    fn balanced(&self, cut: Cut, counts: [usize; 2], parcels: &[Parcel]) -> Cut {
-        let total = weight(parcels);
+    fn balanced(&self, cut: Cut, counts: [usize; 2], placement_units: &[PlacementUnit]) -> Cut {
+        let total = weight(placement_units);
         let shares = |cut: Cut| {
-            let low = cut.weight_below(parcels, &self.leanings);
+            let low = cut.weight_below(placement_units, &self.leanings);
             [(low, counts[0]), (total - low, counts[1])]
                 .map(|(load, count)| load as f64 / count as f64 / self.share)
         };
@@ -150,19 +153,25 @@ impl Round {
         if !now.iter().zip(counts).any(|(&load, count)| load > 1.0 + TOLERANCE / (count as f64).sqrt()) {
             return cut;
         }
-        let moved = self.even_cut(cut.axis, counts, parcels);
+        let moved = self.even_cut(cut.axis, counts, placement_units);
         let heavier = |[low, high]: [f64; 2]| low.max(high);
         if heavier(now) - heavier(shares(moved)) >= WORTH_MOVING { moved } else { cut }
     }
 
-    fn should_turn(&self, cut: Cut, counts: [usize; 2], parcels: &[Parcel]) -> bool {
-        let seam = cut.seam(parcels);
+    fn should_turn(&self, cut: Cut, counts: [usize; 2], placement_units: &[PlacementUnit]) -> bool {
+        let seam = cut.seam(placement_units);
         // A seam that is light already is not worth the handoffs.
-        seam as f64 > weight(parcels) as f64 / 8.0
-            && self.even_cut(cut.axis.other(), counts, parcels).seam(parcels) * WORTH_TURNING < seam
+        seam as f64 > weight(placement_units) as f64 / 8.0
+            && self.even_cut(cut.axis.other(), counts, placement_units).seam(placement_units) * WORTH_TURNING
+                < seam
     }
 
-    fn even_cut(&self, axis: Axis, [low, high]: [usize; 2], parcels: &[Parcel]) -> Cut {
-        Cut::leaving(weight(parcels) * low as u64 / (low + high) as u64, axis, parcels, &self.leanings)
+    fn even_cut(&self, axis: Axis, [low, high]: [usize; 2], placement_units: &[PlacementUnit]) -> Cut {
+        Cut::leaving(
+            weight(placement_units) * low as u64 / (low + high) as u64,
+            axis,
+            placement_units,
+            &self.leanings,
+        )
     }
 }

@@ -9,7 +9,7 @@ use quayside_world::{BodyId, Tick};
 
 use crate::Address;
 use crate::address::NodeId;
-use crate::control::{Cast, LotId};
+use crate::control::{Assignment, LotId};
 use crate::gate::Out;
 use crate::gate::connections::{Connections, Outgoing, Player};
 use crate::gate::context::Context;
@@ -39,10 +39,11 @@ pub struct Queries {
 }
 
 impl Queries {
-    pub fn recast(&mut self, old: &Cast, new: &Cast, latest: Tick) {
+    pub fn reassign(&mut self, old: &Assignment, new: &Assignment, latest: Tick) {
         self.former.retain(|_, left| latest.since(*left) <= 2 * KEPT_TICKS);
-        for (lot, role) in old.lots() {
-            let gone = role.nodes().filter(|&node| !new.role(lot).is_some_and(|role| role.has(node)));
+        for (lot, assigned) in old.lots() {
+            let gone =
+                assigned.nodes().filter(|&node| !new.of(lot).is_some_and(|assigned| assigned.has(node)));
             self.former.extend(gone.map(|node| ((lot, node), latest)));
         }
     }
@@ -97,7 +98,7 @@ impl Queries {
     pub fn wake(
         &mut self,
         now: Time,
-        cast: &Cast,
+        assignment: &Assignment,
         context: &Context,
         connections: &mut Connections,
         out: &mut Out,
@@ -113,8 +114,9 @@ impl Queries {
                 ASK_AGAIN_AT => usize::MAX,
                 _ => 0,
             };
-            for (lot, role) in query.lots.iter().filter_map(|&lot| Some((lot, cast.role(lot)?))) {
-                role.nodes()
+            for (lot, assigned) in query.lots.iter().filter_map(|&lot| Some((lot, assignment.of(lot)?))) {
+                assigned
+                    .nodes()
                     .take(nodes)
                     .for_each(|node| batches.entry((node, lot)).or_default().push(wanted));
             }

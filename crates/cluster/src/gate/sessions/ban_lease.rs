@@ -37,7 +37,7 @@ struct Question {
 }
 
 impl SanctionFeed {
-    /// The notice counts so many sanctions. If that is news, they are fetched at once.
+    /// The cluster state counts so many sanctions. If that is news, they are fetched at once.
     pub fn expect(&mut self, count: u64) {
         if count > self.announced.max(self.heard) {
             self.last_asked = Time::default();

@@ -13,7 +13,7 @@ use crate::gate::connections::{Caller, ConnectionId, Connections};
 use crate::gate::context::Context;
 use crate::gate::lookups::Directory;
 use crate::gate::view::Snapshots;
-use crate::message::{JoinRequest, SessionKey, Usher};
+use crate::message::{JoinRequest, SessionKey, SessionRequest};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Layout};
 
@@ -23,7 +23,7 @@ type Checks = TokenBucket<6_000, 48>;
 const CHECK_EVERY: Duration = Duration::from_millis(1);
 /// Hellos beyond these are dropped, and their senders repeat them.
 const MOST_JOINING: usize = 16_384;
-const USHER_EVERY: Duration = Duration::from_millis(10);
+const SESSION_REQUEST_EVERY: Duration = Duration::from_millis(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// How long a join waits to learn where the friend that its ticket names is.
 const LOOK_FOR_A_FRIEND: Duration = Duration::from_millis(300);
@@ -70,7 +70,7 @@ pub struct Door {
     leaving: BTreeMap<SessionKey, Option<Time>>,
     leader: ReplicaId,
     next_check: Time,
-    next_usher: Time,
+    next_session_request: Time,
 }
 
 impl Door {
@@ -84,7 +84,7 @@ impl Door {
             leaving: BTreeMap::new(),
             leader: ReplicaId(0),
             next_check: Time::default(),
-            next_usher: Time::default(),
+            next_session_request: Time::default(),
         }
     }
 
@@ -102,7 +102,7 @@ impl Door {
 
     pub fn next_wake(&self) -> Time {
         let check = if self.unchecked.is_empty() { Time::NEVER } else { self.next_check };
-        check.min(if self.is_idle() { Time::NEVER } else { self.next_usher })
+        check.min(if self.is_idle() { Time::NEVER } else { self.next_session_request })
     }
 
     pub fn has_room_for(&self, connection: ConnectionId) -> bool {
@@ -188,7 +188,7 @@ impl Door {
     }
 
     /// What is asked for the first time goes to the leader. What is asked again goes to every replica.
-    pub fn usher(
+    pub fn send_session_request(
         &mut self,
         now: Time,
         crowded: bool,
@@ -197,17 +197,17 @@ impl Door {
         snapshots: &Snapshots,
         out: &mut Out,
     ) {
-        if now < self.next_usher || self.is_idle() {
+        if now < self.next_session_request || self.is_idle() {
             return;
         }
-        self.next_usher = now + USHER_EVERY;
+        self.next_session_request = now + SESSION_REQUEST_EVERY;
         let mut again = false;
         let mut is_due = |asked: &mut Option<Time>| {
             let due = asked.is_none_or(|asked| now >= asked + ASK_AGAIN_AFTER);
             again |= due && asked.replace(now).is_some();
             due
         };
-        let mut usher = Usher { crowded, ..Usher::default() };
+        let mut session_request = SessionRequest { crowded, ..SessionRequest::default() };
         for Joining { caller, session, purpose, ticket, asked, beside } in self.joining.values_mut() {
             let friend = beside.map_or(Some(None), |(friend, until)| {
                 directory.seek(now, friend).or((now >= until).then_some(None))
@@ -217,8 +217,8 @@ impl Door {
             }
             let Some(greeted) = connections.waiting_since(*caller) else { continue };
             match purpose {
-                Purpose::Resume { .. } | Purpose::Partner { .. } => usher.resumes.push(*session),
-                Purpose::Join => usher.joins.push(JoinRequest {
+                Purpose::Resume { .. } | Purpose::Partner { .. } => session_request.resumes.push(*session),
+                Purpose::Join => session_request.joins.push(JoinRequest {
                     session: *session,
                     ticket: ticket.clone(),
                     asked: greeted,
@@ -227,12 +227,17 @@ impl Door {
             }
         }
         for (&leaver, asked) in &mut self.leaving {
-            usher.leaves.extend(is_due(asked).then_some(leaver));
+            session_request.leaves.extend(is_due(asked).then_some(leaver));
         }
         if again {
-            self.layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, usher.clone()));
-        } else if !usher.joins.is_empty() || !usher.resumes.is_empty() || !usher.leaves.is_empty() {
-            out.send(Address::Log(Group::Control, self.leader), usher);
+            self.layout
+                .replicas_of(Group::Control)
+                .for_each(|replica| out.send(replica, session_request.clone()));
+        } else if !session_request.joins.is_empty()
+            || !session_request.resumes.is_empty()
+            || !session_request.leaves.is_empty()
+        {
+            out.send(Address::Log(Group::Control, self.leader), session_request);
         }
     }
 
@@ -243,7 +248,7 @@ impl Door {
         let present: Vec<_> =
             connections.players.iter().filter(|it| !it.is_spectator()).map(|player| player.session).collect();
         for replica in self.layout.replicas_of(Group::Control) {
-            out.send(replica, Usher { present: present.clone(), ..Usher::default() });
+            out.send(replica, SessionRequest { present: present.clone(), ..SessionRequest::default() });
         }
     }
 }

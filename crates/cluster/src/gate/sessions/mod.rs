@@ -31,7 +31,7 @@ use super::cues::CueCursor;
 use crate::Layout;
 use crate::address::GateId;
 use crate::calls::Sanctions;
-use crate::message::{Admitted, Relief, SessionEnd, SessionKey, Ushered};
+use crate::message::{Admitted, Relief, SessionEnd, SessionKey, SessionReply};
 use crate::timeouts::SENT_BY;
 
 #[derive(Debug)]
@@ -125,8 +125,13 @@ impl Sessions {
         }
     }
 
-    pub fn hear_ushered(&mut self, ushered: Ushered, context: &Context, connections: &mut Connections) {
-        for (session, end) in ushered.ended {
+    pub fn hear_session_reply(
+        &mut self,
+        session_reply: SessionReply,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        for (session, end) in session_reply.ended {
             self.door.note_ended(session);
             let seated = end.body().and_then(|(body, _)| connections.players.get(body));
             if let Some(caller) = seated.filter(|it| it.session == session).map(|it| it.caller()) {
@@ -136,13 +141,13 @@ impl Sessions {
                 self.retire(caller, session.player, end, context, connections);
             }
         }
-        for (body, session) in ushered.surplus {
+        for (body, session) in session_reply.surplus {
             let seated = connections.players.get(body).filter(|player| player.session == session);
             if let Some(Caller { outlet, seat, .. }) = seated.map(|player| player.caller()) {
                 connections.displace(outlet, seat);
             }
         }
-        for admitted in ushered.admitted {
+        for admitted in session_reply.admitted {
             if let Some((caller, purpose)) = self.door.take_joining(admitted.session, connections) {
                 self.seat_player(caller, purpose, admitted, context, connections);
             }
@@ -157,7 +162,7 @@ impl Sessions {
         let end_of = |it: &Player| self.bans.end_of(it.session.player, it.answers.since, it.body, it.epoch);
         let ended =
             connections.players.iter().filter_map(|player| Some((player.session, end_of(player)?))).collect();
-        self.hear_ushered(Ushered { ended, ..Ushered::default() }, context, connections);
+        self.hear_session_reply(SessionReply { ended, ..SessionReply::default() }, context, connections);
     }
 
     pub fn hear_relief(
@@ -300,7 +305,7 @@ impl Sessions {
             return self.door.queue_join(now, arrival, hello, connections);
         }
         let Some(config) = &context.config else { return };
-        match spectators::refusal(hello.purpose, &config.notice, is_overloaded) {
+        match spectators::refusal(hello.purpose, &config.cluster_state, is_overloaded) {
             Some(refusal) => self.retire(caller, player, refusal, context, connections),
             None => spectators::seat(caller, SessionKey { player, id: hello.session }, context, connections),
         }

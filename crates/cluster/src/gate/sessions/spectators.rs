@@ -5,17 +5,21 @@ use quayside_world::{InputNumber, PlayerRole};
 
 use super::bans::BanList;
 use super::partnership::Duty;
-use crate::control::Notice;
+use crate::control::ClusterState;
 use crate::gate::connections::{Caller, Connections, Player};
 use crate::gate::context::Context;
 use crate::gate::cues::CueCursor;
 use crate::message::{Admitted, Epoch, SessionEnd, SessionKey};
 
 /// Why one who is not banned may not come in, if they may not.
-pub fn refusal(purpose: Purpose, notice: &Notice, is_gate_overloaded: bool) -> Option<SessionEnd> {
+pub fn refusal(
+    purpose: Purpose,
+    cluster_state: &ClusterState,
+    is_gate_overloaded: bool,
+) -> Option<SessionEnd> {
     match purpose {
-        Purpose::Join if notice.closed => Some(SessionEnd::TurnedAway(Turnaway::Closed)),
-        Purpose::Join if notice.overloaded || is_gate_overloaded => {
+        Purpose::Join if cluster_state.closed => Some(SessionEnd::TurnedAway(Turnaway::Closed)),
+        Purpose::Join if cluster_state.overloaded || is_gate_overloaded => {
             Some(SessionEnd::TurnedAway(Turnaway::Overloaded))
         }
         Purpose::Join | Purpose::Resume { .. } => None,

@@ -19,12 +19,12 @@ pub struct Announcements {
 impl Announcements {
     /// Returns whether it is news.
     pub fn hear(&mut self, now: Time, announcement: &Announcement) -> bool {
-        let Announcement { tick, digest, chart } = announcement;
+        let Announcement { tick, digest, footprint_map } = announcement;
         if *tick < self.latest() - KEPT_TICKS || self.digests.contains_key(tick) {
             return false;
         }
         self.digests.insert(*tick, (*digest, now));
-        self.lots.insert(*tick + HORIZON, chart.footprints.iter().map(|&(lot, _)| lot).collect());
+        self.lots.insert(*tick + HORIZON, footprint_map.footprints.iter().map(|&(lot, _)| lot).collect());
         let oldest = self.latest() - KEPT_TICKS;
         forget_before(&mut self.digests, oldest);
         forget_before(&mut self.lots, oldest);

@@ -11,7 +11,7 @@ use super::announcements::{Announcements, forget_before};
 use super::merged::MergedScene;
 use super::pool::Pool;
 use crate::Address;
-use crate::control::{Cast, LotId, Role};
+use crate::control::{Assignment, LotAssignment, LotId};
 use crate::finality::Announcement;
 use crate::gate::Out;
 use crate::message::{Lane, ResendScene};
@@ -70,10 +70,10 @@ impl Finals {
         }
     }
 
-    pub fn ask_for_overdue_scenes(&mut self, now: Time, cast: &Cast, out: &mut Out) {
+    pub fn ask_for_overdue_scenes(&mut self, now: Time, assignment: &Assignment, out: &mut Out) {
         while let Some((_, tick)) = self.unchecked.pop_front_if(|(due, _)| *due <= now) {
             for lot in self.missing(tick).into_iter().flatten().filter(|_| Some(tick) >= self.next) {
-                let nodes = cast.role(lot).into_iter().flat_map(Role::nodes);
+                let nodes = assignment.of(lot).into_iter().flat_map(LotAssignment::nodes);
                 nodes.for_each(|node| {
                     out.send(Address::Sim(node), ResendScene { lot, tick, lane: Lane::Final })
                 });

@@ -32,7 +32,7 @@ pub use self::snapshots::{Snapshot, Snapshots};
 use super::Out;
 use crate::Address;
 use crate::address::NodeId;
-use crate::control::{Cast, CastId, LotId, Notice, Role};
+use crate::control::{Assignment, AssignmentId, ClusterState, LotAssignment, LotId};
 use crate::delta::{Codec, Decoder};
 use crate::finality::Announcement;
 use crate::message::{Lane, ResendScene, Scene, SubscribeScenes};
@@ -59,7 +59,7 @@ pub struct CrowdView {
     next_grid: Tick,
     /// How deep the rows of an index are.
     row_steps: u32,
-    subscribed: (CastId, Time),
+    subscribed: (AssignmentId, Time),
 }
 
 #[derive(Debug, Default)]
@@ -93,12 +93,25 @@ impl CrowdView {
         self.finals.hear_announcement(now, announcement)
     }
 
-    /// In the provisional lane only the owner in the latest cast is heard (P6). It may know a later cast than we do.
-    pub fn hear_scene(&mut self, now: Time, node: NodeId, scene: Scene, cast: &Cast, out: &mut Out) {
+    /// In the provisional lane only the owner in the latest assignment is heard (P6). It may know a later
+    /// assignment than we do.
+    pub fn hear_scene(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        scene: Scene,
+        assignment: &Assignment,
+        out: &mut Out,
+    ) {
         let Scene { lot, tick, lane, delta, .. } = scene;
-        let owns = |it: Origin| it.cast > cast.id || cast.role(lot).is_some_and(|role| role.owner == it.node);
-        let (origin, stream) =
-            (Origin { node, cast: scene.cast, tick }, self.streams.entry((lot, lane)).or_default());
+        let owns = |it: Origin| {
+            it.assignment > assignment.id
+                || assignment.of(lot).is_some_and(|assigned| assigned.owner == it.node)
+        };
+        let (origin, stream) = (
+            Origin { node, assignment: scene.assignment, tick },
+            self.streams.entry((lot, lane)).or_default(),
+        );
         let decoded = stream.decoder.hear(&mut self.codec, origin, delta);
         if decoded.is_empty() && now >= stream.may_ask {
             stream.may_ask = now + ASK_AGAIN_AFTER;
@@ -108,7 +121,7 @@ impl CrowdView {
             match lane {
                 Lane::Final => self.finals.hear_scene(origin.tick, lot, bodies.records),
                 Lane::Provisional if owns(origin) => {
-                    self.provisional.hear(now, lot, origin, bodies.records, cast.id);
+                    self.provisional.hear(now, lot, origin, bodies.records, assignment.id);
                 }
                 Lane::Provisional => {}
             }
@@ -119,13 +132,13 @@ impl CrowdView {
     pub fn wake(
         &mut self,
         now: Time,
-        notice: &Notice,
+        cluster_state: &ClusterState,
         overloaded: bool,
         out: &mut Out,
         mut publish: impl FnMut(Snapshot),
     ) {
-        self.subscribe(now, &notice.cast, out);
-        self.finals.ask_for_overdue_scenes(now, &notice.cast, out);
+        self.subscribe(now, &cluster_state.assignment, out);
+        self.finals.ask_for_overdue_scenes(now, &cluster_state.assignment, out);
         let mut is_idle = true;
         while let Some(view) = self.finals.index_next(now, self.row_steps) {
             publish(Snapshot::Final(view.clone()));
@@ -135,10 +148,11 @@ impl CrowdView {
             if view.tick >= self.next_grid && view.complete && before.tick.next() == view.tick {
                 self.next_grid = view.tick + GRID_EVERY_TICKS;
                 self.row_steps = usual_reach(&view.everyone.index);
-                publish(Snapshot::Grid(Arc::new(CoarseGrid::of(notice.venue.size, &before, &view))));
+                publish(Snapshot::Grid(Arc::new(CoarseGrid::of(cluster_state.venue.size, &before, &view))));
             }
         }
-        let view = self.provisional.index(now, notice.schedule, 1 + u64::from(overloaded), self.row_steps);
+        let view =
+            self.provisional.index(now, cluster_state.schedule, 1 + u64::from(overloaded), self.row_steps);
         is_idle &= view.is_none();
         view.map(Snapshot::Provisional).into_iter().for_each(&mut publish);
         // What this wake has published is waited for, and is passed on first. A gate that never rests still has to keep up.
@@ -150,11 +164,11 @@ impl CrowdView {
         }
     }
 
-    pub fn next_wake(&self, notice: &Notice, overloaded: bool) -> Time {
+    pub fn next_wake(&self, cluster_state: &ClusterState, overloaded: bool) -> Time {
         if !self.uncoded.is_empty() {
             return Time::default();
         }
-        let provisional = self.provisional.next_wake(notice.schedule, 1 + u64::from(overloaded));
+        let provisional = self.provisional.next_wake(cluster_state.schedule, 1 + u64::from(overloaded));
         provisional.min(self.finals.next_wake()).min(self.subscribed.1 + RENEW_SCENES_EVERY)
     }
 
@@ -169,11 +183,11 @@ impl CrowdView {
     }
 
     /// Understudies are told too, so that they know the gates when they become owners.
-    fn subscribe(&mut self, now: Time, cast: &Cast, out: &mut Out) {
-        if cast.id != self.subscribed.0 || now >= self.subscribed.1 + RENEW_SCENES_EVERY {
-            self.subscribed = (cast.id, now);
-            self.streams.retain(|&(lot, _), _| cast.role(lot).is_some());
-            let nodes: BTreeSet<_> = cast.roles.iter().flat_map(Role::nodes).collect();
+    fn subscribe(&mut self, now: Time, assignment: &Assignment, out: &mut Out) {
+        if assignment.id != self.subscribed.0 || now >= self.subscribed.1 + RENEW_SCENES_EVERY {
+            self.subscribed = (assignment.id, now);
+            self.streams.retain(|&(lot, _), _| assignment.of(lot).is_some());
+            let nodes: BTreeSet<_> = assignment.by_lot.iter().flat_map(LotAssignment::nodes).collect();
             nodes.into_iter().for_each(|node| out.send(Address::Sim(node), SubscribeScenes));
         }
     }

@@ -11,7 +11,7 @@ use super::index::SpatialIndex;
 use super::merged::{MergedScene, Sieve};
 use super::pool::Pool;
 use crate::address::NodeId;
-use crate::control::{CastId, LotId};
+use crate::control::{AssignmentId, LotId};
 use crate::packed::Packed;
 
 /// A tick is shown once every lot has sent it, and at the latest this long after it starts. The players of a lot that is
@@ -47,7 +47,7 @@ pub struct ProvisionalView {
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
     pub node: NodeId,
-    pub cast: CastId,
+    pub assignment: AssignmentId,
     pub tick: Tick,
 }
 
@@ -85,13 +85,20 @@ pub struct Provisional {
 }
 
 impl Provisional {
-    /// `known` is the latest cast that the gate has heard of.
-    pub fn hear(&mut self, now: Time, lot: LotId, origin: Origin, records: Packed<Record>, known: CastId) {
+    /// `known` is the latest assignment that the gate has heard of.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        lot: LotId,
+        origin: Origin,
+        records: Packed<Record>,
+        known: AssignmentId,
+    ) {
         let overtaken = |held: &Held| {
             if held.origin.node == origin.node {
                 held.origin.tick > origin.tick && now < held.heard + AWAITED_FOR
             } else {
-                held.origin.cast > origin.cast.max(known)
+                held.origin.assignment > origin.assignment.max(known)
             }
         };
         if !self.lots.get(&lot).is_some_and(overtaken) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use super::disk::Recall;
-use super::{Base, Entry, Job, Settings, Write};
+use super::{Entry, Job, LogSnapshot, Settings, Write};
 use crate::address::{Group, ReplicaId};
 use crate::message::{AskOpened, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Event, Layout, Outbox};
@@ -27,14 +27,14 @@ use crate::timeouts::{QUORUM_PATIENCE, RAFT_HEARTBEAT_EVERY};
 const BETWEEN_FETCHES: Duration = Duration::from_millis(10);
 /// How long each replica's turn to compact its log lasts. See [`Consensus::may_compact`].
 const COMPACTION_TURN: Duration = Duration::from_millis(300);
-/// Up to this many shards take turns to compact. All have a new base at the same tick, and on one computer they share
+/// Up to this many shards take turns to compact. All have a new snapshot at the same tick, and on one computer they share
 /// a disk.
 const SHARDS_IN_TURN: u64 = 4;
 const HEARTBEATS_BEFORE_COMPLAINT: u64 = 100;
 
 /// Something committed that the state machine must apply. They come in the order in which to apply them.
 pub enum ToApply {
-    Base(Base),
+    LogSnapshot(LogSnapshot),
     Entry(Entry),
 }
 
@@ -155,8 +155,8 @@ impl Consensus {
         turn == shard * replicas + u64::from(self.me.0) && self.raft.may_compact()
     }
 
-    pub fn compact(&mut self, base: Base) {
-        self.raft.compact(base);
+    pub fn compact(&mut self, snapshot: LogSnapshot) {
+        self.raft.compact(snapshot);
     }
 
     /// Starts to answer a pull from the disk, from entry `from` on, and returns whether it did. Only one such read
@@ -249,7 +249,7 @@ impl Consensus {
     fn send_outgoing(&mut self, now: Time, out: &mut Outbox<Job>) {
         for (to, envelope) in self.raft.take_outgoing() {
             if matches!(&envelope.message, PeerMessage::Raft(message) if message.kind == RaftKind::Snapshot) {
-                self.election.peers[to.index()].based = now;
+                self.election.peers[to.index()].snapshot_sent = now;
             }
             let timestamps = self.round_trips.timestamps(now, to);
             out.send(Address::Log(self.group, to), PeerEnvelope { timestamps, ..envelope });

@@ -15,8 +15,8 @@ pub struct CallQueue {
     /// Calls for the next entry, and those in the one on its way, each with the director that waits.
     waiting: Vec<(Address, Call)>,
     in_flight: Vec<(Address, Call)>,
-    /// For all stewards together, so that none can make a tick late. An action sends every part a notice, and a
-    /// search reads every name on the thread that seals.
+    /// For all stewards together, so that none can make a tick late. An action sends every part a new cluster
+    /// state, and a search reads every name on the thread that seals.
     actions: TokenBucket<50, 200>,
     searches: TokenBucket<30, 5>,
 }
@@ -24,7 +24,7 @@ pub struct CallQueue {
 impl CallQueue {
     pub fn take(&mut self, now: Time, from: Address, call: Call, state: &State, out: &mut Outbox<Job>) {
         let is_known = |(asker, other): &(Address, Call)| (*asker, other.id) == (from, call.id);
-        if state.notice.is_none() || self.waiting.iter().chain(&self.in_flight).any(is_known) {
+        if state.cluster_state.is_none() || self.waiting.iter().chain(&self.in_flight).any(is_known) {
             return;
         }
         let is_steward = call.caller != Caller::Operator && state.staff.name_of(call.caller).is_ok();

@@ -69,7 +69,7 @@ impl State {
             Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),
             Action::Move { ref to, .. } => {
                 let (body, venue) =
-                    (record.body.ok_or(CallError::NotInside)?, self.open_notice().venue.clone());
+                    (record.body.ok_or(CallError::NotInside)?, self.open_cluster_state().venue.clone());
                 let ground = self.ground.get_or_insert_with(|| Ground::new(&venue).into()).clone();
                 // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
                 let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, self.role_of(body)));
@@ -80,20 +80,22 @@ impl State {
                 self.agenda.relocations.insert(body, place.ok_or(CallError::NoGround)?);
             }
             Action::TicketKeys(ref keys) => {
-                self.revise(|notice| notice.admission.ticket_keys.clone_from(keys))
+                self.revise(|cluster_state| cluster_state.admission.ticket_keys.clone_from(keys))
             }
             Action::Appoint { ref name, token } => self.staff.appoint(name, token)?,
             Action::Dismiss { ref name } => {
                 self.staff.stewards.remove(name).ok_or(CallError::NoSuchSteward)?;
             }
-            Action::Doors { closed } => self.revise(|notice| notice.closed = closed),
+            Action::Doors { closed } => self.revise(|cluster_state| cluster_state.closed = closed),
             Action::Venue(ref venue) => {
-                let old = self.open_notice().venue.without_terrain();
+                let old = self.open_cluster_state().venue.without_terrain();
                 if (venue.size, &venue.terrain) != (old.size, &old.terrain) || !venue.is_valid() {
                     return Err(CallError::BadVenue);
                 } else if *venue != old {
                     (self.agenda.rebuilt, self.ground) = (true, None);
-                    self.revise(|notice| notice.venue = venue.on(&notice.venue.terrain).into());
+                    self.revise(|cluster_state| {
+                        cluster_state.venue = venue.on(&cluster_state.venue.terrain).into()
+                    });
                 }
             }
             Action::Cue(ref draft) => {
@@ -109,7 +111,7 @@ impl State {
     fn sanction(&mut self, player: PlayerId, sanction: Sanction, record: &CallRecord) {
         self.bans.impose(player, sanction, record);
         let count = self.bans.count();
-        self.revise(|notice| notice.admission.sanctions = count);
+        self.revise(|cluster_state| cluster_state.admission.sanctions = count);
     }
 
     fn staying_body_of(&self, player: PlayerId) -> Option<BodyId> {

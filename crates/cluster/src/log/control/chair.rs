@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_world::{BodyId, RULES_VERSION, Roster};
+use quayside_world::{BodyId, MemberHash, RULES_VERSION};
 
 use super::call_queue::CallQueue;
 use super::door::Door;
 use super::pace::Due;
 use super::state::{Minutes, State};
-use crate::control::{Handoff, Join, LotId, Orders, Proposal};
+use crate::control::{Handoff, Join, LotId, Proposal, TickEvents};
 use crate::log::{Job, Settings};
 use crate::{Address, Outbox};
 
@@ -50,15 +50,19 @@ impl Chair {
         let mut minutes = Minutes { proposals: std::mem::take(&mut self.proposals), ..Minutes::default() };
         minutes.calls = self.calls.for_the_next_entry();
         if let Some(due) = due {
-            let first = match state.notice {
+            let first = match state.cluster_state {
                 None => opening(settings),
-                Some(_) => self.next_orders(state, settings.capacity, &mut minutes),
+                Some(_) => self.next_tick_events(state, settings.capacity, &mut minutes),
             };
-            let unchanged = Orders { plan: first.plan, rosters: first.rosters.clone(), ..Orders::default() };
+            let unchanged = TickEvents {
+                plan: first.plan,
+                member_hashes: first.member_hashes.clone(),
+                ..TickEvents::default()
+            };
             let later =
-                first.tick.next().through(due.through).map(|tick| Orders { tick, ..unchanged.clone() });
-            let first = Orders { schedule: due.schedule, ..first };
-            minutes.orders = std::iter::once(first).chain(later).map(Arc::new).collect();
+                first.tick.next().through(due.through).map(|tick| TickEvents { tick, ..unchanged.clone() });
+            let first = TickEvents { schedule: due.schedule, ..first };
+            minutes.tick_events = std::iter::once(first).chain(later).map(Arc::new).collect();
         } else if minutes.proposals.is_empty() && minutes.calls.is_empty() {
             return None;
         }
@@ -72,41 +76,50 @@ impl Chair {
         self.calls.committed(state, out);
     }
 
-    fn next_orders(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> Orders {
-        let (notice, gone) = (state.open_notice(), self.door.dismiss(state, minutes));
-        let mut orders = Orders {
+    fn next_tick_events(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> TickEvents {
+        let (cluster_state, gone) = (state.open_cluster_state(), self.door.dismiss(state, minutes));
+        let mut tick_events = TickEvents {
             handoffs: handoffs(state, &gone),
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
-            cast: state.agenda.recast.then(|| notice.cast.clone()),
+            assignment: state.agenda.reassign.then(|| cluster_state.assignment.clone()),
             announced: state.agenda.announced.clone(),
             ..state.answered_calls()
         };
-        self.door.admit(state, capacity, minutes, &mut orders);
-        orders.players = minutes.sessions.iter().map(|session| session.player).collect();
-        orders.rosters = rosters_after(&orders, state.rosters.clone(), notice.cast.roles.len());
-        orders
+        self.door.admit(state, capacity, minutes, &mut tick_events);
+        tick_events.players = minutes.sessions.iter().map(|session| session.player).collect();
+        tick_events.member_hashes = member_hashes_after(
+            &tick_events,
+            state.member_hashes.clone(),
+            cluster_state.assignment.by_lot.len(),
+        );
+        tick_events
     }
 }
 
 impl State {
-    /// The next tick's orders, as far as they follow from calls and cues that have been answered already.
-    pub fn answered_calls(&self) -> Orders {
-        Orders {
+    /// The next tick's events, as far as they follow from calls and cues that have been answered already.
+    pub fn answered_calls(&self) -> TickEvents {
+        TickEvents {
             tick: self.sealed.next(),
             plan: self.plan,
             relocations: relocations(self),
-            venue: self.agenda.rebuilt.then(|| self.open_notice().venue.without_terrain()),
+            venue: self.agenda.rebuilt.then(|| self.open_cluster_state().venue.without_terrain()),
             cues: self.cues.unrecorded().to_vec(),
             set: self.cues.set_change(),
             calls: self.agenda.calls.clone(),
-            ..Orders::default()
+            ..TickEvents::default()
         }
     }
 }
 
-fn opening(settings: &Settings) -> Orders {
+fn opening(settings: &Settings) -> TickEvents {
     let tick = quayside_world::Tick::OPENING.next();
-    Orders { tick, rules: Some(RULES_VERSION), venue: Some(settings.venue.clone()), ..Orders::default() }
+    TickEvents {
+        tick,
+        rules: Some(RULES_VERSION),
+        venue: Some(settings.venue.clone()),
+        ..TickEvents::default()
+    }
 }
 
 fn handoffs(state: &State, gone: &[BodyId]) -> Vec<Handoff> {
@@ -126,18 +139,26 @@ fn relocations(state: &State) -> Vec<Join> {
     staying.map(arrival).collect()
 }
 
-fn rosters_after(orders: &Orders, mut rosters: Vec<Roster>, lots: usize) -> Vec<Roster> {
-    rosters.resize(lots, Roster::default());
-    for Handoff { giver, taker, bodies } in &orders.handoffs {
-        rosters[giver.index()] = bodies.iter().fold(rosters[giver.index()], |roster, &body| roster - body);
-        rosters[taker.index()] = bodies.iter().fold(rosters[taker.index()], |roster, &body| roster + body);
+fn member_hashes_after(
+    tick_events: &TickEvents,
+    mut member_hashes: Vec<MemberHash>,
+    lots: usize,
+) -> Vec<MemberHash> {
+    member_hashes.resize(lots, MemberHash::default());
+    for Handoff { giver, taker, bodies } in &tick_events.handoffs {
+        member_hashes[giver.index()] =
+            bodies.iter().fold(member_hashes[giver.index()], |member_hash, &body| member_hash - body);
+        member_hashes[taker.index()] =
+            bodies.iter().fold(member_hashes[taker.index()], |member_hash, &body| member_hash + body);
     }
-    for join in &orders.joins {
-        rosters[join.lot.index()] = rosters[join.lot.index()] + join.body;
+    for join in &tick_events.joins {
+        member_hashes[join.lot.index()] = member_hashes[join.lot.index()] + join.body;
     }
-    for &(body, lot) in &orders.leaves {
-        rosters[lot.index()] = rosters[lot.index()] - body;
+    for &(body, lot) in &tick_events.leaves {
+        member_hashes[lot.index()] = member_hashes[lot.index()] - body;
     }
-    rosters.truncate(rosters.iter().rposition(|roster| !roster.is_empty()).map_or(0, |last| last + 1));
-    rosters
+    member_hashes.truncate(
+        member_hashes.iter().rposition(|member_hash| !member_hash.is_empty()).map_or(0, |last| last + 1),
+    );
+    member_hashes
 }

@@ -16,10 +16,12 @@ use super::seats::Seats;
 use super::sessions::is_id_available;
 use super::state::{Departure, Minutes, State};
 use crate::address::Group;
-use crate::control::{Join, Orders};
+use crate::control::{Join, TickEvents};
 use crate::finality::HORIZON;
 use crate::log::Job;
-use crate::message::{Epoch, Findings, Inquiry, JoinRequest, SessionEnd, SessionKey, Usher, Ushered};
+use crate::message::{
+    Epoch, Findings, Inquiry, JoinRequest, SessionEnd, SessionKey, SessionReply, SessionRequest,
+};
 use crate::{Address, Layout, Outbox};
 
 const MOST_WAITING: usize = 1 << 16;
@@ -59,33 +61,39 @@ pub struct Door {
     /// Leaving bodies that their shards have closed, each with a tick after which it has no input.
     closed: BTreeMap<BodyId, Tick>,
     next_inquiry: Time,
-    replies: BTreeMap<Address, Ushered>,
+    replies: BTreeMap<Address, SessionReply>,
 }
 
 impl Door {
-    pub fn usher(&mut self, now: Time, gate: Address, mut usher: Usher, state: &State) {
+    pub fn hear_session_request(
+        &mut self,
+        now: Time,
+        gate: Address,
+        mut session_request: SessionRequest,
+        state: &State,
+    ) {
         self.gates.insert(gate);
         self.presence.hear_a_gate();
-        usher.joins.retain(|request| self.seats.may_ask(now, request.session.player));
-        usher.resumes.retain(|session| self.seats.may_ask(now, session.player));
-        for request in usher.joins {
+        session_request.joins.retain(|request| self.seats.may_ask(now, request.session.player));
+        session_request.resumes.retain(|session| self.seats.may_ask(now, session.player));
+        for request in session_request.joins {
             if !self.answer((request.session, gate), state) && !is_overtaken(&request, state) {
-                self.joins.push(now, gate, request, usher.crowded);
+                self.joins.push(now, gate, request, session_request.crowded);
             }
         }
-        for session in usher.resumes {
+        for session in session_request.resumes {
             self.answer_soon((session, gate), state);
         }
-        for session in usher.present {
+        for session in session_request.present {
             match state.body_of(session) {
-                Some(body) if self.seats.count(now, session.player, (gate, usher.thread)) => {
+                Some(body) if self.seats.count(now, session.player, (gate, session_request.thread)) => {
                     self.presence.name(body)
                 }
                 Some(body) => self.replies.entry(gate).or_default().surplus.push((body, session)),
                 None => self.answer_soon((session, gate), state),
             }
         }
-        for session in usher.leaves {
+        for session in session_request.leaves {
             match state.body_of(session) {
                 Some(body) => {
                     self.leaves.insert(body, state.members[&body].epoch);
@@ -148,10 +156,16 @@ impl Door {
     }
 
     /// Decides the joins and takeovers of the next tick. It follows [`Door::dismiss`].
-    pub fn admit(&mut self, state: &State, capacity: u32, minutes: &mut Minutes, orders: &mut Orders) {
-        let (tick, notice) = (state.sealed.next(), state.open_notice());
-        let Orders { joins, profiles, .. } = orders;
-        if tick.0 <= HORIZON || notice.cast.roles.is_empty() {
+    pub fn admit(
+        &mut self,
+        state: &State,
+        capacity: u32,
+        minutes: &mut Minutes,
+        tick_events: &mut TickEvents,
+    ) {
+        let (tick, cluster_state) = (state.sealed.next(), state.open_cluster_state());
+        let TickEvents { joins, profiles, .. } = tick_events;
+        if tick.0 <= HORIZON || cluster_state.assignment.by_lot.is_empty() {
             return;
         }
         let mut dealer = Dealer::new(state, &mut self.landings);
@@ -180,11 +194,11 @@ impl Door {
                     minutes.takeovers.push((body, session.id));
                     None
                 }
-                None if notice.closed => Some(Turnaway::Closed),
+                None if cluster_state.closed => Some(Turnaway::Closed),
                 None if inside - state.leaving.len() >= capacity as usize => Some(Turnaway::Full),
                 None if !is_id_available(id, tick) => Some(Turnaway::Full),
                 None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
-                None if notice.overloaded || crowded => Some(Turnaway::Overloaded),
+                None if cluster_state.overloaded || crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
                 None => match dealer.deal_beside(beside, area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.
@@ -218,7 +232,9 @@ impl Door {
     }
 
     pub fn send_replies(&mut self, out: &mut Outbox<Job>) {
-        std::mem::take(&mut self.replies).into_iter().for_each(|(gate, ushered)| out.send(gate, ushered));
+        std::mem::take(&mut self.replies)
+            .into_iter()
+            .for_each(|(gate, session_reply)| out.send(gate, session_reply));
     }
 
     /// Checks some tickets, and returns when it will next.
@@ -285,7 +301,7 @@ impl Door {
 /// successor nor be given a body.
 fn is_overtaken(request: &JoinRequest, state: &State) -> bool {
     let changed = state.last_change(request.session.player);
-    changed.is_some_and(|tick| request.asked < state.open_notice().schedule.start_of(tick))
+    changed.is_some_and(|tick| request.asked < state.open_cluster_state().schedule.start_of(tick))
 }
 
 /// Chooses where each of one tick's joiners lands.
@@ -304,7 +320,7 @@ impl<'a> Dealer<'a> {
             // Nobody surveys an empty venue.
             landings.recount(&Headcount::of(state.sealed.next(), []));
         }
-        landings.begin(state.sealed.next(), &state.open_notice().venue);
+        landings.begin(state.sealed.next(), &state.open_cluster_state().venue);
         Dealer { state, landings, areas: FxHashMap::default(), full: FxHashSet::default() }
     }
 
@@ -316,7 +332,7 @@ impl<'a> Dealer<'a> {
         body: BodyId,
         role: PlayerRole,
     ) -> Result<Option<Join>, Turnaway> {
-        let near = friend.zip(bounds(area, &self.state.open_notice().venue)).and_then(|(at, area)| {
+        let near = friend.zip(bounds(area, &self.state.open_cluster_state().venue)).and_then(|(at, area)| {
             let nearest =
                 Place { x: at.x.min(area.max.x).max(area.min.x), y: at.y.min(area.max.y).max(area.min.y) };
             Bounds::at(nearest).grown(BESIDE).overlap(area)
@@ -329,7 +345,7 @@ impl<'a> Dealer<'a> {
 
     /// None if there is no room for now.
     fn deal(&mut self, area: &Area, body: BodyId, role: PlayerRole) -> Result<Option<Join>, Turnaway> {
-        let venue = &self.state.open_notice().venue;
+        let venue = &self.state.open_cluster_state().venue;
         let area = bounds(area, venue).ok_or(Turnaway::NoSuchArea)?;
         if self.full.contains(&(area, role)) {
             return Ok(None);

@@ -8,9 +8,9 @@ use quayside_world::Tick;
 use crate::address::ShardId;
 use crate::message::Progress;
 
-/// From a tick's start to the seal of its orders.
-pub const ORDERS_AFTER: Duration = Duration::from_millis(100);
-/// Orders are sealed no further than this beyond the slowest shard, so a shard's outage stops the clock.
+/// From a tick's start to the seal of its events.
+pub const SEAL_EVENTS_AFTER: Duration = Duration::from_millis(100);
+/// Tick events are sealed no further than this beyond the slowest shard, so a shard's outage stops the clock.
 const MOST_TICKS_AHEAD: u64 = 45;
 /// Each time that the clock is set back, one tick is sealed past that limit. This leaves room for those.
 pub const NEVER_AHEAD_BY: u64 = MOST_TICKS_AHEAD + 15;
@@ -51,7 +51,7 @@ impl Pace {
     pub fn next_seal(&self, sealed: Tick, schedule: Option<Schedule>) -> Time {
         match (self.limit(), schedule) {
             (Some(limit), Some(schedule)) if sealed < limit => {
-                schedule.start_of(sealed.next()) + ORDERS_AFTER
+                schedule.start_of(sealed.next()) + SEAL_EVENTS_AFTER
             }
             (Some(_), None) => Time::default(),
             _ => Time::NEVER,
@@ -61,8 +61,8 @@ impl Pace {
     pub fn due(&self, now: Time, sealed: Tick, schedule: Option<Schedule>) -> Option<Due> {
         // A clock that has jumped looks like an outage, so a shard's clock must say the same.
         let witnessed = self.heard.iter().flatten().map(|progress| progress.now).max()?;
-        let agreed = now.min(witnessed + ORDERS_AFTER);
-        let restart = Schedule { tick: sealed.next(), starts: agreed - ORDERS_AFTER };
+        let agreed = now.min(witnessed + SEAL_EVENTS_AFTER);
+        let restart = Schedule { tick: sealed.next(), starts: agreed - SEAL_EVENTS_AFTER };
         let restart = Some(Due { through: sealed.next(), schedule: Some(restart) });
         // The clock has been set anew, and earlier. The shards are waiting too, so their limit does not hold.
         if schedule.is_some_and(|schedule| schedule.start_of(sealed) > now.max(witnessed) + RESTART_BEHIND) {
@@ -71,7 +71,7 @@ impl Pace {
         let due_at = Some(self.next_seal(sealed, schedule)).filter(|&due_at| due_at <= now)?;
         match schedule {
             Some(schedule) if agreed.since(due_at) <= RESTART_BEHIND => {
-                let through = schedule.tick_at(agreed.max(due_at) - ORDERS_AFTER).min(self.limit()?);
+                let through = schedule.tick_at(agreed.max(due_at) - SEAL_EVENTS_AFTER).min(self.limit()?);
                 Some(Due { through, schedule: None })
             }
             _ => restart,
@@ -105,7 +105,10 @@ mod tests {
         };
         for shard_sealed in [sealed, sealed - MOST_TICKS_AHEAD] {
             let restarted = due(shard_sealed, then - hour).and_then(|due| due.schedule);
-            assert_eq!(restarted, Some(Schedule { tick: Tick(101), starts: then - hour - ORDERS_AFTER }));
+            assert_eq!(
+                restarted,
+                Some(Schedule { tick: Tick(101), starts: then - hour - SEAL_EVENTS_AFTER })
+            );
             assert_eq!(due(shard_sealed, then), None);
         }
     }

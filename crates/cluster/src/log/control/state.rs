@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quayside_wire::{PlayerId, Profile, SessionId, Turnaway};
-use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, Place, PlayerRole, Roster, Tick};
+use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
@@ -13,7 +13,7 @@ use super::staff::Staff;
 use crate::Address;
 use crate::address::DirectorId;
 use crate::calls::{Call, CallRecord};
-use crate::control::{Cast, LotId, Notice, Orders, Plan, PlanId, Proposal};
+use crate::control::{Assignment, ClusterState, LotId, Plan, PlanId, Proposal, TickEvents};
 use crate::cues::CueBook;
 use crate::finality::Checkpoint;
 use crate::lineage::{Lineage, Start};
@@ -28,12 +28,12 @@ const MOST_CURSORS: usize = 1024;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Minutes {
     /// Of consecutive ticks. Only the first holds any change.
-    pub orders: Vec<Arc<Orders>>,
-    /// The sessions of the first orders' joins, in the same order.
+    pub tick_events: Vec<Arc<TickEvents>>,
+    /// The sessions of the first tick's joins, in the same order.
     pub sessions: Vec<SessionKey>,
     /// For each area, how many places of its lattice have been given out, with those joins.
     pub cursors: Vec<(Bounds, u64)>,
-    /// These take effect after the orders.
+    /// These take effect after the tick events.
     pub leaving: BTreeMap<BodyId, Departure>,
     /// Each body with the session that has it from now on.
     pub takeovers: Vec<(BodyId, SessionId)>,
@@ -72,11 +72,11 @@ pub struct Member {
     pub lot: LotId,
 }
 
-/// What has been accepted since the last seal, and goes into the next orders.
+/// What has been accepted since the last seal, and goes into the next tick's events.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Agenda {
     pub takers: BTreeMap<BodyId, LotId>,
-    pub recast: bool,
+    pub reassign: bool,
     pub rebuilt: bool,
     pub announced: Vec<(Tick, Digest)>,
     pub calls: Vec<CallRecord>,
@@ -86,10 +86,10 @@ pub struct Agenda {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
     /// None until tick 1 is sealed.
-    pub notice: Option<Arc<Notice>>,
+    pub cluster_state: Option<Arc<ClusterState>>,
     pub sealed: Tick,
     pub plan: PlanId,
-    pub rosters: Vec<Roster>,
+    pub member_hashes: Vec<MemberHash>,
     pub members: BTreeMap<BodyId, Member>,
     /// Of those members whose tickets gave a role, a name or a look.
     pub profiles: BTreeMap<BodyId, Profile>,
@@ -101,7 +101,7 @@ pub struct State {
     pub last_body: BodyId,
     pub past: PastSessions,
     pub agenda: Agenda,
-    /// Of the notice's venue, once a steward has moved someone. It is slow to make.
+    /// Of the cluster state's venue, once a steward has moved someone. It is slow to make.
     #[serde(skip)]
     pub ground: Option<Arc<Ground>>,
     pub staff: Staff,
@@ -112,26 +112,26 @@ pub struct State {
 }
 
 impl State {
-    /// Of a generation that opens with the notice's checkpoint. No session outlasts the generation before, so each
+    /// Of a generation that opens with the cluster state's checkpoint. No session outlasts the generation before, so each
     /// body waits for its player to begin a new one.
     pub fn opening(
-        notice: Notice,
+        cluster_state: ClusterState,
         members: impl Iterator<Item = (BodyId, PlayerId, LotId)>,
         profiles: BTreeMap<BodyId, Profile>,
         last_body: BodyId,
     ) -> State {
-        let (since, lots) = (notice.kept.tick, &notice.kept.lots);
+        let (since, lots) = (cluster_state.kept.tick, &cluster_state.kept.lots);
         let member = |(body, player, lot)| {
-            let session = SessionKey { player, id: SessionId(notice.lineage.cluster.0) };
+            let session = SessionKey { player, id: SessionId(cluster_state.lineage.cluster.0) };
             (body, Member { session, epoch: Epoch(0), since, lot })
         };
         State {
             sealed: since,
-            rosters: lots.iter().map(|&(_, roster, _)| roster).collect(),
+            member_hashes: lots.iter().map(|&(_, member_hash, _)| member_hash).collect(),
             members: members.map(member).collect(),
             profiles,
             last_body,
-            notice: Some(notice.into()),
+            cluster_state: Some(cluster_state.into()),
             ..State::default()
         }
     }
@@ -177,11 +177,11 @@ impl State {
     }
 
     pub fn apply(&mut self, minutes: &Minutes) {
-        for orders in &minutes.orders {
-            self.seal(orders, &minutes.sessions);
+        for tick_events in &minutes.tick_events {
+            self.seal(tick_events, &minutes.sessions);
         }
         if let Some(start) = minutes.start {
-            self.revise(|notice| notice.lineage.add(start));
+            self.revise(|cluster_state| cluster_state.lineage.add(start));
         }
         for &(area, cursor) in &minutes.cursors {
             self.cursors.retain(|&(known, _)| known != area);
@@ -224,60 +224,64 @@ impl State {
         }
     }
 
-    fn seal(&mut self, orders: &Orders, sessions: &[SessionKey]) {
-        assert_eq!(orders.tick, self.sealed.next(), "ticks are sealed in order");
-        self.sealed = orders.tick;
+    fn seal(&mut self, tick_events: &TickEvents, sessions: &[SessionKey]) {
+        assert_eq!(tick_events.tick, self.sealed.next(), "ticks are sealed in order");
+        self.sealed = tick_events.tick;
         self.agenda = Agenda::default();
-        self.rosters.clone_from(&orders.rosters);
-        match (&self.notice, orders.schedule) {
-            (None, _) => self.notice = Some(opening(orders).into()),
-            (Some(_), Some(schedule)) => self.revise(|notice| notice.schedule = schedule),
+        self.member_hashes.clone_from(&tick_events.member_hashes);
+        match (&self.cluster_state, tick_events.schedule) {
+            (None, _) => self.cluster_state = Some(opening(tick_events).into()),
+            (Some(_), Some(schedule)) => self.revise(|cluster_state| cluster_state.schedule = schedule),
             (Some(_), None) => {}
         }
-        for handoff in &orders.handoffs {
+        for handoff in &tick_events.handoffs {
             for body in &handoff.bodies {
                 self.members.get_mut(body).expect("only members are handed off").lot = handoff.taker;
             }
         }
-        for (join, &session) in orders.joins.iter().zip(sessions) {
+        for (join, &session) in tick_events.joins.iter().zip(sessions) {
             assert!(join.body > self.last_body, "a body's id is never used again");
             self.last_body = join.body;
-            self.members
-                .insert(join.body, Member { session, epoch: Epoch(0), since: orders.tick, lot: join.lot });
+            self.members.insert(
+                join.body,
+                Member { session, epoch: Epoch(0), since: tick_events.tick, lot: join.lot },
+            );
             assert_eq!(
                 self.bodies.insert(session.player, join.body),
                 None,
                 "a player has one body at a time"
             );
-            self.past.charge_for(orders.tick, session.player, join.body);
+            self.past.charge_for(tick_events.tick, session.player, join.body);
         }
-        self.profiles.extend(orders.profiles.iter().cloned());
-        for (body, _) in &orders.leaves {
+        self.profiles.extend(tick_events.profiles.iter().cloned());
+        for (body, _) in &tick_events.leaves {
             assert!(self.leaving.remove(body), "a body goes only after its leaving is logged");
             let member = self.members.remove(body).expect("only members leave");
             self.bodies.remove(&member.session.player);
             self.profiles.remove(body);
         }
-        self.past.forget_old(orders.tick);
-        self.cues.seal(orders.tick, &orders.cues, orders.leaves.iter().map(|&(body, _)| body));
+        self.past.forget_old(tick_events.tick);
+        self.cues.seal(tick_events.tick, &tick_events.cues, tick_events.leaves.iter().map(|&(body, _)| body));
     }
 
     /// Whether a proposal would change anything now. One that would not is not worth an entry.
     pub fn would_heed(&self, from: Address, proposal: &Proposal) -> bool {
-        let Some(notice) = &self.notice else { return false };
-        let from_leading_director = from == Address::Director(notice.director);
+        let Some(cluster_state) = &self.cluster_state else { return false };
+        let from_leading_director = from == Address::Director(cluster_state.director);
         match proposal {
             Proposal::Lead { instead_of } => {
                 matches!(from, Address::Director(_))
                     && !from_leading_director
-                    && *instead_of == notice.director
+                    && *instead_of == cluster_state.director
             }
             Proposal::Plan(_) => from_leading_director,
-            Proposal::Overloaded(overloaded) => from_leading_director && *overloaded != notice.overloaded,
-            Proposal::Kept { checkpoint, .. } => {
-                (notice.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
+            Proposal::Overloaded(overloaded) => {
+                from_leading_director && *overloaded != cluster_state.overloaded
             }
-            Proposal::Archived(tick, _) => (notice.archived.next()..=self.sealed).contains(tick),
+            Proposal::Kept { checkpoint, .. } => {
+                (cluster_state.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
+            }
+            Proposal::Archived(tick, _) => (cluster_state.archived.next()..=self.sealed).contains(tick),
             Proposal::Cue(cue) => self.body_of(cue.session).is_some_and(|body| {
                 self.role_of(body) == PlayerRole::Performer && self.cues.sheet().awaits_verdict(body, cue.key)
             }),
@@ -289,18 +293,22 @@ impl State {
             _ if !self.would_heed(from, proposal) => {}
             Proposal::Lead { .. } => {
                 if let Address::Director(director) = from {
-                    self.revise(|notice| notice.director = director);
+                    self.revise(|cluster_state| cluster_state.director = director);
                 }
             }
             Proposal::Plan(plan) => self.adopt(plan),
-            Proposal::Overloaded(overloaded) => self.revise(|notice| notice.overloaded = *overloaded),
+            Proposal::Overloaded(overloaded) => {
+                self.revise(|cluster_state| cluster_state.overloaded = *overloaded)
+            }
             Proposal::Kept { checkpoint, digests } => {
-                let recorded = self.open_notice().kept.tick;
+                let recorded = self.open_cluster_state().kept.tick;
                 let unrecorded =
                     recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
                 self.agenda.announced.extend(unrecorded);
                 self.agenda.announced.sort_unstable_by_key(|&(tick, _)| tick);
-                self.revise(|notice| notice.kept = checkpoint.on(&notice.venue.terrain).into());
+                self.revise(|cluster_state| {
+                    cluster_state.kept = checkpoint.on(&cluster_state.venue.terrain).into()
+                });
             }
             Proposal::Archived(tick, head) => self.revise(|it| (it.archived, it.head) = (*tick, *head)),
             Proposal::Cue(cue) => {
@@ -311,13 +319,15 @@ impl State {
 
     fn adopt(&mut self, plan: &Plan) {
         self.plan.0 += 1;
-        let latest = &self.open_notice().cast;
-        let follows = |cast: &&Cast| cast.id.0 == latest.id.0 + 1 && cast.roles.len() >= latest.roles.len();
-        if let Some(cast) = plan.cast.as_ref().filter(follows) {
-            self.agenda.recast = true;
-            self.revise(|notice| notice.cast = cast.clone());
+        let latest = &self.open_cluster_state().assignment;
+        let follows = |assignment: &&Assignment| {
+            assignment.id.0 == latest.id.0 + 1 && assignment.by_lot.len() >= latest.by_lot.len()
+        };
+        if let Some(assignment) = plan.assignment.as_ref().filter(follows) {
+            self.agenda.reassign = true;
+            self.revise(|cluster_state| cluster_state.assignment = assignment.clone());
         }
-        let lots = self.open_notice().cast.roles.len();
+        let lots = self.open_cluster_state().assignment.by_lot.len();
         let moves = plan
             .handoffs
             .iter()
@@ -335,31 +345,33 @@ impl State {
     }
 
     pub fn lineage(&self) -> Lineage {
-        self.notice.as_ref().map(|notice| notice.lineage).unwrap_or_default()
+        self.cluster_state.as_ref().map(|cluster_state| cluster_state.lineage).unwrap_or_default()
     }
 
-    pub fn open_notice(&self) -> &Arc<Notice> {
-        self.notice.as_ref().expect("the world has opened")
+    pub fn open_cluster_state(&self) -> &Arc<ClusterState> {
+        self.cluster_state.as_ref().expect("the world has opened")
     }
 
-    pub(super) fn revise(&mut self, change: impl FnOnce(&mut Notice)) {
-        let notice = Arc::make_mut(self.notice.as_mut().expect("the world has opened"));
-        change(notice);
-        notice.version += 1;
+    pub(super) fn revise(&mut self, change: impl FnOnce(&mut ClusterState)) {
+        let cluster_state = Arc::make_mut(self.cluster_state.as_mut().expect("the world has opened"));
+        change(cluster_state);
+        cluster_state.version += 1;
     }
 }
 
-fn opening(orders: &Orders) -> Notice {
-    let (Some(rules), Some(schedule), Some(venue)) = (orders.rules, orders.schedule, &orders.venue) else {
-        panic!("the first orders open the world");
+fn opening(tick_events: &TickEvents) -> ClusterState {
+    let (Some(rules), Some(schedule), Some(venue)) =
+        (tick_events.rules, tick_events.schedule, &tick_events.venue)
+    else {
+        panic!("the first tick's events open the world");
     };
-    Notice {
+    ClusterState {
         version: 1,
         lineage: Lineage::default(),
         rules,
         schedule,
         venue: venue.clone().into(),
-        cast: Cast::default(),
+        assignment: Assignment::default(),
         director: DirectorId(0),
         kept: Checkpoint::opening(venue.clone()).into(),
         archived: Tick::OPENING,

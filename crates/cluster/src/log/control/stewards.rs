@@ -7,7 +7,7 @@ use super::call_queue::CallQueue;
 use super::state::{Minutes, State};
 use crate::address::DirectorId;
 use crate::calls::{Action, Call, CallError, CallId, Caller, Query, Reply, Request, Search, TokenHash};
-use crate::control::{Join, LotId, Orders};
+use crate::control::{Join, LotId, TickEvents};
 use crate::message::SessionKey;
 use crate::{Address, Outbox};
 
@@ -20,18 +20,18 @@ fn with_a_steward(venue: Venue) -> State {
         let (place, role) = Default::default();
         Join { body: BodyId(body), place, elevation: 0, lot: LotId(0), role }
     };
-    let orders = Orders {
+    let tick_events = TickEvents {
         tick: Tick(1),
         rules: Some(RULES_VERSION),
         schedule: Some(Schedule { tick: Tick(1), starts: Time(0) }),
         venue: Some(venue),
         joins: (1..=FANS).map(join).collect(),
-        ..Orders::default()
+        ..TickEvents::default()
     };
     let session = |fan: u32| SessionKey { player: PlayerId(fan.into()), id: SessionId(0) };
     let mut state = State::default();
     state.apply(&Minutes {
-        orders: vec![orders.into()],
+        tick_events: vec![tick_events.into()],
         sessions: (1..=FANS).map(session).collect(),
         calls: vec![Call::by_operator(0, Action::Appoint { name: "ada".into(), token: TOKEN })],
         ..Minutes::default()

@@ -13,7 +13,7 @@ use super::closed::Closed;
 use super::ledger::Age;
 use super::recent::Recent;
 use crate::log::bookmarks::Bookmarks;
-use crate::log::{Base, Entry, decode, encode};
+use crate::log::{Entry, LogSnapshot, decode, encode};
 use crate::message::{Epoch, Inputs, LogIndex, PullInputs, Whose};
 use crate::timeouts::ANSWERS_KEPT_TICKS;
 
@@ -69,12 +69,12 @@ impl Summary {
         summary
     }
 
-    pub fn sealed_in(base: &Base) -> Tick {
-        decode::<Summary>(&base.summary).sealed
+    pub fn sealed_in(snapshot: &LogSnapshot) -> Tick {
+        decode::<Summary>(&snapshot.summary).sealed
     }
 
-    pub fn highest_in(base: &Base) -> Vec<(BodyId, InputNumber)> {
-        decode::<Summary>(&base.summary)
+    pub fn highest_in(snapshot: &LogSnapshot) -> Vec<(BodyId, InputNumber)> {
+        decode::<Summary>(&snapshot.summary)
             .accounts
             .iter()
             .map(|account| (account.body, account.highest))
@@ -97,7 +97,7 @@ pub struct State {
     in_memory_from: Tick,
     pub bookmarks: Bookmarks,
     /// Of the seals whose answers are still remembered, oldest first.
-    summaries: VecDeque<(Age, Base)>,
+    summaries: VecDeque<(Age, LogSnapshot)>,
     /// It is made in the entry after the seal that calls for it, since a tick is waiting for that one.
     summary_is_due: bool,
 }
@@ -120,8 +120,8 @@ impl State {
         }
     }
 
-    pub fn restore(base: &Base) -> State {
-        let Summary { sealed, age, reach, accounts: summaries, closed, fences } = decode(&base.summary);
+    pub fn restore(snapshot: &LogSnapshot) -> State {
+        let Summary { sealed, age, reach, accounts: summaries, closed, fences } = decode(&snapshot.summary);
         let mut accounts = Accounts::default();
         for AccountSummary { body, highest, reach_before, touched_before, active } in summaries {
             let (folio, closed) = (accounts.find_or_open(body), closed.contains(body));
@@ -130,7 +130,7 @@ impl State {
             (accounts[folio].ledger.highest, accounts[folio].ledger.floor) = (highest, highest);
         }
         State {
-            applied: LogIndex(base.index),
+            applied: LogIndex(snapshot.index),
             sealed,
             age,
             reach,
@@ -140,7 +140,7 @@ impl State {
             recent: Recent::default(),
             in_memory_from: reach.next(),
             bookmarks: Bookmarks::after(reach),
-            summaries: [(age, base.clone())].into(),
+            summaries: [(age, snapshot.clone())].into(),
             summary_is_due: false,
         }
     }
@@ -192,7 +192,8 @@ impl State {
         if summarise {
             self.forget_old_answers();
             let summary = encode(&self.summary()).into();
-            self.summaries.push_back((self.age, Base { index: entry.index, term: entry.term, summary }));
+            self.summaries
+                .push_back((self.age, LogSnapshot { index: entry.index, term: entry.term, summary }));
         }
     }
 
@@ -269,16 +270,16 @@ impl State {
     /// calls too old is not taken by the next.
     fn forget_old_answers(&mut self) {
         let is_old = |then: Age| self.age.0 - then.0 >= ANSWERS_KEPT_TICKS;
-        while let Some((_, base)) = self.summaries.pop_front_if(|(age, _)| is_old(*age)) {
-            let summary: Summary = decode(&base.summary);
+        while let Some((_, snapshot)) = self.summaries.pop_front_if(|(age, _)| is_old(*age)) {
+            let summary: Summary = decode(&snapshot.summary);
             for AccountSummary { body, highest, .. } in summary.accounts {
                 if let Some(folio) = self.accounts.find(body) {
                     self.accounts[folio].ledger.forget(summary.age, highest);
                 }
             }
-            self.bookmarks.offer_base(summary.reach, base);
+            self.bookmarks.offer_snapshot(summary.reach, snapshot);
         }
-        // By the account alone. A replica that has restarted lacks the summaries before its base. Pulls find
+        // By the account alone. A replica that has restarted lacks the summaries before its snapshot. Pulls find
         // the inputs in memory through their accounts, and those grow no older while the venue waits.
         let is_spent = |it: &Account| {
             it.closed

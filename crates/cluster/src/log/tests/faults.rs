@@ -117,14 +117,14 @@ fn the_lead_goes_back_to_its_preferred_leader_once_that_has_been_well_for_a_whil
 #[test]
 fn after_a_long_power_cut_the_same_world_goes_on_from_a_new_schedule() {
     let mut rig = Rig::small(1).with_players(8);
-    let (schedule, admitted) = (rig.witness.notice().schedule, rig.witness.admitted(3));
+    let (schedule, admitted) = (rig.witness.cluster_state().schedule, rig.witness.admitted(3));
     rig.addresses().into_iter().for_each(|address| rig.kill(address));
     rig.witness.chatter = 0.0;
     rig.run_for(seconds(120));
     rig.addresses().into_iter().for_each(|address| rig.start(address));
     rig.run_for(seconds(1));
 
-    assert!(rig.witness.notice().schedule.starts > schedule.starts + seconds(120));
+    assert!(rig.witness.cluster_state().schedule.starts > schedule.starts + seconds(120));
     assert!((50..100).contains(&rig.witness.history.ordered().0), "the empty time was stepped through");
     assert!(rig.witness.history.lots.contains_key(&admitted.body));
     rig.assert_all_ends_well();
@@ -134,11 +134,11 @@ fn after_a_long_power_cut_the_same_world_goes_on_from_a_new_schedule() {
 fn a_short_outage_is_caught_up_and_a_shard_s_long_one_restarts_the_schedule() {
     for (outage, restarts) in [(ms(1500), false), (seconds(6), true)] {
         let mut rig = Rig::small(1).with_players(8);
-        let schedule = rig.witness.notice().schedule;
+        let schedule = rig.witness.cluster_state().schedule;
         rig.followers(SHARD).into_iter().for_each(|follower| rig.kill(follower));
         rig.run_for(outage);
         rig.assert_all_ends_well();
-        assert_eq!(rig.witness.notice().schedule != schedule, restarts);
+        assert_eq!(rig.witness.cluster_state().schedule != schedule, restarts);
     }
 }
 
@@ -146,11 +146,11 @@ fn a_short_outage_is_caught_up_and_a_shard_s_long_one_restarts_the_schedule() {
 fn one_wrong_clock_neither_seals_the_future_nor_restarts_the_schedule() {
     for group in [SHARD, Group::Control] {
         let mut rig = Rig::small(1).with_players(8);
-        let (schedule, leader) = (rig.witness.notice().schedule, rig.leader(group).unwrap());
+        let (schedule, leader) = (rig.witness.cluster_state().schedule, rig.leader(group).unwrap());
         rig.node(leader).clock_ahead = seconds(3600);
         rig.run_for(seconds(5));
 
-        assert_eq!(rig.witness.notice().schedule, schedule);
+        assert_eq!(rig.witness.cluster_state().schedule, schedule);
         let mut seals = rig.seals.iter().filter(|((group, _), _)| *group == SHARD);
         assert!(seals.all(|(&(_, tick), &at)| at > schedule.start_of(tick)));
         rig.assert_all_ends_well();
@@ -169,7 +169,7 @@ fn the_log_is_cut_behind_the_archive_and_a_wiped_replica_is_rebuilt_from_what_is
 
     // In turn, so that in the end no replica has seen the start, and each has led.
     for address in rig.addresses() {
-        assert!(rig.node(address).disk.durable_state().unwrap().base.is_some());
+        assert!(rig.node(address).disk.durable_state().unwrap().snapshot.is_some());
         rig.swap_disk(address, MemoryDisk::default());
         rig.start(address);
         rig.run_for(seconds(2));
@@ -191,14 +191,14 @@ fn while_the_archive_is_away_every_tick_can_still_be_read() {
 
     let first = std::mem::take(&mut rig.witness.history);
     rig.run_for(seconds(15));
-    assert_eq!(rig.witness.history.orders[..first.orders.len()], first.orders);
+    assert_eq!(rig.witness.history.tick_events[..first.tick_events.len()], first.tick_events);
     for (shard, inputs) in first.inputs {
         assert_eq!(rig.witness.history.inputs[&shard][..inputs.len()], inputs);
     }
 
     rig.witness.archiving = true;
     rig.run_for(seconds(2));
-    assert!(rig.nodes.values_mut().all(|node| node.disk.durable_state().unwrap().base.is_some()));
+    assert!(rig.nodes.values_mut().all(|node| node.disk.durable_state().unwrap().snapshot.is_some()));
 }
 
 #[test]

@@ -14,7 +14,11 @@ use crate::log::Disk;
 
 impl Rig {
     fn send_now(&mut self, body: BodyId, number: u32) {
-        self.witness.submit(body, InputNumber(number), self.witness.notice().schedule.tick_at(self.now));
+        self.witness.submit(
+            body,
+            InputNumber(number),
+            self.witness.cluster_state().schedule.tick_at(self.now),
+        );
     }
 
     fn last_answer(&self, body: BodyId, number: u32) -> Option<Answer> {
@@ -29,7 +33,7 @@ impl Rig {
 }
 
 /// A body that has left is last answered in the very entry that makes the summary of 5 s. Replicas that applied
-/// that entry keep its account until 75 s. If a base did not say when an account was touched, a replica that
+/// that entry keep its account until 75 s. If a snapshot did not say when an account was touched, a replica that
 /// restarts between 70 and 75 s would forget it at once, and the next refusal would open it there anew.
 /// Nothing is in flight while an account is forgotten. Returns the body, and that replica, which now leads.
 fn leader_that_forgot_too_soon(restarts: bool) -> (Rig, BodyId, Address) {
@@ -46,7 +50,7 @@ fn leader_that_forgot_too_soon(restarts: bool) -> (Rig, BodyId, Address) {
 
     rig.run_to_the_seal_of(Tick(72 * TICKS_PER_SECOND));
     let (leader, heir) = (rig.leader(SHARD).unwrap(), rig.followers(SHARD)[0]);
-    assert!(rig.node(heir).disk.durable_state().unwrap().base.is_some());
+    assert!(rig.node(heir).disk.durable_state().unwrap().snapshot.is_some());
     if restarts {
         rig.kill(heir);
         rig.start(heir);

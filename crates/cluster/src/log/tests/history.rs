@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayside_world::{BodyId, Input, Roster, Tick};
+use quayside_world::{BodyId, Input, MemberHash, Tick};
 
 use crate::address::ShardId;
-use crate::control::{LotId, Orders};
+use crate::control::{LotId, TickEvents};
 use crate::message::Inputs;
 
 #[derive(Debug, Default)]
 pub struct History {
     /// From tick 1.
-    pub orders: Vec<Arc<Orders>>,
+    pub tick_events: Vec<Arc<TickEvents>>,
     /// By shard, from tick 1. Sorted.
     pub inputs: BTreeMap<ShardId, Vec<Vec<Input>>>,
     pub lots: BTreeMap<BodyId, LotId>,
@@ -22,7 +22,7 @@ pub struct History {
 
 impl History {
     pub fn ordered(&self) -> Tick {
-        Tick(self.orders.len() as u64)
+        Tick(self.tick_events.len() as u64)
     }
 
     pub fn sealed(&self, shard: ShardId) -> Tick {
@@ -33,33 +33,33 @@ impl History {
         self.inputs.get(&shard)?.get(tick.0 as usize - 1)
     }
 
-    pub fn hear_orders(&mut self, orders: Arc<Orders>) {
-        if let Some(earlier) = self.orders.get(orders.tick.0 as usize - 1) {
-            return assert_eq!(*earlier, orders, "sealed orders have changed");
+    pub fn hear_tick_events(&mut self, tick_events: Arc<TickEvents>) {
+        if let Some(earlier) = self.tick_events.get(tick_events.tick.0 as usize - 1) {
+            return assert_eq!(*earlier, tick_events, "sealed tick events have changed");
         }
-        assert_eq!(orders.tick, self.ordered().next());
+        assert_eq!(tick_events.tick, self.ordered().next());
         let mut touched = BTreeSet::new();
-        for handoff in &orders.handoffs {
+        for handoff in &tick_events.handoffs {
             for &body in &handoff.bodies {
                 assert!(touched.insert(body));
                 assert_eq!(self.lots.insert(body, handoff.taker), Some(handoff.giver));
             }
         }
-        for join in &orders.joins {
+        for join in &tick_events.joins {
             assert!(touched.insert(join.body));
-            assert_eq!(self.joined.insert(join.body, orders.tick), None, "an id was used again");
+            assert_eq!(self.joined.insert(join.body, tick_events.tick), None, "an id was used again");
             self.lots.insert(join.body, join.lot);
         }
-        for &(body, lot) in &orders.leaves {
+        for &(body, lot) in &tick_events.leaves {
             assert!(touched.insert(body));
             assert_eq!(self.lots.remove(&body), Some(lot));
-            self.left.insert(body, orders.tick);
+            self.left.insert(body, tick_events.tick);
         }
         for lot in (0..super::witness::LOTS).map(LotId) {
             let bodies = self.lots.iter().filter(|&(_, &of)| of == lot).map(|(&body, _)| body);
-            assert_eq!(orders.roster(lot), Roster::of(bodies));
+            assert_eq!(tick_events.member_hash(lot), MemberHash::of(bodies));
         }
-        self.orders.push(orders);
+        self.tick_events.push(tick_events);
     }
 
     /// An answer that holds every body's inputs.

@@ -10,7 +10,7 @@ use super::witness::Player;
 use super::{SHARD, ms, seconds};
 use crate::Address;
 use crate::address::{GateId, Group};
-use crate::message::{Bulletin, Heard, Submit};
+use crate::message::{ControlUpdate, Heard, Submit};
 
 fn running_player() -> (Rig, BodyId) {
     let mut rig = Rig::small(1);
@@ -52,7 +52,7 @@ fn an_intent_holds_while_any_gate_hears_its_player_and_ends_once_within_two_seco
     let last = rig.hear_for(seconds(5), ms(1700), 1, body);
     rig.run_for(seconds(10));
     let [lapse] = rig.lapses()[..] else { panic!("it lapsed in {:?}", rig.lapses()) };
-    let after = rig.witness.notice().schedule.start_of(lapse).since(last);
+    let after = rig.witness.cluster_state().schedule.start_of(lapse).since(last);
     assert!((ms(1500)..ms(2000)).contains(&after), "{after:?}");
 }
 
@@ -78,7 +78,7 @@ fn a_player_whose_gate_reaches_only_the_shards_keeps_their_body() {
 #[test]
 fn a_late_copy_is_refused_only_once_no_copy_that_was_in_time_can_come() {
     let (mut rig, body) = running_player();
-    let tick = rig.witness.notice().schedule.tick_at(rig.now) - 5;
+    let tick = rig.witness.cluster_state().schedule.tick_at(rig.now) - 5;
     let mut send = |number, objections: &[Option<Refusal>]| {
         let copy = rig.witness.make(body, InputNumber(number), tick);
         for (gate, &objection) in (0..).zip(objections) {
@@ -94,18 +94,19 @@ fn a_late_copy_is_refused_only_once_no_copy_that_was_in_time_can_come() {
     assert_eq!(answers, [Some(Answer::Accepted(tick)), Some(Answer::Refused(Refusal::Late))]);
 }
 
-/// A bulletin leaves out a notice that its asker had, and the asker may have restarted and heard an older one.
+/// A control update leaves out a cluster state that its asker had, and the asker may have restarted and heard an
+/// older one.
 #[test]
-fn a_bulletin_that_goes_with_a_newer_schedule_seals_nothing_by_the_older() {
+fn a_control_update_that_goes_with_a_newer_schedule_seals_nothing_by_the_older() {
     let (mut rig, _) = running_player();
     let control: Vec<_> = rig.layout.replicas_of(Group::Control).collect();
     control.iter().for_each(|&replica| rig.kill(replica));
     rig.run_for(seconds(5));
-    let (seals, notice) = (rig.seals.len(), rig.witness.notice());
-    let (version, schedule) = (notice.version + 100, notice.schedule);
+    let (seals, cluster_state) = (rig.seals.len(), rig.witness.cluster_state());
+    let (version, schedule) = (cluster_state.version + 100, cluster_state.schedule);
     let sealed = schedule.tick_at(rig.now) - 60;
-    let bulletin = Bulletin { version, sealed, ..Bulletin::default() };
-    rig.witness.tell_all(control[0], SHARD, bulletin.into());
+    let control_update = ControlUpdate { version, sealed, ..ControlUpdate::default() };
+    rig.witness.tell_all(control[0], SHARD, control_update.into());
     rig.run_for(seconds(1));
     assert_eq!(rig.seals.len(), seals);
 }

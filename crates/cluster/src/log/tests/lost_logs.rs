@@ -158,7 +158,9 @@ fn a_wiped_replica_is_refilled_from_a_full_disk_whose_log_has_been_cut() {
     rig.witness.chatter = 0.02;
     rig.run_for(seconds(85));
     let full = rig.leader(SHARD).unwrap();
-    assert!(![wiped, behind].contains(&full) && rig.node(full).disk.durable_state().unwrap().base.is_some());
+    assert!(
+        ![wiped, behind].contains(&full) && rig.node(full).disk.durable_state().unwrap().snapshot.is_some()
+    );
     rig.witness.chatter = 0.3;
     rig.node(behind).deaf = true;
     rig.run_until_more_are_accepted();

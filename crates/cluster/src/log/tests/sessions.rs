@@ -13,7 +13,7 @@ use super::{SHARD, ms, seconds};
 use crate::Address;
 use crate::address::{GateId, Group};
 use crate::log::MemoryDisk;
-use crate::message::{Admitted, Epoch, Findings, JoinRequest, SessionEnd, SessionKey, Usher};
+use crate::message::{Admitted, Epoch, Findings, JoinRequest, SessionEnd, SessionKey, SessionRequest};
 
 const PLAYER: PlayerId = PlayerId(0);
 
@@ -34,7 +34,7 @@ impl Rig {
     fn join_again(&mut self, session: SessionKey, ticket: &str, asked: Time) -> Option<SessionEnd> {
         self.witness.ends.remove(&session);
         let joins = vec![JoinRequest { session, ticket: ticket.into(), asked, beside: None }];
-        self.witness.usher(Usher { joins, ..Usher::default() });
+        self.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
         self.run_for(ms(300));
         self.witness.ends.get(&session).copied()
     }
@@ -64,7 +64,7 @@ fn no_late_copy_of_a_hello_makes_a_body_for_a_player_who_has_left_or_was_turned_
     // By now the session is forgotten, and the copy too old to be believed.
     rig.run_for(seconds(150));
     assert_eq!(rig.join_again(first.session, &own, asked), None);
-    rig.witness.usher(Usher { resumes: vec![first.session], ..Usher::default() });
+    rig.witness.session_request(SessionRequest { resumes: vec![first.session], ..SessionRequest::default() });
     rig.run_for(ms(300));
     assert_eq!(rig.witness.ends[&first.session], SessionEnd::Unknown);
     assert_eq!(rig.witness.history.joined.len(), 1);
@@ -112,7 +112,7 @@ fn a_newer_session_takes_over_and_the_older_keeps_its_answers_and_can_do_nothing
     );
     assert_eq!([next, next + 1].map(|number| rig.ask(body, number, 0)), [None; 2]);
 
-    rig.witness.usher(Usher { leaves: vec![older.session], ..Usher::default() });
+    rig.witness.session_request(SessionRequest { leaves: vec![older.session], ..SessionRequest::default() });
     let end = rig.join_again(older.session, &ticket(&issuer(), PLAYER), rig.now);
     assert_eq!(end, Some(SessionEnd::Replaced(body, older.epoch)));
     assert!(rig.witness.admitted(0) == newer && rig.witness.history.left.is_empty());
@@ -190,7 +190,10 @@ fn a_few_tickets_that_begin_sessions_at_every_gate_keep_nobody_else_waiting() {
             ticket: ticket.clone(),
             asked,
         };
-        rig.witness.usher(Usher { joins: (0..600).map(ask).collect(), ..Usher::default() });
+        rig.witness.session_request(SessionRequest {
+            joins: (0..600).map(ask).collect(),
+            ..SessionRequest::default()
+        });
     }
     assert!(matches!(rig.knock(1), Player::In(_)));
 }
@@ -224,16 +227,16 @@ fn a_hello_that_was_held_up_neither_takes_over_from_a_later_session_nor_makes_a_
 fn one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again() {
     let (mut rig, Admitted { session, .. }) = quiet_venue(9);
     rig.witness.gate_is_up = false;
-    let mut at_gates = |count: u16, usher: Usher| {
+    let mut at_gates = |count: u16, session_request: SessionRequest| {
         rig.run_for(seconds(3));
         (rig.witness.seats_given, rig.witness.seats_taken) = (0, 0);
         let gates = (1..=count).map(|gate| Address::Gate(GateId(gate)));
-        gates.for_each(|gate| rig.witness.tell_all(gate, Group::Control, usher.clone().into()));
+        gates.for_each(|gate| rig.witness.tell_all(gate, Group::Control, session_request.clone().into()));
         rig.run_for(ms(100));
         (rig.witness.seats_given, rig.witness.seats_taken)
     };
-    let roll = Usher { present: vec![session], ..Usher::default() };
-    let hello = Usher { resumes: vec![session], ..Usher::default() };
+    let roll = SessionRequest { present: vec![session], ..SessionRequest::default() };
+    let hello = SessionRequest { resumes: vec![session], ..SessionRequest::default() };
     assert_eq!([at_gates(4, roll.clone()), at_gates(4, hello.clone())], [(0, 0), (4, 0)]);
     assert_eq!([at_gates(60, roll), at_gates(60, hello)], [(0, 54), (1, 0)]);
 }
@@ -246,8 +249,9 @@ fn a_stolen_key_that_floods_the_door_with_forged_tickets_keeps_nobody_out() {
         let session = SessionKey { player: PlayerId(player), id: SessionId(1) };
         JoinRequest { session, ticket: forged.clone(), asked, beside: None }
     };
-    let usher = Usher { joins: (1_000..70_000).map(request).collect(), ..Usher::default() };
-    rig.witness.tell_all(Address::Gate(GateId(9)), Group::Control, usher.into());
+    let session_request =
+        SessionRequest { joins: (1_000..70_000).map(request).collect(), ..SessionRequest::default() };
+    rig.witness.tell_all(Address::Gate(GateId(9)), Group::Control, session_request.into());
     rig.run_for(ms(10));
     rig.knock(1);
     rig.run_until("they were let in", |rig| matches!(rig.witness.players[&PlayerId(1)], Player::In(_)));

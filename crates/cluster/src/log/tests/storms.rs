@@ -83,7 +83,7 @@ fn a_group_of_five_gives_no_wrong_answer_with_two_old_disks_at_a_time() {
 fn a_log_that_is_being_cut_gives_no_wrong_answer_either() {
     for_each_seed(6, |seed| {
         let mut rig = storm(seed, [3, 3, 5][seed as usize % 3], seconds(70 + seed % 10));
-        assert!(rig.nodes.values_mut().all(|node| node.disk.durable_state().unwrap().base.is_some()));
+        assert!(rig.nodes.values_mut().all(|node| node.disk.durable_state().unwrap().snapshot.is_some()));
     });
 }
 

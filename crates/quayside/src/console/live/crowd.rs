@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use quayside_cluster::message::Deposit;
+use quayside_cluster::message::CheckpointPart;
 use quayside_server::Operator;
 
 use super::Pace;
 use crate::console::overview::Overview;
 
-const DEPOSITS_EVERY: Duration = Duration::from_millis(900);
+const CHECKPOINT_PARTS_EVERY: Duration = Duration::from_millis(900);
 
 #[derive(Default)]
 pub struct Crowd {
     pub surveyed: Pace,
     pub overview: Overview,
     pressed: Pace,
-    deposits: Vec<Deposit>,
+    checkpoint_parts: Vec<CheckpointPart>,
     /// Those that were of use last time. A dead one costs a time-out, and only once.
     director: usize,
     archive: usize,
@@ -26,7 +26,9 @@ impl Crowd {
     pub fn survey(&mut self, operator: &Operator) {
         let directors = Vec::from_iter(operator.config.layout.directors());
         let asked = directors[self.director % directors.len()];
-        self.director = operator.notice_at(asked).map_or(self.director + 1, |notice| notice.director.index());
+        self.director = operator
+            .cluster_state_at(asked)
+            .map_or(self.director + 1, |cluster_state| cluster_state.director.index());
         if directors.get(self.director) == Some(&asked)
             && let Ok(surveys) = operator.surveys(asked)
         {
@@ -35,11 +37,12 @@ impl Crowd {
     }
 
     pub fn press(&mut self, operator: &Operator) {
-        if self.pressed.is_due(DEPOSITS_EVERY) {
+        if self.pressed.is_due(CHECKPOINT_PARTS_EVERY) {
             let archive = operator.config.layout.archives().cycle().nth(self.archive);
-            self.deposits = archive.and_then(|archive| operator.deposits(archive).ok()).unwrap_or_default();
-            self.archive += usize::from(self.deposits.is_empty());
+            self.checkpoint_parts =
+                archive.and_then(|archive| operator.checkpoint_parts(archive).ok()).unwrap_or_default();
+            self.archive += usize::from(self.checkpoint_parts.is_empty());
         }
-        self.overview.press(&self.deposits);
+        self.overview.press(&self.checkpoint_parts);
     }
 }

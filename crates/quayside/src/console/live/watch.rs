@@ -1,10 +1,10 @@
-//! Follows the parts' diaries and the notice.
+//! Follows the parts' diaries and the cluster state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_cluster::Address;
-use quayside_cluster::control::Notice;
+use quayside_cluster::control::ClusterState;
 use quayside_server::monitor::{Diary, Status};
 use quayside_server::{Config, Operator};
 use quayside_wire::Time;
@@ -17,7 +17,7 @@ use crate::console::chronicle::Chronicle;
 pub struct Watch {
     pub asked: Pace,
     chronicle: Chronicle,
-    notice: Option<Arc<Notice>>,
+    cluster_state: Option<Arc<ClusterState>>,
     now: Time,
     parts: BTreeMap<Address, Seen>,
 }
@@ -43,10 +43,10 @@ impl Watch {
         let last_look = self.now;
         self.now = clocks.get(clocks.len() / 2).copied().unwrap_or(last_look);
         let answers = |director: &Address| matches!(diaries.get(director), Some(Some(_)));
-        let notices =
-            operator.config.layout.directors().filter(answers).flat_map(|it| operator.notice_at(it));
-        if let Some(notice) = notices.max_by_key(|notice| notice.version) {
-            self.post(notice);
+        let cluster_states =
+            operator.config.layout.directors().filter(answers).flat_map(|it| operator.cluster_state_at(it));
+        if let Some(cluster_state) = cluster_states.max_by_key(|cluster_state| cluster_state.version) {
+            self.post(cluster_state);
         }
         self.parts.retain(|part, _| diaries.contains_key(part));
         diaries.into_iter().for_each(|(part, diary)| self.read(part, diary));
@@ -78,20 +78,20 @@ impl Watch {
         self.chronicle.report(self.now, format!("{part} {news}"));
     }
 
-    fn post(&mut self, notice: Arc<Notice>) {
-        self.chronicle.keep_time_by(notice.schedule);
-        if let Some(old) = self.notice.as_ref().filter(|old| old.version < notice.version) {
-            let doors = if notice.closed { "The doors are closed" } else { "The doors are open" };
-            let mut news = board::recastings(&old.cast, &notice.cast);
-            news.extend((old.closed != notice.closed).then(|| doors.into()));
-            news.extend((old.venue != notice.venue).then(|| board::REBUILT.into()));
+    fn post(&mut self, cluster_state: Arc<ClusterState>) {
+        self.chronicle.keep_time_by(cluster_state.schedule);
+        if let Some(old) = self.cluster_state.as_ref().filter(|old| old.version < cluster_state.version) {
+            let doors = if cluster_state.closed { "The doors are closed" } else { "The doors are open" };
+            let mut news = board::reassignments(&old.assignment, &cluster_state.assignment);
+            news.extend((old.closed != cluster_state.closed).then(|| doors.into()));
+            news.extend((old.venue != cluster_state.venue).then(|| board::REBUILT.into()));
             news.into_iter().for_each(|news| self.chronicle.report(self.now, news));
         }
-        self.notice = Some(notice);
+        self.cluster_state = Some(cluster_state);
     }
 
     pub fn board(&self, config: &Config, may_kill: bool) -> Board {
-        let notice = self.notice.as_deref();
+        let cluster_state = self.cluster_state.as_deref();
         let lags =
             config.layout.directors().filter_map(|it| self.parts.get(&it)?.status.as_ref()?.worst_lag_ms);
         let describe = |(&part, seen): (&Address, &Seen)| Part {
@@ -103,13 +103,15 @@ impl Watch {
         };
         Board {
             source: Source::Live {
-                closed: notice.is_some_and(|notice| notice.closed),
-                overloaded: notice.is_some_and(|notice| notice.overloaded),
+                closed: cluster_state.is_some_and(|cluster_state| cluster_state.closed),
+                overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),
                 may_kill,
                 worst_lag_ms: lags.min_by(f64::total_cmp),
             },
-            venue: FloorPlan::of(notice.map_or(&config.venue, |notice| &notice.venue)),
-            cast: notice.map(|notice| board::names(&notice.cast)).unwrap_or_default(),
+            venue: FloorPlan::of(cluster_state.map_or(&config.venue, |cluster_state| &cluster_state.venue)),
+            assignment: cluster_state
+                .map(|cluster_state| board::names(&cluster_state.assignment))
+                .unwrap_or_default(),
             parts: self.parts.iter().map(describe).collect(),
             past: self.chronicle.past(self.chronicle.tick_at(self.now)),
         }

@@ -24,7 +24,7 @@ fn show(lost: usize, body: Option<BodyId>) -> Show {
         refused: None,
     };
     let calls = (1..=players.into()).map(ban).skip(lost);
-    let mut show = Show::with_log(|log| Arc::make_mut(&mut log[90].orders).calls.extend(calls));
+    let mut show = Show::with_log(|log| Arc::make_mut(&mut log[90].tick_events).calls.extend(calls));
     let request = Request::Ban { crowd: 0, count: players };
     show.evidence.scenario.calls.push(Call { at: Duration::from_secs(3), every: None, request });
     show

@@ -21,8 +21,8 @@ fn concert() -> Show {
         CueDraft { tick: Tick(151), lasts: u32::MAX, elapsed: 0, topic: topic.into(), data: data.into() };
     let cue = Cue { number: CueNumber(1), by: None, says };
     let mut show = Show::with_log(|log| {
-        Arc::make_mut(&mut log[3].orders).joins[SINGER.0 as usize].role = PlayerRole::Performer;
-        Arc::make_mut(&mut log[90].orders).cues.push(cue.clone());
+        Arc::make_mut(&mut log[3].tick_events).joins[SINGER.0 as usize].role = PlayerRole::Performer;
+        Arc::make_mut(&mut log[90].tick_events).cues.push(cue.clone());
     });
     show.evidence.scenario.calls.push(Call { at: DUE, every: None, request: Request::Cue });
     let record = &mut show.evidence.record.show;

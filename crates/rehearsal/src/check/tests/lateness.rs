@@ -143,7 +143,7 @@ fn restarting_the_schedule_hides_no_outage_and_needs_a_lost_majority() {
     for (victims, broken) in [(&[replica(0), replica(1)][..], &[][..]), (&[replica(0)], &[4])] {
         let mut show = Show::flawless();
         show.strike(Harm::Pause, victims, 4.99, 6.0);
-        show.orders(Tick(151)).schedule = Some(Schedule { tick: Tick(151), starts: time(6.0) });
+        show.tick_events(Tick(151)).schedule = Some(Schedule { tick: Tick(151), starts: time(6.0) });
         for gate in GATES {
             show.events(gate)[150..].iter_mut().for_each(|it| it.at = it.at + Duration::from_secs(1));
         }

@@ -13,7 +13,7 @@ use crate::scenario::Harm;
 fn drawn() -> Show {
     let (mut show, mut world) = (Show::flawless(), World::new(Venue::plaza()));
     for entry in &show.log[..200] {
-        let joins = Vec::from_iter(entry.orders.joins.iter().map(|join| join.newcomer()));
+        let joins = Vec::from_iter(entry.tick_events.joins.iter().map(|join| join.newcomer()));
         world.step(Events { joins: &joins, inputs: &entry.inputs, ..Events::default() });
     }
     let (tick, level, views) = (Tick(200), Level::USUAL, Vec::from_iter(world.bodies().iter().map(View::of)));

@@ -1,9 +1,9 @@
 //! An empty venue stores almost nothing, and its history is whole all the same.
 
-use quayside_cluster::archive::{LANDMARK_EVERY, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
+use quayside_cluster::archive::{HISTORY_CHECKPOINT_EVERY, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
 use quayside_cluster::control::Join;
 use quayside_wire::{Schedule, Time};
-use quayside_world::{Digest, Events, PlayerRole, Roster, World};
+use quayside_world::{Digest, Events, MemberHash, PlayerRole, World};
 
 use super::*;
 use crate::generation::prune;
@@ -34,34 +34,34 @@ impl Hall {
         }
     }
 
-    fn step(&mut self, change: impl Fn(&mut Orders)) -> TickLog {
-        let mut orders = Orders { tick: self.world.tick().next(), ..Orders::default() };
-        if orders.tick == Tick(1) {
-            (orders.venue, orders.schedule) = (Some(Venue::plaza()), Some(SCHEDULE));
+    fn step(&mut self, change: impl Fn(&mut TickEvents)) -> TickLog {
+        let mut tick_events = TickEvents { tick: self.world.tick().next(), ..TickEvents::default() };
+        if tick_events.tick == Tick(1) {
+            (tick_events.venue, tick_events.schedule) = (Some(Venue::plaza()), Some(SCHEDULE));
         }
-        if orders.tick.0 % 30 == 20 {
-            orders.announced = self.unlogged.drain(..self.unlogged.len() - 19).collect();
+        if tick_events.tick.0 % 30 == 20 {
+            tick_events.announced = self.unlogged.drain(..self.unlogged.len() - 19).collect();
         }
-        change(&mut orders);
-        let joins = Vec::from_iter(orders.joins.iter().map(Join::newcomer));
-        let leaves = Vec::from_iter(orders.leaves.iter().map(|&(body, _)| body));
+        change(&mut tick_events);
+        let joins = Vec::from_iter(tick_events.joins.iter().map(Join::newcomer));
+        let leaves = Vec::from_iter(tick_events.leaves.iter().map(|&(body, _)| body));
         self.world.step(Events { joins: &joins, leaves: &leaves, ..Events::default() });
-        orders.rosters = vec![Roster::of(self.world.bodies().iter().map(|body| body.id))];
-        self.unlogged.push((orders.tick, self.world.digest()));
+        tick_events.member_hashes = vec![MemberHash::of(self.world.bodies().iter().map(|body| body.id))];
+        self.unlogged.push((tick_events.tick, self.world.digest()));
         self.digests.push(self.world.digest());
-        TickLog { orders: orders.into(), inputs: Vec::new() }
+        TickLog { tick_events: tick_events.into(), inputs: Vec::new() }
     }
 
     /// Ships ten seconds at a time.
-    fn run(&mut self, ticks: u64, change: impl Fn(&mut Orders)) -> Result<(), HistoryError> {
-        for _ in 0..ticks / LANDMARK_EVERY {
-            let tick_logs = Vec::from_iter((0..LANDMARK_EVERY).map(|_| self.step(&change)));
+    fn run(&mut self, ticks: u64, change: impl Fn(&mut TickEvents)) -> Result<(), HistoryError> {
+        for _ in 0..ticks / HISTORY_CHECKPOINT_EVERY {
+            let tick_logs = Vec::from_iter((0..HISTORY_CHECKPOINT_EVERY).map(|_| self.step(&change)));
             let (tick, digest, bodies) = (self.world.tick(), self.world.digest(), self.world.bodies());
             let lots = Vec::from_iter((!bodies.is_empty()).then(|| (LotId(0), bodies.to_vec().into())));
             let sums = lots.iter().map(|_| Default::default()).collect();
             let checkpoint = Checkpoint { tick, digest, lots: sums, ..Checkpoint::opening(Venue::plaza()) };
-            let landmark = Some(Snapshot { checkpoint: checkpoint.into(), lots });
-            let upload = Upload { lineage: lineage(1), after: self.head, tick_logs, landmark };
+            let history_checkpoint = Some(FullCheckpoint { checkpoint: checkpoint.into(), lots });
+            let upload = Upload { lineage: lineage(1), after: self.head, tick_logs, history_checkpoint };
             self.head = self.uploader.ship(&self.history, &upload)?;
         }
         Ok(())
@@ -75,9 +75,9 @@ impl Hall {
     fn have_a_visit(&mut self) -> Result<(), HistoryError> {
         let (now, place) = (self.world.tick(), Place::from_metres(100.0, 100.0));
         let join = Join { body: VISITOR, place, elevation: 0, lot: LotId(0), role: PlayerRole::Fan };
-        self.run(600, |orders| match orders.tick.since(now) {
-            7 => orders.joins.push(join),
-            599 => orders.leaves.push((VISITOR, LotId(0))),
+        self.run(600, |tick_events| match tick_events.tick.since(now) {
+            7 => tick_events.joins.push(join),
+            599 => tick_events.leaves.push((VISITOR, LotId(0))),
             _ => {}
         })
     }
@@ -94,8 +94,8 @@ impl Hall {
         for read in self.history.follow(&stretch, tick) {
             for entry in read?.0.entries {
                 tick = tick.next();
-                assert_eq!(entry.orders.tick, tick);
-                announced.extend(entry.orders.announced.iter().filter(|(of, _)| *of > stretch.start.0));
+                assert_eq!(entry.tick_events.tick, tick);
+                announced.extend(entry.tick_events.announced.iter().filter(|(of, _)| *of > stretch.start.0));
             }
         }
         let live = (1..).map(Tick).zip(self.digests.iter().copied()).skip(stretch.start.0.0 as usize);
@@ -191,8 +191,12 @@ fn a_store_that_loses_its_last_file_while_the_venue_is_idle_is_mended_or_refused
 fn a_wrong_digest_of_an_empty_venue_is_stored_for_replay_to_find() {
     let mut hall = Hall::open();
     hall.stand_empty(6000);
-    let flip = |orders: &mut Orders| {
-        orders.announced.iter_mut().filter(|(of, _)| *of == Tick(6100)).for_each(|(_, digest)| digest.0 ^= 1)
+    let flip = |tick_events: &mut TickEvents| {
+        tick_events
+            .announced
+            .iter_mut()
+            .filter(|(of, _)| *of == Tick(6100))
+            .for_each(|(_, digest)| digest.0 ^= 1)
     };
     hall.run(300, flip).unwrap();
     let replayed = hall.history.replay_to(&hall.history.last_stretch().unwrap(), Tick(6200));

@@ -7,8 +7,8 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use proptest::prelude::*;
-use quayside_cluster::archive::{Head, Link, SEGMENT_TICKS, Snapshot, TickLog};
-use quayside_cluster::control::{LotId, Orders};
+use quayside_cluster::archive::{FullCheckpoint, Head, Link, SEGMENT_TICKS, TickLog};
+use quayside_cluster::control::{LotId, TickEvents};
 use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::lineage::{Lineage, StartId, WorldId};
 use quayside_world::{Body, BodyId, Input, InputNumber, Intent, Place, Tick, Venue};
@@ -30,14 +30,20 @@ fn noisy_pages(players: u32, inputs_per_s: u32, seed: u64) -> Vec<TickLog> {
                 inputs.push(Input { body: BodyId(body), number: InputNumber(*number), intent });
             }
         }
-        TickLog { orders: Orders { tick, ..Orders::default() }.into(), inputs: vec![inputs.into()] }
+        TickLog {
+            tick_events: TickEvents { tick, ..TickEvents::default() }.into(),
+            inputs: vec![inputs.into()],
+        }
     };
     Tick(1).through(Tick(SEGMENT_TICKS)).map(&mut tick_log).collect()
 }
 
-fn snapshot(tick: u64) -> Snapshot {
+fn full_checkpoint(tick: u64) -> FullCheckpoint {
     let checkpoint = Checkpoint { tick: Tick(tick), ..Checkpoint::opening(Venue::plaza()) }.into();
-    Snapshot { checkpoint, lots: vec![(LotId(3), vec![Body::arrive(BodyId(7), Place::default())].into())] }
+    FullCheckpoint {
+        checkpoint,
+        lots: vec![(LotId(3), vec![Body::arrive(BodyId(7), Place::default())].into())],
+    }
 }
 
 fn lineage(world: u64) -> Lineage {
@@ -57,7 +63,7 @@ fn first_upload(seed: u64) -> Arc<Upload> {
         lineage: lineage(1),
         after: Head::default(),
         tick_logs: noisy_pages(1, 10, seed),
-        landmark: None,
+        history_checkpoint: None,
     }
     .into()
 }
@@ -101,14 +107,17 @@ fn checkpoints_are_saved_while_the_store_hangs_and_outlive_a_restart() {
     let mut worker = open();
     worker.work(Job::Ship(first_upload(5)));
     for tick in [30, 60] {
-        assert_eq!(worker.work(Job::Save(snapshot(tick))), Done::Saved { tick: Tick(tick), synced: true });
+        assert_eq!(
+            worker.work(Job::Save(full_checkpoint(tick))),
+            Done::Saved { tick: Tick(tick), synced: true }
+        );
     }
     assert_eq!(worker.work(Job::Track), Done::Shipping(Shipping::UnderWay));
     worker.work(Job::DiscardBefore(Tick(60)));
 
     let mut worker = open();
     assert_eq!(worker.work(Job::Load(Tick(30))), Done::Loaded(Tick(30), None));
-    assert_eq!(worker.work(Job::Load(Tick(60))), Done::Loaded(Tick(60), Some(snapshot(60))));
+    assert_eq!(worker.work(Job::Load(Tick(60))), Done::Loaded(Tick(60), Some(full_checkpoint(60))));
 }
 
 #[test]
@@ -138,7 +147,7 @@ proptest! {
             number: InputNumber(number),
             intent: bytemuck::cast(intent),
         };
-        let tick_log = |inputs: &Vec<_>| TickLog { orders: Arc::default(), inputs: vec![inputs.iter().map(input).collect()] };
+        let tick_log = |inputs: &Vec<_>| TickLog { tick_events: Arc::default(), inputs: vec![inputs.iter().map(input).collect()] };
         let segment = Segment::of(&Vec::from_iter(ticks.iter().map(tick_log)));
         prop_assert_eq!(decode(&encode(&segment)).unwrap(), segment);
     }

@@ -47,8 +47,8 @@ pub struct PeerReplica {
     pub recovered: bool,
     /// When it last answered us as a follower.
     pub last_answer: Time,
-    /// When we last sent it a base.
-    pub based: Time,
+    /// When we last sent it a snapshot.
+    pub snapshot_sent: Time,
     /// Its latest list of callers, and when that came.
     pub callers: (Time, Vec<Address>),
 }

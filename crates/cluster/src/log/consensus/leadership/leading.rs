@@ -11,7 +11,7 @@ use crate::timeouts::QUORUM_PATIENCE;
 /// Nothing can be proposed during a transfer, so it is soon given up.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(40);
 const BETWEEN_TRANSFERS: Duration = Duration::from_millis(200);
-const BASE_PATIENCE: Duration = Duration::from_millis(500);
+const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Consensus {
     /// A leader's work in one heartbeat.
@@ -26,8 +26,8 @@ impl Consensus {
         }
         self.raft.send_heartbeats();
         for other in self.raft.others() {
-            if now.since(self.election.peers[other.index()].based) > BASE_PATIENCE {
-                self.raft.give_up_on_base(other);
+            if now.since(self.election.peers[other.index()].snapshot_sent) > SNAPSHOT_PATIENCE {
+                self.raft.give_up_on_snapshot(other);
             }
         }
         let since_transfer = now.since(self.election.transfer_began);

@@ -3,7 +3,7 @@
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 
 use crate::address::ReplicaId;
-use crate::log::{Base, Entry};
+use crate::log::{Entry, LogSnapshot};
 use crate::message::{RaftKind, RaftMessage};
 
 /// In the order of [`RaftKind`].
@@ -37,20 +37,20 @@ pub fn entry_from_raft(entry: eraftpb::Entry) -> Entry {
     Entry { index: entry.index, term: entry.term, data: entry.data }
 }
 
-pub fn base_to_raft(base: Base, members: &ConfState) -> Snapshot {
-    let mut snapshot = Snapshot { data: base.summary, ..Snapshot::default() };
-    let metadata = snapshot.mut_metadata();
-    (metadata.index, metadata.term) = (base.index, base.term);
+pub fn snapshot_to_raft(snapshot: LogSnapshot, members: &ConfState) -> Snapshot {
+    let mut theirs = Snapshot { data: snapshot.summary, ..Snapshot::default() };
+    let metadata = theirs.mut_metadata();
+    (metadata.index, metadata.term) = (snapshot.index, snapshot.term);
     metadata.set_conf_state(members.clone());
-    snapshot
+    theirs
 }
 
-pub fn base_from_raft(snapshot: &Snapshot) -> Option<Base> {
-    let metadata = snapshot.get_metadata();
-    (!snapshot.is_empty()).then(|| Base {
+pub fn snapshot_from_raft(theirs: &Snapshot) -> Option<LogSnapshot> {
+    let metadata = theirs.get_metadata();
+    (!theirs.is_empty()).then(|| LogSnapshot {
         index: metadata.index,
         term: metadata.term,
-        summary: snapshot.data.clone(),
+        summary: theirs.data.clone(),
     })
 }
 
@@ -66,7 +66,7 @@ pub fn message_from_raft(message: eraftpb::Message) -> RaftMessage {
         commit_term: message.commit_term,
         reject: message.reject,
         reject_hint: message.reject_hint,
-        base: base_from_raft(message.get_snapshot()),
+        snapshot: snapshot_from_raft(message.get_snapshot()),
         context: message.context,
         entries: message.entries.into_iter().map(entry_from_raft).collect(),
     }
@@ -91,7 +91,7 @@ pub fn message_to_raft(
         reject_hint: message.reject_hint,
         context: message.context,
         entries: message.entries.into_iter().map(entry_to_raft).collect(),
-        snapshot: message.base.map(|base| base_to_raft(base, members)).into(),
+        snapshot: message.snapshot.map(|snapshot| snapshot_to_raft(snapshot, members)).into(),
         ..eraftpb::Message::default()
     }
 }

@@ -20,7 +20,7 @@ use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 
 use super::ToApply;
 use crate::address::ReplicaId;
-use crate::log::{Base, Entry, HardState, Job, Settings, Write};
+use crate::log::{Entry, HardState, Job, LogSnapshot, Settings, Write};
 use crate::message::{
     Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, RecoveryReport, Timestamps,
 };
@@ -229,7 +229,7 @@ impl RaftNode {
 /// What `leadership` may ask for.
 impl RaftNode {
     pub fn may_campaign(&self) -> bool {
-        let settled = self.applied() >= self.node.store().base_index() && self.node.snap().is_none();
+        let settled = self.applied() >= self.node.store().snapshot_index() && self.node.snap().is_none();
         self.is_trusted() && self.role() != RaftRole::Leader && settled && !self.writes.is_failing()
     }
 
@@ -247,9 +247,9 @@ impl RaftNode {
         self.node.ping();
     }
 
-    /// Lets Raft send this follower a base again. It does nothing unless Raft is still waiting to hear that one
+    /// Lets Raft send this follower a snapshot again. It does nothing unless Raft is still waiting to hear that one
     /// arrived.
-    pub fn give_up_on_base(&mut self, follower: ReplicaId) {
+    pub fn give_up_on_snapshot(&mut self, follower: ReplicaId) {
         self.node.report_snapshot(raft_id(follower), SnapshotStatus::Failure);
     }
 
@@ -288,10 +288,10 @@ impl RaftNode {
         self.writes.is_idle() && self.applied() == self.last_delivered
     }
 
-    pub fn compact(&mut self, base: Base) {
-        if base.index > self.node.store().base_index() {
-            self.writes.compact(base.clone());
-            self.node.mut_store().compact(base);
+    pub fn compact(&mut self, snapshot: LogSnapshot) {
+        if snapshot.index > self.node.store().snapshot_index() {
+            self.writes.compact(snapshot.clone());
+            self.node.mut_store().compact(snapshot);
         }
     }
 
@@ -340,7 +340,7 @@ impl RaftNode {
         let mut to_apply = Vec::new();
         self.commit_among_followers();
         while self.node.has_ready() {
-            to_apply.extend(self.take_ready().map(ToApply::Base));
+            to_apply.extend(self.take_ready().map(ToApply::LogSnapshot));
         }
         if self.recovery.holds(self.last()) {
             self.writes.recover_with_next_write(self.recovery.incarnation());
@@ -351,21 +351,21 @@ impl RaftNode {
         self.writes.begin(now, HardState { term: raft.term, vote: raft.vote, commit, recovered }, out);
         to_apply.extend(raft.store().unreleased(self.last_delivered, commit).cloned().map(ToApply::Entry));
         self.last_delivered = commit;
-        if persisted >= raft.store().base_index() {
+        if persisted >= raft.store().snapshot_index() {
             self.node.advance_apply_to(commit.min(persisted));
             self.node.mut_store().release(commit.min(persisted));
         }
         to_apply
     }
 
-    /// Returns the base that replaces the whole log, if another replica has sent one.
-    fn take_ready(&mut self) -> Option<Base> {
+    /// Returns the snapshot that replaces the whole log, if another replica has sent one.
+    fn take_ready(&mut self) -> Option<LogSnapshot> {
         let mut ready = self.node.ready();
-        let base = convert::base_from_raft(ready.snapshot());
-        if let Some(base) = &base {
-            self.last_delivered = base.index;
-            self.node.mut_store().reset(base.clone());
-            self.writes.reset(base.clone());
+        let snapshot = convert::snapshot_from_raft(ready.snapshot());
+        if let Some(snapshot) = &snapshot {
+            self.last_delivered = snapshot.index;
+            self.node.mut_store().reset(snapshot.clone());
+            self.writes.reset(snapshot.clone());
         }
         for entry in ready.take_entries().into_iter().map(convert::entry_from_raft) {
             self.node.mut_store().append(entry.clone());
@@ -394,7 +394,7 @@ impl RaftNode {
                 self.outgoing.extend(promises);
             }
         }
-        base
+        snapshot
     }
 
     fn post(&self, message: eraftpb::Message) -> Option<(ReplicaId, PeerEnvelope)> {

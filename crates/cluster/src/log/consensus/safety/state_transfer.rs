@@ -47,7 +47,7 @@ impl RaftNode {
         let (log, end) = (&self.node.raft.raft_log, self.last());
         let mut state = NewState { end, commit: log.committed, ..NewState::default() };
         if after + 1 < log.first_index() {
-            state.base = Some(self.node.store().base().clone());
+            state.snapshot = Some(self.node.store().snapshot().clone());
         } else {
             // Entries that are only on the disk are fetched, for when the request comes again.
             let Ok(entries) = log.entries(after + 1, MESSAGE_BYTES, GetEntriesContext::empty(true)) else {
@@ -61,19 +61,21 @@ impl RaftNode {
 
     /// Adopts part of the donor's log. A log that ends later than ours holds every entry that has been, or will be,
     /// committed with our acknowledgement. Raft votes by the same rule, so to adopt such a log breaks no promise.
-    pub(super) fn take_state(&mut self, NewState { end, commit, base, previous, entries }: NewState) {
+    pub(super) fn take_state(&mut self, NewState { end, commit, snapshot, previous, entries }: NewState) {
         let is_needed = matches!(self.recovery.phase(), Phase::CatchingUp { .. });
         if !is_needed || end <= self.last() || self.writes.is_failing() {
             return;
         }
         let (log, last) = (&self.node.raft.raft_log, self.last().index);
-        let matched = match base {
-            Some(base) if base.index > log.committed => {
-                let (index, drops) =
-                    (base.index, base.index <= last && !log.match_term(base.index, base.term));
+        let matched = match snapshot {
+            Some(snapshot) if snapshot.index > log.committed => {
+                let (index, drops) = (
+                    snapshot.index,
+                    snapshot.index <= last && !log.match_term(snapshot.index, snapshot.term),
+                );
                 self.prepare_for_log(end.term, drops);
-                let snapshot = convert::base_to_raft(base, self.node.store().members());
-                self.node.raft.restore(snapshot);
+                let theirs = convert::snapshot_to_raft(snapshot, self.node.store().members());
+                self.node.raft.restore(theirs);
                 index
             }
             None if previous.index >= log.committed && log.match_term(previous.index, previous.term) => {

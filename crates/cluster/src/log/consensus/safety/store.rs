@@ -8,7 +8,7 @@ use raft::eraftpb::{self, ConfState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::convert;
-use crate::log::{Base, Disk, DurableState, Entry, HardState, Settings, check_entry, disk};
+use crate::log::{Disk, DurableState, Entry, HardState, LogSnapshot, Settings, check_entry, disk};
 
 /// About two seconds of a shard's entries, so that a follower that stalls briefly needs no read from the disk.
 const CACHED_ENTRIES: usize = 256;
@@ -17,9 +17,9 @@ pub struct Store {
     members: ConfState,
     /// As it was found at the start.
     hard_state: HardState,
-    base: Base,
+    snapshot: LogSnapshot,
     last: u64,
-    /// The first index of each term after the base, with that term.
+    /// The first index of each term after the snapshot, with that term.
     terms: Vec<(u64, u64)>,
     /// The end of the log. It holds at least all that is not yet both synced and applied.
     cached: VecDeque<Entry>,
@@ -40,14 +40,14 @@ impl Store {
         let mut store = Store {
             members: ConfState::from((1..=u64::from(settings.layout.replicas), [])),
             hard_state: durable_state.hard_state,
-            base: Base::default(),
+            snapshot: LogSnapshot::default(),
             last: 0,
             terms: Vec::new(),
             cached: VecDeque::new(),
             fetched: VecDeque::new(),
             wanted: Cell::new(None),
         };
-        store.reset(durable_state.base.unwrap_or_default());
+        store.reset(durable_state.snapshot.unwrap_or_default());
         for entry in disk::entries(disk, store.last + 1) {
             let entry = entry?;
             check_entry(settings.group, &entry.data)?;
@@ -57,7 +57,7 @@ impl Store {
             store.append(entry);
             store.release(store.hard_state.commit);
         }
-        store.hard_state.commit = store.hard_state.commit.clamp(store.base.index, store.last);
+        store.hard_state.commit = store.hard_state.commit.clamp(store.snapshot.index, store.last);
         Ok(store)
     }
 
@@ -66,21 +66,21 @@ impl Store {
         self.hard_state
     }
 
-    pub fn base(&self) -> &Base {
-        &self.base
+    pub fn snapshot(&self) -> &LogSnapshot {
+        &self.snapshot
     }
 
     pub fn members(&self) -> &ConfState {
         &self.members
     }
 
-    pub fn base_index(&self) -> u64 {
-        self.base.index
+    pub fn snapshot_index(&self) -> u64 {
+        self.snapshot.index
     }
 
     /// Replaces every entry from this one's index on.
     pub fn append(&mut self, entry: Entry) {
-        assert!(self.base.index < entry.index && entry.index <= self.last + 1, "a hole in the log");
+        assert!(self.snapshot.index < entry.index && entry.index <= self.last + 1, "a hole in the log");
         if entry.index <= self.last {
             self.cached.retain(|kept| kept.index < entry.index);
             self.terms.retain(|&(first, _)| first < entry.index);
@@ -94,18 +94,18 @@ impl Store {
     }
 
     /// Drops every entry.
-    pub fn reset(&mut self, base: Base) {
-        self.last = base.index;
-        self.base = base;
+    pub fn reset(&mut self, snapshot: LogSnapshot) {
+        self.last = snapshot.index;
+        self.snapshot = snapshot;
         self.terms.clear();
         self.cached.clear();
         self.fetched.clear();
     }
 
-    pub fn compact(&mut self, base: Base) {
-        let spent = self.terms.partition_point(|&(first, _)| first <= base.index);
+    pub fn compact(&mut self, snapshot: LogSnapshot) {
+        let spent = self.terms.partition_point(|&(first, _)| first <= snapshot.index);
         self.terms.drain(..spent.saturating_sub(1));
-        self.base = base;
+        self.snapshot = snapshot;
     }
 
     /// Entries up to `index` are synced and applied, and need not stay in memory.
@@ -173,15 +173,15 @@ impl Storage for Store {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         match index {
-            _ if index < self.base.index => Err(StorageError::Compacted.into()),
-            _ if index == self.base.index => Ok(self.base.term),
+            _ if index < self.snapshot.index => Err(StorageError::Compacted.into()),
+            _ if index == self.snapshot.index => Ok(self.snapshot.term),
             _ if index > self.last => Err(StorageError::Unavailable.into()),
             _ => Ok(self.terms[self.terms.partition_point(|&(first, _)| first <= index) - 1].1),
         }
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
+        Ok(self.snapshot.index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
@@ -189,6 +189,6 @@ impl Storage for Store {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(convert::base_to_raft(self.base.clone(), &self.members))
+        Ok(convert::snapshot_to_raft(self.snapshot.clone(), &self.members))
     }
 }

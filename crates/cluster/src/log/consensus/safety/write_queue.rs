@@ -6,7 +6,7 @@ use quayside_wire::Time;
 
 use crate::Outbox;
 use crate::address::ReplicaId;
-use crate::log::{Base, Entry, HardState, Job, Write};
+use crate::log::{Entry, HardState, Job, LogSnapshot, Write};
 use crate::message::{Incarnation, PeerEnvelope};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -67,13 +67,13 @@ impl WriteQueue {
         }
     }
 
-    pub fn reset(&mut self, base: Base) {
-        *self.next_write() = Write { clear: true, base: Some(base), ..Write::default() };
+    pub fn reset(&mut self, snapshot: LogSnapshot) {
+        *self.next_write() = Write { clear: true, snapshot: Some(snapshot), ..Write::default() };
     }
 
-    /// The base's own entry must be on the disk already.
-    pub fn compact(&mut self, base: Base) {
-        self.next_write().base = Some(base);
+    /// The snapshot's own entry must be on the disk already.
+    pub fn compact(&mut self, snapshot: LogSnapshot) {
+        self.next_write().snapshot = Some(snapshot);
     }
 
     pub fn append(&mut self, entry: Entry) {

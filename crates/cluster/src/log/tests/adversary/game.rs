@@ -10,7 +10,7 @@ use crate::address::ReplicaId;
 use crate::log::consensus::{Consensus, Store, ToApply};
 use crate::log::shard::Batch;
 use crate::log::tests::{SHARD, ms, witness};
-use crate::log::{Base, Disk, Done, Entry, Job, MemoryDisk, Replica, Settings, encode};
+use crate::log::{Disk, Done, Entry, Job, LogSnapshot, MemoryDisk, Replica, Settings, encode};
 use crate::message::{AskOpened, Incarnation, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Layout, Message, Outbox, Worker};
 
@@ -213,7 +213,7 @@ impl Game {
         if self.compacts && log.may_compact(now) && node.to_apply > 0 {
             let (Entry { index, term, data }, _) =
                 self.committed[self.rng.usize(..node.to_apply as usize)].clone();
-            log.compact(Base { index, term, summary: data });
+            log.compact(LogSnapshot { index, term, summary: data });
         }
         to_apply.extend(log.flush(now, &mut out));
         node.jobs.extend(out.jobs);
@@ -297,7 +297,7 @@ impl Game {
         }
         trace!(self, "{nth} starts again, with an old disk: {}", node.is_old);
         node.log = boot(nth, all, nonce, &mut node.disk, |entry| applied.push(entry.clone()));
-        node.to_apply = node.disk.durable_state().unwrap().base.map_or(0, |base| base.index);
+        node.to_apply = node.disk.durable_state().unwrap().snapshot.map_or(0, |snapshot| snapshot.index);
         node.life += 1;
         applied.into_iter().for_each(|entry| self.learn(nth, ToApply::Entry(entry)));
         self.step(Mover::Proposer(nth));
@@ -305,7 +305,9 @@ impl Game {
 
     fn learn(&mut self, nth: usize, to_apply: ToApply) {
         let entry = match to_apply {
-            ToApply::Base(Base { index, term, summary }) => Entry { index, term, data: summary },
+            ToApply::LogSnapshot(LogSnapshot { index, term, summary }) => {
+                Entry { index, term, data: summary }
+            }
             ToApply::Entry(entry) => {
                 assert_eq!(entry.index, self.nodes[nth].to_apply + 1, "an entry was skipped");
                 entry

@@ -97,7 +97,7 @@ impl Game {
 
     fn play_out(&mut self, stage: &Stage) {
         let proposes = stage.has_proposals && self.rng.u8(..4) > 0;
-        let (first_beat, proposal) = (self.rng.u8(..5), self.rng.u8(..6));
+        let (first_heartbeat, proposal) = (self.rng.u8(..5), self.rng.u8(..6));
         for round in 0..10 {
             self.mail.retain(|link, _| !stage.cuts(link));
             self.deliver_all(|game, from, life, to| {
@@ -105,7 +105,7 @@ impl Game {
             });
             for nth in 0..self.nodes.len() {
                 let node = &mut self.nodes[nth];
-                if stage.has_elections || (node.log.term_led().is_some() && round % 5 == first_beat) {
+                if stage.has_elections || (node.log.term_led().is_some() && round % 5 == first_heartbeat) {
                     node.now = node.now + ms(10);
                     self.step(Mover::Wake(nth));
                 }

@@ -1,20 +1,20 @@
 //! What the cutter must keep together: each island that fits a node, with the bodies that are approaching it.
 
-use quayside_world::{Groups, Parcel, Place};
+use quayside_world::{Groups, Place, PlacementUnit};
 
 use super::approaching;
 use super::census::{Census, Person};
 use crate::control::LotId;
 
-pub struct Parcels {
+pub struct PlacementUnits {
     /// Each is labelled with its index, as it is at first.
-    pub list: Vec<Parcel>,
-    /// The label of each person's parcel.
+    pub list: Vec<PlacementUnit>,
+    /// The label of each person's placement unit.
     pub labels: Vec<u32>,
 }
 
-impl Parcels {
-    pub fn of(census: &mut Census, budget: usize) -> Parcels {
+impl PlacementUnits {
+    pub fn of(census: &mut Census, budget: usize) -> PlacementUnits {
         let islands = islands_that_fit(census, budget as u32);
         let mut groups = approaching::gather(&census.people, islands, budget as u32 * 3 / 2);
 
@@ -29,7 +29,10 @@ impl Parcels {
             label
         });
         let labels = labels.collect();
-        Parcels { list: (0..).zip(all_totals).map(|(label, totals)| totals.parcel(label)).collect(), labels }
+        PlacementUnits {
+            list: (0..).zip(all_totals).map(|(label, totals)| totals.placement_unit(label)).collect(),
+            labels,
+        }
     }
 }
 
@@ -57,7 +60,7 @@ fn islands_that_fit(census: &mut Census, budget: u32) -> Groups {
     groups
 }
 
-/// Sums over the bodies of one parcel.
+/// Sums over the bodies of one placement unit.
 #[derive(Default)]
 struct Totals {
     sum: [i64; 2],
@@ -77,8 +80,8 @@ impl Totals {
         self.lead = if self.lot == person.lot { self.lead + 1 } else { self.lead - 1 };
     }
 
-    fn parcel(self, label: u32) -> Parcel {
+    fn placement_unit(self, label: u32) -> PlacementUnit {
         let [x, y] = self.sum.map(|sum| (sum / i64::from(self.bodies)) as i32);
-        Parcel { centre: Place { x, y }, weight: self.bodies, piece: self.lot.0, label }
+        PlacementUnit { centre: Place { x, y }, weight: self.bodies, piece: self.lot.0, label }
     }
 }

@@ -1,4 +1,4 @@
-//! A node's copy of the directors' charts, from which its lanes know whom to hear from and whom to tell.
+//! A node's copy of the directors' footprint maps, from which its lanes know whom to hear from and whom to tell.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,61 +8,64 @@ use quayside_world::{Bounds, REACH, Tick};
 
 use crate::address::DirectorId;
 use crate::control::LotId;
-use crate::finality::{Announcement, Chart, Checkpoint, HORIZON};
-use crate::message::Recap;
+use crate::finality::{Announcement, Checkpoint, FootprintMap, HORIZON};
+use crate::message::ResendAnnouncements;
 use crate::{Address, Layout, Outbox};
 
-const RECAP_PATIENCE: Duration = Duration::from_millis(30);
+const ANNOUNCEMENT_PATIENCE: Duration = Duration::from_millis(30);
 
 #[derive(Debug, Default)]
-pub struct Charts {
-    charts: BTreeMap<Tick, Chart>,
+pub struct FootprintMaps {
+    footprint_maps: BTreeMap<Tick, FootprintMap>,
     /// The last tick known to be final.
     last_final: Tick,
-    /// The chart that was last asked for, and when to ask again.
+    /// The footprint map that was last asked for, and when to ask again.
     asked: Option<(Tick, Time)>,
     director: DirectorId,
 }
 
-impl Charts {
+impl FootprintMaps {
     pub fn last_final(&self) -> Tick {
         self.last_final
     }
 
     pub fn hear(&mut self, announcement: Announcement) {
         self.last_final = self.last_final.max(announcement.tick);
-        self.charts.entry(announcement.tick + HORIZON).or_insert(announcement.chart);
+        self.footprint_maps.entry(announcement.tick + HORIZON).or_insert(announcement.footprint_map);
     }
 
-    /// No lane is ever behind the kept checkpoint, so older charts go.
+    /// No lane is ever behind the kept checkpoint, so older footprint maps go.
     pub fn start_at(&mut self, kept: &Checkpoint) {
         self.last_final = self.last_final.max(kept.tick);
-        self.charts = self.charts.split_off(&kept.tick);
-        self.charts.extend((0..).map(|i| kept.tick + i).zip(kept.charts.iter().cloned()));
+        self.footprint_maps = self.footprint_maps.split_off(&kept.tick);
+        self.footprint_maps.extend((0..).map(|i| kept.tick + i).zip(kept.footprint_maps.iter().cloned()));
     }
 
     /// Which lots must exchange halos of `tick`'s state, in order to step the tick after.
     pub fn swap(&self, tick: Tick) -> Option<Swap<'_>> {
-        Some(Swap { holding: self.charts.get(&tick)?, stepping: self.charts.get(&tick.next())? })
+        Some(Swap {
+            holding: self.footprint_maps.get(&tick)?,
+            stepping: self.footprint_maps.get(&tick.next())?,
+        })
     }
 
-    /// Asks again for a chart that a lane is waiting for. If it is known to exist it was lost, or was
-    /// announced before this node was cast. If not, finality is probably just held up.
+    /// Asks again for a footprint map that a lane is waiting for. If it is known to exist it was lost, or was
+    /// announced before this node was assigned. If not, finality is probably just held up.
     pub fn seek<Job>(&mut self, now: Time, needed: Option<Tick>, layout: Layout, out: &mut Outbox<Job>) {
-        let Some(needed) = needed.filter(|tick| !self.charts.contains_key(tick)) else {
+        let Some(needed) = needed.filter(|tick| !self.footprint_maps.contains_key(tick)) else {
             self.asked = None;
             return;
         };
         let due = match self.asked {
             Some((tick, again)) if tick == needed => again,
             _ if needed - HORIZON <= self.last_final => now,
-            _ => now + RECAP_PATIENCE,
+            _ => now + ANNOUNCEMENT_PATIENCE,
         };
         self.asked = Some((needed, due));
         if now >= due {
             self.director = DirectorId((self.director.0 + 1) % layout.directors);
-            out.send(Address::Director(self.director), Recap { from: needed - HORIZON });
-            self.asked = Some((needed, now + RECAP_PATIENCE));
+            out.send(Address::Director(self.director), ResendAnnouncements { from: needed - HORIZON });
+            self.asked = Some((needed, now + ANNOUNCEMENT_PATIENCE));
         }
     }
 
@@ -77,8 +80,8 @@ impl Charts {
 /// every body that it needs, those that are handed to it included.
 #[derive(Clone, Copy)]
 pub struct Swap<'a> {
-    holding: &'a Chart,
-    stepping: &'a Chart,
+    holding: &'a FootprintMap,
+    stepping: &'a FootprintMap,
 }
 
 impl Swap<'_> {

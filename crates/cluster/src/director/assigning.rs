@@ -1,4 +1,4 @@
-//! Chooses which nodes step each lot. It is a pure function of the last cast and the nodes' health.
+//! Chooses which nodes step each lot. It is a pure function of the last assignment and the nodes' health.
 //!
 //! It never lets go of a lane that works before another has caught up. So replacing a slow node, draining
 //! one, and spreading work onto a new one are all the same two moves: add an understudy, and later drop one.
@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::address::{MachineId, NodeId};
-use crate::control::{Cast, CastId, LotId, Role};
+use crate::control::{Assignment, AssignmentId, LotAssignment, LotId};
 
 /// The load of owning a lot, against that of understudying one. An owner also runs the provisional lane, which costs
 /// about twice the final one. It is no higher because every lane takes the same memory, and understudies would pile
@@ -24,32 +24,36 @@ pub struct Candidate<'a> {
     /// Some node on its machine has lately been unhealthy.
     pub avoided: bool,
     /// It is heard from so seldom that it may have been dead for a second.
-    pub dozes: bool,
+    pub dormant: bool,
     /// The lots for which it has a lane that has caught up.
     pub ready: &'a BTreeSet<LotId>,
 }
 
-/// The next cast, if it should change. `nodes` are those alive. Lots from `in_use` on are empty.
-pub fn recast(cast: &Cast, in_use: usize, nodes: &BTreeMap<NodeId, Candidate>) -> Option<Cast> {
+/// The next assignment, if it should change. `nodes` are those alive. Lots from `in_use` on are empty.
+pub fn reassign(
+    assignment: &Assignment,
+    in_use: usize,
+    nodes: &BTreeMap<NodeId, Candidate>,
+) -> Option<Assignment> {
     let (owned, loads, machine_loads) = Default::default();
     let mut assigner = Assigner { nodes, in_use, owned, loads, machine_loads };
-    cast.lots().for_each(|(lot, role)| assigner.count_load(lot, role, 1));
+    assignment.lots().for_each(|(lot, assigned)| assigner.count_load(lot, assigned, 1));
     // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
-    let mut may_even_out = cast.lots().all(|(lot, role)| assigner.is_settled(lot, role));
+    let mut may_even_out = assignment.lots().all(|(lot, assigned)| assigner.is_settled(lot, assigned));
 
-    let mut roles = Vec::new();
-    for lot in (0..cast.roles.len().max(in_use) as u16).map(LotId) {
-        let old = cast.role(lot);
-        old.inspect(|role| assigner.count_load(lot, role, -1));
-        let Some(mut role) = assigner.repair(lot, old).or(old.cloned()) else { break };
-        if may_even_out && old == Some(&role) && lot.index() < in_use {
-            role.understudies.extend(assigner.relief(&role));
+    let mut by_lot = Vec::new();
+    for lot in (0..assignment.by_lot.len().max(in_use) as u16).map(LotId) {
+        let old = assignment.of(lot);
+        old.inspect(|assigned| assigner.count_load(lot, assigned, -1));
+        let Some(mut assigned) = assigner.repair(lot, old).or(old.cloned()) else { break };
+        if may_even_out && old == Some(&assigned) && lot.index() < in_use {
+            assigned.understudies.extend(assigner.relief(&assigned));
         }
-        may_even_out &= old == Some(&role);
-        assigner.count_load(lot, &role, 1);
-        roles.push(role);
+        may_even_out &= old == Some(&assigned);
+        assigner.count_load(lot, &assigned, 1);
+        by_lot.push(assigned);
     }
-    (roles != cast.roles).then_some(Cast { id: CastId(cast.id.0 + 1), roles })
+    (by_lot != assignment.by_lot).then_some(Assignment { id: AssignmentId(assignment.id.0 + 1), by_lot })
 }
 
 /// Decides one lot at a time, and keeps count of each node's and each machine's load.
@@ -64,15 +68,18 @@ struct Assigner<'a> {
 }
 
 impl Assigner<'_> {
-    /// The lot's role with the dead replaced and the best node as owner, unless nobody at all is alive.
-    fn repair(&self, lot: LotId, old: Option<&Role>) -> Option<Role> {
-        let mut chosen: Vec<NodeId> =
-            old.into_iter().flat_map(Role::nodes).filter(|node| self.nodes.contains_key(node)).collect();
+    /// The lot's nodes, with the dead replaced and the best node as owner, unless nobody at all is alive.
+    fn repair(&self, lot: LotId, old: Option<&LotAssignment>) -> Option<LotAssignment> {
+        let mut chosen: Vec<NodeId> = old
+            .into_iter()
+            .flat_map(LotAssignment::nodes)
+            .filter(|node| self.nodes.contains_key(node))
+            .collect();
         while let Some(recruit) = self.recruit(&chosen) {
             chosen.push(recruit);
         }
 
-        let old_owner = old.map(|role| role.owner);
+        let old_owner = old.map(|assigned| assigned.owner);
         let burden = |node| (self.owned(node), Some(node) != old_owner, self.load(node));
         let owner = chosen.iter().copied().min_by_key(|&node| (self.rank(lot, node), burden(node)))?;
 
@@ -86,12 +93,12 @@ impl Assigner<'_> {
         understudies.extend(others.take(if self.nodes[&owner].fit { 1 } else { 2 }));
 
         // A busy node may be about to deliver what everyone is waiting for.
-        let mut role = Role { owner, understudies };
-        if role.nodes().filter(|&node| self.is_ready(lot, node) && !self.nodes[&node].busy).count() < 2 {
-            chosen.retain(|&node| self.nodes[&node].busy && !role.has(node));
-            role.understudies.extend(chosen);
+        let mut assigned = LotAssignment { owner, understudies };
+        if assigned.nodes().filter(|&node| self.is_ready(lot, node) && !self.nodes[&node].busy).count() < 2 {
+            chosen.retain(|&node| self.nodes[&node].busy && !assigned.has(node));
+            assigned.understudies.extend(chosen);
         }
-        Some(role)
+        Some(assigned)
     }
 
     /// A node to add, until the lot has fit nodes on two machines; or, failing that, any nodes on two machines.
@@ -106,24 +113,24 @@ impl Assigner<'_> {
         })
     }
 
-    /// A node that would do the owner's or the understudy's work at less cost to the rest of the cast.
-    fn relief(&self, role: &Role) -> Option<NodeId> {
+    /// A node that would do the owner's or the understudy's work at less cost to the rest of the assignment.
+    fn relief(&self, assigned: &LotAssignment) -> Option<NodeId> {
         // A lot has none while all nodes are on one machine.
-        let understudy_load = role.understudies.first().map_or(0, |&understudy| self.load(understudy));
-        if self.load(role.owner) + understudy_load == 0 {
+        let understudy_load = assigned.understudies.first().map_or(0, |&understudy| self.load(understudy));
+        if self.load(assigned.owner) + understudy_load == 0 {
             return None;
         }
-        let others = self.nodes.iter().filter(|&(&node, other)| other.fit && !role.has(node));
+        let others = self.nodes.iter().filter(|&(&node, other)| other.fit && !assigned.has(node));
         let helps = |&node: &NodeId| {
-            self.owned(node) < self.owned(role.owner)
-                || self.load(node) < understudy_load && self.machine(node) != self.machine(role.owner)
+            self.owned(node) < self.owned(assigned.owner)
+                || self.load(node) < understudy_load && self.machine(node) != self.machine(assigned.owner)
         };
         self.idlest(others.map(|(&node, _)| node).filter(helps))
     }
 
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
-        let doubts = |node| (self.nodes[&node].dozes, self.nodes[&node].avoided);
+        let doubts = |node| (self.nodes[&node].dormant, self.nodes[&node].avoided);
         let free = nodes.filter(|node| !self.nodes[node].busy);
         free.min_by_key(|&node| (self.load(node), doubts(node), machine_load(node)))
     }
@@ -137,8 +144,8 @@ impl Assigner<'_> {
         self.nodes.get(&node).is_some_and(|node| node.ready.contains(&lot))
     }
 
-    fn is_settled(&self, lot: LotId, role: &Role) -> bool {
-        role.understudies.len() <= 1 && role.nodes().all(|node| self.is_ready(lot, node))
+    fn is_settled(&self, lot: LotId, assigned: &LotAssignment) -> bool {
+        assigned.understudies.len() <= 1 && assigned.nodes().all(|node| self.is_ready(lot, node))
     }
 
     fn machine(&self, node: NodeId) -> MachineId {
@@ -154,12 +161,12 @@ impl Assigner<'_> {
     }
 
     /// Adds a lot's load to the counts if `times` is 1, and takes it off if it is -1.
-    fn count_load(&mut self, lot: LotId, role: &Role, times: i32) {
-        for node in role.nodes().filter(|_| lot.index() < self.in_use) {
+    fn count_load(&mut self, lot: LotId, assigned: &LotAssignment, times: i32) {
+        for node in assigned.nodes().filter(|_| lot.index() < self.in_use) {
             let Some(candidate) = self.nodes.get(&node) else { continue };
             let owned = self.owned.entry(node).or_default();
-            *owned = owned.strict_add_signed(if node == role.owner { times } else { 0 });
-            let cost = times * if node == role.owner { OWNING } else { UNDERSTUDYING } as i32;
+            *owned = owned.strict_add_signed(if node == assigned.owner { times } else { 0 });
+            let cost = times * if node == assigned.owner { OWNING } else { UNDERSTUDYING } as i32;
             for load in [
                 self.loads.entry(node).or_default(),
                 self.machine_loads.entry(candidate.machine).or_default(),
@@ -174,11 +181,11 @@ impl Assigner<'_> {
 mod tests {
     use super::*;
 
-    const DOZING_FROM: u16 = 120;
+    const DORMANT_FROM: u16 = 120;
 
-    /// Two nodes to a machine. A lane catches up in the round after it is cast.
+    /// Two nodes to a machine. A lane catches up in the round after it is assigned.
     struct TestCluster {
-        cast: Cast,
+        assignment: Assignment,
         lots: usize,
         alive: BTreeSet<u16>,
         unfit: BTreeSet<u16>,
@@ -186,16 +193,17 @@ mod tests {
 
     impl TestCluster {
         fn of(nodes: u16, lots: usize) -> TestCluster {
-            let (cast, unfit) = Default::default();
-            let mut cluster = TestCluster { cast, lots, alive: (0..nodes).collect(), unfit };
+            let (assignment, unfit) = Default::default();
+            let mut cluster = TestCluster { assignment, lots, alive: (0..nodes).collect(), unfit };
             cluster.settle();
             cluster
         }
 
-        /// Recasts until nothing changes, checking that no lot ever loses its last working lane.
+        /// Reassigns until nothing changes, checking that no lot ever loses its last working lane.
         fn settle(&mut self) {
             for _ in 0..200 {
-                let lots_of = |node| self.cast.lots().filter(move |(_, role)| role.has(NodeId(node)));
+                let lots_of =
+                    |node| self.assignment.lots().filter(move |(_, assigned)| assigned.has(NodeId(node)));
                 let ready: Vec<BTreeSet<_>> =
                     self.alive.iter().map(|&node| lots_of(node).map(|(lot, _)| lot).collect()).collect();
                 let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
@@ -203,47 +211,67 @@ mod tests {
                     let (machine, avoided) = (MachineId(node / 2), !fit || self.unfit.contains(&(node ^ 1)));
                     (
                         NodeId(node),
-                        Candidate { machine, fit, busy: false, avoided, dozes: node >= DOZING_FROM, ready },
+                        Candidate {
+                            machine,
+                            fit,
+                            busy: false,
+                            avoided,
+                            dormant: node >= DORMANT_FROM,
+                            ready,
+                        },
                     )
                 });
-                let Some(cast) = recast(&self.cast, self.lots, &nodes.collect()) else { return };
-                for (old, new) in self.cast.roles.iter().zip(&cast.roles) {
+                let Some(assignment) = reassign(&self.assignment, self.lots, &nodes.collect()) else {
+                    return;
+                };
+                for (old, new) in self.assignment.by_lot.iter().zip(&assignment.by_lot) {
                     let survivors = old.nodes().any(|node| self.alive.contains(&node.0));
                     assert!(!survivors || old.has(new.owner), "{old:?} became {new:?}");
                 }
-                self.cast = cast;
+                self.assignment = assignment;
             }
-            panic!("the cast never settles: {:?}", self.cast);
+            panic!("the assignment never settles: {:?}", self.assignment);
         }
 
         fn owned(&self, node: u16) -> usize {
-            self.cast.roles.iter().filter(|role| role.owner.0 == node).count()
+            self.assignment.by_lot.iter().filter(|assigned| assigned.owner.0 == node).count()
         }
 
         fn assert_sound(&self) {
-            assert_eq!(self.cast.roles.len(), self.lots);
-            for role in &self.cast.roles {
+            assert_eq!(self.assignment.by_lot.len(), self.lots);
+            for assigned in &self.assignment.by_lot {
                 assert!(
-                    role.nodes().all(|node| self.alive.contains(&node.0) && !self.unfit.contains(&node.0))
+                    assigned
+                        .nodes()
+                        .all(|node| self.alive.contains(&node.0) && !self.unfit.contains(&node.0))
                 );
-                assert!(matches!(role.understudies[..], [one] if one.0 / 2 != role.owner.0 / 2), "{role:?}");
+                assert!(
+                    matches!(assigned.understudies[..], [one] if one.0 / 2 != assigned.owner.0 / 2),
+                    "{assigned:?}"
+                );
             }
             let fair = self.lots.div_ceil(self.alive.difference(&self.unfit).count());
-            assert!(self.alive.iter().all(|&node| self.owned(node) <= fair), "{:?}", self.cast);
+            assert!(self.alive.iter().all(|&node| self.owned(node) <= fair), "{:?}", self.assignment);
         }
     }
 
     #[test]
-    fn a_spare_that_dozes_is_cast_only_when_no_other_is_idle() {
+    fn a_dormant_spare_is_assigned_only_when_no_other_is_idle() {
         let mut cluster = TestCluster::of(400, 48);
-        let dozing = |cluster: &TestCluster| {
-            cluster.cast.roles.iter().flat_map(Role::nodes).filter(|node| node.0 >= DOZING_FROM).count()
+        let dormant = |cluster: &TestCluster| {
+            cluster
+                .assignment
+                .by_lot
+                .iter()
+                .flat_map(LotAssignment::nodes)
+                .filter(|node| node.0 >= DORMANT_FROM)
+                .count()
         };
-        assert_eq!(dozing(&cluster), 0);
+        assert_eq!(dormant(&cluster), 0);
         cluster.alive.retain(|&node| node >= 30);
         cluster.settle();
         cluster.assert_sound();
-        assert_eq!(dozing(&cluster), 6);
+        assert_eq!(dormant(&cluster), 6);
     }
 
     #[test]
@@ -267,18 +295,20 @@ mod tests {
 
     #[test]
     fn the_few_nodes_that_own_nothing_are_not_given_every_understudy() {
-        let cast = TestCluster::of(32, 27).cast;
-        let lanes = |node| cast.roles.iter().filter(|role| role.has(NodeId(node))).count();
-        assert!((0..32).all(|node| lanes(node) <= 4), "{cast:?}");
+        let assignment = TestCluster::of(32, 27).assignment;
+        let lanes = |node| assignment.by_lot.iter().filter(|assigned| assigned.has(NodeId(node))).count();
+        assert!((0..32).all(|node| lanes(node) <= 4), "{assignment:?}");
     }
 
     #[test]
     fn an_ill_node_is_not_replaced_by_an_idle_one_on_the_same_machine() {
         let mut cluster = TestCluster::of(16, 4);
-        let ill = cluster.cast.roles[0].owner.0;
+        let ill = cluster.assignment.by_lot[0].owner.0;
         cluster.unfit.insert(ill);
         cluster.settle();
-        assert!(cluster.cast.roles.iter().flat_map(Role::nodes).all(|node| node.0 / 2 != ill / 2));
+        assert!(
+            cluster.assignment.by_lot.iter().flat_map(LotAssignment::nodes).all(|node| node.0 / 2 != ill / 2)
+        );
     }
 
     #[test]
@@ -293,8 +323,8 @@ mod tests {
     fn slow_nodes_are_better_than_none() {
         let mut cluster = TestCluster::of(4, 2);
         cluster.unfit = cluster.alive.clone();
-        cluster.alive.remove(&cluster.cast.roles[0].owner.0);
+        cluster.alive.remove(&cluster.assignment.by_lot[0].owner.0);
         cluster.settle();
-        assert!(cluster.cast.roles.iter().all(|role| role.nodes().count() == 2));
+        assert!(cluster.assignment.by_lot.iter().all(|assigned| assigned.nodes().count() == 2));
     }
 }

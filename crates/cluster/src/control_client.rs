@@ -1,0 +1,175 @@
+//! Keeps any part up to date with the control group.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quayside_wire::Time;
+use quayside_world::Tick;
+
+use crate::address::{Group, ReplicaId};
+use crate::control::{ClusterState, Proposal, TickEvents};
+use crate::cues::CueSheet;
+use crate::message::{ControlUpdate, NotLeader, PullControl};
+use crate::{Address, Layout, Outbox};
+
+/// The control group seals every tick, so a replica that is silent for two is passed over.
+const TICK_EVENTS_PATIENCE: Duration = Duration::from_millis(60);
+/// The cluster state seldom changes, so silence means little. This bounds how stale a dead replica can leave us.
+const CLUSTER_STATE_PATIENCE: Duration = Duration::from_millis(150);
+/// For one whom nobody is waiting for. The cluster state changes each second, and a replica keeps a pull as long.
+const DORMANT_PATIENCE: Duration = Duration::from_millis(1000);
+
+/// Follows the cluster state, and on request a run of consecutive tick events.
+#[derive(Debug)]
+pub struct ControlClient {
+    layout: Layout,
+    replica: ReplicaId,
+    leader: ReplicaId,
+    cluster_state: Option<Arc<ClusterState>>,
+    /// If it is wanted.
+    cues: Option<Arc<CueSheet>>,
+    /// The tick of `tick_events[0]`, if tick events are wanted.
+    first: Option<Tick>,
+    tick_events: VecDeque<Arc<TickEvents>>,
+    /// When the pull that is out will be given up, if one is.
+    overdue: Option<Time>,
+    cluster_state_patience: Duration,
+}
+
+impl ControlClient {
+    /// `spread` is any number that differs among askers, so that they do not all ask one replica.
+    pub fn new(layout: Layout, spread: usize) -> ControlClient {
+        let replica = ReplicaId((spread % usize::from(layout.replicas)) as u8);
+        let tick_events = VecDeque::new();
+        ControlClient {
+            layout,
+            replica,
+            leader: replica,
+            cluster_state: None,
+            cues: None,
+            first: None,
+            tick_events,
+            overdue: None,
+            cluster_state_patience: CLUSTER_STATE_PATIENCE,
+        }
+    }
+
+    pub fn cluster_state(&self) -> Option<&Arc<ClusterState>> {
+        self.cluster_state.as_ref()
+    }
+
+    /// Also follows the cue sheet.
+    pub fn with_cues(self) -> ControlClient {
+        ControlClient { cues: Some(Arc::default()), ..self }
+    }
+
+    pub fn cues(&self) -> Option<&Arc<CueSheet>> {
+        self.cues.as_ref()
+    }
+
+    pub fn tick_events(&self, tick: Tick) -> Option<&Arc<TickEvents>> {
+        self.tick_events.get(tick.0.checked_sub(self.first?.0)? as usize)
+    }
+
+    pub fn last_tick_events(&self) -> Option<Tick> {
+        self.awaited().map(|awaited| awaited - 1)
+    }
+
+    pub fn latest_tick_events(&self) -> Option<&Arc<TickEvents>> {
+        self.tick_events.back()
+    }
+
+    /// Holds the events of `first` and every later tick, or none. Call it again to forget the oldest.
+    pub fn keep_from(&mut self, first: Option<Tick>) {
+        let awaited = self.awaited();
+        match (self.first, first) {
+            (Some(old), Some(new)) if old <= new => {
+                self.tick_events.drain(..self.tick_events.len().min(new.since(old) as usize));
+            }
+            _ => self.tick_events.clear(),
+        }
+        self.first = first;
+        if self.awaited() != awaited {
+            self.overdue = None;
+        }
+    }
+
+    /// A dormant part hears news as soon as ever, but is slow to pass over a replica that has died.
+    pub fn set_dormant(&mut self, dormant: bool) {
+        self.cluster_state_patience = if dormant { DORMANT_PATIENCE } else { CLUSTER_STATE_PATIENCE };
+    }
+
+    pub fn hear(&mut self, control_update: ControlUpdate) {
+        let before = self.pull();
+        self.leader = control_update.leader.unwrap_or(self.leader);
+        // The answer to a pull that this part made before it was restarted may have no terrain.
+        if let Some(cluster_state) =
+            control_update.cluster_state.filter(|cluster_state| cluster_state.version > self.version())
+            && let Some(terrain) = self
+                .cluster_state
+                .as_ref()
+                .map(|known| known.venue.terrain.clone())
+                .or(control_update.terrain)
+        {
+            self.cluster_state = Some(cluster_state.on(&terrain).into());
+        }
+        if let Some(cues) =
+            control_update.cues.filter(|cues| before.cues.is_some_and(|has| cues.version > has))
+        {
+            self.cues = Some(cues);
+        }
+        for tick_events in control_update.tick_events {
+            if Some(tick_events.tick) == self.awaited() {
+                self.tick_events.push_back(tick_events);
+            }
+        }
+        // Only news earns another pull at once. Otherwise two replicas' answers would each start a loop.
+        if self.pull() != before {
+            self.overdue = None;
+        }
+    }
+
+    pub fn redirect(&mut self, hint: NotLeader) {
+        self.leader = hint.leader.unwrap_or(self.layout.replica_after(self.leader));
+    }
+
+    /// Sends a proposal to whichever replica is believed to lead. Only the cluster state and the tick events tell
+    /// whether it was taken.
+    pub fn propose<Job>(&self, proposal: Proposal, out: &mut Outbox<Job>) {
+        out.send(self.leader(), proposal);
+    }
+
+    pub fn leader(&self) -> Address {
+        Address::Log(Group::Control, self.leader)
+    }
+
+    pub fn wake<Job>(&mut self, now: Time, out: &mut Outbox<Job>) {
+        match self.overdue {
+            Some(overdue) if now < overdue => return,
+            Some(_) => self.replica = self.layout.replica_after(self.replica),
+            None => {}
+        }
+        let pull = self.pull();
+        self.overdue =
+            Some(now + if pull.from.is_some() { TICK_EVENTS_PATIENCE } else { self.cluster_state_patience });
+        out.send(Address::Log(Group::Control, self.replica), pull);
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.overdue.unwrap_or_default()
+    }
+
+    fn pull(&self) -> PullControl {
+        let cues = self.cues.as_ref().map(|cues| cues.version);
+        PullControl { cluster_state: self.version(), from: self.awaited(), cues }
+    }
+
+    fn version(&self) -> u64 {
+        self.cluster_state.as_ref().map_or(0, |cluster_state| cluster_state.version)
+    }
+
+    fn awaited(&self) -> Option<Tick> {
+        self.first.map(|first| first + self.tick_events.len() as u64)
+    }
+}

@@ -48,23 +48,23 @@ BUGS = {
     ],
     # A shard decides a resent input afresh, and does not notice.
     "no-duplicate-check": [
-        ("log/shard/mod.rs", "known.ledger.answer(number)", "known.ledger.answer(number).filter(|_| false)"),
-        ("log/shard/ledger.rs", 'assert_eq!(*slot, UNANSWERED, "one input was answered twice");', ""),
+        ("log/shard/mod.rs", "known.answer_window.answer(number)", "known.answer_window.answer(number).filter(|_| false)"),
+        ("log/shard/answer_window.rs", 'assert_eq!(*slot, UNANSWERED, "one input was answered twice");', ""),
     ],
     # An understudy obeys a plan a tick before it holds, and directors add up whichever reports come first.
     "two-plans": [
         (
             "sim/lane.rs",
-            "Crowd::muster(self.lot, tick_events, ",
-            """Crowd::muster(self.lot, stage.control.tick_events(tick_events.tick.next())
-                .filter(|_| self.duties.is_none() && tick_events.handoffs.is_empty()).map_or(tick_events, |next| next), """,
+            "Crowd::assemble(self.lot, tick_events, ",
+            """Crowd::assemble(self.lot, context.control.tick_events(tick_events.tick.next())
+                .filter(|_| self.owner_state.is_none() && tick_events.handoffs.is_empty()).map_or(tick_events, |next| next), """,
         ),
         ("director/tally.rs", "try_for_each(|report| check(report, tick_events))", "try_for_each(|_| Ok::<_, Alarm>(()))"),
         ("director/tally.rs", "!= &report {", "!= &report && false {"),
     ],
     # A shard accepts an input for the tick that it has just sealed.
     "accept-after-seal": [
-        ("log/shard/desk.rs", "tick <= self.sealed {", "tick < self.sealed {"),
+        ("log/shard/uncommitted.rs", "tick <= self.sealed {", "tick < self.sealed {"),
     ],
     # A lane never goes back for a neighbour who needs more than it remembers.
     "never-go-back": [
@@ -75,7 +75,7 @@ BUGS = {
         (
             "sim/rollback.rs",
             "act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));",
-            """let all = memory.inputs.range(basis.tick.next()..=tick).filter(|_| tick == *frame);
+            """let all = memory.inputs.range(base.tick.next()..=tick).filter(|_| tick == *frame);
             let mut all: Vec<Input> = all.flat_map(|(_, (inputs, _))| inputs.clone()).collect();
             all.sort();
             act_all(&mut bodies, &all);""",

@@ -20,12 +20,12 @@ pub mod packed;
 pub mod part;
 pub mod permissions;
 pub mod placement;
+pub mod prefetch;
 pub mod sim;
 mod source;
 mod stall;
 mod timeouts;
 mod token_bucket;
-pub mod warm;
 
 pub use address::{Address, Layout};
 pub use event::Event;

@@ -141,7 +141,7 @@ pub const WAITING_EVERY: Duration = Duration::from_millis(50);
 /// breaks a director's contact.
 pub const BLACKOUT: Duration = Duration::from_millis(180);
 /// Back in contact, a director judges nobody until it has had time to hear from everybody.
-pub const TO_LOOK_AROUND: Duration = Duration::from_millis(300);
+pub const SETTLE_AFTER_BLACKOUT: Duration = Duration::from_millis(300);
 /// How often a director tells the others how it is.
 pub const DIRECTOR_HEARTBEAT_EVERY: Duration = Duration::from_millis(50);
 /// How long the leading director may be silent or unfit. Each later standby waits a little longer than the one before.
@@ -154,7 +154,7 @@ const _: () = {
     );
     assert!(outlasts(BLACKOUT, WAITING_EVERY, 2), "a log that waits would seem to be gone");
     assert!(
-        outlasts(TO_LOOK_AROUND, SPARE_HEARTBEAT_EVERY, 0),
+        outlasts(SETTLE_AFTER_BLACKOUT, SPARE_HEARTBEAT_EVERY, 0),
         "a director would judge spares that it has had no time to hear"
     );
     assert!(
@@ -170,7 +170,7 @@ pub const RAFT_HEARTBEAT_EVERY: Duration = Duration::from_millis(10);
 /// A follower that has heard its leader within this time refuses pre-votes.
 pub const LEASE: Duration = Duration::from_millis(30);
 /// The first replica in the order campaigns after this much silence, and each of the others a little later.
-pub const FIRST_STANDS_AFTER: Duration = Duration::from_millis(40);
+pub const FIRST_CAMPAIGNS_AFTER: Duration = Duration::from_millis(40);
 /// A leader that has not heard a majority for this long steps down.
 pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -180,12 +180,12 @@ const _: () = {
         "one lost heartbeat would let a follower vote against its leader"
     );
     assert!(
-        micros(LEASE) + micros(RAFT_HEARTBEAT_EVERY) <= micros(FIRST_STANDS_AFTER),
-        "the first to stand would be refused by followers who heard one heartbeat more"
+        micros(LEASE) + micros(RAFT_HEARTBEAT_EVERY) <= micros(FIRST_CAMPAIGNS_AFTER),
+        "the first to campaign would be refused by followers who heard one heartbeat more"
     );
     assert!(
-        micros(FIRST_STANDS_AFTER) < micros(QUORUM_PATIENCE),
-        "a leader would stand down before anyone had missed it"
+        micros(FIRST_CAMPAIGNS_AFTER) < micros(QUORUM_PATIENCE),
+        "a leader would step down before anyone had missed it"
     );
 };
 

@@ -32,7 +32,7 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_EVERY_AT_FIRST: Duration = Duration::from_millis(40);
 const HASTY_ROUNDS: u32 = 5;
 /// A timekeeper's reading counts for this long.
-const SAY_LASTS: Duration = Duration::from_millis(3500);
+const READING_COUNTS_FOR: Duration = Duration::from_millis(3500);
 /// An answer that took longer is no basis for setting the clock.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
 /// Half of the quickest round trip is taken to be spent each way, but no more than this.
@@ -285,7 +285,10 @@ impl Clock {
     }
 
     fn recent(&self, local: Local) -> impl Iterator<Item = &Reading> {
-        self.readings.iter().flatten().filter(move |reading| local.uptime - reading.answered < SAY_LASTS)
+        self.readings
+            .iter()
+            .flatten()
+            .filter(move |reading| local.uptime - reading.answered < READING_COUNTS_FOR)
     }
 
     fn offset_at(&self, uptime: Duration) -> Option<Offset> {

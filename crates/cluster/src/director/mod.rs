@@ -36,7 +36,7 @@ use crate::message::{DirectorHeartbeat, Report, ResendReports};
 use crate::placement::{PlanInput, Planner, Sizing};
 use crate::stall::{StallMeter, Trouble};
 use crate::timeouts::{
-    ANNOUNCEMENTS_SENT_FOR, DIRECTOR_HEARTBEAT_EVERY, SHORTEST_FATAL_SILENCE, TO_LOOK_AROUND,
+    ANNOUNCEMENTS_SENT_FOR, DIRECTOR_HEARTBEAT_EVERY, SETTLE_AFTER_BLACKOUT, SHORTEST_FATAL_SILENCE,
 };
 use crate::{Address, Event, Layout, Message, Outbox, Part, Worker};
 
@@ -225,7 +225,7 @@ impl Director {
             self.checkpointer.wake(now, tally, &self.control, self.layout, out);
             // Nodes that fall silent together with the log may be well, and this director deaf.
             let hears = self.contact.silence(now) < SHORTEST_FATAL_SILENCE;
-            if hears && since.is_some_and(|since| now.since(since) >= TO_LOOK_AROUND) {
+            if hears && since.is_some_and(|since| now.since(since) >= SETTLE_AFTER_BLACKOUT) {
                 self.placing.wake(now, &mut self.health, &self.control, out);
             }
         }

@@ -17,17 +17,17 @@ const BATCH_EVERY: Duration = Duration::from_millis(4);
 const MOST_INPUTS: usize = 16_384;
 
 #[derive(Debug, Default)]
-pub struct Batcher(BTreeMap<Address, Batch>);
+pub struct Batcher(BTreeMap<Address, InputBatch>);
 
 #[derive(Debug, Default)]
-struct Batch {
+struct InputBatch {
     inputs: Vec<Submitted>,
     due: Time,
     /// When the first of them can have been joined by the other frontends'.
     gathered: Time,
 }
 
-impl Batch {
+impl InputBatch {
     fn leaves(&self) -> Time {
         if self.inputs.is_empty() { Time::NEVER } else { self.due.max(self.gathered) }
     }
@@ -62,7 +62,7 @@ impl Batcher {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.0.values().map(Batch::leaves).min().unwrap_or(Time::NEVER)
+        self.0.values().map(InputBatch::leaves).min().unwrap_or(Time::NEVER)
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Envelope, Pong, Reason, TicketChecker, Time, Up, envelopes};
 use quayside_world::BodyId;
 
-use super::connections::{Caller, Carrier, ConnectionId, Connections, Outlet, Player, Transmit};
+use super::connections::{Carrier, ConnectionId, Connections, Outlet, Player, SeatAttempt, Transmit};
 use super::context::Context;
 use super::cues::CueRelay;
 use super::egress::{Egress, MAY_BUNCH_BY};
@@ -79,7 +79,7 @@ impl Frontend {
     pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
         let players = &self.connections.players;
         let slots = envelopes(packet).flatten().filter_map(|it| players.slot_at(connection, it.seat));
-        slots.for_each(|slot| players.warm(slot, Player::BYTES_FOR_AN_INPUT));
+        slots.for_each(|slot| players.prefetch(slot, Player::BYTES_FOR_AN_INPUT));
     }
 
     /// `arrived` is when the packet reached this computer, which decides whether an input was in time.
@@ -121,7 +121,8 @@ impl Frontend {
                 connections.expel(context.now, connection, seat, Reason::Malformed, &fault.to_string())
             }
             (Ok(Up::Hello { version, attempt, session, purpose, ticket }), _) => {
-                let (caller, hello) = (Caller { outlet, seat, attempt }, Hello { version, session, purpose });
+                let (caller, hello) =
+                    (SeatAttempt { outlet, seat, attempt }, Hello { version, session, purpose });
                 sessions.hello(arrived, caller, hello, ticket, context, connections);
             }
             (Ok(Up::StandBy { ticket }), _) => {
@@ -208,7 +209,7 @@ impl Frontend {
 
     fn hear_cluster_state(&mut self, cluster_state: Arc<ClusterState>) {
         let Frontend { context, connections, .. } = self;
-        self.sessions.door.tickets.rotate_to(&cluster_state.admission.ticket_keys);
+        self.sessions.pending.tickets.rotate_to(&cluster_state.admission.ticket_keys);
         if let Some(old) = context
             .config
             .as_ref()
@@ -241,17 +242,17 @@ impl Frontend {
                 ingress.hear_backlogged(now, shard)
             }
             (Address::Log(group, _), Message::NotLeader(NotLeader { leader: Some(leader) })) => match group {
-                Group::Control => sessions.door.follow(leader),
+                Group::Control => sessions.pending.follow(leader),
                 Group::Shard(shard) => ingress.follow(shard, leader),
             },
             (Address::Log(Group::Control, replica), Message::SessionReply(session_reply)) => {
-                sessions.door.follow(replica);
+                sessions.pending.follow(replica);
                 sessions.hear_session_reply(session_reply, context, connections);
             }
-            (_, Message::WallOffset(offset)) => sessions.door.tickets.set_wall_offset(offset.micros),
+            (_, Message::WallOffset(offset)) => sessions.pending.tickets.set_wall_offset(offset.micros),
             (_, Message::ClockDoubt(doubt)) => ingress.clock_doubt = doubt.0,
             (_, Message::ControlUpdate(control_update)) => {
-                control_update.leader.into_iter().for_each(|leader| sessions.door.follow(leader));
+                control_update.leader.into_iter().for_each(|leader| sessions.pending.follow(leader));
             }
             (_, Message::Announcement(announcement)) => _ = context.announcements.hear(now, &announcement),
             (Address::Director(_), Message::Relief(relief)) => {
@@ -282,7 +283,7 @@ impl Frontend {
 
         let Some(cluster_state) = context.config.as_ref().map(|config| &config.cluster_state) else { return };
         sessions.check_tickets(now, egress.is_overloaded(), context, connections);
-        sessions.door.send_session_request(
+        sessions.pending.send_session_request(
             now,
             egress.is_overloaded(),
             connections,
@@ -318,7 +319,7 @@ impl Frontend {
             Verdicts { turned_away: self.sessions.take_turned_away(), ..self.ingress.take_verdicts() };
         out.note(Event::Served { players: self.connections.players.served() as u32, verdicts });
         if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
-            self.sessions.door.call_the_roll(&self.connections, out);
+            self.sessions.pending.call_the_roll(&self.connections, out);
         }
     }
 
@@ -339,7 +340,7 @@ impl Frontend {
         let always = self.next_sweep.min(self.sessions.next_drain_wake());
         let Some(config) = &self.context.config else { return always };
         let rounds = self.egress.next_wake(config.terms.schedule);
-        let others = [self.sessions.door.next_wake(), self.ingress.next_wake(), self.lookups.next_wake()];
+        let others = [self.sessions.pending.next_wake(), self.ingress.next_wake(), self.lookups.next_wake()];
         others.into_iter().fold(always.min(rounds), Time::min)
     }
 
@@ -373,8 +374,9 @@ impl Frontend {
 
     pub fn status(&self) -> Status {
         // An input that is still unanswered is safe with its player, but may have come here first.
-        let idle =
-            self.connections.players.count() == 0 && self.ingress.is_idle() && self.sessions.door.is_idle();
+        let idle = self.connections.players.count() == 0
+            && self.ingress.is_idle()
+            && self.sessions.pending.is_idle();
         let (players, sent) = (self.connections.players.served() as u32, self.egress.sent());
         Status {
             players,

@@ -88,11 +88,12 @@ impl Remains {
 
     fn read_control(&mut self, snapshot: Option<&LogSnapshot>, entries: &[Entry]) {
         let mut state =
-            snapshot.map(|snapshot| control::State::restore(&snapshot.summary)).unwrap_or_default();
-        for minutes in entries.iter().map(control::Minutes::of) {
-            state.apply(&minutes);
-            self.tick_events
-                .extend(minutes.tick_events.into_iter().map(|tick_events| (tick_events.tick, tick_events)));
+            snapshot.map(|snapshot| control::ControlState::restore(&snapshot.summary)).unwrap_or_default();
+        for control_entry in entries.iter().map(control::ControlEntry::of) {
+            state.apply(&control_entry);
+            self.tick_events.extend(
+                control_entry.tick_events.into_iter().map(|tick_events| (tick_events.tick, tick_events)),
+            );
         }
         let Some(cluster_state) = &state.cluster_state else { return };
         (self.rules, self.kept, self.archived) =
@@ -171,8 +172,8 @@ impl Genesis {
     pub fn first_write(&self, layout: Layout, group: Group, now: Time) -> Write {
         let (summary, entries) = match group {
             Group::Control => {
-                let (state, minutes) = self.control(now);
-                (encode(&state), vec![Entry { index: 2, term: 1, data: encode(&minutes).into() }])
+                let (state, control_entry) = self.control(now);
+                (encode(&state), vec![Entry { index: 2, term: 1, data: encode(&control_entry).into() }])
             }
             Group::Shard(shard) => {
                 let is_ours = |body: &BodyId| layout.shard_of(*body) == shard;
@@ -196,7 +197,7 @@ impl Genesis {
         }
     }
 
-    fn control(&self, now: Time) -> (control::State, control::Minutes) {
+    fn control(&self, now: Time) -> (control::ControlState, control::ControlEntry) {
         let (kept, residents) = (self.full_checkpoint.checkpoint.clone(), &self.residents);
         let (tick, venue) = (kept.tick, kept.venue.clone());
         let schedule = Schedule { tick: tick.next(), starts: now - OPENED_AGO };
@@ -232,13 +233,17 @@ impl Genesis {
             admission: Admission { sanctions: bans.count(), ticket_keys: residents.ticket_keys.clone() },
         };
         let members = self.bodies().map(|(lot, body)| (body.id, residents.players[&body.id], lot));
-        let mut state =
-            control::State::opening(cluster_state, members, residents.profiles.clone(), residents.last_body);
+        let mut state = control::ControlState::opening(
+            cluster_state,
+            members,
+            residents.profiles.clone(),
+            residents.last_body,
+        );
         (state.bans, state.staff.stewards) = (bans, residents.stewards.clone());
         state.cues = CueBook::opening(tick, residents.programme.clone());
         (
             state,
-            control::Minutes {
+            control::ControlEntry {
                 tick_events: tick_events.into_iter().map(Arc::new).collect(),
                 ..Default::default()
             },

@@ -70,7 +70,7 @@ trait Machine: Send {
     fn apply(&mut self, entry: &Entry, out: &mut Outbox<Job>);
 
     /// This replica now leads and has applied all of earlier leaders' entries, or it has stopped leading.
-    fn take_office(&mut self, leads: bool, out: &mut Outbox<Job>);
+    fn set_leading(&mut self, leads: bool, out: &mut Outbox<Job>);
 
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>);
 
@@ -165,7 +165,7 @@ impl Replica {
 
     fn set_leading_term(&mut self, leading_term: Option<u64>, out: &mut Outbox<Job>) {
         self.leading_term = leading_term;
-        self.machine.take_office(leading_term.is_some(), out);
+        self.machine.set_leading(leading_term.is_some(), out);
         out.note(Event::Leads(leading_term.is_some()));
     }
 }

@@ -23,14 +23,14 @@ pub fn check_entry(group: Group, data: &[u8]) -> Result<(), Unreadable> {
     match group {
         // A new leader's first entry.
         _ if data.is_empty() => Ok(()),
-        Group::Control => check::<control::Minutes>(data),
+        Group::Control => check::<control::ControlEntry>(data),
         Group::Shard(_) => check::<shard::Batch>(data),
     }
 }
 
 pub fn check_snapshot(group: Group, summary: &[u8]) -> Result<(), Unreadable> {
     match group {
-        Group::Control => check::<control::State>(summary),
+        Group::Control => check::<control::ControlState>(summary),
         Group::Shard(_) => check::<shard::Summary>(summary),
     }
 }

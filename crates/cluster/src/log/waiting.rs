@@ -13,15 +13,15 @@ const MOST: usize = 4096;
 
 /// Oldest first.
 #[derive(Debug)]
-pub struct Waiting<Pull>(VecDeque<(Time, Address, Pull)>);
+pub struct WaitingPulls<Pull>(VecDeque<(Time, Address, Pull)>);
 
-impl<Pull> Default for Waiting<Pull> {
+impl<Pull> Default for WaitingPulls<Pull> {
     fn default() -> Self {
-        Waiting(VecDeque::new())
+        WaitingPulls(VecDeque::new())
     }
 }
 
-impl<Pull> Waiting<Pull> {
+impl<Pull> WaitingPulls<Pull> {
     /// A pull that `replaces` an earlier one of its asker's takes its place in the queue. Otherwise a
     /// replica that is slower than its askers' patience would never get to anyone.
     pub fn add(&mut self, now: Time, asker: Address, pull: Pull, replaces: impl Fn(&Pull, &Pull) -> bool) {

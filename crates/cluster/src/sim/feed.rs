@@ -7,7 +7,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::{BodyId, Digest, Input, MemberHash, StateSum, Tick};
 
-use super::Stage;
+use super::LaneContext;
 use crate::address::{Group, ReplicaId, ShardId};
 use crate::control::LotId;
 use crate::message::{Inputs, LogIndex, PullInputs, Whose};
@@ -32,7 +32,7 @@ pub type Batches = BTreeMap<Tick, Vec<Packed<Input>>>;
 #[derive(Debug)]
 pub struct Feed {
     lot: LotId,
-    taps: Vec<Tap>,
+    by_shard: Vec<ShardInputs>,
     /// The tick that the final lane needs next.
     aim: Option<Tick>,
     batches: Batches,
@@ -40,7 +40,7 @@ pub struct Feed {
 
 /// What has been received from one shard.
 #[derive(Debug)]
-struct Tap {
+struct ShardInputs {
     source: Source,
     /// Of these bodies we have every input up to `sealed`, and every later one logged up to `index`.
     covered: Vec<BodyId>,
@@ -59,13 +59,13 @@ struct Pull {
 
 impl Feed {
     pub fn new(lot: LotId, layout: Layout) -> Feed {
-        let taps = layout.shards().map(|_| Tap::new(Source::new(layout, lot.index()))).collect();
-        Feed { lot, taps, aim: None, batches: Batches::new() }
+        let by_shard = layout.shards().map(|_| ShardInputs::new(Source::new(layout, lot.index()))).collect();
+        Feed { lot, by_shard, aim: None, batches: Batches::new() }
     }
 
     /// `rank` is this lane's place in its lot's list of nodes, so that no two of its lanes wait on the same replica.
     pub fn set_rank(&mut self, rank: usize) {
-        self.taps.iter_mut().for_each(|tap| tap.source.spread(self.lot.index() + rank));
+        self.by_shard.iter_mut().for_each(|shard_inputs| shard_inputs.source.spread(self.lot.index() + rank));
     }
 
     pub fn lot_of(inputs: &Inputs) -> LotId {
@@ -78,35 +78,41 @@ impl Feed {
 
     /// Starts to pull the sealed inputs of `own` for `tick`. Those of `rim` are pulled too, for prediction or to save
     /// a later pull.
-    pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], stage: &Stage) {
+    pub fn aim(&mut self, tick: Tick, own: &[BodyId], rim: &[BodyId], context: &LaneContext) {
         self.aim = Some(tick);
         self.batches = self.batches.split_off(&(tick - 1));
         if own.is_empty() && rim.is_empty() {
             return;
         }
-        let far_behind = stage.cluster_state.schedule.tick_at(stage.now) > tick + PORTION_TICKS;
+        let far_behind = context.cluster_state.schedule.tick_at(context.now) > tick + PORTION_TICKS;
         let by_shard = |bodies: &[BodyId]| {
-            let mut shares = vec![Vec::new(); stage.layout.shards.into()];
-            bodies.iter().for_each(|&body| shares[stage.layout.shard_of(body).index()].push(body));
+            let mut shares = vec![Vec::new(); context.layout.shards.into()];
+            bodies.iter().for_each(|&body| shares[context.layout.shard_of(body).index()].push(body));
             shares
         };
-        for ((tap, mut bodies), rim) in self.taps.iter_mut().zip(by_shard(own)).zip(by_shard(rim)) {
-            if tap.sealed < tick || bodies.iter().any(|body| tap.covered.binary_search(body).is_err()) {
+        for ((shard_inputs, mut bodies), rim) in
+            self.by_shard.iter_mut().zip(by_shard(own)).zip(by_shard(rim))
+        {
+            if shard_inputs.sealed < tick
+                || bodies.iter().any(|body| shard_inputs.covered.binary_search(body).is_err())
+            {
                 bodies.extend(rim);
                 bodies.sort();
                 bodies.dedup();
-                tap.pull = Some(tap.pull_for(self.lot, tick, bodies, far_behind));
+                shard_inputs.pull = Some(shard_inputs.pull_for(self.lot, tick, bodies, far_behind));
             }
         }
     }
 
-    pub fn wake(&mut self, stage: &mut Stage) {
-        for (shard, tap) in stage.layout.shards().zip(&mut self.taps) {
-            let Some(pull) = tap.pull.as_mut().filter(|pull| stage.now >= pull.again) else { continue };
-            let replica = tap.source.replica(pull.tries);
-            stage.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
+    pub fn wake(&mut self, context: &mut LaneContext) {
+        for (shard, shard_inputs) in context.layout.shards().zip(&mut self.by_shard) {
+            let Some(pull) = shard_inputs.pull.as_mut().filter(|pull| context.now >= pull.again) else {
+                continue;
+            };
+            let replica = shard_inputs.source.replica(pull.tries);
+            context.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
             pull.tries += 1;
-            let expected = stage.cluster_state.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
+            let expected = context.cluster_state.schedule.window_closes(pull.message.from) + SEAL_PATIENCE;
             // A portion may have to be read from a disk, so wait longer. To ask the other replicas too would keep all
             // their disks busy.
             let patience = match pull.message.bodies {
@@ -114,18 +120,18 @@ impl Feed {
                 _ => (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING),
             };
             // The upper bound matters if this node's clock is behind, or the schedule has restarted.
-            pull.again = expected.clamp(stage.now + patience, stage.now + SLOWEST_ASKING);
+            pull.again = expected.clamp(context.now + patience, context.now + SLOWEST_ASKING);
         }
     }
 
     pub fn hear(&mut self, now: Time, shard: ShardId, replica: ReplicaId, answer: Inputs) {
-        let Some(tap) = self.taps.get_mut(shard.index()) else { return };
-        let Some(pull) = tap.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
+        let Some(shard_inputs) = self.by_shard.get_mut(shard.index()) else { return };
+        let Some(pull) = shard_inputs.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
         assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
         let whole = matches!(pull.message.bodies, Whose::These { .. });
-        tap.source.answered(now, replica, answer.leader);
-        (tap.covered, tap.sealed) = (pull.covers, answer.sealed);
-        tap.index = whole.then_some(answer.index);
+        shard_inputs.source.answered(now, replica, answer.leader);
+        (shard_inputs.covered, shard_inputs.sealed) = (pull.covers, answer.sealed);
+        shard_inputs.index = whole.then_some(answer.index);
         for (tick, inputs) in answer.inputs {
             self.batches.entry(tick).or_default().push(inputs);
         }
@@ -133,7 +139,8 @@ impl Feed {
 
     /// The inputs of the tick that was aimed at, in order, once every shard has sealed it.
     pub fn sealed(&self) -> Option<Vec<Input>> {
-        let tick = self.aim.filter(|_| self.taps.iter().all(|tap| tap.pull.is_none()))?;
+        let tick =
+            self.aim.filter(|_| self.by_shard.iter().all(|shard_inputs| shard_inputs.pull.is_none()))?;
         Some(absorb(&mut Vec::new(), self.batches.get(&tick).map_or(&[], Vec::as_slice)))
     }
 
@@ -142,7 +149,11 @@ impl Feed {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.taps.iter().filter_map(|tap| Some(tap.pull.as_ref()?.again)).min().unwrap_or(Time::NEVER)
+        self.by_shard
+            .iter()
+            .filter_map(|shard_inputs| Some(shard_inputs.pull.as_ref()?.again))
+            .min()
+            .unwrap_or(Time::NEVER)
     }
 }
 
@@ -176,9 +187,9 @@ pub fn is_among(mut sorted: &[BodyId]) -> impl FnMut(BodyId) -> bool {
     }
 }
 
-impl Tap {
-    fn new(source: Source) -> Tap {
-        Tap { source, covered: Vec::new(), sealed: Tick::OPENING, index: None, pull: None }
+impl ShardInputs {
+    fn new(source: Source) -> ShardInputs {
+        ShardInputs { source, covered: Vec::new(), sealed: Tick::OPENING, index: None, pull: None }
     }
 
     fn pull_for(&self, lot: LotId, from: Tick, covers: Vec<BodyId>, far_behind: bool) -> Pull {

@@ -42,8 +42,8 @@ impl FootprintMaps {
     }
 
     /// Which lots must exchange halos of `tick`'s state, in order to step the tick after.
-    pub fn swap(&self, tick: Tick) -> Option<Swap<'_>> {
-        Some(Swap {
+    pub fn swap(&self, tick: Tick) -> Option<HaloExchange<'_>> {
+        Some(HaloExchange {
             holding: self.footprint_maps.get(&tick)?,
             stepping: self.footprint_maps.get(&tick.next())?,
         })
@@ -79,12 +79,12 @@ impl FootprintMaps {
 /// that stepped it last. So a lane that has heard from each lot whose holding footprint meets its region has
 /// every body that it needs, those that are handed to it included.
 #[derive(Clone, Copy)]
-pub struct Swap<'a> {
+pub struct HaloExchange<'a> {
     holding: &'a FootprintMap,
     stepping: &'a FootprintMap,
 }
 
-impl Swap<'_> {
+impl HaloExchange<'_> {
     /// The lots that `needer` must hear from, each with the region that it needs.
     pub fn holders(self, needer: LotId) -> impl Iterator<Item = (LotId, Bounds)> {
         self.stepping.footprint(needer).map(region).into_iter().flat_map(move |region| {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::{Body, Bounds, Tick};
 
-use super::Stage;
+use super::LaneContext;
 use super::history::History;
 use crate::Address;
 use crate::address::NodeId;
@@ -58,69 +58,69 @@ impl Halos {
     }
 
     /// Everything that the step after `done` can read of other lots, or nothing until all of it is here.
-    pub fn gather(&mut self, done: Tick, stage: &mut Stage) -> Option<Vec<Packed<Body>>> {
-        self.prefetch(done, stage);
-        let holders = stage.footprint_maps.swap(done)?.holders(self.lot);
+    pub fn gather(&mut self, done: Tick, context: &mut LaneContext) -> Option<Vec<Packed<Body>>> {
+        self.prefetch(done, context);
+        let holders = context.footprint_maps.swap(done)?.holders(self.lot);
         let halos: Option<_> =
             holders.map(|(holder, _)| self.received.get(&(done, holder)).cloned()).collect();
         if halos.is_some() {
             self.received = self.received.split_off(&(done.next(), LotId(0)));
             self.ask_at = None;
-        } else if stage.now >= *self.ask_at.get_or_insert(stage.now + PATIENCE) {
-            self.ask(done, stage);
-            self.ask_at = Some(stage.now + ASK_AGAIN);
+        } else if context.now >= *self.ask_at.get_or_insert(context.now + PATIENCE) {
+            self.ask(done, context);
+            self.ask_at = Some(context.now + ASK_AGAIN);
         }
         halos
     }
 
     /// Halos for a step that is final already were sent long ago, and will not come unasked.
-    fn prefetch(&mut self, done: Tick, stage: &mut Stage) {
+    fn prefetch(&mut self, done: Tick, context: &mut LaneContext) {
         self.next_prefetch = self.next_prefetch.max(done);
-        let end = stage.footprint_maps.last_final().min(done + PREFETCH_TICKS);
-        while self.next_prefetch < end && stage.footprint_maps.swap(self.next_prefetch).is_some() {
-            self.ask(self.next_prefetch, stage);
+        let end = context.footprint_maps.last_final().min(done + PREFETCH_TICKS);
+        while self.next_prefetch < end && context.footprint_maps.swap(self.next_prefetch).is_some() {
+            self.ask(self.next_prefetch, context);
             self.next_prefetch = self.next_prefetch.next();
         }
     }
 
-    fn ask(&self, tick: Tick, stage: &mut Stage) {
-        let holders = stage.footprint_maps.swap(tick).into_iter().flat_map(|swap| swap.holders(self.lot));
+    fn ask(&self, tick: Tick, context: &mut LaneContext) {
+        let holders = context.footprint_maps.swap(tick).into_iter().flat_map(|swap| swap.holders(self.lot));
         for (holder, region) in holders.filter(|&(holder, _)| !self.received.contains_key(&(tick, holder))) {
             for node in
-                stage.cluster_state.assignment.of(holder).into_iter().flat_map(|assigned| assigned.nodes())
+                context.cluster_state.assignment.of(holder).into_iter().flat_map(|assigned| assigned.nodes())
             {
-                stage.out.send(Address::Sim(node), WantHalo { tick, holder, needer: self.lot, region });
+                context.out.send(Address::Sim(node), WantHalo { tick, holder, needer: self.lot, region });
             }
         }
     }
 
     /// Sends what neighbours have asked for, and what they are about to need.
-    pub fn serve(&mut self, done: Tick, history: &History, stage: &mut Stage) {
+    pub fn serve(&mut self, done: Tick, history: &History, context: &mut LaneContext) {
         while let Some(entry) = self.owed.first_entry().filter(|entry| entry.key().0 <= done) {
             let ((tick, needer, asker), region) = entry.remove_entry();
             if let Some(bodies) = history.bodies(tick) {
-                stage.out.send(Address::Sim(asker), self.halo(tick, needer, bodies, region));
+                context.out.send(Address::Sim(asker), self.halo(tick, needer, bodies, region));
             }
         }
-        if self.next_push <= done && stage.footprint_maps.last_final() <= done {
-            self.push(done, history, stage);
+        if self.next_push <= done && context.footprint_maps.last_final() <= done {
+            self.push(done, history, context);
         }
     }
 
-    fn push(&mut self, tick: Tick, history: &History, stage: &mut Stage) {
-        let (Some(swap), Some(bodies)) = (stage.footprint_maps.swap(tick), history.bodies(tick)) else {
+    fn push(&mut self, tick: Tick, history: &History, context: &mut LaneContext) {
+        let (Some(swap), Some(bodies)) = (context.footprint_maps.swap(tick), history.bodies(tick)) else {
             return;
         };
-        let assignment = &stage.cluster_state.assignment;
+        let assignment = &context.cluster_state.assignment;
         let Some(mine) = assignment.of(self.lot) else { return };
         for (needer, region) in swap.needers(self.lot) {
             let mut halo = None;
             for (rank, node) in
                 assignment.of(needer).into_iter().flat_map(|assigned| assigned.nodes().enumerate())
             {
-                if mine.nodes().nth(rank).unwrap_or(mine.owner) == stage.me {
+                if mine.nodes().nth(rank).unwrap_or(mine.owner) == context.me {
                     let halo = halo.get_or_insert_with(|| self.halo(tick, needer, bodies, region));
-                    stage.out.send(Address::Sim(node), halo.clone());
+                    context.out.send(Address::Sim(node), halo.clone());
                 }
             }
         }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::{Body, BodyId, Ground, Input, MemberHash, StateSum, Tick, act_all};
 
+use super::LaneContext;
 use super::Publisher;
-use super::Stage;
 use super::crowd::{self, Crowd};
 use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
-use super::provisional::{Basis, Provisional, RIM};
+use super::provisional::{ProvisionalLane, RIM, RollbackBase};
 use crate::control::{LotAssignment, LotId, TickEvents};
 use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Lookahead};
 use crate::message::{self, CheckpointPart, FetchCheckpointPart, Report};
@@ -23,7 +23,7 @@ const FETCH_PATIENCE: Duration = Duration::from_millis(40);
 /// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
 const SHOW_BACK_TICKS: u64 = 15;
 
-pub struct Lane {
+pub struct FinalLane {
     pub lot: LotId,
     /// The last tick stepped.
     pub done: Tick,
@@ -31,14 +31,14 @@ pub struct Lane {
     pub halos: Halos,
     pub feed: Feed,
     /// Only while this node owns the lot.
-    pub duties: Option<Duties>,
+    pub owner_state: Option<OwnerState>,
     ground: Arc<Ground>,
     phase: Phase,
 }
 
 /// What an owner does that an understudy does not.
-pub struct Duties {
-    pub provisional: Provisional,
+pub struct OwnerState {
+    pub provisional: ProvisionalLane,
     /// The last tick whose final state the gates have been sent.
     shown: Tick,
 }
@@ -60,24 +60,24 @@ struct Moved {
     rim: Vec<Body>,
 }
 
-impl Lane {
+impl FinalLane {
     /// Every lane starts from a checkpoint, whether its node is new, restarted or just left behind.
-    pub fn start(lot: LotId, from: &Checkpoint, stage: &mut Stage) -> Lane {
+    pub fn start(lot: LotId, from: &Checkpoint, context: &mut LaneContext) -> FinalLane {
         let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
         let expected = sums.map(|&(_, member_hash, sum)| (member_hash, sum)).unwrap_or_default();
-        let mut lane = Lane {
+        let mut lane = FinalLane {
             lot,
             done: from.tick,
             history: History::default(),
             halos: Halos::new(lot),
-            feed: Feed::new(lot, stage.layout),
-            duties: None,
+            feed: Feed::new(lot, context.layout),
+            owner_state: None,
             ground: Arc::new(Ground::new(&from.venue)),
-            phase: Phase::Restoring { expected, ask_at: stage.now, tries: 0 },
+            phase: Phase::Restoring { expected, ask_at: context.now, tries: 0 },
         };
         // A lot that was empty then has nothing to wait for.
         lane.restore(CheckpointPart { tick: from.tick, lot, bodies: Default::default() });
-        stage.out.note(Event::Restored { tick: from.tick, lot });
+        context.out.note(Event::Restored { tick: from.tick, lot });
         lane
     }
 
@@ -95,82 +95,82 @@ impl Lane {
     }
 
     /// Starts or stops doing an owner's work, according to whether this node owns the lot.
-    pub fn play(&mut self, assigned: &LotAssignment, stage: &Stage) {
-        let owns = assigned.owner == stage.me;
-        if owns != self.duties.is_some() {
-            let provisional = Provisional::new(stage.now);
-            self.duties = owns.then_some(Duties { provisional, shown: self.done - SHOW_BACK_TICKS });
+    pub fn set_ownership(&mut self, assigned: &LotAssignment, context: &LaneContext) {
+        let owns = assigned.owner == context.me;
+        if owns != self.owner_state.is_some() {
+            let provisional = ProvisionalLane::new(context.now);
+            self.owner_state = owns.then_some(OwnerState { provisional, shown: self.done - SHOW_BACK_TICKS });
         }
-        self.feed.set_rank(assigned.nodes().take_while(|&node| node != stage.me).count());
+        self.feed.set_rank(assigned.nodes().take_while(|&node| node != context.me).count());
     }
 
     /// An owner sends the gates the final ticks that it has not yet.
-    pub fn show(&mut self, publisher: &mut Publisher, stage: &mut Stage) {
-        let Some(duties) = &mut self.duties else { return };
-        let (now, assignment) = (stage.now, stage.cluster_state.assignment.id);
-        let unshown = duties.shown.next().max(stage.footprint_maps.last_final() - SHOW_BACK_TICKS);
+    pub fn show(&mut self, publisher: &mut Publisher, context: &mut LaneContext) {
+        let Some(owner_state) = &mut self.owner_state else { return };
+        let (now, assignment) = (context.now, context.cluster_state.assignment.id);
+        let unshown = owner_state.shown.next().max(context.footprint_maps.last_final() - SHOW_BACK_TICKS);
         for Stepped { tick, bodies, .. } in self.history.from(unshown) {
-            publisher.show(now, self.lot, assignment, *tick, message::Lane::Final, bodies, stage.out);
+            publisher.show(now, self.lot, assignment, *tick, message::Lane::Final, bodies, context.out);
         }
-        duties.shown = self.done;
+        owner_state.shown = self.done;
     }
 
     /// Ends the tick if it was waiting only for its seal and that has come, and says whether it did.
-    pub fn conclude(&mut self, stage: &mut Stage) -> bool {
+    pub fn finish_if_sealed(&mut self, context: &mut LaneContext) -> bool {
         let tick_events =
-            stage.control.tick_events(self.done.next()).filter(|_| matches!(self.phase, Phase::Moved(_)));
-        tick_events.is_some_and(|tick_events| self.step(tick_events, stage))
+            context.control.tick_events(self.done.next()).filter(|_| matches!(self.phase, Phase::Moved(_)));
+        tick_events.is_some_and(|tick_events| self.step(tick_events, context))
     }
 
     /// Goes on to the end of the next tick if it can, and says whether it got there.
-    pub fn advance(&mut self, stage: &mut Stage) -> bool {
+    pub fn advance(&mut self, context: &mut LaneContext) -> bool {
         if let Phase::Restoring { ask_at, tries, .. } = &mut self.phase {
-            if stage.now >= *ask_at {
+            if context.now >= *ask_at {
                 // One archive first, since all of them would each send the whole lot.
-                let archives = stage.layout.archives().cycle().skip(self.lot.index());
-                for archive in archives.take(if *tries == 0 { 1 } else { stage.layout.archives.into() }) {
-                    stage.out.send(archive, FetchCheckpointPart { tick: self.done, lot: self.lot });
+                let archives = context.layout.archives().cycle().skip(self.lot.index());
+                for archive in archives.take(if *tries == 0 { 1 } else { context.layout.archives.into() }) {
+                    context.out.send(archive, FetchCheckpointPart { tick: self.done, lot: self.lot });
                 }
-                (*ask_at, *tries) = (stage.now + FETCH_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
+                (*ask_at, *tries) = (context.now + FETCH_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
             }
             return false;
         }
-        let stepped = stage
+        let stepped = context
             .control
             .tick_events(self.done.next())
-            .is_some_and(|tick_events| self.step(tick_events, stage));
-        self.halos.serve(self.done, &self.history, stage);
+            .is_some_and(|tick_events| self.step(tick_events, context));
+        self.halos.serve(self.done, &self.history, context);
         stepped
     }
 
-    fn step(&mut self, tick_events: &TickEvents, stage: &mut Stage) -> bool {
+    fn step(&mut self, tick_events: &TickEvents, context: &mut LaneContext) -> bool {
         let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
         if !self.feed.is_aimed_at(tick_events.tick) {
-            let rim = self.duties.iter().flat_map(|duties| duties.provisional.rim());
-            let rim = Vec::from_iter(rim.chain(self.expected(tick_events.tick, stage)));
-            self.feed.aim(tick_events.tick, &crowd::members(self.lot, tick_events, &held), &rim, stage);
+            let rim = self.owner_state.iter().flat_map(|owner_state| owner_state.provisional.rim());
+            let rim = Vec::from_iter(rim.chain(self.expected(tick_events.tick, context)));
+            self.feed.aim(tick_events.tick, &crowd::members(self.lot, tick_events, &held), &rim, context);
         }
-        self.feed.wake(stage);
+        self.feed.wake(context);
 
         if matches!(self.phase, Phase::Gathering)
-            && let Some(halos) = self.halos.gather(self.done, stage)
+            && let Some(halos) = self.halos.gather(self.done, context)
         {
             self.phase = Phase::Moved(self.move_crowd(
-                Crowd::muster(self.lot, tick_events, &held, &halos),
+                Crowd::assemble(self.lot, tick_events, &held, &halos),
                 tick_events,
-                stage,
+                context,
             ));
         }
 
         let Phase::Moved(moved) = &mut self.phase else { return false };
-        let Some(lookahead) = Lookahead::after(tick_events.tick, stage.control) else { return false };
+        let Some(lookahead) = Lookahead::after(tick_events.tick, context.control) else { return false };
         let Some(inputs) = self.feed.sealed() else { return false };
         let Moved { own, mut rim } = std::mem::take(moved);
-        self.finish(own, &inputs, tick_events, &lookahead, stage);
-        if let Some(duties) = &mut self.duties {
+        self.finish(own, &inputs, tick_events, &lookahead, context);
+        if let Some(owner_state) = &mut self.owner_state {
             act_all(&mut rim, &inputs);
             let own = self.history.bodies(self.done).expect("just stepped").clone();
-            duties.provisional.rebase(Basis {
+            owner_state.provisional.rebase(RollbackBase {
                 tick: self.done,
                 own,
                 rim: rim.into(),
@@ -182,9 +182,9 @@ impl Lane {
 
     /// Those who come after `tick`, and whose inputs are wanted already. A newcomer is predicted, and acts, for some ticks
     /// before the final lane gets to their first. And a lane that is replaying need not ask the log again for each who comes.
-    fn expected(&self, tick: Tick, stage: &Stage) -> Vec<BodyId> {
-        let later = (1..=PORTION).map_while(|ahead| stage.control.tick_events(tick + ahead));
-        if stage.control.tick_events(tick + PORTION / 2).is_some() {
+    fn expected(&self, tick: Tick, context: &LaneContext) -> Vec<BodyId> {
+        let later = (1..=PORTION).map_while(|ahead| context.control.tick_events(tick + ahead));
+        if context.control.tick_events(tick + PORTION / 2).is_some() {
             later.flat_map(|tick_events| crowd::arrivals(self.lot, tick_events)).collect()
         } else {
             later.flat_map(|tick_events| crowd::newcomers(self.lot, tick_events)).collect()
@@ -192,16 +192,17 @@ impl Lane {
     }
 
     /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.
-    fn move_crowd(&mut self, mut crowd: Crowd, tick_events: &TickEvents, stage: &mut Stage) -> Moved {
-        let owns = self.duties.is_some();
+    fn move_crowd(&mut self, mut crowd: Crowd, tick_events: &TickEvents, context: &mut LaneContext) -> Moved {
+        let owns = self.owner_state.is_some();
         let rim = crowd.own..crowd.own + if owns { crowd.gather_rim(RIM) } else { 0 };
-        stage.solver.advance(&self.ground, &mut crowd.bodies, rim.end);
+        context.solver.advance(&self.ground, &mut crowd.bodies, rim.end);
         if owns
             && tick_events.tick.0.is_multiple_of(SURVEY_EVERY)
             && !tick_events.member_hash(self.lot).is_empty()
         {
-            let survey = survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, stage.solver.touches());
-            stage.out.send(Address::Director(stage.cluster_state.director), survey);
+            let survey =
+                survey(self.lot, tick_events.tick, &crowd.bodies, crowd.own, context.solver.touches());
+            context.out.send(Address::Director(context.cluster_state.director), survey);
         }
         let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };
         crowd::come_and_go(&mut moved.own, tick_events, |join| join.lot == self.lot);
@@ -219,9 +220,10 @@ impl Lane {
         inputs: &[Input],
         tick_events: &TickEvents,
         lookahead: &Lookahead,
-        stage: &mut Stage,
+        context: &mut LaneContext,
     ) {
-        let (tick, lot, plan, owner) = (tick_events.tick, self.lot, tick_events.plan, self.duties.is_some());
+        let (tick, lot, plan, owner) =
+            (tick_events.tick, self.lot, tick_events.plan, self.owner_state.is_some());
         act_all(&mut bodies, inputs);
         let (member_hash, sum) = fingerprint(&bodies);
         let report = (!member_hash.is_empty() || !tick_events.member_hash(lot).is_empty()).then(|| Report {
@@ -233,15 +235,15 @@ impl Lane {
             ahead: lookahead.ahead(lot, &bodies),
         });
         if let Some(report) = &report {
-            stage.layout.directors().for_each(|director| stage.out.send(director, report.clone()));
-            stage.out.note(Event::Stepped { tick, lot, plan, bodies: member_hash.count, owner });
+            context.layout.directors().for_each(|director| context.out.send(director, report.clone()));
+            context.out.note(Event::Stepped { tick, lot, plan, bodies: member_hash.count, owner });
         }
-        self.history.push(Stepped { tick, bodies: bodies.into(), report }, stage.cluster_state.kept.tick);
+        self.history.push(Stepped { tick, bodies: bodies.into(), report }, context.cluster_state.kept.tick);
         (self.done, self.phase) = (tick, Phase::Gathering);
 
         if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && !member_hash.is_empty() {
             let checkpoint_part = self.checkpoint_part(tick).expect("just stepped");
-            stage.layout.archives().for_each(|archive| stage.out.send(archive, checkpoint_part.clone()));
+            context.layout.archives().for_each(|archive| context.out.send(archive, checkpoint_part.clone()));
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{INPUT_WINDOW, Schedule, TICK, Time};
 use quayside_world::{Body, BodyId, Ground, Tick, units};
 
-use super::Stage;
+use super::LaneContext;
 use super::feed::Feed;
 use super::rollback::Pass;
 use crate::control::LotId;
@@ -25,11 +25,11 @@ const DEEPEST: u64 = 2 * WINDOW_TICKS;
 /// take turns from the owner's other lots.
 const EMPTY_FRAMES: u64 = 30;
 
-pub struct Provisional {
+pub struct ProvisionalLane {
     /// When this node began to own the lot. By it the worker knows to discard what it kept from an earlier time as
     /// owner.
-    stint: Time,
-    basis: Option<Basis>,
+    owned_since: Time,
+    base: Option<RollbackBase>,
     /// The last tick that a pass ran up to.
     frame: Option<Tick>,
     /// Frames in a row in which the lot had nobody, and expected nobody.
@@ -39,7 +39,7 @@ pub struct Provisional {
 /// The last final state of a lot, and its rim as the lot's own lane stepped it. The neighbours' results for
 /// the rim would be exact, but a frame would then wait for the slowest of them.
 #[derive(Clone)]
-pub struct Basis {
+pub struct RollbackBase {
     pub tick: Tick,
     /// Both are by id.
     pub own: Packed<Body>,
@@ -47,31 +47,31 @@ pub struct Basis {
     pub ground: Arc<Ground>,
 }
 
-impl Provisional {
-    pub fn new(now: Time) -> Provisional {
-        Provisional { stint: now, basis: None, frame: None, empty_frames: 0 }
+impl ProvisionalLane {
+    pub fn new(now: Time) -> ProvisionalLane {
+        ProvisionalLane { owned_since: now, base: None, frame: None, empty_frames: 0 }
     }
 
-    pub fn rebase(&mut self, basis: Basis) {
-        self.basis = Some(basis);
+    pub fn rebase(&mut self, base: RollbackBase) {
+        self.base = Some(base);
     }
 
     pub fn rim(&self) -> impl Iterator<Item = BodyId> {
-        self.basis.iter().flat_map(|basis| basis.rim.iter()).map(|body| body.id)
+        self.base.iter().flat_map(|base| base.rim.iter()).map(|body| body.id)
     }
 
     pub fn has_passes(&self) -> bool {
-        self.basis.is_some() && self.empty_frames <= EMPTY_FRAMES
+        self.base.is_some() && self.empty_frames <= EMPTY_FRAMES
     }
 
     /// When the next pass should start, if nothing new comes first. Frames are `stride` ticks apart.
     pub fn due(&self, now: Time, (schedule, stride): (Schedule, u64)) -> Time {
-        let Some(basis) = &self.basis else { return Time::NEVER };
+        let Some(base) = &self.base else { return Time::NEVER };
         let frame = schedule
             .tick_at(now)
-            .max(basis.tick.next())
-            .max(self.frame.map_or(basis.tick, |last| last + stride));
-        match frame.since(basis.tick) {
+            .max(base.tick.next())
+            .max(self.frame.map_or(base.tick, |last| last + stride));
+        match frame.since(base.tick) {
             0..=WINDOW_TICKS => schedule.start_of(frame),
             depth if depth <= DEEPEST => schedule.start_of(frame) + WAIT_FOR_SEAL,
             _ => Time::NEVER,
@@ -79,19 +79,26 @@ impl Provisional {
     }
 
     /// The one pass of this frame, if it is due, and how many that were due have gone by without one.
-    pub fn pass(&mut self, lot: LotId, feed: &Feed, stride: u64, stage: &Stage) -> Option<(Pass, u64)> {
-        let schedule = stage.cluster_state.schedule;
-        let basis =
-            self.basis.as_ref().filter(|_| self.due(stage.now, (schedule, stride)) <= stage.now)?.clone();
-        let frame = schedule.tick_at(stage.now);
+    pub fn pass(
+        &mut self,
+        lot: LotId,
+        feed: &Feed,
+        stride: u64,
+        context: &LaneContext,
+    ) -> Option<(Pass, u64)> {
+        let schedule = context.cluster_state.schedule;
+        let base =
+            self.base.as_ref().filter(|_| self.due(context.now, (schedule, stride)) <= context.now)?.clone();
+        let frame = schedule.tick_at(context.now);
         let missed = self.frame.replace(frame).map_or(0, |last| frame.since(last + stride));
-        let tick_events = basis.tick.next().through(frame).filter_map(|tick| stage.control.tick_events(tick));
+        let tick_events =
+            base.tick.next().through(frame).filter_map(|tick| context.control.tick_events(tick));
         let is_empty = tick_events.clone().all(|tick_events| tick_events.member_hash(lot).is_empty());
         self.empty_frames = if is_empty { self.empty_frames + 1 } else { 0 };
         if self.empty_frames > EMPTY_FRAMES {
             return None;
         }
         let (tick_events, inputs) = (tick_events.cloned().collect(), feed.batches().clone());
-        Some((Pass { lot, stint: self.stint, basis, frame, tick_events, inputs }, missed))
+        Some((Pass { lot, owned_since: self.owned_since, base, frame, tick_events, inputs }, missed))
     }
 }

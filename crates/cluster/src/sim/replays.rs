@@ -10,8 +10,8 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use super::lane::Lane;
-use super::{Stage, TICKS_A_TURN};
+use super::lane::FinalLane;
+use super::{LaneContext, TICKS_A_TURN};
 use crate::control::LotId;
 
 /// A replay begins only once no tick has become final for this long.
@@ -30,7 +30,7 @@ pub struct Replays {
 
 struct Replay {
     /// None until its first turn.
-    lane: Option<Lane>,
+    lane: Option<FinalLane>,
     through: Tick,
     asked: Time,
 }
@@ -40,14 +40,14 @@ impl Replays {
     pub fn lane_for<'a>(
         &'a mut self,
         now: Time,
-        live: &'a mut Lane,
+        live: &'a mut FinalLane,
         kept: Tick,
         tick: Tick,
-    ) -> Option<&'a mut Lane> {
+    ) -> Option<&'a mut FinalLane> {
         let Some(remembered) = live.history.first().filter(|&first| (kept..first).contains(&tick)) else {
             return Some(live);
         };
-        let has_forgotten = |lane: &Lane| lane.history.first().is_some_and(|first| tick < first);
+        let has_forgotten = |lane: &FinalLane| lane.history.first().is_some_and(|first| tick < first);
         let known = self.replays.get(&live.lot);
         if self.is_stuck(now) && known.is_none_or(|replay| replay.lane.as_ref().is_some_and(has_forgotten)) {
             self.replays.insert(live.lot, Replay { lane: None, through: tick, asked: now });
@@ -57,33 +57,34 @@ impl Replays {
         replay.lane.as_mut()
     }
 
-    pub fn lane(&mut self, lot: LotId) -> Option<&mut Lane> {
+    pub fn lane(&mut self, lot: LotId) -> Option<&mut FinalLane> {
         self.replays.get_mut(&lot)?.lane.as_mut()
     }
 
     /// Those that have ticks to step.
-    pub fn lanes(&self) -> impl Iterator<Item = &Lane> {
+    pub fn lanes(&self) -> impl Iterator<Item = &FinalLane> {
         self.replays
             .values()
             .filter_map(|replay| replay.lane.as_ref().filter(|lane| lane.done < replay.through))
     }
 
     /// Runs each as far as it can go in one turn, and says whether any could go further.
-    pub fn run(&mut self, stage: &mut Stage) -> bool {
-        if stage.footprint_maps.last_final() > self.progress.0 {
-            self.progress = (stage.footprint_maps.last_final(), stage.now);
+    pub fn run(&mut self, context: &mut LaneContext) -> bool {
+        if context.footprint_maps.last_final() > self.progress.0 {
+            self.progress = (context.footprint_maps.last_final(), context.now);
         }
-        let (is_stuck, cluster_state) = (self.is_stuck(stage.now), stage.cluster_state);
+        let (is_stuck, cluster_state) = (self.is_stuck(context.now), context.cluster_state);
         self.replays.retain(|&lot, replay| {
-            let is_assigned = cluster_state.assignment.of(lot).is_some_and(|assigned| assigned.has(stage.me));
+            let is_assigned =
+                cluster_state.assignment.of(lot).is_some_and(|assigned| assigned.has(context.me));
             let is_overtaken = replay.lane.as_ref().is_some_and(|lane| lane.done < cluster_state.kept.tick);
-            is_assigned && !is_overtaken && (is_stuck || stage.now.since(replay.asked) < UNWANTED)
+            is_assigned && !is_overtaken && (is_stuck || context.now.since(replay.asked) < UNWANTED)
         });
         let mut unfinished = false;
         for (&lot, replay) in &mut self.replays {
-            let lane = replay.lane.get_or_insert_with(|| Lane::start(lot, &cluster_state.kept, stage));
-            unfinished |= (0..TICKS_A_TURN).all(|_| lane.done < replay.through && lane.advance(stage));
-            lane.halos.serve(lane.done, &lane.history, stage);
+            let lane = replay.lane.get_or_insert_with(|| FinalLane::start(lot, &cluster_state.kept, context));
+            unfinished |= (0..TICKS_A_TURN).all(|_| lane.done < replay.through && lane.advance(context));
+            lane.halos.serve(lane.done, &lane.history, context);
         }
         unfinished
     }

@@ -9,7 +9,7 @@ use quayside_world::{Body, BodyId, Bounds, Input, Solver, Tick, act_all};
 use super::Sim;
 use super::crowd::come_and_go;
 use super::feed::{Batches, absorb, is_among};
-use super::provisional::Basis;
+use super::provisional::RollbackBase;
 use crate::control::{LotId, TickEvents};
 use crate::{Event, Worker};
 
@@ -17,8 +17,8 @@ use crate::{Event, Worker};
 #[derive(Clone)]
 pub struct Pass {
     pub lot: LotId,
-    pub stint: Time,
-    pub basis: Basis,
+    pub owned_since: Time,
+    pub base: RollbackBase,
     pub frame: Tick,
     /// As many as are sealed.
     pub tick_events: Vec<Arc<TickEvents>>,
@@ -26,7 +26,7 @@ pub struct Pass {
 }
 
 /// The provisional state of one lot.
-pub struct Forecast {
+pub struct Prediction {
     pub lot: LotId,
     pub frame: Tick,
     /// By id.
@@ -37,12 +37,12 @@ pub struct Forecast {
 #[derive(Default)]
 pub struct Rollback {
     solver: Solver,
-    lots: BTreeMap<LotId, Memory>,
+    lots: BTreeMap<LotId, SortedInputs>,
 }
 
 /// The inputs that earlier passes over a lot have sorted, so that the next sorts only those that are new.
-struct Memory {
-    stint: Time,
+struct SortedInputs {
+    owned_since: Time,
     /// The tick that it ran up to.
     frame: Tick,
     /// Each tick's inputs in order, and how many of its batches they came from.
@@ -50,29 +50,29 @@ struct Memory {
 }
 
 impl Worker<Sim> for Rollback {
-    fn work(&mut self, pass: Pass) -> Forecast {
-        let Pass { lot, stint, basis, frame, .. } = &pass;
+    fn work(&mut self, pass: Pass) -> Prediction {
+        let Pass { lot, owned_since, base, frame, .. } = &pass;
         // This also forgets the lots that this node no longer owns.
         self.lots.retain(|other, memory| {
-            let stale = memory.frame <= basis.tick;
-            !stale && (other != lot || memory.stint == *stint)
+            let stale = memory.frame <= base.tick;
+            !stale && (other != lot || memory.owned_since == *owned_since)
         });
-        let memory = self.lots.entry(*lot).or_insert_with(|| Memory {
-            stint: *stint,
-            frame: basis.tick,
+        let memory = self.lots.entry(*lot).or_insert_with(|| SortedInputs {
+            owned_since: *owned_since,
+            frame: base.tick,
             inputs: BTreeMap::new(),
         });
 
-        let mut own: Vec<BodyId> = basis.own.iter().map(|body| body.id).collect();
+        let mut own: Vec<BodyId> = base.own.iter().map(|body| body.id).collect();
         let late_inputs = memory.take_inputs(&pass, &own);
-        let mut bodies = [&basis.own[..], &basis.rim].concat();
+        let mut bodies = [&base.own[..], &base.rim].concat();
         bodies.sort_by_key(|body| body.id);
         let region = Bounds::around(bodies.iter().map(Body::place));
 
         let mut stepped = 0;
-        for tick in basis.tick.next().through(*frame) {
+        for tick in base.tick.next().through(*frame) {
             let count = bodies.len();
-            self.solver.advance(&basis.ground, &mut bodies, count);
+            self.solver.advance(&base.ground, &mut bodies, count);
             stepped += count as u32;
 
             if let Some(tick_events) = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick) {
@@ -83,22 +83,22 @@ impl Worker<Sim> for Rollback {
             act_all(&mut bodies, memory.inputs.get(&tick).map_or(&[], |(inputs, _)| inputs));
         }
 
-        let depth = std::mem::replace(&mut memory.frame, *frame).min(*frame).since(basis.tick) as u32;
+        let depth = std::mem::replace(&mut memory.frame, *frame).min(*frame).since(base.tick) as u32;
         own.sort();
         let mut is_own = is_among(&own);
         bodies.retain(|body| is_own(body.id));
         let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped };
-        Forecast { lot: *lot, frame: *frame, bodies, event }
+        Prediction { lot: *lot, frame: *frame, bodies, event }
     }
 }
 
-impl Memory {
+impl SortedInputs {
     /// Takes in the batches that are new, and counts the new inputs of `own` by how many ticks late they are.
     fn take_inputs(&mut self, pass: &Pass, own: &[BodyId]) -> Vec<u32> {
-        let first = pass.basis.tick.next();
-        self.inputs = self.inputs.split_off(&pass.basis.tick);
+        let first = pass.base.tick.next();
+        self.inputs = self.inputs.split_off(&pass.base.tick);
         let mut late = vec![0; pass.frame.since(first) as usize + 2];
-        for (&tick, batches) in pass.inputs.range(pass.basis.tick..) {
+        for (&tick, batches) in pass.inputs.range(pass.base.tick..) {
             let (inputs, taken) = self.inputs.entry(tick).or_default();
             let new = &batches[*taken..];
             if new.is_empty() {

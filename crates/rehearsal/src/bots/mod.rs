@@ -14,6 +14,7 @@ mod huddle;
 mod link;
 mod mind;
 mod player;
+mod prefetch;
 mod raid;
 mod role;
 mod routes;
@@ -23,7 +24,6 @@ mod switchboard;
 mod tests;
 mod timetable;
 mod troupe;
-mod warm;
 mod watch;
 mod wheel;
 

@@ -9,9 +9,9 @@ use quayside_client::transport::{ConnectionId, Event};
 use quayside_wire::{Down, Envelope, Time, envelopes};
 
 use super::player::{Due, Player, moment, sampling};
+use super::prefetch::{prefetch, prefetch_ahead};
 use super::role::Role;
 use super::switchboard::{Hookup, Line, Switchboard};
-use super::warm::{warm, warm_ahead};
 use super::watch::{Scribe, Watch};
 use super::wheel::{Slot, Wheel};
 use super::{Clock, Performance};
@@ -151,7 +151,12 @@ impl<'a> Troupe<'a> {
             find_runs(now, line, packet, &backstage.watch, runs);
             for (nth, (index, hookup, bytes)) in runs.iter().cloned().enumerate() {
                 let hearer = |nth: usize| Some(&players[runs.get(nth)?.0 as usize]);
-                warm_ahead::<2>(nth, hearer, Player::warm_ears, Player::warm_for_traffic);
+                prefetch_ahead::<2>(
+                    nth,
+                    hearer,
+                    Player::prefetch_for_receiving,
+                    Player::prefetch_for_traffic,
+                );
                 players[index as usize].overhear((now, arrived), hookup, &packet[bytes], backstage);
             }
         })
@@ -164,7 +169,7 @@ impl<'a> Troupe<'a> {
         let (tick, index) = self.next_turn;
         let last = moment(self.first_moments[index], tick).0 / 1000 + MOST_SCRIPT_IN_A_TURN;
         while let Some(millisecond) = self.backstage.wheel.take(present, slot) {
-            slot.warm();
+            slot.prefetch();
             self.send(slot);
             self.take_turns_through(millisecond.min(last));
             self.play(slot, Time(millisecond * 1000 + 500))?;
@@ -188,7 +193,12 @@ impl<'a> Troupe<'a> {
         let mut incoming =
             incoming.iter().map(|&(place, nth)| (place as usize, slot.get(nth as usize))).peekable();
         for (nth, &(tick, index)) in turns.iter().enumerate() {
-            warm_ahead::<2>(nth, |nth| Some(&players[turns.get(nth)?.1]), warm, Player::warm_for_tick);
+            prefetch_ahead::<2>(
+                nth,
+                |nth| Some(&players[turns.get(nth)?.1]),
+                prefetch,
+                Player::prefetch_for_tick,
+            );
             let player = &mut players[index];
             while let Some((_, ((_, due), bytes))) = incoming.next_if(|&(place, _)| place == nth) {
                 player.handle((now, now.min(due_at)), due, bytes, board, backstage);
@@ -217,7 +227,12 @@ impl<'a> Troupe<'a> {
             for ((index, due), bytes) in packet.iter().map(|&(_, nth)| slot.get(nth)) {
                 // Each of these takes far less time than a read of main memory, so prefetch several ahead.
                 let sender = |nth: usize| Some(&players[slot.get(outgoing.get(nth)?.1).0.0 as usize]);
-                warm_ahead::<6>(sent, sender, Player::warm_mouth, Player::warm_for_sending);
+                prefetch_ahead::<6>(
+                    sent,
+                    sender,
+                    Player::prefetch_for_transmitting,
+                    Player::prefetch_for_sending,
+                );
                 players[index as usize].handle((now, now), due, bytes, board, backstage);
                 sent += 1;
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::warm::warm;
+use super::prefetch::prefetch;
 
 /// Milliseconds that one turn of the wheel covers. Longer waits are rare, and go to a map.
 const SLOTS: u64 = 1024;
@@ -37,9 +37,9 @@ impl<T: Copy> Slot<T> {
         (self.ends[nth].0, &self.bytes[start as usize..self.ends[nth].1 as usize])
     }
 
-    pub fn warm(&self) {
-        warm(&self.ends[..]);
-        warm(&self.bytes[..]);
+    pub fn prefetch(&self) {
+        prefetch(&self.ends[..]);
+        prefetch(&self.bytes[..]);
     }
 
     fn clear(&mut self) {

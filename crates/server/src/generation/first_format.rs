@@ -89,7 +89,7 @@ mod frozen {
     }
 
     #[derive(Deserialize)]
-    pub struct Minutes {
+    pub struct ControlEntry {
         pub tick_events: Vec<TickEvents>,
         pub players: Vec<u64>,
         cursors: Vec<(Bounds, u64)>,
@@ -181,9 +181,9 @@ impl Tail {
             leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
         }
         for entry in entries {
-            let minutes: frozen::Minutes = postcard::from_bytes(entry)?;
-            for tick_events in minutes.tick_events {
-                for (&(body, ..), &player) in tick_events.joins.iter().zip(&minutes.players) {
+            let control_entry: frozen::ControlEntry = postcard::from_bytes(entry)?;
+            for tick_events in control_entry.tick_events {
+                for (&(body, ..), &player) in tick_events.joins.iter().zip(&control_entry.players) {
                     residents.players.insert(BodyId(body), PlayerId(player));
                     residents.last_body = BodyId(body);
                 }
@@ -191,8 +191,8 @@ impl Tail {
                 converted.insert(Tick(tick_events.tick), convert(&tick_events).into());
                 self.0.insert(Tick(tick_events.tick), tick_events);
             }
-            minutes.leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
-            for (_, proposal) in minutes.proposals {
+            control_entry.leaving.iter().for_each(|&body| _ = residents.players.remove(&BodyId(body)));
+            for (_, proposal) in control_entry.proposals {
                 match proposal {
                     frozen::Proposal::Kept(checkpoint, _) => *kept = Tick(checkpoint.tick).max(*kept),
                     frozen::Proposal::Archived(tick) => *archived = Tick(tick).max(*archived),

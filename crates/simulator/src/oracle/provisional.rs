@@ -11,13 +11,12 @@ use super::{Breach, promise};
 /// `venue` is that of the pass's final state, and `shown` what the node made of the pass. Returns how many of the
 /// inputs were for ticks before the frame.
 pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
-    let Pass { lot, basis, frame, .. } = pass;
-    let mut own = BTreeSet::<BodyId>::from_iter(basis.own.iter().map(|body| body.id));
-    let mut world =
-        World::restore(basis.tick, Digest::default(), venue, [&basis.own[..], &basis.rim].concat());
+    let Pass { lot, base, frame, .. } = pass;
+    let mut own = BTreeSet::<BodyId>::from_iter(base.own.iter().map(|body| body.id));
+    let mut world = World::restore(base.tick, Digest::default(), venue, [&base.own[..], &base.rim].concat());
     let region = Bounds::around(world.bodies().iter().map(Body::place));
     let mut late = 0;
-    for tick in basis.tick.next().through(*frame) {
+    for tick in base.tick.next().through(*frame) {
         let (mut joins, mut leaves, mut relocated) = (Vec::new(), Vec::new(), Vec::new());
         if let Some(tick_events) = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick) {
             for join in &tick_events.joins {

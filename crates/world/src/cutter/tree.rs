@@ -60,7 +60,9 @@ impl Tree {
         match self {
             Tree::Uncut(pieces) => match pieces[..] {
                 [piece] => {
-                    return placement_units.iter_mut().for_each(|placement_unit| placement_unit.piece = piece);
+                    return placement_units
+                        .iter_mut()
+                        .for_each(|placement_unit| placement_unit.piece = piece);
                 }
                 _ => *self = round.fork(pieces, placement_units),
             },

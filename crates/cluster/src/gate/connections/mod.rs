@@ -16,7 +16,7 @@ use self::meters::{ConnectionMeter, Holders, Showing, Verdict};
 pub use self::outgoing::{Carrier, ConnectionId, Outgoing, Outlet, Transmit};
 pub use self::player::Player;
 pub use self::players::{Players, Slot};
-pub use self::seat::{Caller, Ending, SeatEntry, SeatState};
+pub use self::seat::{Ending, SeatAttempt, SeatEntry, SeatState};
 use super::context::Context;
 
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
@@ -134,7 +134,7 @@ impl Connections {
     }
 
     /// Ends whatever the seat had, and keeps it for the caller while their ticket is checked.
-    pub fn reserve(&mut self, Caller { outlet, seat, attempt }: Caller, greeted: Time) {
+    pub fn reserve(&mut self, SeatAttempt { outlet, seat, attempt }: SeatAttempt, greeted: Time) {
         self.end_seat(outlet.connection, seat, Ending::Bye);
         let Connection { seats, .. } =
             self.by_id.get_mut(&outlet.connection).expect("the hello came over it");
@@ -143,12 +143,12 @@ impl Connections {
     }
 
     /// When the caller last said hello, if their seat is still kept for them.
-    pub fn waiting_since(&self, caller: Caller) -> Option<Time> {
+    pub fn waiting_since(&self, caller: SeatAttempt) -> Option<Time> {
         let entry = self.by_id.get(&caller.outlet.connection)?.seats.get(&caller.seat)?;
         entry.waits_with(caller.attempt).then_some(entry.greeted)
     }
 
-    pub fn is_waiting(&self, caller: Caller) -> bool {
+    pub fn is_waiting(&self, caller: SeatAttempt) -> bool {
         self.waiting_since(caller).is_some()
     }
 

@@ -5,10 +5,10 @@ use quayside_world::{BodyId, PlayerRole, Tick};
 
 use super::meters::PlayerMeter;
 use super::outgoing::{Outgoing, Outlet};
-use super::seat::Caller;
+use super::seat::SeatAttempt;
 use crate::gate::cues::CueCursor;
-use crate::gate::egress::{Friends, Sight, Traffic, Viewer};
-use crate::gate::ingress::{Answers, LastHeard};
+use crate::gate::egress::{BandwidthBudget, Friends, ShownBodies, Viewer};
+use crate::gate::ingress::{LastHeard, RecentAnswers};
 use crate::gate::sessions::{Duty, Matchmaker};
 use crate::message::{Admitted, Epoch, SessionKey};
 use crate::token_bucket::TokenBucket;
@@ -36,14 +36,14 @@ pub struct Player {
     pub over_pace: bool,
     pub role: PlayerRole,
     pub heard: LastHeard,
-    pub answers: Answers,
+    pub answers: RecentAnswers,
 
     pub outlet: Outlet,
     pub seat: Seat,
     pub attempt: u32,
     pub duty: Duty,
-    pub sight: Sight,
-    pub traffic: Traffic,
+    pub sight: ShownBodies,
+    pub traffic: BandwidthBudget,
     /// Under a low budget, when it may next be sent a frame of nothing but final ticks.
     pub next_pair: Time,
     /// And the last tick that its partner has undertaken to send in those.
@@ -64,7 +64,7 @@ impl Player {
     pub fn new(
         now: Time,
         admitted: Admitted,
-        Caller { outlet, seat, attempt }: Caller,
+        SeatAttempt { outlet, seat, attempt }: SeatAttempt,
         duty: Duty,
     ) -> Player {
         Player {
@@ -80,15 +80,15 @@ impl Player {
             duty,
             silent: 0,
             heard: LastHeard::default(),
-            traffic: Traffic::new(now, outlet.carrier),
+            traffic: BandwidthBudget::new(now, outlet.carrier),
             next_pair: Time::default(),
             cover_through: Tick(0),
             meter: PlayerMeter::default(),
             warnings: TokenBucket::default(),
             replies: TokenBucket::default(),
-            answers: Answers::new(admitted.since, admitted.last_input),
+            answers: RecentAnswers::new(admitted.since, admitted.last_input),
             owed_by: Time::NEVER,
-            sight: Sight::default(),
+            sight: ShownBodies::default(),
             friends: Friends::default(),
             cues: CueCursor::of_mover(admitted.since),
             role: admitted.role,
@@ -96,8 +96,8 @@ impl Player {
         }
     }
 
-    pub fn caller(&self) -> Caller {
-        Caller { outlet: self.outlet, seat: self.seat, attempt: self.attempt }
+    pub fn caller(&self) -> SeatAttempt {
+        SeatAttempt { outlet: self.outlet, seat: self.seat, attempt: self.attempt }
     }
 
     pub fn welcome(&self, terms: Terms) -> Down<'static> {

@@ -9,10 +9,10 @@ use super::outgoing::ConnectionId;
 use super::player::Player;
 use crate::gate::ingress::LastHeard;
 use crate::gate::sessions::{Duty, Partnership};
-use crate::warm::warm_first;
+use crate::prefetch::prefetch_first;
 
 /// How many players ahead to prefetch. To send one player's answers takes far less time than a read of main memory.
-const WARM_AHEAD: usize = 4;
+const PREFETCH_AHEAD: usize = 4;
 /// Spectators are known by the last so many numbers, which bodies never reach.
 const SPECTATOR_KEYS: u32 = 1 << 24;
 
@@ -117,8 +117,8 @@ impl Players {
 
     /// Starts to bring the first `bytes` of a player into the cache.
     #[inline]
-    pub fn warm(&self, slot: Slot, bytes: usize) {
-        warm_first(&self.slots[slot.0 as usize], bytes);
+    pub fn prefetch(&self, slot: Slot, bytes: usize) {
+        prefetch_first(&self.slots[slot.0 as usize], bytes);
     }
 
     /// Of frames. Some of its slots may have been given up.
@@ -137,7 +137,7 @@ impl Players {
         let due = (0..).map(Slot).zip(&self.owed_by).filter(|&(_, &owed_by)| owed_by <= now);
         let due: Vec<Slot> = due.map(|(slot, _)| slot).take(most).collect();
         for (nth, &slot) in due.iter().enumerate() {
-            due.get(nth + WARM_AHEAD).inspect(|&&soon| self.warm(soon, size_of::<Player>()));
+            due.get(nth + PREFETCH_AHEAD).inspect(|&&soon| self.prefetch(soon, size_of::<Player>()));
             self.at(slot).into_iter().filter(|player| player.owed_by <= now).for_each(&mut pay);
             let later = self.at(slot).map(|player| player.owed_by).filter(|&later| later > now);
             self.note_owed_by(slot, later.unwrap_or(Time::NEVER));

@@ -8,7 +8,7 @@ use crate::message::Epoch;
 
 /// One attempt to get into one seat.
 #[derive(Clone, Copy, Debug)]
-pub struct Caller {
+pub struct SeatAttempt {
     pub outlet: Outlet,
     pub seat: Seat,
     pub attempt: u32,

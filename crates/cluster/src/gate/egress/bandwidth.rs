@@ -59,7 +59,7 @@ pub fn bytes_a_second(budget_kbit: u16) -> usize {
 }
 
 #[derive(Debug)]
-pub struct Traffic {
+pub struct BandwidthBudget {
     /// In bytes a second, and when all that has been spent will have been paid for at that rate.
     pace: usize,
     paid_at: Time,
@@ -79,10 +79,10 @@ pub struct Traffic {
     covered_until: Time,
 }
 
-impl Traffic {
-    pub fn new(now: Time, carrier: Carrier) -> Traffic {
+impl BandwidthBudget {
+    pub fn new(now: Time, carrier: Carrier) -> BandwidthBudget {
         let kept_free = if carrier == Carrier::Stream { KEPT_FREE_ON_A_STREAM } else { KEPT_FREE };
-        let mut traffic = Traffic {
+        let mut traffic = BandwidthBudget {
             pace: CEILING * PACE / 1_000,
             paid_at: now,
             ceiling: CEILING,
@@ -283,7 +283,7 @@ mod tests {
 
     #[test]
     fn whoever_keeps_within_the_room_never_sends_more_than_the_ceiling_in_any_second() {
-        let (mut traffic, mut sent) = (Traffic::new(Time(0), Carrier::Datagrams), Vec::new());
+        let (mut traffic, mut sent) = (BandwidthBudget::new(Time(0), Carrier::Datagrams), Vec::new());
         for step in (0..3_000u64).filter(|step| step % 700 < 450) {
             let now = Time(step * 7_001);
             let bytes = traffic.room(now).min((step * 7_919 % 1_500) as usize);
@@ -301,7 +301,7 @@ mod tests {
 
     #[test]
     fn what_a_path_delivers_in_a_bunch_counts_from_then() {
-        let (mut traffic, mut arrived) = (Traffic::new(Time(0), Carrier::Datagrams), 0);
+        let (mut traffic, mut arrived) = (BandwidthBudget::new(Time(0), Carrier::Datagrams), 0);
         let stall = Time(2_000_000)..Time(2_300_000);
         for now in (0..3_300).step_by(20).map(|ms| Time(ms * 1_000)) {
             if now == stall.end {

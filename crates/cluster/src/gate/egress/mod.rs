@@ -20,13 +20,13 @@ use std::time::Duration;
 use quayside_wire::{Schedule, TICK, Time, Watch};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
-pub use self::bandwidth::{MAY_BUNCH_BY, Traffic};
+pub use self::bandwidth::{BandwidthBudget, MAY_BUNCH_BY};
 use self::cover::CoverPass;
 pub use self::followed::Friends;
 use self::frame::FrameBuilder;
-use self::overload::Strain;
-use self::select::Show;
-pub use self::select::Sight;
+use self::overload::OverloadDetector;
+pub use self::select::ShownBodies;
+use self::select::Visible;
 pub use self::viewer::Viewer;
 use super::connections::{Outgoing, Player, Players, Slot};
 use super::cues;
@@ -46,7 +46,7 @@ const LONGEST_SLICE_WITH_A_QUEUE: Duration = Duration::from_millis(2);
 const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
 /// How many players ahead to prefetch, while earlier ones get their frames.
-const WARM_AHEAD: usize = 2;
+const PREFETCH_AHEAD: usize = 2;
 /// Under a low budget, frames of nothing but final ticks are at least this far apart, and so hold two.
 const PAIRS_APART: Duration = Duration::from_millis(60);
 const SORT_PLAYERS_EVERY: u64 = 30;
@@ -61,7 +61,7 @@ pub struct Egress {
     /// The tick of the round that is under way, or of the last one.
     tick: Tick,
     count: u64,
-    under_way: Option<Round>,
+    under_way: Option<SendRound>,
     /// How many times slices have been halved.
     halvings: u32,
     /// How long the last packet that was read in this turn had waited.
@@ -71,13 +71,13 @@ pub struct Egress {
     /// What the last whole slice took, and whether the one after it was cut short.
     whole_slice_took: Duration,
     was_cut_short: bool,
-    strain: Strain,
+    strain: OverloadDetector,
     frame: FrameBuilder,
     found: Neighbours,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Round {
+struct SendRound {
     started: Time,
     last_slice: Time,
     slots: usize,
@@ -188,7 +188,7 @@ impl Egress {
         }
         let pace = self.strain.pace(self.under_way.map_or(Duration::ZERO, |round| now.since(round.started)));
         let (slice, snapshots) = (self.next_slice(), &self.snapshots);
-        let show = Show { now, schedule, pace, round: self.tick, snapshots };
+        let show = Visible { now, schedule, pace, round: self.tick, snapshots };
         let mut sender = Sender { show, may_serve, frame: &mut self.frame, found: &mut self.found, outgoing };
         self.cover.advance(now, players.slots(), slice, |slot| {
             let player = players.at(Slot(slot as u32))?;
@@ -207,7 +207,7 @@ impl Egress {
         }
         let (missed, ticks) = (tick.since(self.earliest_next()), tick.since(self.tick));
         (self.tick, self.count) = (tick, self.count + 1);
-        self.under_way = Some(Round {
+        self.under_way = Some(SendRound {
             started: now,
             last_slice: now,
             slots: players.order().len(),
@@ -221,7 +221,7 @@ impl Egress {
     }
 }
 
-impl Round {
+impl SendRound {
     /// Goes on until it has sent `most` frames.
     fn send_slice(
         &mut self,
@@ -233,9 +233,9 @@ impl Round {
         let (now, mut frames) = (sender.show.now, 0);
         while frames < most && self.next_slot < self.slots {
             let (slot, soon) =
-                (players.order()[self.next_slot], players.order().get(self.next_slot + WARM_AHEAD));
+                (players.order()[self.next_slot], players.order().get(self.next_slot + PREFETCH_AHEAD));
             self.next_slot += 1;
-            soon.inspect(|&&soon| players.warm(soon, size_of::<Player>()));
+            soon.inspect(|&&soon| players.prefetch(soon, size_of::<Player>()));
             let Some(player) = players.at(slot).filter(|player| !player.is_covered_only()) else { continue };
             frames += 1;
             if self.missed > 0 {
@@ -271,7 +271,7 @@ impl Round {
 
 /// Writes frames, from one moment's snapshots.
 struct Sender<'a> {
-    show: Show<'a>,
+    show: Visible<'a>,
     /// If not, rounds go on and send nothing, so partners hear that no final tick was sent.
     may_serve: bool,
     frame: &'a mut FrameBuilder,
@@ -282,7 +282,7 @@ struct Sender<'a> {
 impl Sender<'_> {
     /// Counts so many ticks from the player's partner. Those beyond the `usual` number for a round are from a stall.
     fn bill(&self, player: &mut Player, Bill { ticks, told }: Bill, usual: usize) {
-        let Show { now, schedule, snapshots, .. } = self.show;
+        let Visible { now, schedule, snapshots, .. } = self.show;
         if ticks + told > 0 {
             let cues = cues::partners_bytes(
                 schedule.tick_at(now),
@@ -305,7 +305,7 @@ impl Sender<'_> {
         if !self.may_serve {
             return true;
         }
-        let Show { now, pace, .. } = self.show;
+        let Visible { now, pace, .. } = self.show;
         self.offer_cues(player);
         let ticks = pace.period().div_duration_f32(TICK).round() as usize;
         let is_low = may_be_covered && player.traffic.is_low();
@@ -367,7 +367,7 @@ impl Sender<'_> {
     }
 
     fn offer_cues(&mut self, player: &mut Player) {
-        let Show { now, schedule, snapshots, .. } = self.show;
+        let Visible { now, schedule, snapshots, .. } = self.show;
         cues::offer(now, || schedule.tick_at(now), &snapshots.cues, player, self.outgoing);
     }
 

@@ -18,7 +18,7 @@ const CALM_AFTER_ROUNDS: u32 = 30;
 const TOO_SLOW_FOR_LONE_ANSWERS: Duration = Duration::from_millis(60);
 
 #[derive(Debug, Default)]
-pub struct Strain {
+pub struct OverloadDetector {
     last_rounds: [Duration; 2],
     slow: u32,
     calm: u32,
@@ -54,7 +54,7 @@ impl Pace {
     }
 }
 
-impl Strain {
+impl OverloadDetector {
     pub fn is_overloaded(&self) -> bool {
         self.overloaded
     }

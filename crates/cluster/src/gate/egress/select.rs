@@ -55,7 +55,7 @@ impl Range {
 
 /// What the gate remembers of what a player has been shown.
 #[derive(Debug, Default)]
-pub struct Sight {
+pub struct ShownBodies {
     pub near: Range,
     pub far: Range,
     pub finals: Range,
@@ -76,14 +76,14 @@ pub struct Sight {
     pub cells_due: Option<u8>,
 }
 
-impl Sight {
+impl ShownBodies {
     pub fn is_gone(&self) -> bool {
         self.missing >= GONE_AFTER_TICKS
     }
 }
 
 /// The state of the crowd from which all players' frames are cut.
-pub struct Show<'a> {
+pub struct Visible<'a> {
     pub now: Time,
     pub schedule: Schedule,
     pub pace: Pace,
@@ -92,7 +92,7 @@ pub struct Show<'a> {
     pub snapshots: &'a Snapshots,
 }
 
-impl Show<'_> {
+impl Visible<'_> {
     pub fn choose(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
         let (provisional, most_finals) = self.share_out(&mut player.sight);
         let view = self.snapshots.provisional(self.round);
@@ -105,7 +105,7 @@ impl Show<'_> {
     }
 
     /// Whether a player who is sent two ticks in a frame can do without one in this round.
-    pub fn may_wait(&self, sight: &Sight) -> bool {
+    pub fn may_wait(&self, sight: &ShownBodies) -> bool {
         sight.paired_in.next() == self.round && !sight.next_final.is_some_and(|tick| self.is_overdue(tick))
     }
 
@@ -160,7 +160,7 @@ impl Show<'_> {
     }
 
     /// Whether the frame holds provisional state, and how many final ticks at most.
-    fn share_out(&self, sight: &mut Sight) -> (bool, usize) {
+    fn share_out(&self, sight: &mut ShownBodies) -> (bool, usize) {
         let gave_way_for = std::mem::take(&mut sight.gave_way_for);
         if !self.pace.is_thin() {
             return (true, MOST_FINALS);
@@ -213,7 +213,7 @@ impl Show<'_> {
     /// They are late already, so they take only the room that fresh ones have left.
     #[cold]
     fn choose_missed(&self, player: &mut Player, frame: &mut FrameBuilder, found: &mut Neighbours) {
-        let Sight { missed, finals, .. } = &mut player.sight;
+        let ShownBodies { missed, finals, .. } = &mut player.sight;
         let mut views = std::iter::from_fn(|| missed.take_oldest())
             .filter_map(|tick| self.snapshots.whole_final(tick))
             .take(MOST_MISSED);
@@ -242,7 +242,7 @@ impl Show<'_> {
     }
 
     /// Passes over the ticks that are overdue and that the player's partner has sent. Fresh ones are sent all the same.
-    pub fn skip_covered(&self, sight: &mut Sight, is_covered: impl Fn(Tick) -> bool) {
+    pub fn skip_covered(&self, sight: &mut ShownBodies, is_covered: impl Fn(Tick) -> bool) {
         while let Some(tick) = sight.next_final.filter(|&tick| self.is_overdue(tick) && is_covered(tick)) {
             sight.next_final = Some(tick.next());
         }
@@ -272,7 +272,7 @@ fn choose_near(
 /// The nearest `most` of those who come after the nearest, and whose turn it is.
 fn choose_farther(
     view: &ProvisionalView,
-    sight: &mut Sight,
+    sight: &mut ShownBodies,
     (at, near): ([u32; 2], Edge),
     most: usize,
     frame: &mut FrameBuilder,

@@ -19,7 +19,7 @@ const UNACCEPTED: [Answer; 4] = [
 /// One player's latest answers. Most inputs that reach a gate are repeats, so to answer one again only sets a bit.
 #[derive(Debug)]
 #[repr(C)]
-pub struct Answers {
+pub struct RecentAnswers {
     /// The body's first tick.
     pub since: Tick,
     /// The numbers up to this one belong to the body's earlier sessions.
@@ -35,10 +35,10 @@ pub struct Answers {
     strays: Vec<(InputNumber, Answer)>,
 }
 
-impl Answers {
-    pub fn new(since: Tick, after: InputNumber) -> Answers {
+impl RecentAnswers {
+    pub fn new(since: Tick, after: InputNumber) -> RecentAnswers {
         let codes = [0; REMEMBERED as usize];
-        Answers {
+        RecentAnswers {
             since,
             after,
             last_input: after,
@@ -167,7 +167,7 @@ mod tests {
                 code @ 0..4 => UNACCEPTED[code as usize],
                 _ => Answer::Accepted(Tick(u64::from(number) * 3)),
             };
-            let (mut answers, mut owed) = (Answers::new(Tick(20), InputNumber(5)), BTreeSet::new());
+            let (mut answers, mut owed) = (RecentAnswers::new(Tick(20), InputNumber(5)), BTreeSet::new());
             for (what, number) in steps.into_iter().chain([(0, 0)]) {
                 match what {
                     0 => {

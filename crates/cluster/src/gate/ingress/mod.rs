@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayside_wire::{Answer, MAX_LEAD_TICKS, Refusal, Schedule, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Tick};
 
-pub use self::answers::Answers;
+pub use self::answers::RecentAnswers;
 use self::heard::HeardReports;
 pub use self::heard::LastHeard;
 use self::relay::Relay;
@@ -180,7 +180,7 @@ impl Ingress {
         };
         let ours: Vec<_> = answers.into_iter().filter_map(settle).collect();
         let slots = ours.iter().filter_map(|&(.., slot)| slot);
-        slots.for_each(|slot| players.warm(slot, Player::BYTES_FOR_AN_ANSWER));
+        slots.for_each(|slot| players.prefetch(slot, Player::BYTES_FOR_AN_ANSWER));
         for (body, number, answer, (arrived, Submitted { epoch, objection, .. }), slot) in ours {
             self.verdicts.missed_seal +=
                 u32::from(objection.is_none() && answer == Answer::Refused(Refusal::Late));

@@ -17,7 +17,7 @@ use crate::{Address, Layout};
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
 /// They are also given the inputs whose windows close within this long. A new leader seals what is overdue
-/// as it takes office, before a gate could know to send it anything.
+/// as it becomes leader, before a gate could know to send it anything.
 const URGENT_WITHIN: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
 /// There is then far more to look through, and no hurry.

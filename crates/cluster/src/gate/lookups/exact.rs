@@ -23,7 +23,7 @@ const GIVE_UP_AT: u8 = 16;
 const MOST_OPEN: usize = 256;
 
 #[derive(Debug)]
-struct Query {
+struct PendingQuery {
     askers: Vec<BodyId>,
     /// Those that have not replied.
     lots: Vec<LotId>,
@@ -32,7 +32,7 @@ struct Query {
 
 #[derive(Debug, Default)]
 pub struct Queries {
-    open: BTreeMap<(Tick, BodyId), Query>,
+    open: BTreeMap<(Tick, BodyId), PendingQuery>,
     next_batch: Time,
     /// Nodes that have lately left a lot, and the last final tick then. Only they may remember the ticks before.
     former: BTreeMap<(LotId, NodeId), Tick>,
@@ -71,7 +71,7 @@ impl Queries {
             _ if tick < context.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
             (Some(_), Some(lots)) if self.open.len() < MOST_OPEN => {
-                let new = || Query { askers: Vec::new(), lots: lots.to_vec(), batches: 0 };
+                let new = || PendingQuery { askers: Vec::new(), lots: lots.to_vec(), batches: 0 };
                 return self.open.entry((tick, body)).or_insert_with(new).askers.push(player.body);
             }
             _ => Finding::TryAgain,

@@ -2,10 +2,10 @@
 
 mod ban_lease;
 mod bans;
-mod door;
 mod drain;
 mod fair_queue;
 mod partnership;
+mod pending;
 mod relief;
 mod retired;
 mod spectators;
@@ -18,14 +18,14 @@ use quayside_world::{BodyId, PlayerRole, Tick};
 
 pub use self::ban_lease::SanctionFeed;
 use self::bans::BanList;
-pub use self::door::Hello;
-use self::door::{Arrival, Door};
 use self::drain::{DRAINING, Drain};
 pub use self::partnership::{Bill, Duty, Matchmaker, Partnership};
+pub use self::pending::Hello;
+use self::pending::{Arrival, PendingSessions};
 use self::relief::Referrals;
 pub use self::retired::Retired;
 use self::standby::Standbys;
-use super::connections::{Caller, Connections, Ending, Outlet, Player, SeatEntry, SeatState};
+use super::connections::{Connections, Ending, Outlet, Player, SeatAttempt, SeatEntry, SeatState};
 use super::context::Context;
 use super::cues::CueCursor;
 use crate::Layout;
@@ -36,7 +36,7 @@ use crate::timeouts::SENT_BY;
 
 #[derive(Debug)]
 pub struct Sessions {
-    pub door: Door,
+    pub pending: PendingSessions,
     pub partners: Matchmaker,
     pub retired: Retired,
     bans: BanList,
@@ -49,7 +49,7 @@ pub struct Sessions {
 impl Sessions {
     pub fn new(layout: Layout, gate: GateId, tickets: TicketChecker) -> Sessions {
         Sessions {
-            door: Door::new(layout, tickets),
+            pending: PendingSessions::new(layout, tickets),
             partners: Matchmaker::new(gate),
             retired: Retired::default(),
             bans: BanList::default(),
@@ -63,13 +63,13 @@ impl Sessions {
     pub fn hello(
         &mut self,
         arrived: Time,
-        caller: Caller,
+        caller: SeatAttempt,
         hello: Hello,
         ticket: &str,
         context: &Context,
         connections: &mut Connections,
     ) {
-        let Caller { outlet: Outlet { connection, .. }, seat, attempt } = caller;
+        let SeatAttempt { outlet: Outlet { connection, .. }, seat, attempt } = caller;
         if let Some(entry) = connections.entry(connection, seat).filter(|entry| attempt <= entry.attempt) {
             match entry.state {
                 SeatState::Waiting | SeatState::StandingBy => (entry.age, entry.greeted) = (0, arrived),
@@ -91,7 +91,9 @@ impl Sessions {
         connections: &mut Connections,
     ) {
         match connections.entry(outlet.connection, seat) {
-            None => self.knock(now, Caller { outlet, seat, attempt: 0 }, None, ticket, context, connections),
+            None => {
+                self.knock(now, SeatAttempt { outlet, seat, attempt: 0 }, None, ticket, context, connections)
+            }
             Some(SeatEntry { state: SeatState::StandingBy, age, .. }) => {
                 *age = 0;
                 standby::say_ready(now, outlet, seat, context, connections);
@@ -102,11 +104,11 @@ impl Sessions {
 
     pub fn leave(&mut self, body: BodyId, connections: &mut Connections) {
         let player = connections.players.get(body).expect("a seat's player is in");
-        let Caller { outlet, seat, .. } = player.caller();
+        let SeatAttempt { outlet, seat, .. } = player.caller();
         if player.is_spectator() {
             connections.end_seat(outlet.connection, seat, Ending::Left(NO_BODY));
         } else {
-            self.door.queue_leave(player.session);
+            self.pending.queue_leave(player.session);
         }
     }
 
@@ -118,8 +120,8 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
-        if self.door.start_checks(now) {
-            while let Some(arrival) = self.door.next_arrival(now, context, connections) {
+        if self.pending.start_checks(now) {
+            while let Some(arrival) = self.pending.next_arrival(now, context, connections) {
                 self.admit(now, arrival, is_overloaded, context, connections);
             }
         }
@@ -132,23 +134,23 @@ impl Sessions {
         connections: &mut Connections,
     ) {
         for (session, end) in session_reply.ended {
-            self.door.note_ended(session);
+            self.pending.note_ended(session);
             let seated = end.body().and_then(|(body, _)| connections.players.get(body));
             if let Some(caller) = seated.filter(|it| it.session == session).map(|it| it.caller()) {
                 self.retire(caller, session.player, end, context, connections);
             }
-            if let Some((caller, _)) = self.door.take_joining(session, connections) {
+            if let Some((caller, _)) = self.pending.take_joining(session, connections) {
                 self.retire(caller, session.player, end, context, connections);
             }
         }
         for (body, session) in session_reply.surplus {
             let seated = connections.players.get(body).filter(|player| player.session == session);
-            if let Some(Caller { outlet, seat, .. }) = seated.map(|player| player.caller()) {
+            if let Some(SeatAttempt { outlet, seat, .. }) = seated.map(|player| player.caller()) {
                 connections.displace(outlet, seat);
             }
         }
         for admitted in session_reply.admitted {
-            if let Some((caller, purpose)) = self.door.take_joining(admitted.session, connections) {
+            if let Some((caller, purpose)) = self.pending.take_joining(admitted.session, connections) {
                 self.seat_player(caller, purpose, admitted, context, connections);
             }
         }
@@ -214,12 +216,12 @@ impl Sessions {
     /// A partner already knows the session, so it becomes the player's own gate without asking anyone.
     fn promote(
         &mut self,
-        caller: Caller,
+        caller: SeatAttempt,
         hello: Hello,
         context: &Context,
         connections: &mut Connections,
     ) -> bool {
-        let (Caller { outlet, seat, attempt }, players) = (caller, &mut connections.players);
+        let (SeatAttempt { outlet, seat, attempt }, players) = (caller, &mut connections.players);
         let player = players.slot_at(outlet.connection, seat).and_then(|slot| players.at(slot));
         let player = player.filter(|player| player.session.id == hello.session && self.drain.is_none());
         let (Some(player), Purpose::Resume { last_input }) = (player, hello.purpose) else { return false };
@@ -255,14 +257,14 @@ impl Sessions {
     fn knock(
         &mut self,
         arrived: Time,
-        caller: Caller,
+        caller: SeatAttempt,
         hello: Option<Hello>,
         ticket: &str,
         context: &Context,
         connections: &mut Connections,
     ) {
         let (connection, seat) = (caller.outlet.connection, caller.seat);
-        if !self.door.has_room_for(connection) || context.config.is_none() {
+        if !self.pending.has_room_for(connection) || context.config.is_none() {
             return;
         }
         connections.reserve(caller, arrived);
@@ -274,7 +276,7 @@ impl Sessions {
         } else if self.drain.is_some() {
             connections.close_seat(connection, seat, Reason::Draining, DRAINING);
         } else {
-            self.door.queue_ticket(caller, hello, ticket);
+            self.pending.queue_ticket(caller, hello, ticket);
         }
     }
 
@@ -302,7 +304,7 @@ impl Sessions {
             return self.standbys.add(now, player, caller, context, connections);
         };
         if !is_spectator {
-            return self.door.queue_join(now, arrival, hello, connections);
+            return self.pending.queue_join(now, arrival, hello, connections);
         }
         let Some(config) = &context.config else { return };
         match spectators::refusal(hello.purpose, &config.cluster_state, is_overloaded) {
@@ -313,7 +315,7 @@ impl Sessions {
 
     fn seat_player(
         &mut self,
-        caller: Caller,
+        caller: SeatAttempt,
         purpose: Purpose,
         admitted: Admitted,
         context: &Context,
@@ -356,7 +358,7 @@ impl Sessions {
     /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
     fn retire(
         &mut self,
-        Caller { outlet, seat, attempt }: Caller,
+        SeatAttempt { outlet, seat, attempt }: SeatAttempt,
         player: PlayerId,
         end: SessionEnd,
         context: &Context,

@@ -6,7 +6,7 @@ use quayside_world::{InputNumber, PlayerRole};
 use super::bans::BanList;
 use super::partnership::Duty;
 use crate::control::ClusterState;
-use crate::gate::connections::{Caller, Connections, Player};
+use crate::gate::connections::{Connections, Player, SeatAttempt};
 use crate::gate::context::Context;
 use crate::gate::cues::CueCursor;
 use crate::message::{Admitted, Epoch, SessionEnd, SessionKey};
@@ -27,7 +27,7 @@ pub fn refusal(
     }
 }
 
-pub fn seat(caller: Caller, session: SessionKey, context: &Context, connections: &mut Connections) {
+pub fn seat(caller: SeatAttempt, session: SessionKey, context: &Context, connections: &mut Connections) {
     let Some(config) = &context.config else { return };
     let since = config.terms.schedule.tick_at(context.now);
     let key = connections.players.key_for_spectator(session.player);
@@ -58,7 +58,7 @@ pub fn impose(bans: &BanList, connections: &mut Connections) {
         Some((it.caller(), bans.has(it.session.player).then_some(Reason::Banned).or(removed)?))
     };
     let spectators = connections.players.iter().filter(|it| it.is_spectator());
-    for (Caller { outlet, seat, .. }, reason) in Vec::from_iter(spectators.filter_map(ending)) {
+    for (SeatAttempt { outlet, seat, .. }, reason) in Vec::from_iter(spectators.filter_map(ending)) {
         connections.close_seat(outlet.connection, seat, reason, reason.ending());
     }
 }

@@ -8,7 +8,7 @@ use quayside_wire::{Down, PlayerId, Reason, Seat, Time};
 
 use super::bans::BanList;
 use super::drain::DRAINING;
-use crate::gate::connections::{Caller, ConnectionId, Connections, Outlet, SeatState};
+use crate::gate::connections::{ConnectionId, Connections, Outlet, SeatAttempt, SeatState};
 use crate::gate::context::Context;
 
 /// A gate whose last final tick is older than this is cut off, or the venue has stopped. Either way nobody
@@ -24,7 +24,7 @@ impl Standbys {
         &mut self,
         now: Time,
         player: PlayerId,
-        Caller { outlet, seat, .. }: Caller,
+        SeatAttempt { outlet, seat, .. }: SeatAttempt,
         context: &Context,
         connections: &mut Connections,
     ) {

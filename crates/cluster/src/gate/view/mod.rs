@@ -26,7 +26,7 @@ use self::finals::Finals;
 pub use self::index::{Edge, SpatialIndex};
 pub use self::neighbours::Neighbours;
 pub use self::pieces::PieceRing;
-use self::provisional::{Origin, Provisional};
+use self::provisional::{Origin, ProvisionalScenes};
 pub use self::provisional::{ProvisionalView, SHOWN_BY};
 pub use self::snapshots::{Snapshot, Snapshots};
 use super::Out;
@@ -50,7 +50,7 @@ const DENSITY_SAMPLES: usize = 16;
 pub struct CrowdView {
     codec: Codec,
     streams: BTreeMap<(LotId, Lane), Stream>,
-    provisional: Provisional,
+    provisional: ProvisionalScenes,
     finals: Finals,
     last_final: Arc<FinalView>,
     /// Whole final ticks that frontends have had, and that are still to be coded for the whole crowd.

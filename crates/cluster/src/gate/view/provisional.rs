@@ -52,7 +52,7 @@ pub struct Origin {
 }
 
 #[derive(Debug)]
-struct Held {
+struct HeldScene {
     origin: Origin,
     heard: Time,
     records: Packed<Record>,
@@ -60,7 +60,7 @@ struct Held {
     earlier: Option<(Tick, Packed<Record>)>,
 }
 
-impl Held {
+impl HeldScene {
     /// A quick lot's next scene may come while a slow lot's is still awaited. Nobody must skip a tick for that.
     fn for_round(&self, round: Tick) -> (Tick, &Packed<Record>) {
         let earlier = self.earlier.as_ref().filter(|_| self.origin.tick > round);
@@ -69,8 +69,8 @@ impl Held {
 }
 
 #[derive(Debug, Default)]
-pub struct Provisional {
-    lots: BTreeMap<LotId, Held>,
+pub struct ProvisionalScenes {
+    lots: BTreeMap<LotId, HeldScene>,
     /// The tick of each lot's scene in the last view.
     drawn: BTreeMap<LotId, Tick>,
     /// The last tick to have been shown, or to have had nothing to show.
@@ -84,7 +84,7 @@ pub struct Provisional {
     pool: Pool<ProvisionalView>,
 }
 
-impl Provisional {
+impl ProvisionalScenes {
     /// `known` is the latest assignment that the gate has heard of.
     pub fn hear(
         &mut self,
@@ -94,7 +94,7 @@ impl Provisional {
         records: Packed<Record>,
         known: AssignmentId,
     ) {
-        let overtaken = |held: &Held| {
+        let overtaken = |held: &HeldScene| {
             if held.origin.node == origin.node {
                 held.origin.tick > origin.tick && now < held.heard + AWAITED_FOR
             } else {
@@ -107,7 +107,7 @@ impl Provisional {
                 true => Some((held.origin.tick, held.records)),
                 false => held.earlier,
             });
-            self.lots.insert(lot, Held { origin, heard: now, records, earlier });
+            self.lots.insert(lot, HeldScene { origin, heard: now, records, earlier });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use quayside_wire::Time;
 
-use super::state::State;
+use super::state::ControlState;
 use crate::calls::{Call, CallReply, Caller, Query, Request};
 use crate::log::Job;
 use crate::token_bucket::TokenBucket;
@@ -22,7 +22,14 @@ pub struct CallQueue {
 }
 
 impl CallQueue {
-    pub fn take(&mut self, now: Time, from: Address, call: Call, state: &State, out: &mut Outbox<Job>) {
+    pub fn take(
+        &mut self,
+        now: Time,
+        from: Address,
+        call: Call,
+        state: &ControlState,
+        out: &mut Outbox<Job>,
+    ) {
         let is_known = |(asker, other): &(Address, Call)| (*asker, other.id) == (from, call.id);
         if state.cluster_state.is_none() || self.waiting.iter().chain(&self.in_flight).any(is_known) {
             return;
@@ -45,13 +52,13 @@ impl CallQueue {
     }
 
     /// `state` has applied the entry that was on its way.
-    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+    pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         for (director, call) in std::mem::take(&mut self.in_flight) {
             self.answer_or_queue(director, call, state, out);
         }
     }
 
-    fn answer_or_queue(&mut self, from: Address, call: Call, state: &State, out: &mut Outbox<Job>) {
+    fn answer_or_queue(&mut self, from: Address, call: Call, state: &ControlState, out: &mut Outbox<Job>) {
         match state.reply_to(&call) {
             Some(result) => out.send(from, CallReply { id: call.id, result }),
             None if self.waiting.len() < MOST_IN_AN_ENTRY => self.waiting.push((from, call)),

@@ -3,8 +3,8 @@
 use quayside_wire::PlayerId;
 use quayside_world::{BodyId, Ground, Lattice};
 
-use super::door::bounds;
-use super::state::{Departure, State};
+use super::session_manager::bounds;
+use super::state::{ControlState, Departure};
 use crate::calls::{
     Action, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction, Search,
 };
@@ -15,7 +15,7 @@ const MOST_CALLS: usize = 1000;
 /// For a move, on the thread that seals. An entry full of moves to where nobody can stand must not make a tick late.
 const MOST_PLACES_TRIED: u32 = 1024;
 
-impl State {
+impl ControlState {
     /// None for a call that has yet to be logged.
     pub fn reply_to(&self, call: &Call) -> Option<Result<Reply, CallError>> {
         let reply = || {
@@ -51,7 +51,7 @@ impl State {
             true => self.act(&action, &mut record).err(),
             false => Some(CallError::NotAllowed),
         };
-        self.agenda.calls.push(record.clone());
+        self.pending.calls.push(record.clone());
         self.staff.record(record);
     }
 
@@ -77,7 +77,7 @@ impl State {
                     let place = lattice.deal_within(MOST_PLACES_TRIED, &mut body.0.into())?;
                     Some((place, lattice.elevation(place)?))
                 });
-                self.agenda.relocations.insert(body, place.ok_or(CallError::NoGround)?);
+                self.pending.relocations.insert(body, place.ok_or(CallError::NoGround)?);
             }
             Action::TicketKeys(ref keys) => {
                 self.revise(|cluster_state| cluster_state.admission.ticket_keys.clone_from(keys))
@@ -92,7 +92,7 @@ impl State {
                 if (venue.size, &venue.terrain) != (old.size, &old.terrain) || !venue.is_valid() {
                     return Err(CallError::BadVenue);
                 } else if *venue != old {
-                    (self.agenda.rebuilt, self.ground) = (true, None);
+                    (self.pending.rebuilt, self.ground) = (true, None);
                     self.revise(|cluster_state| {
                         cluster_state.venue = venue.on(&cluster_state.venue.terrain).into()
                     });

@@ -3,10 +3,10 @@
 use quayside_wire::Person;
 use quayside_world::BodyId;
 
-use super::state::State;
+use super::state::ControlState;
 use crate::message::{AskPeople, People};
 
-pub fn look_up(state: &State, ask: AskPeople) -> People {
+pub fn look_up(state: &ControlState, ask: AskPeople) -> People {
     let person = |body: BodyId| {
         let player = state.members.get(&body)?.session.player;
         Some(Person { player, profile: state.profiles.get(&body).cloned().unwrap_or_default() })

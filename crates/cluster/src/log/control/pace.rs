@@ -28,16 +28,16 @@ pub struct Due {
 
 /// Every control replica keeps one, so that a new leader can go on at once.
 #[derive(Debug)]
-pub struct Pace {
+pub struct SealTimer {
     /// By shard.
     heard: Vec<Option<Progress>>,
     /// No later tick may be sealed until more are final, or another checkpoint is kept.
     pub ceiling: Tick,
 }
 
-impl Pace {
-    pub fn new(shards: u8) -> Pace {
-        Pace { heard: vec![None; shards.into()], ceiling: Tick(u64::MAX) }
+impl SealTimer {
+    pub fn new(shards: u8) -> SealTimer {
+        SealTimer { heard: vec![None; shards.into()], ceiling: Tick(u64::MAX) }
     }
 
     pub fn hear(&mut self, shard: ShardId, progress: Progress) {
@@ -99,7 +99,7 @@ mod tests {
         let (then, hour) = (Time(1 << 50), Duration::from_secs(3600));
         let (sealed, schedule) = (Tick(100), Some(Schedule { tick: Tick(100), starts: then }));
         let due = |shard_sealed, shard_now| {
-            let mut pace = Pace::new(1);
+            let mut pace = SealTimer::new(1);
             pace.hear(ShardId(0), Progress { sealed: shard_sealed, now: shard_now });
             pace.due(then - hour, sealed, schedule)
         };

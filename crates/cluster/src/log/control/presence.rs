@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use super::state::State;
+use super::state::ControlState;
 use crate::timeouts::{GATES_SILENT_TICKS, SHOWN_OUT_TICKS};
 
 /// Bodies looked at in each tick. A full house takes five seconds.
@@ -50,7 +50,7 @@ impl Presence {
     }
 
     /// Counts one seal, and returns the bodies that are to be shown out.
-    pub fn sweep(&mut self, state: &State) -> BTreeSet<BodyId> {
+    pub fn sweep(&mut self, state: &ControlState) -> BTreeSet<BodyId> {
         if self.clock - self.gate_spoke >= GATES_SILENT_TICKS {
             return BTreeSet::new();
         }

@@ -26,7 +26,7 @@ const MOST_CURSORS: usize = 1024;
 /// One entry of the control group's log. Its leader proposes one at a time, and decides each from all
 /// that came before.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Minutes {
+pub struct ControlEntry {
     /// Of consecutive ticks. Only the first holds any change.
     pub tick_events: Vec<Arc<TickEvents>>,
     /// The sessions of the first tick's joins, in the same order.
@@ -45,9 +45,9 @@ pub struct Minutes {
     pub start: Option<Start>,
 }
 
-impl Minutes {
-    pub fn of(entry: &Entry) -> Minutes {
-        if entry.data.is_empty() { Minutes::default() } else { decode(&entry.data) }
+impl ControlEntry {
+    pub fn of(entry: &Entry) -> ControlEntry {
+        if entry.data.is_empty() { ControlEntry::default() } else { decode(&entry.data) }
     }
 }
 
@@ -74,7 +74,7 @@ pub struct Member {
 
 /// What has been accepted since the last seal, and goes into the next tick's events.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Agenda {
+pub struct PendingChanges {
     pub takers: BTreeMap<BodyId, LotId>,
     pub reassign: bool,
     pub rebuilt: bool,
@@ -84,7 +84,7 @@ pub struct Agenda {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct State {
+pub struct ControlState {
     /// None until tick 1 is sealed.
     pub cluster_state: Option<Arc<ClusterState>>,
     pub sealed: Tick,
@@ -100,7 +100,7 @@ pub struct State {
     pub leaving: BTreeSet<BodyId>,
     pub last_body: BodyId,
     pub past: PastSessions,
-    pub agenda: Agenda,
+    pub pending: PendingChanges,
     /// Of the cluster state's venue, once a steward has moved someone. It is slow to make.
     #[serde(skip)]
     pub ground: Option<Arc<Ground>>,
@@ -111,7 +111,7 @@ pub struct State {
     cursors: Vec<(Bounds, u64)>,
 }
 
-impl State {
+impl ControlState {
     /// Of a generation that opens with the cluster state's checkpoint. No session outlasts the generation before, so each
     /// body waits for its player to begin a new one.
     pub fn opening(
@@ -119,25 +119,25 @@ impl State {
         members: impl Iterator<Item = (BodyId, PlayerId, LotId)>,
         profiles: BTreeMap<BodyId, Profile>,
         last_body: BodyId,
-    ) -> State {
+    ) -> ControlState {
         let (since, lots) = (cluster_state.kept.tick, &cluster_state.kept.lots);
         let member = |(body, player, lot)| {
             let session = SessionKey { player, id: SessionId(cluster_state.lineage.cluster.0) };
             (body, Member { session, epoch: Epoch(0), since, lot })
         };
-        State {
+        ControlState {
             sealed: since,
             member_hashes: lots.iter().map(|&(_, member_hash, _)| member_hash).collect(),
             members: members.map(member).collect(),
             profiles,
             last_body,
             cluster_state: Some(cluster_state.into()),
-            ..State::default()
+            ..ControlState::default()
         }
     }
 
-    pub fn restore(summary: &[u8]) -> State {
-        let mut state: State = decode(summary);
+    pub fn restore(summary: &[u8]) -> ControlState {
+        let mut state: ControlState = decode(summary);
         state.bodies = state.members.iter().map(|(&body, member)| (member.session.player, body)).collect();
         state
     }
@@ -176,23 +176,23 @@ impl State {
         self.landings.iter().min_by_key(|&&(_, area)| distance(area)).map_or(LotId(0), |&(lot, _)| lot)
     }
 
-    pub fn apply(&mut self, minutes: &Minutes) {
-        for tick_events in &minutes.tick_events {
-            self.seal(tick_events, &minutes.sessions);
+    pub fn apply(&mut self, control_entry: &ControlEntry) {
+        for tick_events in &control_entry.tick_events {
+            self.seal(tick_events, &control_entry.sessions);
         }
-        if let Some(start) = minutes.start {
+        if let Some(start) = control_entry.start {
             self.revise(|cluster_state| cluster_state.lineage.add(start));
         }
-        for &(area, cursor) in &minutes.cursors {
+        for &(area, cursor) in &control_entry.cursors {
             self.cursors.retain(|&(known, _)| known != area);
             self.cursors.insert(0, (area, cursor));
             self.cursors.truncate(MOST_CURSORS);
         }
-        self.end_sessions(minutes);
-        for (from, proposal) in &minutes.proposals {
+        self.end_sessions(control_entry);
+        for (from, proposal) in &control_entry.proposals {
             self.consider(*from, proposal);
         }
-        minutes.calls.iter().for_each(|call| self.apply_call(call));
+        control_entry.calls.iter().for_each(|call| self.apply_call(call));
     }
 
     pub(super) fn begin_leaving(&mut self, body: BodyId, departure: Departure) {
@@ -211,15 +211,15 @@ impl State {
         }
     }
 
-    fn end_sessions(&mut self, minutes: &Minutes) {
-        minutes.leaving.iter().for_each(|(&body, &departure)| self.begin_leaving(body, departure));
-        for &(body, id) in &minutes.takeovers {
+    fn end_sessions(&mut self, control_entry: &ControlEntry) {
+        control_entry.leaving.iter().for_each(|(&body, &departure)| self.begin_leaving(body, departure));
+        for &(body, id) in &control_entry.takeovers {
             let member = self.members.get_mut(&body).expect("only members are taken over");
             self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
             // A body runs out of input numbers long before it could run out of epochs.
             (member.session.id, member.epoch) = (id, Epoch(member.epoch.0.saturating_add(1)));
         }
-        for &(session, why) in &minutes.turned_away {
+        for &(session, why) in &control_entry.turned_away {
             self.past.end(self.sealed, session, SessionEnd::TurnedAway(why));
         }
     }
@@ -227,7 +227,7 @@ impl State {
     fn seal(&mut self, tick_events: &TickEvents, sessions: &[SessionKey]) {
         assert_eq!(tick_events.tick, self.sealed.next(), "ticks are sealed in order");
         self.sealed = tick_events.tick;
-        self.agenda = Agenda::default();
+        self.pending = PendingChanges::default();
         self.member_hashes.clone_from(&tick_events.member_hashes);
         match (&self.cluster_state, tick_events.schedule) {
             (None, _) => self.cluster_state = Some(opening(tick_events).into()),
@@ -265,7 +265,7 @@ impl State {
     }
 
     /// Whether a proposal would change anything now. One that would not is not worth an entry.
-    pub fn would_heed(&self, from: Address, proposal: &Proposal) -> bool {
+    pub fn would_apply(&self, from: Address, proposal: &Proposal) -> bool {
         let Some(cluster_state) = &self.cluster_state else { return false };
         let from_leading_director = from == Address::Director(cluster_state.director);
         match proposal {
@@ -290,7 +290,7 @@ impl State {
 
     fn consider(&mut self, from: Address, proposal: &Proposal) {
         match proposal {
-            _ if !self.would_heed(from, proposal) => {}
+            _ if !self.would_apply(from, proposal) => {}
             Proposal::Lead { .. } => {
                 if let Address::Director(director) = from {
                     self.revise(|cluster_state| cluster_state.director = director);
@@ -304,8 +304,8 @@ impl State {
                 let recorded = self.open_cluster_state().kept.tick;
                 let unrecorded =
                     recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
-                self.agenda.announced.extend(unrecorded);
-                self.agenda.announced.sort_unstable_by_key(|&(tick, _)| tick);
+                self.pending.announced.extend(unrecorded);
+                self.pending.announced.sort_unstable_by_key(|&(tick, _)| tick);
                 self.revise(|cluster_state| {
                     cluster_state.kept = checkpoint.on(&cluster_state.venue.terrain).into()
                 });
@@ -324,7 +324,7 @@ impl State {
             assignment.id.0 == latest.id.0 + 1 && assignment.by_lot.len() >= latest.by_lot.len()
         };
         if let Some(assignment) = plan.assignment.as_ref().filter(follows) {
-            self.agenda.reassign = true;
+            self.pending.reassign = true;
             self.revise(|cluster_state| cluster_state.assignment = assignment.clone());
         }
         let lots = self.open_cluster_state().assignment.by_lot.len();
@@ -335,7 +335,7 @@ impl State {
         for handoff in moves {
             for body in &handoff.bodies {
                 if self.members.get(body).is_some_and(|member| member.lot == handoff.giver) {
-                    self.agenda.takers.entry(*body).or_insert(handoff.taker);
+                    self.pending.takers.entry(*body).or_insert(handoff.taker);
                 }
             }
         }

@@ -4,7 +4,7 @@ use quayside_wire::{Area, PlayerId, Schedule, SessionId, Time};
 use quayside_world::{BodyId, Bounds, Lattice, Place, RULES_VERSION, Tick, Venue, Zone};
 
 use super::call_queue::CallQueue;
-use super::state::{Minutes, State};
+use super::state::{ControlEntry, ControlState};
 use crate::address::DirectorId;
 use crate::calls::{Action, Call, CallError, CallId, Caller, Query, Reply, Request, Search, TokenHash};
 use crate::control::{Join, LotId, TickEvents};
@@ -15,7 +15,7 @@ const TOKEN: TokenHash = TokenHash([7; 32]);
 const FANS: u32 = 20;
 
 /// Fan `n` has body `n`.
-fn with_a_steward(venue: Venue) -> State {
+fn with_a_steward(venue: Venue) -> ControlState {
     let join = |body| {
         let (place, role) = Default::default();
         Join { body: BodyId(body), place, elevation: 0, lot: LotId(0), role }
@@ -29,12 +29,12 @@ fn with_a_steward(venue: Venue) -> State {
         ..TickEvents::default()
     };
     let session = |fan: u32| SessionKey { player: PlayerId(fan.into()), id: SessionId(0) };
-    let mut state = State::default();
-    state.apply(&Minutes {
+    let mut state = ControlState::default();
+    state.apply(&ControlEntry {
         tick_events: vec![tick_events.into()],
         sessions: (1..=FANS).map(session).collect(),
         calls: vec![Call::by_operator(0, Action::Appoint { name: "ada".into(), token: TOKEN })],
-        ..Minutes::default()
+        ..ControlEntry::default()
     });
     state
 }
@@ -43,8 +43,8 @@ fn call(id: u64, request: Request) -> Call {
     Call { id: CallId(id), caller: Caller::Steward(TOKEN), request }
 }
 
-fn commit(state: &mut State, call: &Call) -> Result<Reply, CallError> {
-    state.apply(&Minutes { calls: vec![call.clone()], ..Minutes::default() });
+fn commit(state: &mut ControlState, call: &Call) -> Result<Reply, CallError> {
+    state.apply(&ControlEntry { calls: vec![call.clone()], ..ControlEntry::default() });
     state.reply_to(call).expect("it has been logged")
 }
 

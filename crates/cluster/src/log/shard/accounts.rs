@@ -8,10 +8,10 @@ use std::ops::{Index, IndexMut};
 use quayside_world::{BodyId, InputNumber, Tick};
 use rustc_hash::FxHashMap;
 
-use super::ledger::{Age, Ledger};
+use super::answer_window::{Age, AnswerWindow};
 use super::recent::Position;
 use crate::message::Epoch;
-use crate::warm::warm;
+use crate::prefetch::prefetch;
 
 /// How many inputs ahead an account is prefetched: about as many as are handled in one read of main memory.
 const AHEAD: usize = 12;
@@ -19,7 +19,7 @@ const AHEAD: usize = 12;
 #[derive(Debug, Default)]
 #[repr(align(64))]
 pub struct Account {
-    pub ledger: Ledger,
+    pub answer_window: AnswerWindow,
     /// No accepted input is for a later tick.
     pub reach: Tick,
     pub closed: bool,
@@ -41,49 +41,49 @@ const _: () = assert!(size_of::<Account>() == 64, "an account is one line of the
 
 /// Where an account is, for as long as it is open.
 #[derive(Clone, Copy, Debug)]
-pub struct Folio(u32);
+pub struct AccountSlot(u32);
 
 #[derive(Debug, Default)]
 pub struct Accounts {
-    folios: FxHashMap<BodyId, Folio>,
+    account_slots: FxHashMap<BodyId, AccountSlot>,
     accounts: Vec<Account>,
     /// The position of each account's latest input. A pull reads nothing else, so these are kept together.
     latest: Vec<Position>,
-    free: Vec<Folio>,
+    free: Vec<AccountSlot>,
 }
 
 impl Accounts {
     #[inline]
-    pub fn find(&self, body: BodyId) -> Option<Folio> {
-        self.folios.get(&body).copied()
+    pub fn find(&self, body: BodyId) -> Option<AccountSlot> {
+        self.account_slots.get(&body).copied()
     }
 
     #[inline]
-    pub fn find_or_open(&mut self, body: BodyId) -> Folio {
+    pub fn find_or_open(&mut self, body: BodyId) -> AccountSlot {
         self.find(body).unwrap_or_else(|| self.open(body))
     }
 
     #[cold]
-    fn open(&mut self, body: BodyId) -> Folio {
-        let folio = self.free.pop().unwrap_or_else(|| {
+    fn open(&mut self, body: BodyId) -> AccountSlot {
+        let account_slot = self.free.pop().unwrap_or_else(|| {
             self.accounts.push(Account::default());
             self.latest.push(Position::default());
-            Folio(self.accounts.len() as u32 - 1)
+            AccountSlot(self.accounts.len() as u32 - 1)
         });
-        self.folios.insert(body, folio);
-        folio
+        self.account_slots.insert(body, account_slot);
+        account_slot
     }
 
     pub fn forget(&mut self, body: BodyId) {
-        if let Some(folio) = self.folios.remove(&body) {
-            self[folio] = Account::default();
-            self.link(folio, |_| Position::default());
-            self.free.push(folio);
+        if let Some(account_slot) = self.account_slots.remove(&body) {
+            self[account_slot] = Account::default();
+            self.link(account_slot, |_| Position::default());
+            self.free.push(account_slot);
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (BodyId, &Account)> {
-        self.folios.iter().map(|(&body, &folio)| (body, &self[folio]))
+        self.account_slots.iter().map(|(&body, &account_slot)| (body, &self[account_slot]))
     }
 
     #[inline]
@@ -93,32 +93,32 @@ impl Accounts {
 
     /// `push` is given the position of the account's latest input, and gives that of the next.
     #[inline]
-    pub fn link(&mut self, folio: Folio, push: impl FnOnce(Position) -> Position) {
-        let latest = &mut self.latest[folio.0 as usize];
+    pub fn link(&mut self, account_slot: AccountSlot, push: impl FnOnce(Position) -> Position) {
+        let latest = &mut self.latest[account_slot.0 as usize];
         *latest = push(*latest);
     }
 
     /// Prefetches one of the accounts that are `coming`, and the latest page of answers of a nearer one.
     #[inline]
-    pub fn warm(&self, coming: &[Folio]) {
-        let account = |ahead: usize| coming.get(ahead).map(|&folio| &self[folio]);
-        account(2 * AHEAD).into_iter().for_each(warm);
-        account(AHEAD).into_iter().for_each(|account| account.ledger.warm());
+    pub fn prefetch(&self, coming: &[AccountSlot]) {
+        let account = |ahead: usize| coming.get(ahead).map(|&account_slot| &self[account_slot]);
+        account(2 * AHEAD).into_iter().for_each(prefetch);
+        account(AHEAD).into_iter().for_each(|account| account.answer_window.prefetch());
     }
 }
 
-impl Index<Folio> for Accounts {
+impl Index<AccountSlot> for Accounts {
     type Output = Account;
 
     #[inline]
-    fn index(&self, folio: Folio) -> &Account {
-        &self.accounts[folio.0 as usize]
+    fn index(&self, account_slot: AccountSlot) -> &Account {
+        &self.accounts[account_slot.0 as usize]
     }
 }
 
-impl IndexMut<Folio> for Accounts {
+impl IndexMut<AccountSlot> for Accounts {
     #[inline]
-    fn index_mut(&mut self, folio: Folio) -> &mut Account {
-        &mut self.accounts[folio.0 as usize]
+    fn index_mut(&mut self, account_slot: AccountSlot) -> &mut Account {
+        &mut self.accounts[account_slot.0 as usize]
     }
 }

@@ -8,16 +8,16 @@ use serde::{Deserialize, Serialize};
 /// Kept as runs of this shard's ids. Every gap between two runs holds a body that is still here, so it
 /// never takes more room than the crowd does, however many have come and gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Closed {
+pub struct ClosedBodies {
     /// Between one of this shard's ids and its next.
     stride: u32,
     /// The first id of each run, with its last.
     runs: BTreeMap<u32, u32>,
 }
 
-impl Closed {
-    pub fn new(shards: u8) -> Closed {
-        Closed { stride: shards.into(), runs: BTreeMap::new() }
+impl ClosedBodies {
+    pub fn new(shards: u8) -> ClosedBodies {
+        ClosedBodies { stride: shards.into(), runs: BTreeMap::new() }
     }
 
     pub fn contains(&self, body: BodyId) -> bool {
@@ -43,7 +43,7 @@ mod tests {
         let mut bodies: Vec<_> = (0..3000).map(|nth| BodyId(2 + 5 * nth)).collect();
         fastrand::Rng::with_seed(1).shuffle(&mut bodies);
         let (staying, left) = bodies.split_at(7);
-        let mut closed = Closed::new(5);
+        let mut closed = ClosedBodies::new(5);
         left.iter().chain(left).for_each(|&body| closed.insert(body));
 
         assert!(left.iter().all(|&body| closed.contains(body)));

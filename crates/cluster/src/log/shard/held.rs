@@ -12,11 +12,11 @@ use crate::message::Submitted;
 const MOST_HELD: usize = 1 << 16;
 
 #[derive(Debug, Default)]
-pub struct Held {
+pub struct LateCopies {
     copies: BTreeMap<(Tick, Address, BodyId, InputNumber), Submitted>,
 }
 
-impl Held {
+impl LateCopies {
     pub fn hold(&mut self, gate: Address, copy: Submitted) {
         if self.copies.len() < MOST_HELD {
             self.copies.insert((copy.tick, gate, copy.input.body, copy.input.number), copy);

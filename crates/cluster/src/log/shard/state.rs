@@ -7,10 +7,10 @@ use quayside_world::{BodyId, Input, InputNumber, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::SUMMARY_EVERY;
-use super::accounts::{Account, Accounts, Fence, Folio};
+use super::accounts::{Account, AccountSlot, Accounts, Fence};
+use super::answer_window::Age;
 use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
-use super::closed::Closed;
-use super::ledger::Age;
+use super::closed::ClosedBodies;
 use super::recent::Recent;
 use crate::log::bookmarks::Bookmarks;
 use crate::log::{Entry, LogSnapshot, decode, encode};
@@ -32,7 +32,7 @@ pub struct Summary {
     /// The last tick that had been sealed or had an input.
     reach: Tick,
     accounts: Vec<AccountSummary>,
-    closed: Closed,
+    closed: ClosedBodies,
     fences: BTreeMap<BodyId, Fence>,
 }
 
@@ -64,7 +64,7 @@ impl Summary {
             active: false,
         };
         let accounts = highest.into_iter().map(at_rest).collect();
-        let mut summary = Summary { sealed, reach: sealed, accounts, ..State::new(shards).summary() };
+        let mut summary = Summary { sealed, reach: sealed, accounts, ..ShardState::new(shards).summary() };
         gone.for_each(|body| summary.closed.insert(body));
         summary
     }
@@ -83,13 +83,13 @@ impl Summary {
 }
 
 #[derive(Debug)]
-pub struct State {
+pub struct ShardState {
     pub applied: LogIndex,
     pub sealed: Tick,
     age: Age,
     reach: Tick,
     pub accounts: Accounts,
-    closed: Closed,
+    closed: ClosedBodies,
     /// Only of bodies that have been taken over, and have an account.
     fences: BTreeMap<BodyId, Fence>,
     recent: Recent,
@@ -102,15 +102,15 @@ pub struct State {
     summary_is_due: bool,
 }
 
-impl State {
-    pub fn new(shards: u8) -> State {
-        State {
+impl ShardState {
+    pub fn new(shards: u8) -> ShardState {
+        ShardState {
             applied: LogIndex(0),
             sealed: Tick::OPENING,
             age: Age(0),
             reach: Tick::OPENING,
             accounts: Accounts::default(),
-            closed: Closed::new(shards),
+            closed: ClosedBodies::new(shards),
             fences: BTreeMap::new(),
             recent: Recent::default(),
             in_memory_from: Tick::OPENING,
@@ -120,16 +120,17 @@ impl State {
         }
     }
 
-    pub fn restore(snapshot: &LogSnapshot) -> State {
+    pub fn restore(snapshot: &LogSnapshot) -> ShardState {
         let Summary { sealed, age, reach, accounts: summaries, closed, fences } = decode(&snapshot.summary);
         let mut accounts = Accounts::default();
         for AccountSummary { body, highest, reach_before, touched_before, active } in summaries {
-            let (folio, closed) = (accounts.find_or_open(body), closed.contains(body));
+            let (account_slot, closed) = (accounts.find_or_open(body), closed.contains(body));
             let (reach, touched) = (reach - reach_before, Age(age.0 - touched_before));
-            accounts[folio] = Account { reach, closed, active, touched, ..Account::default() };
-            (accounts[folio].ledger.highest, accounts[folio].ledger.floor) = (highest, highest);
+            accounts[account_slot] = Account { reach, closed, active, touched, ..Account::default() };
+            (accounts[account_slot].answer_window.highest, accounts[account_slot].answer_window.floor) =
+                (highest, highest);
         }
-        State {
+        ShardState {
             applied: LogIndex(snapshot.index),
             sealed,
             age,
@@ -146,7 +147,7 @@ impl State {
     }
 
     pub fn account(&self, body: BodyId) -> Option<&Account> {
-        self.accounts.find(body).map(|folio| &self.accounts[folio])
+        self.accounts.find(body).map(|account_slot| &self.accounts[account_slot])
     }
 
     #[inline]
@@ -163,21 +164,21 @@ impl State {
         let batch = Batch::of(entry);
         self.applied = LogIndex(entry.index);
         let inputs = batch.accepted.iter().flat_map(|(_, inputs)| inputs.iter());
-        let folios: Vec<_> = inputs.map(|input| self.open(input.body)).collect();
-        let mut coming = &folios[..];
+        let account_slots: Vec<_> = inputs.map(|input| self.open(input.body)).collect();
+        let mut coming = &account_slots[..];
         for (tick, inputs) in &batch.accepted {
             self.accept(*tick, inputs, coming);
             coming = &coming[inputs.len()..];
         }
         for &(body, number, refusal) in &batch.refused {
-            let folio = self.open(body);
-            self.accounts[folio].ledger.refuse(number, refusal, (self.sealed, self.age));
-            self.accounts[folio].touched = self.age;
+            let account_slot = self.open(body);
+            self.accounts[account_slot].answer_window.refuse(number, refusal, (self.sealed, self.age));
+            self.accounts[account_slot].touched = self.age;
         }
         for &body in &batch.closed {
             if !self.closed.contains(body) {
-                let folio = self.accounts.find_or_open(body);
-                (self.accounts[folio].closed, self.accounts[folio].touched) = (true, self.age);
+                let account_slot = self.accounts.find_or_open(body);
+                (self.accounts[account_slot].closed, self.accounts[account_slot].touched) = (true, self.age);
                 self.closed.insert(body);
             }
         }
@@ -200,48 +201,48 @@ impl State {
     /// A refusal may have been on its way while a closed account was forgotten. The account that it opens is
     /// closed too, and knows nothing of any other number.
     #[inline]
-    fn open(&mut self, body: BodyId) -> Folio {
+    fn open(&mut self, body: BodyId) -> AccountSlot {
         self.accounts.find(body).unwrap_or_else(|| {
-            let folio = self.accounts.find_or_open(body);
+            let account_slot = self.accounts.find_or_open(body);
             if self.closed.contains(body) {
-                let account = &mut self.accounts[folio];
-                (account.ledger.highest, account.ledger.floor) =
+                let account = &mut self.accounts[account_slot];
+                (account.answer_window.highest, account.answer_window.floor) =
                     (InputNumber(u32::MAX), InputNumber(u32::MAX));
                 account.closed = true;
             }
-            folio
+            account_slot
         })
     }
 
-    /// `folios` are those of `inputs`, and then of the rest of their batch.
-    fn accept(&mut self, tick: Tick, inputs: &[Input], folios: &[Folio]) {
+    /// `account_slots` are those of `inputs`, and then of the rest of their batch.
+    fn accept(&mut self, tick: Tick, inputs: &[Input], account_slots: &[AccountSlot]) {
         assert!(tick > self.sealed, "an input was accepted for a sealed tick");
         self.reach = self.reach.max(tick);
         self.bookmarks.note(tick, self.applied.0);
         self.recent.expect(self.applied, tick, inputs.len());
         for (nth, &input) in inputs.iter().enumerate() {
-            self.accounts.warm(&folios[nth..]);
-            let account = &mut self.accounts[folios[nth]];
+            self.accounts.prefetch(&account_slots[nth..]);
+            let account = &mut self.accounts[account_slots[nth]];
             assert!(!account.closed, "an input was accepted for a body that has left");
             if input.is_lapse() {
                 account.active &= tick <= account.reach;
             } else {
                 // The highest number holds. A lower one may too, if all above it were refused.
-                let may_hold_on = account.active && input.number < account.ledger.highest;
+                let may_hold_on = account.active && input.number < account.answer_window.highest;
                 account.active = input.intent.is_active() || may_hold_on;
-                account.ledger.accept(input.number, tick, (self.sealed, self.age));
+                account.answer_window.accept(input.number, tick, (self.sealed, self.age));
             }
             account.reach = account.reach.max(tick);
             account.touched = self.age;
-            self.accounts.link(folios[nth], |latest| self.recent.push(tick, input, latest));
+            self.accounts.link(account_slots[nth], |latest| self.recent.push(tick, input, latest));
         }
     }
 
     fn raise_fence(&mut self, body: BodyId, epoch: Epoch) {
         let before = self.fence(body);
         if epoch > before.epoch && !self.closed.contains(body) {
-            let folio = self.accounts.find_or_open(body);
-            let used = self.accounts[folio].ledger.highest.max(before.last_input);
+            let account_slot = self.accounts.find_or_open(body);
+            let used = self.accounts[account_slot].answer_window.highest.max(before.last_input);
             let last_input = InputNumber(used.0.saturating_add(NUMBERS_BETWEEN_SESSIONS));
             self.fences.insert(body, Fence { epoch, last_input });
         }
@@ -254,10 +255,10 @@ impl State {
     }
 
     fn summary(&self) -> Summary {
-        let &State { sealed, age, reach, .. } = self;
+        let &ShardState { sealed, age, reach, .. } = self;
         let summarise = |(body, account): (BodyId, &Account)| AccountSummary {
             body,
-            highest: account.ledger.highest,
+            highest: account.answer_window.highest,
             reach_before: reach.since(account.reach),
             touched_before: age.0 - account.touched.0,
             active: account.active,
@@ -273,8 +274,8 @@ impl State {
         while let Some((_, snapshot)) = self.summaries.pop_front_if(|(age, _)| is_old(*age)) {
             let summary: Summary = decode(&snapshot.summary);
             for AccountSummary { body, highest, .. } in summary.accounts {
-                if let Some(folio) = self.accounts.find(body) {
-                    self.accounts[folio].ledger.forget(summary.age, highest);
+                if let Some(account_slot) = self.accounts.find(body) {
+                    self.accounts[account_slot].answer_window.forget(summary.age, highest);
                 }
             }
             self.bookmarks.offer_snapshot(summary.reach, snapshot);

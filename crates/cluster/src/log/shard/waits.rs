@@ -1,5 +1,5 @@
 //! How long a shard's leader has had nothing to seal. Refusals go on coming meanwhile, and answers have to age
-//! without seals, or the ledgers would fill.
+//! without seals, or the answer windows would fill.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use quayside_wire::{TICK, Time};
 
 /// A shorter wait is made up for by seals that catch up, which age the answers themselves.
 const COUNTED_AFTER: Duration = Duration::from_secs(4);
-/// So a clock that jumps makes no answer old before its time. Those who send so seldom fill no ledger.
+/// So a clock that jumps makes no answer old before its time. Those who send so seldom fill no answer window.
 const MOST_TICKS_IN_A_BATCH: u32 = 3;
 
 #[derive(Debug, Default)]

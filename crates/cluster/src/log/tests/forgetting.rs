@@ -94,7 +94,7 @@ fn a_replica_that_has_restarted_accepts_no_input_of_a_body_that_left() {
     }
 }
 
-/// No tick is sealed meanwhile, and each refusal takes a place in a page of the ledger.
+/// No tick is sealed meanwhile, and each refusal takes a place in a page of the answer window.
 #[test]
 fn a_player_who_plays_on_while_the_venue_waits_is_answered_then_and_afterwards() {
     let mut rig = Rig::small(1);

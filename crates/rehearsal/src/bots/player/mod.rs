@@ -16,10 +16,10 @@ use quayside_world::{PlayerRole, TICKS_PER_SECOND};
 
 use super::link::EmulatedLink;
 use super::mind::Mind;
+use super::prefetch::{prefetch, prefetch_after, prefetch_line};
 use super::role::Role;
 use super::switchboard::{Hookup, Switchboard};
 use super::troupe::Backstage;
-use super::warm::{warm, warm_after, warm_line};
 use super::watch::{Attention, Watch, Witness};
 use super::wheel::Slot;
 use crate::record::{Exact, mix};
@@ -206,35 +206,35 @@ impl Player {
         self.moment(time.0.saturating_sub(self.first_moment.0) * TICKS_PER_SECOND / 1_000_000 + 1)
     }
 
-    pub fn warm_for_tick(&self) {
-        self.witness.iter().for_each(Witness::warm_for_acting);
+    pub fn prefetch_for_tick(&self) {
+        self.witness.iter().for_each(Witness::prefetch_for_acting);
         let unanswered = self.session.unanswered_inputs().take(24);
-        unanswered.inspect(|input| warm_line(*input)).last().into_iter().for_each(warm_after);
+        unanswered.inspect(|input| prefetch_line(*input)).last().into_iter().for_each(prefetch_after);
     }
 
     /// Prefetches the parts of it that a packet from the socket touches.
-    pub fn warm_ears(&self) {
-        warm(&self.witness);
-        warm(&self.link);
+    pub fn prefetch_for_receiving(&self) {
+        prefetch(&self.witness);
+        prefetch(&self.link);
         [&self.first_moment, &self.attendance.last_frame, &self.attendance.ban_due]
             .into_iter()
-            .for_each(warm_line);
-        warm_line(&self.attendance.outage);
-        warm_line(&self.held);
+            .for_each(prefetch_line);
+        prefetch_line(&self.attendance.outage);
+        prefetch_line(&self.held);
     }
 
-    pub fn warm_for_traffic(&self) {
-        self.witness.iter().for_each(Witness::warm_for_frame);
+    pub fn prefetch_for_traffic(&self) {
+        self.witness.iter().for_each(Witness::prefetch_for_frame);
     }
 
     /// The same for a packet to the socket.
-    pub fn warm_mouth(&self) {
-        warm(&self.witness);
-        warm_line(&self.held);
+    pub fn prefetch_for_transmitting(&self) {
+        prefetch(&self.witness);
+        prefetch_line(&self.held);
     }
 
-    pub fn warm_for_sending(&self) {
-        self.witness.iter().for_each(|witness| witness.ledger.warm_for_sending());
+    pub fn prefetch_for_sending(&self) {
+        self.witness.iter().for_each(|witness| witness.ledger.prefetch_for_sending());
     }
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.

@@ -8,7 +8,7 @@ use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 
 use super::{Watch, millis_between};
-use crate::bots::warm::{warm_after, warm_line};
+use crate::bots::prefetch::{prefetch_after, prefetch_line};
 use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
 
 /// An answered input is kept, to compare later answers with, until the player is this many past resending it.
@@ -172,22 +172,22 @@ impl Ledger {
 
     /// The entries that are about to be shown or answered, whatever the player's delay.
     #[inline]
-    pub fn warm_for_answers(&self) {
-        [0, 2, 4, 6].into_iter().for_each(|back| self.warm_entry(self.arrived.wrapping_sub(back)));
+    pub fn prefetch_for_answers(&self) {
+        [0, 2, 4, 6].into_iter().for_each(|back| self.prefetch_entry(self.arrived.wrapping_sub(back)));
     }
 
     #[inline]
-    pub fn warm_for_sending(&self) {
-        [1, 2].into_iter().for_each(|on| self.warm_entry(self.arrived.wrapping_add(on)));
+    pub fn prefetch_for_sending(&self) {
+        [1, 2].into_iter().for_each(|on| self.prefetch_entry(self.arrived.wrapping_add(on)));
     }
 
     #[inline]
-    fn warm_entry(&self, number: u32) {
-        self.entries.get(number.wrapping_sub(self.first) as usize).into_iter().for_each(warm_line);
+    fn prefetch_entry(&self, number: u32) {
+        self.entries.get(number.wrapping_sub(self.first) as usize).into_iter().for_each(prefetch_line);
     }
 
-    pub fn warm_for_making(&self) {
-        self.entries.back().into_iter().for_each(warm_after);
+    pub fn prefetch_for_making(&self) {
+        self.entries.back().into_iter().for_each(prefetch_after);
     }
 
     pub fn made(&mut self, now: Time, input: Stamped, band: Band, lead: Lead, watch: &mut Watch) {

@@ -6,7 +6,7 @@
 use quayside_wire::Time;
 use quayside_world::{Place, Tick};
 
-use crate::bots::warm::{warm, warm_line};
+use crate::bots::prefetch::{prefetch, prefetch_line};
 
 /// About a second.
 const TICKS: u64 = 32;
@@ -44,15 +44,15 @@ impl Sight {
     }
 
     /// Where the next provisional place goes, and the one that the next final place is held against.
-    pub fn warm_for_frame(&self, last_final: Tick) {
+    pub fn prefetch_for_frame(&self, last_final: Tick) {
         [self.newest, last_final]
             .into_iter()
-            .for_each(|tick| warm(&self.ring[(tick.next().0 % TICKS) as usize]));
+            .for_each(|tick| prefetch(&self.ring[(tick.next().0 % TICKS) as usize]));
     }
 
-    pub fn warm_for_steering(&self) {
+    pub fn prefetch_for_steering(&self) {
         let known = self.known.map_or(self.newest, |(tick, _)| tick).max(self.newest - TICKS);
-        (known.0 + 1..self.newest.0 + 1).for_each(|tick| warm_line(&self.ring[(tick % TICKS) as usize]));
+        (known.0 + 1..self.newest.0 + 1).for_each(|tick| prefetch_line(&self.ring[(tick % TICKS) as usize]));
     }
 
     pub fn first_place_in(&self, tick: Tick) -> Option<Place> {

@@ -98,14 +98,14 @@ impl Witness {
         Some(self.last_final).filter(|&tick| tick > Tick::OPENING)
     }
 
-    pub fn warm_for_frame(&self) {
-        self.sight.warm_for_frame(self.last_final);
-        self.ledger.warm_for_answers();
+    pub fn prefetch_for_frame(&self) {
+        self.sight.prefetch_for_frame(self.last_final);
+        self.ledger.prefetch_for_answers();
     }
 
-    pub fn warm_for_acting(&self) {
-        self.sight.warm_for_steering();
-        self.ledger.warm_for_making();
+    pub fn prefetch_for_acting(&self) {
+        self.sight.prefetch_for_steering();
+        self.ledger.prefetch_for_making();
     }
 
     /// Traffic goes by arrival: bots that fall behind read several seconds of it in one.

@@ -14,7 +14,7 @@ use crate::address::ReplicaId;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::message::Fitness;
-use crate::timeouts::{FIRST_STANDS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
+use crate::timeouts::{FIRST_CAMPAIGNS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
 use crate::{Address, Event, Outbox};
 
 /// Each replica campaigns this much later than the one before it in the order.
@@ -201,8 +201,8 @@ impl Consensus {
             election.last_leader.map_or(election.preferred_leader, |last| self.layout.replica_after(last));
         let place = u32::from((self.me.0 + replicas - first.0) % replicas);
         let wait = match election.ballots {
-            0 if self.raft.term() == 0 => FIRST_STANDS_AFTER + FIRST_ELECTION_STAGGER * place,
-            0 => FIRST_STANDS_AFTER + STAGGER * place,
+            0 if self.raft.term() == 0 => FIRST_CAMPAIGNS_AFTER + FIRST_ELECTION_STAGGER * place,
+            0 => FIRST_CAMPAIGNS_AFTER + STAGGER * place,
             ballots => (ELECTION_TIMEOUT + STAGGER * place) * (1 << (ballots - 1).min(3)),
         };
         let delay = if election.draining || self.is_slower_than_another() {

@@ -3,7 +3,7 @@
 //!
 //! A disk cannot tell that it is old, so at every start a replica may have forgotten two kinds of promise.
 //! *I follow no earlier term*: so it hears nothing of Raft until witnesses have told it their terms. *I hold this
-//! entry*: so it neither votes nor stands until its log is as good as the best of theirs.
+//! entry*: so it neither votes nor campaigns until its log is as good as the best of theirs.
 
 use crate::address::ReplicaId;
 use crate::message::{Incarnation, LogEnd, RecoveryReport};

@@ -51,7 +51,7 @@ pub struct Bounds {
     pub most_old_disks: usize,
     pub terms: u8,
     pub proposals: u8,
-    pub may_stand: &'static [u8],
+    pub may_campaign: &'static [u8],
     /// The followers that count acknowledgements, as the leader does.
     pub counting: &'static [u8],
     pub delays: u8,
@@ -83,7 +83,7 @@ pub enum Step {
     Meet(u8, u8),
     Sync(u8),
     Propose(u8),
-    Stand(u8),
+    Campaign(u8),
     Restart { replica: u8, fault: Fault, nonce: u64 },
 }
 
@@ -168,7 +168,7 @@ impl<R: Rules> Group<R> {
         let mut offer = |body: Body| {
             let is_status = matches!(body, Body::Status(_));
             let is_within_bounds = match body {
-                Body::TimeoutNow { term } => term < bounds.terms && bounds.may_stand.contains(&to.me),
+                Body::TimeoutNow { term } => term < bounds.terms && bounds.may_campaign.contains(&to.me),
                 Body::Acknowledge { .. } => to.role == Role::Leader || bounds.counting.contains(&to.me),
                 _ => true,
             };
@@ -250,9 +250,9 @@ impl<R: Rules> Model for Group<R> {
             });
             others.for_each(|other| self.messages(state, node, other, steps));
             let (leads, has_term_left) = (node.role == Role::Leader, node.memory.term < bounds.terms);
-            let may_stand =
-                node.is_trusted() && !leads && has_term_left && bounds.may_stand.contains(&node.me);
-            steps.extend(may_stand.then_some(Step::Stand(node.me)));
+            let may_campaign =
+                node.is_trusted() && !leads && has_term_left && bounds.may_campaign.contains(&node.me);
+            steps.extend(may_campaign.then_some(Step::Campaign(node.me)));
             steps.extend((leads && state.proposals < bounds.proposals).then_some(Step::Propose(node.me)));
             steps.extend((!node.is_synced()).then_some(Step::Sync(node.me)));
         }
@@ -275,7 +275,7 @@ impl<R: Rules> Model for Group<R> {
             }
             Step::Meet(one, other) => self.meet(&mut state, one, other),
             Step::Sync(replica) => self.change(&mut state, replica, Node::sync),
-            Step::Stand(replica) => self.change(&mut state, replica, Node::stand),
+            Step::Campaign(replica) => self.change(&mut state, replica, Node::campaign),
             Step::Propose(replica) => {
                 state.proposals += 1;
                 self.change(&mut state, replica, Node::propose);

@@ -38,7 +38,7 @@ fn group_of(replicas: u8) -> Bounds {
         most_old_disks: usize::from(replicas / 2),
         terms: 1,
         proposals: 0,
-        may_stand: &[],
+        may_campaign: &[],
         counting: &[],
         delays: 0,
         delayed_from: ANYONE,
@@ -51,9 +51,9 @@ fn group_of(replicas: u8) -> Bounds {
     }
 }
 
-/// Anybody may stand or be handed the lead, and every follower counts acknowledgements.
+/// Anybody may campaign or be handed the lead, and every follower counts acknowledgements.
 fn lively(replicas: u8, terms: u8, proposals: u8) -> Bounds {
-    Bounds { terms, proposals, may_stand: ANYONE, counting: ANYONE, ..group_of(replicas) }
+    Bounds { terms, proposals, may_campaign: ANYONE, counting: ANYONE, ..group_of(replicas) }
 }
 
 /// Prints the way to the first broken property, if there is one, and returns its name.
@@ -171,7 +171,7 @@ fn an_acknowledgement_of_an_earlier_term_must_not_count() {
         delays: 1,
         delayed_from: &[1],
         delayed_to: &[4],
-        may_stand: &[2],
+        may_campaign: &[2],
         counting: &[4],
         holders: 1,
         cut: &[(0, 2), (0, 3), (0, 4), (1, 2), (1, 3)],
@@ -184,7 +184,7 @@ fn an_acknowledgement_of_an_earlier_term_must_not_count() {
 /// It takes four terms, which is more than a search can exhaust. So this one way is walked.
 #[test]
 fn nor_must_it_in_a_group_of_three() {
-    use Step::{Arrive, Delay, Propose, Send, Stand, Sync};
+    use Step::{Arrive, Campaign, Delay, Propose, Send, Sync};
     let ask = |from, to, term, (last, index)| {
         Send(from, to, Body::AskVote { term, last: LogEnd { term: last, index } })
     };
@@ -194,10 +194,10 @@ fn nor_must_it_in_a_group_of_three() {
     };
     let terms = [
         vec![Propose(0), Sync(0)],
-        vec![Stand(1), ask(1, 0, 2, (0, 0)), ask(1, 2, 2, (0, 0)), vote(1, 2), Propose(1), Sync(1)],
-        vec![Stand(0), ask(0, 1, 3, (1, 2)), ask(0, 2, 3, (1, 2)), vote(0, 3), append(0, 2, 3, [1, 1])],
+        vec![Campaign(1), ask(1, 0, 2, (0, 0)), ask(1, 2, 2, (0, 0)), vote(1, 2), Propose(1), Sync(1)],
+        vec![Campaign(0), ask(0, 1, 3, (1, 2)), ask(0, 2, 3, (1, 2)), vote(0, 3), append(0, 2, 3, [1, 1])],
         vec![Delay(2, 0, Body::Acknowledge { term: 3, index: 2 })],
-        vec![Stand(1), ask(1, 2, 4, (2, 1)), vote(1, 4), Propose(1), append(1, 0, 4, [2, 4]), Arrive(0)],
+        vec![Campaign(1), ask(1, 2, 4, (2, 1)), vote(1, 4), Propose(1), append(1, 0, 4, [2, 4]), Arrive(0)],
     ];
     for (flaw, is_saved) in [(Some(Flaw::EarlierTermCounts), false), (None, true)] {
         let group = Group::<Recovery>(Bounds { holders: 1, delays: 1, flaw, ..lively(3, 4, 3) }, PhantomData);
@@ -216,7 +216,7 @@ fn nor_must_it_in_a_group_of_three() {
 fn a_replica_that_drops_entries_for_a_witness_s_must_leave_its_term() {
     let restarts = vec![Restart(&[2], &[Crash], &[Higher])];
     let bounds =
-        Bounds { restarts, holders: 1, meets: true, counting: &[], may_stand: &[0, 1], ..lively(3, 3, 1) };
+        Bounds { restarts, holders: 1, meets: true, counting: &[], may_campaign: &[0, 1], ..lively(3, 3, 1) };
     assert_eq!(with(Flaw::DropsEntriesWithinATerm, bounds.clone()), Some(MATCHES));
     assert_safe(bounds);
 }
@@ -230,8 +230,14 @@ fn three_survive_any_one_restart_amid_an_election() {
 #[test]
 fn two_of_three_that_are_wiped_at_once_stop_rather_than_forget() {
     let restarts = [&[1], &[0]].map(|victim| Restart(victim, &[Wipe], &[Lower])).into();
-    let bounds =
-        Bounds { restarts, most_old_disks: 2, holders: 2, meets: true, may_stand: &[2], ..lively(3, 2, 1) };
+    let bounds = Bounds {
+        restarts,
+        most_old_disks: 2,
+        holders: 2,
+        meets: true,
+        may_campaign: &[2],
+        ..lively(3, 2, 1)
+    };
     assert_eq!(breach::<OldRules>(bounds.clone()), Some(SAVED));
     assert_safe(bounds);
 }
@@ -275,7 +281,7 @@ fn wide_three_survive_any_one_restart_and_any_one_delayed_message() {
 #[ignore = "takes minutes"]
 fn wide_five_survive_a_wiped_voter() {
     let restarts = vec![Restart(&[2], &[Wipe], &[Lower])];
-    assert_safe(Bounds { restarts, may_stand: &[1], counting: &[], holders: 1, ..lively(5, 2, 0) });
+    assert_safe(Bounds { restarts, may_campaign: &[1], counting: &[], holders: 1, ..lively(5, 2, 0) });
 }
 
 #[test]

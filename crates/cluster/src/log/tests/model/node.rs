@@ -156,7 +156,7 @@ impl<R: Rules> Node<R> {
         }
     }
 
-    pub fn stand(&mut self) {
+    pub fn campaign(&mut self) {
         self.follow(self.memory.term + 1);
         (self.memory.vote, self.role) = (Some(self.me), Role::Candidate(1 << self.me));
     }
@@ -214,7 +214,7 @@ impl<R: Rules> Node<R> {
                     }
                 }
             }
-            Body::TimeoutNow { term } if term == self.memory.term && self.is_trusted() => self.stand(),
+            Body::TimeoutNow { term } if term == self.memory.term && self.is_trusted() => self.campaign(),
             _ => {}
         }
     }

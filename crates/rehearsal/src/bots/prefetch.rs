@@ -6,19 +6,19 @@
 
 use std::ptr;
 
-pub use quayside_cluster::warm::warm;
+pub use quayside_cluster::prefetch::prefetch;
 
 use super::player::Player;
 
-/// Like [`warm`], for the item after `last` in its buffer, which is where the next will most likely go.
+/// Like [`prefetch`], for the item after `last` in its buffer, which is where the next will most likely go.
 #[inline]
-pub fn warm_after<T>(last: &T) {
+pub fn prefetch_after<T>(last: &T) {
     branches::prefetch_read_data::<u8, 1>(ptr::from_ref(last).wrapping_add(2).cast::<u8>().wrapping_sub(1));
 }
 
-/// Like [`warm`], for only the line in which `value` starts.
+/// Like [`prefetch`], for only the line in which `value` starts.
 #[inline]
-pub fn warm_line<T>(value: &T) {
+pub fn prefetch_line<T>(value: &T) {
     branches::prefetch_read_data::<T, 0>(value);
 }
 
@@ -26,7 +26,7 @@ pub fn warm_line<T>(value: &T) {
 /// ahead, and `deeper` what a nearer one points to. A read of main memory takes as long as the work on `AHEAD`
 /// players.
 #[inline]
-pub fn warm_ahead<'a, const AHEAD: usize>(
+pub fn prefetch_ahead<'a, const AHEAD: usize>(
     nth: usize,
     player: impl Fn(usize) -> Option<&'a Player>,
     first: impl Fn(&Player),

@@ -14,7 +14,7 @@ use super::joins::{JoinQueue, Joiner};
 use super::presence::Presence;
 use super::seats::Seats;
 use super::sessions::is_id_available;
-use super::state::{Departure, Minutes, State};
+use super::state::{ControlEntry, ControlState, Departure};
 use crate::address::Group;
 use crate::control::{Join, TickEvents};
 use crate::finality::HORIZON;
@@ -41,7 +41,7 @@ const BESIDE: i32 = units(1.5);
 type Asker = (SessionKey, Address);
 
 #[derive(Debug, Default)]
-pub struct Door {
+pub struct SessionManager {
     pub landings: Landings,
     joins: JoinQueue,
     presence: Presence,
@@ -64,13 +64,13 @@ pub struct Door {
     replies: BTreeMap<Address, SessionReply>,
 }
 
-impl Door {
+impl SessionManager {
     pub fn hear_session_request(
         &mut self,
         now: Time,
         gate: Address,
         mut session_request: SessionRequest,
-        state: &State,
+        state: &ControlState,
     ) {
         self.gates.insert(gate);
         self.presence.hear_a_gate();
@@ -105,7 +105,7 @@ impl Door {
     }
 
     /// Returns false if the log has no record of the session.
-    fn answer(&mut self, asker @ (session, gate): Asker, state: &State) -> bool {
+    fn answer(&mut self, asker @ (session, gate): Asker, state: &ControlState) -> bool {
         if let Some(body) = state.body_of(session) {
             self.presence.name(body);
             if state.members[&body].epoch == Epoch(0) {
@@ -119,7 +119,7 @@ impl Door {
         state.past.end_of(session).or(ban).map(|end| self.tell_end(asker, end)).is_some()
     }
 
-    fn answer_soon(&mut self, asker: Asker, state: &State) {
+    fn answer_soon(&mut self, asker: Asker, state: &ControlState) {
         if !self.answer(asker, state) {
             self.answer_later(asker);
         }
@@ -136,7 +136,7 @@ impl Door {
     }
 
     /// Decides who begins to leave after the next tick, and returns the bodies that go in it, by id.
-    pub fn dismiss(&mut self, state: &State, minutes: &mut Minutes) -> Vec<BodyId> {
+    pub fn dismiss(&mut self, state: &ControlState, control_entry: &mut ControlEntry) -> Vec<BodyId> {
         let mut leaving = BTreeMap::new();
         leaving.extend(self.presence.sweep(state).into_iter().map(|body| (body, Departure::ShownOut)));
         leaving
@@ -145,7 +145,7 @@ impl Door {
         let is_current = |(body, epoch): &_| state.members.get(body).is_some_and(|it| it.epoch == *epoch);
         let asked = std::mem::take(&mut self.leaves).into_iter().filter(is_current);
         leaving.extend(asked.map(|(body, _)| (body, Departure::Left)));
-        minutes.leaving = leaving;
+        control_entry.leaving = leaving;
         self.in_flight = std::mem::take(&mut self.askers);
 
         self.closed.retain(|body, _| state.leaving.contains(body));
@@ -155,12 +155,12 @@ impl Door {
         gone
     }
 
-    /// Decides the joins and takeovers of the next tick. It follows [`Door::dismiss`].
+    /// Decides the joins and takeovers of the next tick. It follows [`SessionManager::dismiss`].
     pub fn admit(
         &mut self,
-        state: &State,
+        state: &ControlState,
         capacity: u32,
-        minutes: &mut Minutes,
+        control_entry: &mut ControlEntry,
         tick_events: &mut TickEvents,
     ) {
         let (tick, cluster_state) = (state.sealed.next(), state.open_cluster_state());
@@ -168,7 +168,7 @@ impl Door {
         if tick.0 <= HORIZON || cluster_state.assignment.by_lot.is_empty() {
             return;
         }
-        let mut dealer = Dealer::new(state, &mut self.landings);
+        let mut allocator = PlaceAllocator::new(state, &mut self.landings);
         let mut decided = FxHashSet::default();
         self.joins.decide(|joiner| {
             let Joiner { session, ref area, ref profile, ref gates, crowded, beside, .. } = *joiner;
@@ -180,7 +180,7 @@ impl Door {
                 _ if state.bans.has(session.player) => None,
                 _ if !decided.insert(session.player) => return false,
                 // They get a new body once the old one has gone.
-                Some(body) if state.leaving.contains(body) || minutes.leaving.contains_key(body) => {
+                Some(body) if state.leaving.contains(body) || control_entry.leaving.contains_key(body) => {
                     return false;
                 }
                 Some(&body) => {
@@ -188,10 +188,10 @@ impl Door {
                     self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
                     // A body has one role for life.
                     if state.role_of(body) != profile.role {
-                        minutes.leaving.insert(body, Departure::NewRole);
+                        control_entry.leaving.insert(body, Departure::NewRole);
                         return false;
                     }
-                    minutes.takeovers.push((body, session.id));
+                    control_entry.takeovers.push((body, session.id));
                     None
                 }
                 None if cluster_state.closed => Some(Turnaway::Closed),
@@ -200,11 +200,11 @@ impl Door {
                 None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
                 None if cluster_state.overloaded || crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
-                None => match dealer.deal_beside(beside, area, BodyId(id as u32), profile.role) {
+                None => match allocator.deal_beside(beside, area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.
                     Ok(None) => return false,
                     Ok(Some(join)) => {
-                        minutes.sessions.push(session);
+                        control_entry.sessions.push(session);
                         profiles
                             .extend((*profile != Profile::default()).then(|| (join.body, profile.clone())));
                         joins.push(join);
@@ -213,16 +213,16 @@ impl Door {
                     Err(turnaway) => Some(turnaway),
                 },
             };
-            minutes.turned_away.extend(turnaway.map(|why| (session, why)));
+            control_entry.turned_away.extend(turnaway.map(|why| (session, why)));
             self.in_flight.extend(gates.iter().map(|&gate| (session, gate)));
             true
         });
-        minutes.cursors =
-            dealer.areas.into_iter().filter_map(|((area, _), dealt)| Some((area, dealt?.1))).collect();
+        control_entry.cursors =
+            allocator.areas.into_iter().filter_map(|((area, _), dealt)| Some((area, dealt?.1))).collect();
     }
 
     /// `state` has applied the entry that was on its way.
-    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+    pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         for asker in std::mem::take(&mut self.in_flight) {
             if !self.answer(asker, state) {
                 self.tell_end(asker, SessionEnd::Unknown);
@@ -246,7 +246,13 @@ impl Door {
     }
 
     /// Asks the shards about bodies that are leaving, missed or taken over, and returns when it will next.
-    pub fn inquire(&mut self, now: Time, layout: Layout, state: &State, out: &mut Outbox<Job>) -> Time {
+    pub fn inquire(
+        &mut self,
+        now: Time,
+        layout: Layout,
+        state: &ControlState,
+        out: &mut Outbox<Job>,
+    ) -> Time {
         if state.leaving.len() <= self.closed.len()
             && self.fencing.is_empty()
             && self.presence.missed.is_empty()
@@ -277,7 +283,7 @@ impl Door {
         self.next_inquiry
     }
 
-    pub fn hear(&mut self, findings: Findings, state: &State) {
+    pub fn hear(&mut self, findings: Findings, state: &ControlState) {
         self.closed.extend(findings.closed.into_iter().filter(|(body, _)| state.leaving.contains(body)));
         findings.missed.into_iter().for_each(|(body, too)| self.presence.hear_shard(body, too));
         for (body, epoch, last_input) in findings.fenced {
@@ -299,14 +305,14 @@ impl Door {
 /// Whether another session of this player's has begun or ended since the request's latest hello. Such a request is
 /// dropped. A client that still wants a body says hello again, and one that has gone must neither replace its
 /// successor nor be given a body.
-fn is_overtaken(request: &JoinRequest, state: &State) -> bool {
+fn is_overtaken(request: &JoinRequest, state: &ControlState) -> bool {
     let changed = state.last_change(request.session.player);
     changed.is_some_and(|tick| request.asked < state.open_cluster_state().schedule.start_of(tick))
 }
 
 /// Chooses where each of one tick's joiners lands.
-struct Dealer<'a> {
-    state: &'a State,
+struct PlaceAllocator<'a> {
+    state: &'a ControlState,
     landings: &'a mut Landings,
     /// Each with its cursor, or none if it has turned out to have no ground.
     areas: FxHashMap<(Bounds, PlayerRole), Option<(Lattice, u64)>>,
@@ -314,14 +320,14 @@ struct Dealer<'a> {
     full: FxHashSet<(Bounds, PlayerRole)>,
 }
 
-impl<'a> Dealer<'a> {
-    fn new(state: &'a State, landings: &'a mut Landings) -> Dealer<'a> {
+impl<'a> PlaceAllocator<'a> {
+    fn new(state: &'a ControlState, landings: &'a mut Landings) -> PlaceAllocator<'a> {
         if state.members.is_empty() {
             // Nobody surveys an empty venue.
             landings.recount(&Headcount::of(state.sealed.next(), []));
         }
         landings.begin(state.sealed.next(), &state.open_cluster_state().venue);
-        Dealer { state, landings, areas: FxHashMap::default(), full: FxHashSet::default() }
+        PlaceAllocator { state, landings, areas: FxHashMap::default(), full: FxHashSet::default() }
     }
 
     /// As near to a friend as the area has ground. A gate says where they are, so it is not believed beyond the area.

@@ -9,13 +9,13 @@ const CACHE_LINE: usize = 64;
 
 /// Starts to bring `value` into the cache, and does not wait.
 #[inline]
-pub fn warm<T: ?Sized>(value: &T) {
-    warm_first(value, size_of_val(value));
+pub fn prefetch<T: ?Sized>(value: &T) {
+    prefetch_first(value, size_of_val(value));
 }
 
 /// The same for only its first `bytes`.
 #[inline]
-pub fn warm_first<T: ?Sized>(value: &T, bytes: usize) {
+pub fn prefetch_first<T: ?Sized>(value: &T, bytes: usize) {
     let start = ptr::from_ref(value).cast::<u8>();
     for offset in (0..start.addr() % CACHE_LINE + bytes).step_by(CACHE_LINE) {
         branches::prefetch_read_data::<u8, 1>(start.wrapping_add(offset));

@@ -9,7 +9,7 @@ use quayside_wire::{MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Tick
 use super::fair_queue::FairQueue;
 use crate::address::{Group, ReplicaId};
 use crate::gate::Out;
-use crate::gate::connections::{Caller, ConnectionId, Connections};
+use crate::gate::connections::{ConnectionId, Connections, SeatAttempt};
 use crate::gate::context::Context;
 use crate::gate::lookups::Directory;
 use crate::gate::view::Snapshots;
@@ -39,7 +39,7 @@ pub struct Hello {
 /// A caller whose ticket has been checked, and is good.
 #[derive(Debug)]
 pub struct Arrival {
-    pub caller: Caller,
+    pub caller: SeatAttempt,
     /// One with none only stands by.
     pub hello: Option<Hello>,
     pub ticket: Ticket,
@@ -48,7 +48,7 @@ pub struct Arrival {
 
 #[derive(Debug)]
 struct Joining {
-    caller: Caller,
+    caller: SeatAttempt,
     session: SessionKey,
     purpose: Purpose,
     ticket: Arc<str>,
@@ -58,11 +58,11 @@ struct Joining {
 }
 
 #[derive(Debug)]
-pub struct Door {
+pub struct PendingSessions {
     layout: Layout,
     pub tickets: TicketChecker,
     /// Tickets that wait to be checked. One that came with no hello is for a standby connection.
-    unchecked: FairQueue<(Caller, Option<Hello>, Arc<str>)>,
+    unchecked: FairQueue<(SeatAttempt, Option<Hello>, Arc<str>)>,
     checks: Checks,
     /// One for each player, or a ticket would be good for any amount of memory (P11).
     joining: BTreeMap<PlayerId, Joining>,
@@ -73,9 +73,9 @@ pub struct Door {
     next_session_request: Time,
 }
 
-impl Door {
-    pub fn new(layout: Layout, tickets: TicketChecker) -> Door {
-        Door {
+impl PendingSessions {
+    pub fn new(layout: Layout, tickets: TicketChecker) -> PendingSessions {
+        PendingSessions {
             layout,
             tickets,
             unchecked: FairQueue::new(),
@@ -109,13 +109,13 @@ impl Door {
         self.unchecked.has_room_for(connection) && self.joining.len() < MOST_JOINING
     }
 
-    pub fn queue_ticket(&mut self, caller: Caller, hello: Option<Hello>, ticket: &str) {
+    pub fn queue_ticket(&mut self, caller: SeatAttempt, hello: Option<Hello>, ticket: &str) {
         // One that is too long stays so, and is refused when its turn comes.
         let ticket = &ticket[..ticket.ceil_char_boundary(MAX_TICKET_BYTES + 1)];
         self.unchecked.push(caller.outlet.connection, (caller, hello, ticket.into()));
     }
 
-    /// Whether it is time for a round of [`Door::next_arrival`].
+    /// Whether it is time for a round of [`PendingSessions::next_arrival`].
     pub fn start_checks(&mut self, now: Time) -> bool {
         let is_due = now >= self.next_check;
         if is_due {
@@ -173,7 +173,7 @@ impl Door {
         &mut self,
         session: SessionKey,
         connections: &Connections,
-    ) -> Option<(Caller, Purpose)> {
+    ) -> Option<(SeatAttempt, Purpose)> {
         self.joining.get(&session.player).filter(|joining| joining.session == session)?;
         let Joining { caller, purpose, .. } = self.joining.remove(&session.player)?;
         connections.is_waiting(caller).then_some((caller, purpose))

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use quayside_world::{BodyId, MemberHash, RULES_VERSION};
 
 use super::call_queue::CallQueue;
-use super::door::Door;
 use super::pace::Due;
-use super::state::{Minutes, State};
+use super::session_manager::SessionManager;
+use super::state::{ControlEntry, ControlState};
 use crate::control::{Handoff, Join, LotId, Proposal, TickEvents};
 use crate::log::{Job, Settings};
 use crate::{Address, Outbox};
@@ -18,20 +18,20 @@ const MOST_PROPOSALS: usize = 64;
 const MOST_FROM_GATES: usize = 16;
 
 #[derive(Debug, Default)]
-pub struct Chair {
-    pub door: Door,
+pub struct LeaderState {
+    pub session_manager: SessionManager,
     pub calls: CallQueue,
     proposals: Vec<(Address, Proposal)>,
     /// An entry is on its way.
     in_flight: bool,
 }
 
-impl Chair {
+impl LeaderState {
     pub fn receive(&mut self, from: Address, mut proposal: Proposal) {
         if let Proposal::Plan(plan) = &mut proposal
             && let Some(headcount) = plan.headcount.take()
         {
-            self.door.landings.recount(&headcount);
+            self.session_manager.landings.recount(&headcount);
         }
         let most = if matches!(from, Address::Gate(_)) { MOST_FROM_GATES } else { MOST_PROPOSALS };
         let proposal = (from, proposal);
@@ -45,14 +45,20 @@ impl Chair {
     }
 
     /// The next entry, if there is anything to log. It must then be proposed.
-    pub fn draw_up(&mut self, due: Option<Due>, state: &State, settings: &Settings) -> Option<Minutes> {
-        self.proposals.retain(|(from, proposal)| state.would_heed(*from, proposal));
-        let mut minutes = Minutes { proposals: std::mem::take(&mut self.proposals), ..Minutes::default() };
-        minutes.calls = self.calls.for_the_next_entry();
+    pub fn next_entry(
+        &mut self,
+        due: Option<Due>,
+        state: &ControlState,
+        settings: &Settings,
+    ) -> Option<ControlEntry> {
+        self.proposals.retain(|(from, proposal)| state.would_apply(*from, proposal));
+        let mut control_entry =
+            ControlEntry { proposals: std::mem::take(&mut self.proposals), ..ControlEntry::default() };
+        control_entry.calls = self.calls.for_the_next_entry();
         if let Some(due) = due {
             let first = match state.cluster_state {
                 None => opening(settings),
-                Some(_) => self.next_tick_events(state, settings.capacity, &mut minutes),
+                Some(_) => self.next_tick_events(state, settings.capacity, &mut control_entry),
             };
             let unchanged = TickEvents {
                 plan: first.plan,
@@ -62,31 +68,37 @@ impl Chair {
             let later =
                 first.tick.next().through(due.through).map(|tick| TickEvents { tick, ..unchanged.clone() });
             let first = TickEvents { schedule: due.schedule, ..first };
-            minutes.tick_events = std::iter::once(first).chain(later).map(Arc::new).collect();
-        } else if minutes.proposals.is_empty() && minutes.calls.is_empty() {
+            control_entry.tick_events = std::iter::once(first).chain(later).map(Arc::new).collect();
+        } else if control_entry.proposals.is_empty() && control_entry.calls.is_empty() {
             return None;
         }
         self.in_flight = true;
-        Some(minutes)
+        Some(control_entry)
     }
 
-    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+    pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
         assert!(std::mem::take(&mut self.in_flight), "a leader's entries are all its own");
-        self.door.committed(state, out);
+        self.session_manager.committed(state, out);
         self.calls.committed(state, out);
     }
 
-    fn next_tick_events(&mut self, state: &State, capacity: u32, minutes: &mut Minutes) -> TickEvents {
-        let (cluster_state, gone) = (state.open_cluster_state(), self.door.dismiss(state, minutes));
+    fn next_tick_events(
+        &mut self,
+        state: &ControlState,
+        capacity: u32,
+        control_entry: &mut ControlEntry,
+    ) -> TickEvents {
+        let (cluster_state, gone) =
+            (state.open_cluster_state(), self.session_manager.dismiss(state, control_entry));
         let mut tick_events = TickEvents {
             handoffs: handoffs(state, &gone),
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
-            assignment: state.agenda.reassign.then(|| cluster_state.assignment.clone()),
-            announced: state.agenda.announced.clone(),
+            assignment: state.pending.reassign.then(|| cluster_state.assignment.clone()),
+            announced: state.pending.announced.clone(),
             ..state.answered_calls()
         };
-        self.door.admit(state, capacity, minutes, &mut tick_events);
-        tick_events.players = minutes.sessions.iter().map(|session| session.player).collect();
+        self.session_manager.admit(state, capacity, control_entry, &mut tick_events);
+        tick_events.players = control_entry.sessions.iter().map(|session| session.player).collect();
         tick_events.member_hashes = member_hashes_after(
             &tick_events,
             state.member_hashes.clone(),
@@ -96,17 +108,17 @@ impl Chair {
     }
 }
 
-impl State {
+impl ControlState {
     /// The next tick's events, as far as they follow from calls and cues that have been answered already.
     pub fn answered_calls(&self) -> TickEvents {
         TickEvents {
             tick: self.sealed.next(),
             plan: self.plan,
             relocations: relocations(self),
-            venue: self.agenda.rebuilt.then(|| self.open_cluster_state().venue.without_terrain()),
+            venue: self.pending.rebuilt.then(|| self.open_cluster_state().venue.without_terrain()),
             cues: self.cues.unrecorded().to_vec(),
             set: self.cues.set_change(),
-            calls: self.agenda.calls.clone(),
+            calls: self.pending.calls.clone(),
             ..TickEvents::default()
         }
     }
@@ -122,18 +134,18 @@ fn opening(settings: &Settings) -> TickEvents {
     }
 }
 
-fn handoffs(state: &State, gone: &[BodyId]) -> Vec<Handoff> {
+fn handoffs(state: &ControlState, gone: &[BodyId]) -> Vec<Handoff> {
     let mut moves = BTreeMap::<(LotId, LotId), Vec<BodyId>>::new();
-    for (&body, &taker) in state.agenda.takers.iter().filter(|(body, _)| gone.binary_search(body).is_err()) {
+    for (&body, &taker) in state.pending.takers.iter().filter(|(body, _)| gone.binary_search(body).is_err()) {
         moves.entry((state.members[&body].lot, taker)).or_default().push(body);
     }
     moves.into_iter().map(|((giver, taker), bodies)| Handoff { giver, taker, bodies }).collect()
 }
 
-fn relocations(state: &State) -> Vec<Join> {
-    let staying = state.agenda.relocations.iter().filter(|(body, _)| !state.leaving.contains(body));
+fn relocations(state: &ControlState) -> Vec<Join> {
+    let staying = state.pending.relocations.iter().filter(|(body, _)| !state.leaving.contains(body));
     let arrival = |(&body, &(place, elevation))| {
-        let lot = state.agenda.takers.get(&body).copied().unwrap_or(state.members[&body].lot);
+        let lot = state.pending.takers.get(&body).copied().unwrap_or(state.members[&body].lot);
         Join { body, place, elevation, lot, role: state.role_of(body) }
     };
     staying.map(arrival).collect()

@@ -7,8 +7,8 @@ use quayside_world::{InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::{MOST_TICKS_AHEAD, SUMMARY_EVERY};
+use crate::prefetch::prefetch;
 use crate::timeouts::ANSWERS_KEPT_TICKS;
-use crate::warm::warm;
 
 /// Honest players count up, so answers are kept by the page: about two and a half bytes for each.
 const PAGE_NUMBERS: u32 = 32;
@@ -48,7 +48,7 @@ impl Page {
 }
 
 #[derive(Debug, Default)]
-pub struct Ledger {
+pub struct AnswerWindow {
     /// By key.
     pages: VecDeque<Page>,
     pub highest: InputNumber,
@@ -56,7 +56,7 @@ pub struct Ledger {
     pub floor: InputNumber,
 }
 
-impl Ledger {
+impl AnswerWindow {
     pub fn answer(&self, number: InputNumber) -> Option<Answer> {
         if number > self.highest {
             return None;
@@ -70,8 +70,8 @@ impl Ledger {
     }
 
     /// Prefetches the page where the next answer will most likely go.
-    pub fn warm(&self) {
-        self.pages.back().inspect(|page| warm(*page));
+    pub fn prefetch(&self) {
+        self.pages.back().inspect(|page| prefetch(*page));
     }
 
     pub fn pages_left(&self) -> usize {
@@ -151,14 +151,18 @@ mod tests {
 
     #[test]
     fn a_player_who_sends_once_a_minute_for_hours_is_never_told_a_wrong_tick() {
-        let mut ledger = Ledger::default();
+        let mut answer_window = AnswerWindow::default();
         let tick_of = |number: u32| Tick(u64::from(number) * (ANSWERS_KEPT_TICKS + SUMMARY_EVERY));
         for number in 1..200 {
             let sealed = |number| tick_of(number) - 5;
-            ledger.forget(Age(sealed(number - 1).0), InputNumber(number.saturating_sub(2)));
-            ledger.accept(InputNumber(number), tick_of(number), (sealed(number), Age(sealed(number).0)));
+            answer_window.forget(Age(sealed(number - 1).0), InputNumber(number.saturating_sub(2)));
+            answer_window.accept(
+                InputNumber(number),
+                tick_of(number),
+                (sealed(number), Age(sealed(number).0)),
+            );
             for earlier in 1..=number {
-                let answer = ledger.answer(InputNumber(earlier)).unwrap();
+                let answer = answer_window.answer(InputNumber(earlier)).unwrap();
                 let forgotten = answer == Answer::TooOldToTell && earlier + 1 < number;
                 assert!(forgotten || answer == Answer::Accepted(tick_of(earlier)), "{earlier}: {answer:?}");
             }

@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 use super::MOST_TICKS_AHEAD;
 use super::accounts::Account;
 use super::batch::Batch;
-use super::held::Held;
-use super::state::State;
+use super::held::LateCopies;
+use super::state::ShardState;
 use crate::log::Job;
 use crate::message::{Answers, Epoch, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};
@@ -27,12 +27,12 @@ struct Replies {
 }
 
 #[derive(Debug)]
-pub struct Desk {
+pub struct Uncommitted {
     /// The last seal that was proposed.
     pub sealed: Tick,
     /// Each with the gate that sent it.
     decided: FxHashMap<(BodyId, InputNumber), (Address, Answer)>,
-    /// How many of those may each need a new page of their body's ledger.
+    /// How many of those may each need a new page of their body's answer window.
     new_pages: FxHashMap<BodyId, usize>,
     /// Answers that wait for a commit. A resend through another gate counts again.
     owed: usize,
@@ -40,7 +40,7 @@ pub struct Desk {
     /// The fences that are on their way.
     fencing: BTreeMap<BodyId, Epoch>,
     lapsing: BTreeSet<BodyId>,
-    pub held: Held,
+    pub held: LateCopies,
     /// By tick, from the first that is open.
     accepted: Vec<Vec<Input>>,
     draft: Batch,
@@ -49,9 +49,9 @@ pub struct Desk {
     proposed: VecDeque<(u64, Time, Replies)>,
 }
 
-impl Desk {
-    pub fn new(sealed: Tick) -> Desk {
-        Desk {
+impl Uncommitted {
+    pub fn new(sealed: Tick) -> Uncommitted {
+        Uncommitted {
             sealed,
             decided: FxHashMap::default(),
             new_pages: FxHashMap::default(),
@@ -59,7 +59,7 @@ impl Desk {
             closing: BTreeSet::new(),
             fencing: BTreeMap::new(),
             lapsing: BTreeSet::new(),
-            held: Held::default(),
+            held: LateCopies::default(),
             accepted: vec![Vec::new(); MOST_TICKS_AHEAD as usize],
             draft: Batch::default(),
             replies: Replies::default(),
@@ -68,7 +68,7 @@ impl Desk {
     }
 
     /// Decides an input that has no committed answer, unless there is no room to remember it. The answer must then be
-    /// given to [`Desk::owe`].
+    /// given to [`Uncommitted::owe`].
     pub fn decide(
         &mut self,
         gate: Address,
@@ -114,13 +114,15 @@ impl Desk {
     }
 
     fn make_room(&mut self, input: Input, account: Option<&Account>) -> bool {
-        let ledger = account.map(|account| &account.ledger);
-        if ledger.is_some_and(|ledger| ledger.has_room_for(input.number)) {
+        let answer_window = account.map(|account| &account.answer_window);
+        if answer_window.is_some_and(|answer_window| answer_window.has_room_for(input.number)) {
             return true;
         }
         let new_pages = self.new_pages.entry(input.body).or_default();
         *new_pages += 1;
-        *new_pages <= ledger.map_or(super::ledger::MOST_PAGES, |ledger| ledger.pages_left())
+        *new_pages
+            <= answer_window
+                .map_or(super::answer_window::MOST_PAGES, |answer_window| answer_window.pages_left())
     }
 
     fn refusal(
@@ -149,7 +151,7 @@ impl Desk {
         }
     }
 
-    pub fn inquire(&mut self, asker: Address, inquiry: Inquiry, state: &State) {
+    pub fn inquire(&mut self, asker: Address, inquiry: Inquiry, state: &ShardState) {
         for &(body, epoch) in inquiry.fence.iter().filter(|&&(body, epoch)| epoch > state.fence(body).epoch) {
             self.fencing.entry(body).and_modify(|newest| *newest = epoch.max(*newest)).or_insert(epoch);
             self.draft.fenced.push((body, epoch));
@@ -188,7 +190,7 @@ impl Desk {
     }
 
     /// Sends the replies that waited for the entry that `state` has just applied.
-    pub fn committed(&mut self, state: &State, out: &mut Outbox<Job>) {
+    pub fn committed(&mut self, state: &ShardState, out: &mut Outbox<Job>) {
         let (index, _, replies) = self.proposed.pop_front().expect("a leader's entries are all its own");
         assert_eq!(index, state.applied.0, "a leader's entries are all its own");
         self.new_pages.clear();

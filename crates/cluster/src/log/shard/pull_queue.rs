@@ -3,11 +3,11 @@
 use quayside_wire::Time;
 
 use super::AT_ONCE;
-use super::state::State;
+use super::state::ShardState;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::log::disk::Recall;
-use crate::log::waiting::Waiting;
+use crate::log::waiting::WaitingPulls;
 use crate::message::{Inputs, PullInputs, Whose};
 use crate::{Address, Outbox};
 
@@ -16,36 +16,42 @@ use crate::{Address, Outbox};
 const INPUTS_IN_A_WAKE: usize = 4096;
 
 #[derive(Debug, Default)]
-pub struct Counter {
+pub struct PullQueue {
     /// For the next tick to be sealed, or the last. Owners' go first: a frame waits for them, and a tick is final
     /// as soon as either lane of each lot has stepped it.
-    owners: Waiting<PullInputs>,
-    understudies: Waiting<PullInputs>,
+    owners: WaitingPulls<PullInputs>,
+    understudies: WaitingPulls<PullInputs>,
     /// For archives, and lanes that are catching up.
-    bulk: Waiting<PullInputs>,
+    bulk: WaitingPulls<PullInputs>,
     /// Some pull may have become answerable since they were last looked at.
-    stirred: bool,
+    needs_serving: bool,
 }
 
-impl Counter {
-    pub fn take(&mut self, now: Time, asker: Address, owns: bool, pull: PullInputs, state: &State) {
+impl PullQueue {
+    pub fn take(&mut self, now: Time, asker: Address, owns: bool, pull: PullInputs, state: &ShardState) {
         let is_prompt = matches!(pull.bodies, Whose::These { .. }) && pull.from + 3 > state.sealed;
         let queue = match (is_prompt, owns) {
             (true, true) => &mut self.owners,
             (true, false) => &mut self.understudies,
             (false, _) => &mut self.bulk,
         };
-        self.stirred |= pull.from <= state.sealed;
+        self.needs_serving |= pull.from <= state.sealed;
         queue.add(now, asker, pull, |pull, earlier| pull == earlier);
     }
 
     pub fn stir(&mut self) {
-        self.stirred = true;
+        self.needs_serving = true;
     }
 
     /// Returns when it should be called again, if nothing happens meanwhile.
-    pub fn serve(&mut self, now: Time, state: &State, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
-        if !std::mem::take(&mut self.stirred) {
+    pub fn serve(
+        &mut self,
+        now: Time,
+        state: &ShardState,
+        log: &mut Consensus,
+        out: &mut Outbox<Job>,
+    ) -> Time {
+        if !std::mem::take(&mut self.needs_serving) {
             return Time::NEVER;
         }
         let (mut spent, mut more) = (0, false);
@@ -76,7 +82,7 @@ impl Counter {
                         true
                     }
                 };
-                self.stirred |= !done;
+                self.needs_serving |= !done;
                 done
             });
         }

@@ -13,4 +13,4 @@ pub use crowd::{Figure, WholeCrowd};
 pub use quayside_transport as transport;
 pub use quayside_wire as wire;
 pub use quayside_world as world;
-pub use session::{Acted, CannotAct, CrowdWish, Errand, Event, Session};
+pub use session::{Acted, CannotAct, ConnectionAction, CrowdWish, Event, Session};

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_rehearsal::manifest::RunFolder;
-use quayside_rehearsal::run::{Onlooker, Rehearsal};
+use quayside_rehearsal::run::{Observer, Rehearsal};
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::config::Size;
 use quayside_server::misuse;
@@ -51,7 +51,7 @@ impl Options {
     }
 }
 
-impl Onlooker for Progress {
+impl Observer for Progress {
     fn standing(&mut self, line: String) {
         self.show(|| line);
     }

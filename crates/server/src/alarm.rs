@@ -9,24 +9,24 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::time::{self as os, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
 
-pub struct Alarm {
+pub struct WakeTimer {
     timer: OwnedFd,
     set_for: Instant,
 }
 
-impl Alarm {
+impl WakeTimer {
     /// Deadlines are carried over from the venue's clock, so the same one comes out a little different.
     const SAME: Duration = Duration::from_micros(20);
 
-    pub fn new(registry: &Registry, token: Token) -> io::Result<Alarm> {
+    pub fn new(registry: &Registry, token: Token) -> io::Result<WakeTimer> {
         let timer = os::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Alarm { timer, set_for: Instant::now() })
+        Ok(WakeTimer { timer, set_for: Instant::now() })
     }
 
     /// An alarm that is already set for sooner is left so: waking early is harmless, and setting is not free.
     pub fn set(&mut self, now: Instant, until: Instant) -> io::Result<()> {
-        if now < self.set_for && self.set_for <= until + Alarm::SAME {
+        if now < self.set_for && self.set_for <= until + WakeTimer::SAME {
             return Ok(());
         }
         self.set_for = until;

@@ -6,8 +6,8 @@ use std::{io, thread};
 use quayside_cluster::{Outbox, Part, Worker};
 
 use crate::Shell;
-use crate::minder::Minder;
-use crate::process::Precedence;
+use crate::busy_reporter::BusyReporter;
+use crate::process::Priority;
 use crate::sabotage::throttled;
 
 /// Runs a part until it is told to leave.
@@ -15,16 +15,16 @@ pub fn drive<P: Part>(
     mut shell: Shell,
     mut part: P,
     worker: impl Worker<P> + Send + 'static,
-    precedence_of_jobs: Precedence,
+    precedence_of_jobs: Priority,
 ) -> anyhow::Result<()> {
-    let workshop = Workshop::open(&shell, worker, precedence_of_jobs)?;
-    let (minder, mut listeners) = (Minder::start()?, Vec::new());
+    let worker_thread = WorkerThread::open(&shell, worker, precedence_of_jobs)?;
+    let (busy_reporter, mut listeners) = (BusyReporter::start()?, Vec::new());
     let mut out = Outbox::default();
     let mut draining = false;
     loop {
         let now = shell.now();
         shell.arrivals().for_each(|(from, message)| part.handle(now, from, message, &mut out));
-        workshop.finished().for_each(|done| part.finish(now, done, &mut out));
+        worker_thread.finished().for_each(|done| part.finish(now, done, &mut out));
         if shell.is_draining() && !std::mem::replace(&mut draining, true) {
             part.drain();
         }
@@ -34,10 +34,10 @@ pub fn drive<P: Part>(
             part.wake(now, &mut out);
         } else {
             let used;
-            (shell, used) = minder.during(shell, &listeners, || part.wake(now, &mut out));
+            (shell, used) = busy_reporter.during(shell, &listeners, || part.wake(now, &mut out));
             part.worked(used);
         }
-        out.jobs.drain(..).for_each(|job| workshop.begin(job));
+        out.jobs.drain(..).for_each(|job| worker_thread.begin(job));
         shell.dispatch(&mut out);
         if shell.may_leave(draining && part.is_drained()) {
             return Ok(());
@@ -47,29 +47,29 @@ pub fn drive<P: Part>(
 }
 
 /// A worker on a thread of its own. Its queues need no bound: a part knows which of its jobs have ended.
-pub struct Workshop<P: Part> {
+pub struct WorkerThread<P: Part> {
     jobs: Sender<P::Job>,
     finished: Receiver<P::Done>,
 }
 
-impl<P: Part> Workshop<P> {
+impl<P: Part> WorkerThread<P> {
     pub fn open(
         shell: &Shell,
         mut worker: impl Worker<P> + Send + 'static,
-        precedence: Precedence,
-    ) -> io::Result<Workshop<P>> {
+        priority: Priority,
+    ) -> io::Result<WorkerThread<P>> {
         let (jobs, begun) = mpsc::channel();
         let (finish, finished) = mpsc::channel();
         let waker = shell.waker();
         thread::Builder::new().name("worker".into()).spawn(move || {
-            precedence.assume();
+            priority.assume();
             for job in begun {
                 if finish.send(throttled(|| worker.work(job))).is_err() || waker.wake().is_err() {
                     return;
                 }
             }
         })?;
-        Ok(Workshop { jobs, finished })
+        Ok(WorkerThread { jobs, finished })
     }
 
     pub fn begin(&self, job: P::Job) {

@@ -20,7 +20,7 @@ use serde_json::json;
 use crate::api::ApiClient;
 use crate::api::replies::Record;
 use crate::monitor::access::viewer_token;
-use crate::monitor::{Diary, Monitors, Refused, Status};
+use crate::monitor::{Monitors, Refused, Status, StatusReport};
 use crate::{Config, Misuse, keys};
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
@@ -73,7 +73,7 @@ impl Operator {
         Ok(serde_json::from_slice(&self.monitors.ask(part, &viewer_token(&self.token), "GET /status")?)?)
     }
 
-    pub fn diary(&self, part: Address, after: Time) -> anyhow::Result<Diary> {
+    pub fn status_report(&self, part: Address, after: Time) -> anyhow::Result<StatusReport> {
         self.get(part, &format!("/diary?after={}", after.0))
     }
 

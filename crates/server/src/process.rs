@@ -18,7 +18,7 @@ const HUGE_HEAP: &str = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=1677
 
 /// Which threads run first when cores are short. The values are steps of niceness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Precedence {
+pub enum Priority {
     /// The log, the directors, the final lanes and gates' backends: every tick waits for all of them.
     Finality = 0,
     /// Provisional lanes and gates' frontends: a frame waits for each in turn.
@@ -29,7 +29,7 @@ pub enum Precedence {
     Spare = 8,
 }
 
-impl Precedence {
+impl Priority {
     /// Gives this priority to the calling thread, and to the threads that it starts from now on.
     pub fn assume(self) {
         let thread = Some(rustix::thread::gettid());

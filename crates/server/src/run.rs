@@ -7,7 +7,7 @@ use quayside_cluster::placement::{Planner, Sizing};
 use quayside_cluster::sim::{Rollback, Sim};
 
 use crate::files::{Files, is_out_of_space};
-use crate::process::{Precedence, allow_many_sockets};
+use crate::process::{Priority, allow_many_sockets};
 use crate::{Launch, Shell, drive, misuse};
 
 pub fn run(launch: Launch) -> anyhow::Result<()> {
@@ -20,7 +20,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
     })?;
     allow_many_sockets();
     if let Address::Archive(_) = me {
-        Precedence::Spare.assume();
+        Priority::Spare.assume();
     }
     let Some(shell) = Shell::open(launch)? else { return Ok(()) };
     tracing::info!(part = %me, time = shell.now().0, "started");
@@ -28,13 +28,13 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
         Address::Sim(id) => {
-            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Precedence::Players)
+            drive(shell, Sim::new(layout, id, machine), Rollback::default(), Priority::Players)
         }
 
         Address::Director(id) => {
             let lot = shell.launch.config.bodies_per_node;
             let sizing = lot.map_or_else(Sizing::default, |bodies| Sizing { usual_lot: bodies.get().into() });
-            drive(shell, Director::new(layout, id).with_sizing(sizing), Planner::default(), Precedence::Spare)
+            drive(shell, Director::new(layout, id).with_sizing(sizing), Planner::default(), Priority::Spare)
         }
 
         Address::Gate(id) => crate::gate::run(shell, id),

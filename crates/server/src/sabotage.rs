@@ -12,7 +12,7 @@ use quayside_cluster::Address;
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::minder::processor_time;
+use crate::busy_reporter::processor_time;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -20,7 +20,7 @@ use quayside_cluster::permissions::Permissions;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
 
-use crate::alarm::Alarm;
+use crate::alarm::WakeTimer;
 use crate::files::{is_out_of_space, pretend_full};
 use crate::keys::Credentials;
 use crate::membership::Membership;
@@ -58,7 +58,7 @@ pub struct Shell {
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
-    alarm: Alarm,
+    alarm: WakeTimer,
     signals: Signals,
     mesh: Mesh,
     membership: Membership,
@@ -145,7 +145,7 @@ impl Shell {
         Ok(Shell {
             events: Events::with_capacity(1024),
             waker,
-            alarm: Alarm::new(poll.registry(), NUDGE)?,
+            alarm: WakeTimer::new(poll.registry(), NUDGE)?,
             signals: Signals::catch(poll.registry(), NUDGE)?,
             mesh,
             membership,
@@ -373,7 +373,7 @@ fn log(event: &Event) {
     }
 }
 
-impl crate::minder::Sender for Shell {
+impl crate::busy_reporter::Sender for Shell {
     fn send(&mut self, messages: impl Iterator<Item = (Address, Message)>) {
         self.mesh.send(messages.filter(|&(to, _)| self.sabotage.reaches(to)));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::address::{Group, ReplicaId, ShardId};
-use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
 use rayon::prelude::*;
 
 const SHOWS: u64 = 24;
@@ -24,7 +24,7 @@ fn main() {
     let calm: u64 = shows(None).iter().map(|show| show.elections).sum();
     println!("| Victim | Harm | Worst tick, ms | Late ticks | Elections | Broken shows |");
     for (name, victim) in victims {
-        for harm in stutters.into_iter().chain(queues).chain([Harm::Swamp, Harm::Pause]) {
+        for harm in stutters.into_iter().chain(queues).chain([Harm::SlowJobs, Harm::Pause]) {
             if victim == Victim::AllReplicas && harm == Harm::Pause {
                 continue;
             }
@@ -44,8 +44,8 @@ fn shows(fault: Option<(Harm, Victim)>) -> Vec<Summary> {
         let (at, lasts) = (Duration::from_millis(4000 + 7 * seed), Duration::from_secs(4));
         let faults = fault.iter().map(|&(harm, victim)| Fault::plain(at, harm, victim, lasts)).collect();
         let all_are_slow = fault.is_some_and(|(_, victim)| victim == Victim::AllReplicas);
-        let weather = if all_are_slow { Weather::Storm } else { Weather::Squalls };
-        play(&Script { weather, faults, ..Script::in_weather(Weather::Calm, seed) }).ok()
+        let profile = if all_are_slow { FaultProfile::Storm } else { FaultProfile::SingleFaults };
+        play(&Script { profile, faults, ..Script::with_profile(FaultProfile::Calm, seed) }).ok()
     };
     (0..SHOWS).into_par_iter().filter_map(show).collect()
 }

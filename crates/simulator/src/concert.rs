@@ -10,7 +10,7 @@ use quayside_world::{BodyId, PlayerRole, Tick};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use crate::Dice;
+use crate::SimRng;
 
 const PERFORMERS: u64 = 2;
 /// The set list has so many items of so many ticks. Each has one cue on this topic, whose data is its number.
@@ -29,28 +29,28 @@ pub fn take_part(
     now: Duration,
     player: PlayerId,
     session: &mut Session,
-    dice: &mut Dice,
+    rng: &mut SimRng,
 ) -> Option<(u64, CueDraft)> {
     let gives_in = if player.0 < PERFORMERS { 20 } else { 1 };
-    match dice.random_range(0..200) {
-        190.. => _ = session.ask_who(BodyId(dice.random_range(1..50))),
+    match rng.random_range(0..200) {
+        190.. => _ = session.ask_who(BodyId(rng.random_range(1..50))),
         186.. => {
             _ = session.follow(&Vec::from_iter(
-                (0..dice.random_range(0..=8)).map(|_| PlayerId(dice.random_range(0..50))),
+                (0..rng.random_range(0..=8)).map(|_| PlayerId(rng.random_range(0..50))),
             ))
         }
         roll if roll < gives_in => {
             let draft = CueDraft {
                 // Now and then too late.
-                tick: if dice.random() {
+                tick: if rng.random() {
                     Tick(0)
                 } else {
-                    session.tick(now)? + *[10, 75, 75, 150].choose(dice)?
+                    session.tick(now)? + *[10, 75, 75, 150].choose(rng)?
                 },
-                lasts: *[0, 30, u32::MAX].choose(dice)?,
+                lasts: *[0, 30, u32::MAX].choose(rng)?,
                 elapsed: 0,
-                topic: (*["song", "lights", "jump"].choose(dice)?).into(),
-                data: format!("{:.<1$}", dice.random::<u64>(), dice.random_range(0..400)).into(),
+                topic: (*["song", "lights", "jump"].choose(rng)?).into(),
+                data: format!("{:.<1$}", rng.random::<u64>(), rng.random_range(0..400)).into(),
             };
             return Some((session.give_cue(now, draft.clone()).ok()?, draft));
         }
@@ -60,19 +60,19 @@ pub fn take_part(
 }
 
 /// Called ten times a second.
-pub fn operate(dice: &mut Dice) -> Option<Action> {
+pub fn operate(rng: &mut SimRng) -> Option<Action> {
     let item = |nth: u64| {
         let cue = ItemCue { at: 0, lasts: u32::MAX, topic: SET_TOPIC.into(), data: nth.to_string().into() };
         Item { title: "".into(), ticks: ITEM_TICKS as u32, cues: vec![cue] }
     };
-    Some(Action::Set(match dice.random_range(0..50) {
+    Some(Action::Set(match rng.random_range(0..50) {
         0 | 1 => SetCommand::Run(SetList { items: (0..ITEMS).map(item).collect() }.into()),
         2 | 3 => SetCommand::Pause,
         4..8 => SetCommand::Resume,
         8 | 9 => SetCommand::Skip,
         10 => SetCommand::Stop,
         11 | 12 => {
-            let data = dice.random::<u64>().to_string().into();
+            let data = rng.random::<u64>().to_string().into();
             return Some(Action::Cue(CueDraft {
                 lasts: 90,
                 topic: "lights".into(),

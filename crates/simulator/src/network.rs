@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use crate::Dice;
+use crate::SimRng;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Link {
@@ -21,16 +21,16 @@ const LONGEST_STRAY: Duration = Duration::from_secs(3);
 
 impl Link {
     /// After how long each copy of a message arrives.
-    pub fn copies(&self, dice: &mut Dice) -> impl Iterator<Item = Duration> + use<> {
-        let arrives = [!dice.random_bool(self.loss), dice.random_bool(self.duplicate)];
+    pub fn copies(&self, rng: &mut SimRng) -> impl Iterator<Item = Duration> + use<> {
+        let arrives = [!rng.random_bool(self.loss), rng.random_bool(self.duplicate)];
         let delays = arrives.map(|arrives| {
-            let most = if arrives && dice.random_bool(self.stray) { LONGEST_STRAY } else { self.jitter };
-            arrives.then(|| self.delay + up_to(most, dice))
+            let most = if arrives && rng.random_bool(self.stray) { LONGEST_STRAY } else { self.jitter };
+            arrives.then(|| self.delay + up_to(most, rng))
         });
         delays.into_iter().flatten()
     }
 }
 
-pub fn up_to(most: Duration, dice: &mut Dice) -> Duration {
-    Duration::from_micros(dice.random_range(0..=most.as_micros() as u64))
+pub fn up_to(most: Duration, rng: &mut SimRng) -> Duration {
+    Duration::from_micros(rng.random_range(0..=most.as_micros() as u64))
 }

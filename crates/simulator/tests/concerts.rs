@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_simulator::{Fault, Harm, Received, Script, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, FaultProfile, Harm, Received, Script, Summary, Victim, play};
 use rayon::prelude::*;
 
 fn concerts(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
@@ -13,7 +13,7 @@ fn concerts(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
 }
 
 #[test]
-fn in_any_weather_every_cue_is_logged_once_and_heard_once_by_all() {
+fn under_any_faults_every_cue_is_logged_once_and_heard_once_by_all() {
     let shows = concerts(30, Script::from_seed);
     let total = |count: fn(&Summary) -> u64| shows.iter().map(count).sum::<u64>();
     assert!(
@@ -28,10 +28,10 @@ fn no_cue_is_late_and_the_band_stays_in_view_when_a_gate_or_the_logs_leader_fail
     let faults = [(Harm::Kill, Victim::Gate), (Harm::Pause, Victim::Gate), (Harm::Kill, Victim::Leader)];
     for (harm, victim) in faults {
         let shows = concerts(4, |seed| Script {
-            weather: Weather::Squalls,
+            profile: FaultProfile::SingleFaults,
             steady: true,
             faults: vec![Fault::plain(Duration::from_secs(6), harm, victim, Duration::from_secs(3))],
-            ..Script::in_weather(Weather::Calm, seed)
+            ..Script::with_profile(FaultProfile::Calm, seed)
         });
         for show in shows {
             assert!(show.faults == 1 && show.cues_heard > 30, "the danger did not arise");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::Layout;
 use quayside_cluster::placement::Sizing;
-use quayside_simulator::{Script, SlowLog, Summary, Weather, play};
+use quayside_simulator::{FaultProfile, Script, SlowLog, Summary, play};
 use rayon::prelude::*;
 
 const SHOWS: u64 = 2;
@@ -14,10 +14,10 @@ const TOO_MUCH: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12
 /// Forty-eight players make about 380 inputs a second. The oracle demands right answers to all, and recovery.
 fn shows(change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
     let show = |seed| {
-        let calm = Script::in_weather(Weather::Calm, seed);
+        let calm = Script::with_profile(FaultProfile::Calm, seed);
         let (layout, length) = (Layout { shards: 1, ..calm.layout }, Duration::from_secs(16));
-        let (weather, faults) = (Weather::Storm, Vec::new());
-        let script = Script { weather, faults, layout, length, players: 48, capacity: u32::MAX, ..calm };
+        let (profile, faults) = (FaultProfile::Storm, Vec::new());
+        let script = Script { profile, faults, layout, length, players: 48, capacity: u32::MAX, ..calm };
         play(&change(script)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
     };
     (0..SHOWS).into_par_iter().map(show).collect()
@@ -70,8 +70,8 @@ fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() 
     for (pass_ms, most_missed_before) in [(28, 0), (40, 15)] {
         let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { usual_lot: 1000 });
         // The oracle then demands that no tick is late, and that nobody loses their body.
-        let weather = Weather::Squalls;
-        let shows = shows(|script| Script { weather, sizing, slow_passes: slow_passes.clone(), ..script });
+        let profile = FaultProfile::SingleFaults;
+        let shows = shows(|script| Script { profile, sizing, slow_passes: slow_passes.clone(), ..script });
         for show in &shows {
             assert!(follows_the_load(&show.overloaded), "{:?}", show.overloaded);
             // Every second frame, from the declaration until the load falls and ten quick passes have shown it.

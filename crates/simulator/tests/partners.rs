@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::address::GateId;
 use quayside_cluster::placement::Sizing;
-use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
 use quayside_world::{Place, Venue};
 use rayon::prelude::*;
 
@@ -19,9 +19,9 @@ fn strike(seed: u64, harm: Harm, gate: u16, at_ms: u64, lasts_ms: u64) -> Fault 
 }
 
 fn steady(seed: u64, faults: Vec<Fault>) -> Script {
-    let script = Script::in_weather(Weather::Calm, seed);
+    let script = Script::with_profile(FaultProfile::Calm, seed);
     let gates = 2 + (seed % 5) as u16;
-    Script { weather: Weather::Squalls, gates, capacity: u32::MAX, steady: true, faults, ..script }
+    Script { profile: FaultProfile::SingleFaults, gates, capacity: u32::MAX, steady: true, faults, ..script }
 }
 
 /// So small a crowd cannot fill 300 kbit. But with more than 230 others to be shown, two gates would send 240.
@@ -115,7 +115,7 @@ fn a_partner_that_has_started_again_is_not_relied_on_for_the_players_that_it_had
 
 #[test]
 fn a_gate_is_relieved_without_a_lost_tick_or_input() {
-    let shows = shows(4, |seed| steady(seed, vec![strike(seed, Harm::Press, 1, 5000, 4000)]));
+    let shows = shows(4, |seed| steady(seed, vec![strike(seed, Harm::OverloadGate, 1, 5000, 4000)]));
     assert_final_state_was_on_time("relief", &shows);
     assert!(shows.iter().all(|show| show.refused_in_time == 0 && !show.slowest_return.is_zero()));
 }
@@ -185,7 +185,7 @@ fn seeds(few: u64) -> u64 {
 
 #[test]
 fn a_gate_that_is_behind_is_relieved_or_drained_without_a_late_tick() {
-    for (harm, few) in [(Harm::Press, 5), (Harm::Drain, 3)] {
+    for (harm, few) in [(Harm::OverloadGate, 5), (Harm::Drain, 3)] {
         let faults = |seed| {
             let lag = Harm::Congest { ms: 60 + 40 * (seed % 5) };
             vec![strike(seed, lag, 1, 4500, 4000), strike(seed, harm, 1, 5000, 3500)]

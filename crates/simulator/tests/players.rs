@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
 use rayon::prelude::*;
 
 fn shows(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
@@ -12,9 +12,12 @@ fn shows(seeds: u64, script: impl Fn(u64) -> Script + Sync) -> Vec<Summary> {
 
 #[test]
 fn a_second_tab_takes_over_with_no_wrong_answer_and_a_vanished_players_body_stops() {
-    for weather in [Weather::Calm, Weather::Squalls] {
-        let shows =
-            shows(8, |seed| Script { homes: true, capacity: u32::MAX, ..Script::in_weather(weather, seed) });
+    for profile in [FaultProfile::Calm, FaultProfile::SingleFaults] {
+        let shows = shows(8, |seed| Script {
+            homes: true,
+            capacity: u32::MAX,
+            ..Script::with_profile(profile, seed)
+        });
         assert!(shows.iter().all(|show| show.takeovers >= 3 && show.lapses >= 1));
     }
 }
@@ -24,10 +27,10 @@ fn a_second_tab_takes_over_with_no_wrong_answer_and_a_vanished_players_body_stop
 fn an_input_from_an_outage_does_not_undo_a_newer_one() {
     let four = Duration::from_secs(4);
     let shows = shows(4, |seed| Script {
-        weather: Weather::Storm,
+        profile: FaultProfile::Storm,
         length: Duration::from_secs(14),
         faults: vec![Fault::plain(four, Harm::Kill, Victim::Timekeepers, four)],
-        ..Script::in_weather(Weather::Calm, seed)
+        ..Script::with_profile(FaultProfile::Calm, seed)
     });
     assert!(shows.iter().all(|show| show.overtaken > 100), "the danger did not arise");
 }
@@ -35,6 +38,7 @@ fn an_input_from_an_outage_does_not_undo_a_newer_one() {
 /// The oracle looks for each input in every frame. Those who come back know the time, and act before their first tick is final.
 #[test]
 fn a_newcomers_first_inputs_show_as_soon_as_anyones() {
-    let shows = shows(20, |seed| Script { revolving: true, ..Script::in_weather(Weather::Calm, seed) });
+    let shows =
+        shows(20, |seed| Script { revolving: true, ..Script::with_profile(FaultProfile::Calm, seed) });
     assert!(shows.iter().map(|show| show.newcomers_inputs).sum::<u64>() > 40, "the danger did not arise");
 }

@@ -40,7 +40,7 @@ fn a_thousand_shows_keep_every_promise() {
 #[test]
 fn the_shows_that_sieges_and_dormant_spares_took_the_place_of_keep_them_too() {
     let as_drawn = |seed| {
-        let script = Script::in_weather(Script::from_seed(seed).weather, seed);
+        let script = Script::with_profile(Script::from_seed(seed).profile, seed);
         Script { nodes: script.nodes % 40, ..script }
     };
     keep_their_promises((0..1000).filter(|seed| seed % 23 == 8 || seed % 50 == 46).map(as_drawn));

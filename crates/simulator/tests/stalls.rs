@@ -5,7 +5,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::address::{ArchiveId, DirectorId, NodeId};
 use quayside_cluster::placement::Sizing;
-use quayside_simulator::{Fault, Harm, Script, SlowTicks, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, FaultProfile, Harm, Script, SlowTicks, Summary, Victim, play};
 use quayside_world::Tick;
 use rayon::prelude::*;
 
@@ -32,8 +32,8 @@ fn archives() -> impl Iterator<Item = Victim> {
 /// `change` is given a calm show with no fault, of which only right answers and recovery are demanded.
 fn shows(count: u64, change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
     let show = |seed| {
-        let calm = Script::in_weather(Weather::Calm, seed);
-        let script = change(Script { weather: Weather::Storm, faults: Vec::new(), ..calm });
+        let calm = Script::with_profile(FaultProfile::Calm, seed);
+        let script = change(Script { profile: FaultProfile::Storm, faults: Vec::new(), ..calm });
         play(&script).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
     };
     (0..count).into_par_iter().map(show).collect()
@@ -69,24 +69,24 @@ fn a_tick_that_takes_five_seconds_is_not_started_again_and_again() {
     }
 }
 
-/// In squalls the oracle demands that finality is back within 2 s.
+/// With single faults the oracle demands that finality is back within 2 s.
 #[test]
 fn a_hung_owner_costs_no_late_tick_and_a_lot_whose_every_node_hangs_is_back_within_two_seconds() {
     let hang = |victim| {
         shows(8, |calm| Script {
-            weather: Weather::Squalls,
+            profile: FaultProfile::SingleFaults,
             faults: vec![fault(Harm::Hang, victim, 4, 6)],
             ..calm
         })
     };
     assert!(hang(Victim::Owner).iter().all(|show| show.late_ticks == 0));
-    assert!(hang(Victim::WholeRole).iter().any(|show| show.late_ticks > 0), "the hang was never felt");
+    assert!(hang(Victim::WholeLot).iter().any(|show| show.late_ticks > 0), "the hang was never felt");
 }
 
 #[test]
 fn spares_take_over_though_the_venue_has_begun_to_wait() {
     let faults =
-        vec![fault(Harm::Kill, Victim::AllDirectors, 3, 25), fault(Harm::Destroy, Victim::WholeRole, 10, 0)];
+        vec![fault(Harm::Kill, Victim::AllDirectors, 3, 25), fault(Harm::Destroy, Victim::WholeLot, 10, 0)];
     let shows = shows(4, |calm| Script { length: seconds(35), nodes: 24, faults: faults.clone(), ..calm });
     stand_still_for_at_most(seconds(30), &shows);
 }
@@ -108,7 +108,7 @@ fn after_a_long_wait_and_a_power_cut_one_node_and_one_director_go_on_with_slow_a
         vec![fault(Harm::Kill, Victim::AllDirectors, 3, 30), fault(Harm::Kill, Victim::All, 30, 3)];
     faults.extend(nodes.chain([director(0), director(1)]).map(|gone| fault(Harm::Destroy, gone, 28, 0)));
     // The queue on their lines builds up only once they are back: no process can learn the time through it.
-    for (harm, from_s) in [(Harm::Swamp, 3), (Harm::Slow, 3), (Harm::Congest { ms: 1500 }, 34)] {
+    for (harm, from_s) in [(Harm::SlowJobs, 3), (Harm::Slow, 3), (Harm::Congest { ms: 1500 }, 34)] {
         faults.extend(archives().map(|archive| fault(harm, archive, from_s, 60)));
     }
     let shows = shows(4, |calm| Script { length: seconds(60), nodes: 9, faults: faults.clone(), ..calm });

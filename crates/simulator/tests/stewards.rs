@@ -1,8 +1,8 @@
-//! Shows of every weather in which a steward bans, removes and moves players.
+//! Shows of every fault profile in which a steward bans, removes and moves players.
 
 use std::time::Duration;
 
-use quayside_simulator::{Fault, Harm, Script, Summary, Victim, Weather, play};
+use quayside_simulator::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
 use rayon::prelude::*;
 
 /// A player was banned just as their shard lost its majority for 10 s, and their client gave up an answer.
@@ -14,35 +14,35 @@ fn a_stewards_calls_hold_under_every_fault() {
     let show = |seed| {
         let script = Script { steward: true, ..Script::from_seed(seed) };
         play(&script)
-            .map(|summary| (script.weather, summary))
+            .map(|summary| (script.profile, summary))
             .map_err(|breach| format!("seed {seed}: {breach}"))
     };
     let outcomes: Vec<_> = (0..seeds).into_par_iter().chain(ONCE_FAILED).map(show).collect();
     let breaches = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
     assert!(breaches.is_empty(), "{breaches:#?}");
 
-    for weather in [Weather::Calm, Weather::Squalls, Weather::Storm] {
-        let shows = || outcomes.iter().flatten().filter(|(its, _)| *its == weather).map(|(_, show)| show);
+    for profile in [FaultProfile::Calm, FaultProfile::SingleFaults, FaultProfile::Storm] {
+        let shows = || outcomes.iter().flatten().filter(|(its, _)| *its == profile).map(|(_, show)| show);
         let sum = |count: fn(&Summary) -> u64| shows().map(count).sum::<u64>();
         let (bans, moves) = (sum(|show| show.bans), sum(|show| show.relocations));
         let slowest = shows().map(|show| show.slowest_ban).max().unwrap();
         println!(
-            "{weather:?}: {bans} bans, {moves} moves, {} faults, slowest ban {slowest:?}",
+            "{profile:?}: {bans} bans, {moves} moves, {} faults, slowest ban {slowest:?}",
             sum(|it| it.faults)
         );
-        assert!(bans > 10 && moves > 10, "the steward did little in {weather:?}");
+        assert!(bans > 10 && moves > 10, "the steward did little in {profile:?}");
         assert!(sum(|show| show.gatecrasher_served) > 100, "the gatecrasher was hardly ever let in");
-        assert!(weather != Weather::Calm || slowest < Duration::from_millis(200), "{slowest:?}");
+        assert!(profile != FaultProfile::Calm || slowest < Duration::from_millis(200), "{slowest:?}");
     }
 }
 
 fn one_gate_suffers(harm: Harm, seed: u64) -> Script {
     let faults = vec![Fault::plain(Duration::from_secs(4), harm, Victim::Gate, Duration::from_secs(5))];
     Script {
-        weather: Weather::Squalls,
+        profile: FaultProfile::SingleFaults,
         capacity: u32::MAX,
         faults,
-        ..Script::in_weather(Weather::Calm, seed)
+        ..Script::with_profile(FaultProfile::Calm, seed)
     }
 }
 

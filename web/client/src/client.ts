@@ -7,7 +7,7 @@ import type { Dial, Transport } from "./line/line.js";
 import { Programme, UNTIL_REPLACED } from "./programme.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
-import { type Role, Switchboard } from "./switchboard.js";
+import { type ConnectionRole, Switchboard } from "./switchboard.js";
 import { Malformed } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
@@ -274,25 +274,26 @@ export class Client {
     this.#lastTurn = now;
     if (now >= (this.#catchesUpUntil ?? now)) {
       this.#catchesUpUntil = undefined;
-      this.#runErrands();
+      this.#runConnectionActions();
     }
     const input = session.actAgain(micros());
     this.#transmit();
     if (input) this.#publish({ kind: "acted", input });
   }
 
-  #runErrands(): void {
+  #runConnectionActions(): void {
     const session = this.#session;
-    for (let errand; !this.#closedBy && (errand = session.errand(micros()));) {
+    for (let connectionAction; !this.#closedBy && (connectionAction = session.connectionAction(micros()));) {
       const [wasTrying, partner] = [this.#board.calls.present !== undefined, session.standby.naming.address];
-      if (errand === "dialStandby" && partner && !mayDial(this.admission, partner)) {
+      if (connectionAction === "dialStandby" && partner && !mayDial(this.admission, partner)) {
         // It is as good as a partner that does not answer. It may be a new gate, which the login service knows by now.
         session.standby.hangUp();
         this.#renewal.onUnreachable(performance.now());
         continue;
       }
-      this.#board.run(errand, this.admission, partner);
-      if (wasTrying && (errand === "dial" || errand === "switch")) this.#publish({ kind: "reconnecting" });
+      this.#board.run(connectionAction, this.admission, partner);
+      if (wasTrying && (connectionAction === "dial" || connectionAction === "switch"))
+        this.#publish({ kind: "reconnecting" });
     }
   }
 
@@ -304,7 +305,7 @@ export class Client {
     if (this.#renewal.onReply()) this.#rejoinsAt = 0;
   }
 
-  #receive(from: Role, packet: Uint8Array): void {
+  #receive(from: ConnectionRole, packet: Uint8Array): void {
     const [session, messages] = [this.#session, attempt(() => decode(packet)) ?? []];
     const events = session[from === "standby" ? "receiveFromStandby" : "receive"](micros(), messages);
     events.forEach((it) => this.#handle(it));
@@ -341,7 +342,7 @@ export class Client {
 
   #transmit(): void {
     const [now, session] = [micros(), this.#session];
-    const send = (role: Role, due: () => Up[]) => {
+    const send = (role: ConnectionRole, due: () => Up[]) => {
       const to = this.#board.calls[role];
       for (let messages; to?.transport && (messages = due()).length > 0;) to.line.send(encode(messages));
     };

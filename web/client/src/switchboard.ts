@@ -1,9 +1,9 @@
 import type { Admission } from "./admission.js";
 import { gatesToDial, isListed } from "./hosts.js";
 import type { Dial, Line, Route, Transport } from "./line/line.js";
-import type { Errand } from "./session/errands.js";
+import type { ConnectionAction } from "./session/connection-actions.js";
 
-export type Role = "present" | "standby" | "old";
+export type ConnectionRole = "present" | "standby" | "old";
 
 export interface Connection {
   gate: string;
@@ -17,9 +17,9 @@ export interface Connection {
 
 /** What connections report, each under the role that it has by then. */
 interface Listener {
-  opened(role: Role): void;
-  received(role: Role, packet: Uint8Array): void;
-  closed(role: Role): void;
+  opened(role: ConnectionRole): void;
+  received(role: ConnectionRole, packet: Uint8Array): void;
+  closed(role: ConnectionRole): void;
   /** A connection has ended, or been given up, before it opened. */
   unreachable(): void;
 }
@@ -35,7 +35,7 @@ const PREFER_WEBSOCKET_FOR_MS = 10 * 60_000;
 
 /** A player's connections, and which gate is dialled next. */
 export class Switchboard {
-  readonly calls: Partial<Record<Role, Connection>> = {};
+  readonly calls: Partial<Record<ConnectionRole, Connection>> = {};
   #turn = Math.floor(Math.random() * 2 ** 16);
   #cuts = 0;
   #prefersWebSocketUntil = 0;
@@ -46,22 +46,23 @@ export class Switchboard {
   ) {}
 
   /** A standby is dialled at `partner`, if the player's gate has named one. */
-  run(errand: Errand, admission: Admission, partner?: string): void {
+  run(connectionAction: ConnectionAction, admission: Admission, partner?: string): void {
     const [gates, { certificates = [], plainWebSocket = false }] = [gatesToDial(admission), admission];
     const now = performance.now();
-    if (errand === "dial" || errand === "switch") this.#learnFromFailure(now);
+    if (connectionAction === "dial" || connectionAction === "switch") this.#learnFromFailure(now);
     const way = { certificates, plainWebSocket, prefersWebSocket: now < this.#prefersWebSocketUntil };
-    if (errand === "dropStandby") this.hangUp("standby");
-    if (errand === "move") this.#changeRole("present", "old", now);
-    if (errand === "move" || errand === "switch") this.#changeRole("standby", "present", now);
-    if (errand === "dial") this.#call("present", { ...way, gate: this.#pick(gates) }, now);
-    if (errand !== "dialStandby") return;
+    if (connectionAction === "dropStandby") this.hangUp("standby");
+    if (connectionAction === "move") this.#changeRole("present", "old", now);
+    if (connectionAction === "move" || connectionAction === "switch")
+      this.#changeRole("standby", "present", now);
+    if (connectionAction === "dial") this.#call("present", { ...way, gate: this.#pick(gates) }, now);
+    if (connectionAction !== "dialStandby") return;
     const caution = partner && !isListed(admission, partner) && { mustPin: true, plainWebSocket: false };
     this.#call("standby", { ...way, ...caution, gate: partner ?? this.#pick(gates) }, now);
   }
 
   /** All of them, unless some are named. */
-  hangUp(...roles: Role[]): void {
+  hangUp(...roles: ConnectionRole[]): void {
     for (const role of roles.length > 0 ? roles : ROLES) {
       this.calls[role]?.line.close();
       delete this.calls[role];
@@ -77,7 +78,7 @@ export class Switchboard {
     if (this.#cuts >= CUTS_BEFORE_WEBSOCKET) this.#prefersWebSocketUntil = now + PREFER_WEBSOCKET_FOR_MS;
   }
 
-  #changeRole(from: Role, to: Role, now: number): void {
+  #changeRole(from: ConnectionRole, to: ConnectionRole, now: number): void {
     this.hangUp(to);
     this.calls[to] = this.calls[from] && Object.assign(this.calls[from], { since: now });
     delete this.calls[from];
@@ -95,8 +96,8 @@ export class Switchboard {
     return inTurn[free]!;
   }
 
-  #call(role: Role, route: Route, now: number): void {
-    const tell = (news: (role: Role) => void) =>
+  #call(role: ConnectionRole, route: Route, now: number): void {
+    const tell = (news: (role: ConnectionRole) => void) =>
       ROLES.filter((it) => this.calls[it] === connection).forEach(news);
     this.hangUp(role);
     const line = this.dial(route, {

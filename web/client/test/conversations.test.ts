@@ -35,8 +35,8 @@ function call(session: Session, now: number, verb: string, [role = "", ...rest]:
       return void session.who.ask(Number(role));
     case "follow":
       return void session.who.follow(Array.from({ length: Number(role) }, (_, nth) => BigInt(nth)));
-    case "errand":
-      return session.errand(now)?.replace(/^./, (it) => it.toUpperCase());
+    case "connection_action":
+      return session.connectionAction(now)?.replace(/^./, (it) => it.toUpperCase());
     case "transmit": {
       const method =
         role === "present" ? "transmit" : role === "old" ? "transmitToOldGate" : "transmitToStandby";

@@ -8,7 +8,7 @@ use quayside_wire::Turnaway;
 
 use super::Error;
 use super::hosts::Hosts;
-use crate::Errand;
+use crate::ConnectionAction;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
 const FALL_BACK_AFTER: Duration = Duration::from_millis(300);
@@ -27,16 +27,17 @@ const REST: Duration = Duration::from_millis(100);
 /// again, so that those who were refused together do not come back together.
 const RETRY_AFTER_MS: usize = 2_000;
 
-/// What a connection is for: see [`Errand`].
+/// What a connection is for: see [`ConnectionAction`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum ConnectionRole {
     Present,
     Standby,
     Old,
 }
 
-impl Role {
-    pub const ALL: [Role; 3] = [Role::Present, Role::Standby, Role::Old];
+impl ConnectionRole {
+    pub const ALL: [ConnectionRole; 3] =
+        [ConnectionRole::Present, ConnectionRole::Standby, ConnectionRole::Old];
 }
 
 pub struct Dialler {
@@ -116,18 +117,20 @@ impl Dialler {
         self.calls.iter().flatten().filter_map(|call| call.falls_back_at).min().unwrap_or(Duration::MAX)
     }
 
-    pub fn run(&mut self, now: Duration, errand: Errand) {
-        if matches!(errand, Errand::Dial | Errand::Switch) {
+    pub fn run(&mut self, now: Duration, connection_action: ConnectionAction) {
+        if matches!(connection_action, ConnectionAction::Dial | ConnectionAction::Switch) {
             self.learn_from_failure(now);
         }
-        match errand {
-            Errand::Dial => self.call(now, Role::Present),
-            Errand::DialStandby => self.call(now, Role::Standby),
-            Errand::DropStandby => self.hang_up(Role::Standby),
-            Errand::Switch => self.change_role(now, Role::Standby, Role::Present),
-            Errand::Move => {
-                self.change_role(now, Role::Present, Role::Old);
-                self.change_role(now, Role::Standby, Role::Present);
+        match connection_action {
+            ConnectionAction::Dial => self.call(now, ConnectionRole::Present),
+            ConnectionAction::DialStandby => self.call(now, ConnectionRole::Standby),
+            ConnectionAction::DropStandby => self.hang_up(ConnectionRole::Standby),
+            ConnectionAction::Switch => {
+                self.change_role(now, ConnectionRole::Standby, ConnectionRole::Present)
+            }
+            ConnectionAction::Move => {
+                self.change_role(now, ConnectionRole::Present, ConnectionRole::Old);
+                self.change_role(now, ConnectionRole::Standby, ConnectionRole::Present);
             }
         }
     }
@@ -141,19 +144,19 @@ impl Dialler {
         self.named.is_some()
     }
 
-    pub fn send(&mut self, role: Role, packet: &[u8]) {
+    pub fn send(&mut self, role: ConnectionRole, packet: &[u8]) {
         if let Some(Call { line: Some(line), .. }) = self.calls[role as usize] {
             self.hub.send(line, packet);
         }
     }
 
-    pub fn on_heard(&mut self, role: Role, now: Duration) {
+    pub fn on_heard(&mut self, role: ConnectionRole, now: Duration) {
         self.calls[role as usize].iter_mut().for_each(|call| call.heard = now);
     }
 
-    pub fn role_of(&self, id: ConnectionId) -> Option<Role> {
+    pub fn role_of(&self, id: ConnectionId) -> Option<ConnectionRole> {
         let has = |call: &Call| [call.line, call.rival].contains(&Some(id));
-        Role::ALL.into_iter().find(|&role| self.calls[role as usize].as_ref().is_some_and(has))
+        ConnectionRole::ALL.into_iter().find(|&role| self.calls[role as usize].as_ref().is_some_and(has))
     }
 
     pub fn wake(&mut self, now: Duration) {
@@ -166,7 +169,7 @@ impl Dialler {
     }
 
     /// Returns whether the fallback has won the race.
-    pub fn on_opened(&mut self, role: Role, id: ConnectionId) -> bool {
+    pub fn on_opened(&mut self, role: ConnectionRole, id: ConnectionId) -> bool {
         let call = self.calls[role as usize].as_mut().expect("the connection has this role");
         let (won, raced) = (call.rival == Some(id), [call.line.replace(id), call.rival.take()]);
         (call.falls_back_at, call.is_open) = (None, true);
@@ -178,7 +181,7 @@ impl Dialler {
     }
 
     /// Returns whether that leaves no way to its gate.
-    pub fn on_closed(&mut self, role: Role, id: ConnectionId, ending: Ending) -> bool {
+    pub fn on_closed(&mut self, role: ConnectionRole, id: ConnectionId, ending: Ending) -> bool {
         self.was_refused |= ending.is_busy();
         self.last_failure = ending.0;
         let is_over = |call: &mut Call| {
@@ -191,7 +194,7 @@ impl Dialler {
         ended.is_some()
     }
 
-    pub fn hang_up(&mut self, role: Role) {
+    pub fn hang_up(&mut self, role: ConnectionRole) {
         let call = self.calls[role as usize].take();
         for id in call.into_iter().flat_map(|call| [call.line, call.rival]).flatten() {
             self.hub.close(id, "the player has no more use for this connection");
@@ -199,7 +202,7 @@ impl Dialler {
     }
 
     fn learn_from_failure(&mut self, now: Duration) {
-        let Some(call) = &self.calls[Role::Present as usize] else { return };
+        let Some(call) = &self.calls[ConnectionRole::Present as usize] else { return };
         self.has_missed_a_gate |= !call.is_open;
         if call.is_open && call.line.is_some_and(|line| line.transport() == Transport::WebTransport) {
             let is_cut = now < call.since + YOUNG_FOR && now > call.heard + SILENT_AFTER;
@@ -210,12 +213,12 @@ impl Dialler {
         }
     }
 
-    fn change_role(&mut self, now: Duration, from: Role, to: Role) {
+    fn change_role(&mut self, now: Duration, from: ConnectionRole, to: ConnectionRole) {
         self.hang_up(to);
         self.calls[to as usize] = self.calls[from as usize].take().map(|call| Call { since: now, ..call });
     }
 
-    fn call(&mut self, now: Duration, role: Role) {
+    fn call(&mut self, now: Duration, role: ConnectionRole) {
         let route = self.named.take().unwrap_or_else(|| self.pick());
         self.hang_up(role);
         let (first, fallback, head_start) = match now < self.prefers_websocket_until {
@@ -243,7 +246,7 @@ impl Dialler {
 
 impl Drop for Dialler {
     fn drop(&mut self) {
-        Role::ALL.into_iter().for_each(|role| self.hang_up(role));
+        ConnectionRole::ALL.into_iter().for_each(|role| self.hang_up(role));
         self.hub.flush();
     }
 }

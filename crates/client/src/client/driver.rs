@@ -9,12 +9,12 @@ use quayside_wire::{Answer, CueVerdict, Finding, Person, Reason, Seat, Section, 
 use quayside_world::{BodyId, InputNumber, Tick};
 use tokio::sync::oneshot;
 
-use super::dialler::{Dialler, Role};
+use super::dialler::{ConnectionRole, Dialler};
 use super::hosts::Hosts;
 use super::mailbox::Mailbox;
 use super::renewal::Renewal;
 use super::{Admission, Error, Update};
-use crate::{Errand, Event, Session};
+use crate::{ConnectionAction, Event, Session};
 
 /// For the first gate. A player who has been in keeps trying for ever.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -98,26 +98,29 @@ impl Driver {
             self.renew(login, session, now)?;
         }
         while now >= self.dialler.rests_until()
-            && let Some(errand) = session.errand(now)
+            && let Some(connection_action) = session.connection_action(now)
         {
-            if matches!(errand, Errand::Dial | Errand::Switch) && session.body().is_some() {
+            if matches!(connection_action, ConnectionAction::Dial | ConnectionAction::Switch)
+                && session.body().is_some()
+            {
                 self.publish(Update::Reconnecting);
             }
             // One that cannot be dialled is as good as a partner that does not answer.
-            if let (Errand::DialStandby, Some(address)) = (errand, session.partner_address())
+            if let (ConnectionAction::DialStandby, Some(address)) =
+                (connection_action, session.partner_address())
                 && !self.dialler.name_next(address)
             {
                 session.standby_disconnected();
                 continue;
             }
-            self.dialler.run(now, errand);
+            self.dialler.run(now, connection_action);
         }
         session.act_again(now);
         self.dialler.wake(now);
         self.transmit(session, now);
         self.see_in(session, now)?;
 
-        // What is still due is an errand, which waits for the dialler.
+        // What is still due is a connection action, which waits for the dialler.
         let due = Some(session.next_wake()).filter(|&due| due > now).unwrap_or(self.dialler.rests_until());
         Ok(due.min(self.dialler.next_wake()).saturating_sub(now).min(LONGEST_SLEEP))
     }
@@ -160,7 +163,7 @@ impl Driver {
     fn transmit(&mut self, session: &mut Session, now: Duration) {
         let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
         let mut packet = Vec::new();
-        for (role, write) in Role::ALL.into_iter().zip(writers) {
+        for (role, write) in ConnectionRole::ALL.into_iter().zip(writers) {
             while write(session, now, Seat(0), &mut packet) {
                 self.dialler.send(role, &packet);
                 packet.clear();
@@ -173,7 +176,7 @@ impl Driver {
         let Some(role) = self.dialler.role_of(id) else { return };
         match heard {
             Heard::Opened => match (self.dialler.on_opened(role, id), role) {
-                (_, Role::Standby) => shared.session.standby_opened(now),
+                (_, ConnectionRole::Standby) => shared.session.standby_opened(now),
                 (is_fallback, _) => {
                     if is_fallback {
                         shared.session.connected(now);
@@ -182,8 +185,8 @@ impl Driver {
                 }
             },
             Heard::Closed(ending) => match (self.dialler.on_closed(role, id, ending), role) {
-                (true, Role::Present) => shared.session.disconnected(),
-                (true, Role::Standby) => shared.session.standby_disconnected(),
+                (true, ConnectionRole::Present) => shared.session.disconnected(),
+                (true, ConnectionRole::Standby) => shared.session.standby_disconnected(),
                 _ => {}
             },
             Heard::Packet(packet, arrived) => {
@@ -191,7 +194,7 @@ impl Driver {
                 let mut events = Vec::new();
                 self.dialler.on_heard(role, now);
                 let read = match role {
-                    Role::Standby => {
+                    ConnectionRole::Standby => {
                         shared.session.receive_from_standby(now, &packet, |event| events.push(event))
                     }
                     _ => shared.session.receive(now, &packet, |event| events.push(event)),
@@ -207,7 +210,7 @@ impl Driver {
     fn on_event(&mut self, shared: &mut Shared, now: Duration, id: ConnectionId, event: Event<'_>) {
         match event {
             Event::Joined(_) | Event::Resumed => {
-                self.dialler.hang_up(Role::Old);
+                self.dialler.hang_up(ConnectionRole::Old);
                 self.renewal.on_seated();
                 let body = shared.session.body().expect("a seated player has a body");
                 self.publish(Update::Connected { body, transport: id.transport() });
@@ -237,7 +240,7 @@ impl Driver {
             Event::Ended { reason: Reason::BadTicket, .. }
                 if shared.login.is_some() && self.renewal.on_refused(now) =>
             {
-                self.dialler.hang_up(Role::Present);
+                self.dialler.hang_up(ConnectionRole::Present);
                 shared.session.disconnected();
             }
             Event::Ended { reason, why } => shared.ending = Some(Error::Ended { reason, why: why.into() }),

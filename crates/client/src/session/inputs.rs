@@ -15,7 +15,7 @@ use super::holding::Holding;
 /// The least time between an input and its repeat. Sooner, and both would often be lost together.
 const REPEAT_GAP: Duration = Duration::from_millis(5);
 /// The delay that is allowed for the client's own loop, between a packet being due and its leaving.
-const SLOTH: Duration = Duration::from_millis(3);
+const LOOP_DELAY: Duration = Duration::from_millis(3);
 /// A copy leaves for the partner this long before the last moment at which it could, for the sake of a clock that is a little off.
 const COPY_AHEAD: Duration = Duration::from_millis(20);
 /// It rides in one more of the partner's packets, in case the first is lost.
@@ -170,7 +170,7 @@ impl Inputs {
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
         (self.last, self.last_acted) = (Stamped { number, tick, intent }, now);
-        let spare = schedule.window_closes(tick).since(time + path.longest_way_up + SLOTH);
+        let spare = schedule.window_closes(tick).since(time + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
             input,
@@ -337,6 +337,6 @@ fn first_tick_in_reach(time: Time, schedule: Schedule, path: &Estimate) -> Tick 
     if !path.is_far {
         return Tick(0);
     }
-    let arrives = time + REPEAT_GAP + SLOTH + path.longest_way_up;
+    let arrives = time + REPEAT_GAP + LOOP_DELAY + path.longest_way_up;
     Tick(schedule.tick_at(arrives - INPUT_WINDOW).0.saturating_add(1))
 }

@@ -1,9 +1,9 @@
 //! One player's side of the protocol: bytes and time in, bytes and events out.
 
 mod clock;
+mod connection_actions;
 mod cues;
 mod distance;
-mod errands;
 mod finals;
 mod holding;
 mod inputs;
@@ -26,9 +26,9 @@ use quayside_wire::{
 use quayside_world::{BodyId, Intent, Place, Tick};
 
 use self::clock::Clock;
+pub use self::connection_actions::ConnectionAction;
+use self::connection_actions::OldSeat;
 use self::cues::Cues;
-pub use self::errands::Errand;
-use self::errands::OldSeat;
 use self::finals::Finals;
 use self::inputs::Inputs;
 pub use self::inputs::{Acted, CannotAct};
@@ -63,7 +63,7 @@ const ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(600);
 ///
 /// Every `now` is the time on one monotonic clock of the owner's, from any origin. The owner's loop is:
 ///
-/// 1. run each [`Session::errand`] that is due;
+/// 1. run each [`Session::connection_action`] that is due;
 /// 2. [`Session::receive`] what has come, [`Session::act`] as the player does, and [`Session::act_again`];
 /// 3. [`Session::transmit`] until it returns false, and the same for the standby and the old gate;
 /// 4. sleep no later than [`Session::next_wake`].
@@ -328,10 +328,10 @@ impl Session {
         self.clock.estimate().map_or(ASSUMED_ROUND_TRIP, |path| path.round_trip)
     }
 
-    /// When there will next be something to transmit, or an errand. [`Duration::MAX`] is never.
+    /// When there will next be something to transmit, or a connection action. [`Duration::MAX`] is never.
     pub fn next_wake(&self) -> Duration {
         let packets = self.next_packet().min(self.next_to_standby()).min(self.next_to_old_gate());
-        self.errands().map(|(due, _)| due).fold(packets, Duration::min)
+        self.connection_actions().map(|(due, _)| due).fold(packets, Duration::min)
     }
 
     /// Appends one packet, which fits a datagram, if one is due. A player alone on a connection has seat 0.

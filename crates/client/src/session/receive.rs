@@ -56,7 +56,7 @@ pub enum Event<'a> {
     },
     /// Each friend with their body, if they are in the venue. It comes again when that changes.
     Following(Vec<(PlayerId, Option<BodyId>)>),
-    /// The gate asks the player to move to their partner, which is at this address if it is given. The errands
+    /// The gate asks the player to move to their partner, which is at this address if it is given. The connection actions
     /// see to it.
     Move {
         address: &'a str,

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use quayside_client::{Acted, CannotAct, Errand, Event, Session};
+use quayside_client::{Acted, CannotAct, ConnectionAction, Event, Session};
 use quayside_wire::{Answer, CueDraft, PlayerId, Seat};
 use quayside_world::{BodyId, Intent};
 
@@ -62,10 +62,10 @@ impl Recorder {
         self.note(now, format_args!("follow {count} =>"));
     }
 
-    pub fn errand(&mut self, now: Duration) -> Option<Errand> {
-        let errand = self.session.errand(now)?;
-        self.note(now, format_args!("errand => {errand:?}"));
-        Some(errand)
+    pub fn connection_action(&mut self, now: Duration) -> Option<ConnectionAction> {
+        let connection_action = self.session.connection_action(now)?;
+        self.note(now, format_args!("connection_action => {connection_action:?}"));
+        Some(connection_action)
     }
 
     pub fn transmit(&mut self, now: Duration, role: usize) -> Option<Vec<u8>> {

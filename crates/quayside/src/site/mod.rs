@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use quayside_server::http::TlsConfig;
 pub use quayside_server::http::{Reply, Request, Route};
-use quayside_server::process::Precedence;
+use quayside_server::process::Priority;
 use quayside_server::{http, misuse};
 use url::{Host, Url};
 
@@ -68,7 +68,7 @@ impl Site {
         http::serve(
             self.listener,
             self.tls,
-            Some(Precedence::Spare),
+            Some(Priority::Spare),
             Routes { routes: self.routes, needs_tls },
         )?;
         Ok(url)

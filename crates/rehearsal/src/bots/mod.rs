@@ -9,10 +9,11 @@
 //! A process plays one part of the crowd, on a few threads that share nothing but the record.
 
 mod abuse;
+mod behaviour;
+mod bot_thread;
 mod cues;
 mod huddle;
 mod link;
-mod mind;
 mod player;
 mod prefetch;
 mod raid;
@@ -23,7 +24,6 @@ mod switchboard;
 #[cfg(test)]
 mod tests;
 mod timetable;
-mod troupe;
 mod watch;
 mod wheel;
 
@@ -39,11 +39,11 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::record::Record;
 use crate::scenario::Scenario;
+use bot_thread::BotThread;
 use raid::Raid;
 use role::Role;
 pub use routes::Routes;
-use troupe::Troupe;
-use watch::Scribe;
+use watch::RecordWriter;
 
 /// A run that sends no more inputs than this lists them all in its record.
 const MOST_INPUTS_LISTED: f64 = 2e6;
@@ -90,11 +90,11 @@ impl Performance {
     /// `progress` is shown the record so far, once a second.
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
         let (clock, roles) = (Clock::start(), self.roles());
-        let scribe = Scribe::new(self.blank_record(roles.len()));
+        let record_writer = RecordWriter::new(self.blank_record(roles.len()));
         thread::scope(|scope| {
             let spawn = |roles| {
-                let scribe = scribe.clone();
-                let perform = move || Troupe::new(self, roles, scribe, clock)?.perform();
+                let record_writer = record_writer.clone();
+                let perform = move || BotThread::new(self, roles, record_writer, clock)?.perform();
                 thread::Builder::new().name("bots".into()).spawn_scoped(scope, perform)
             };
             let shares = roles.chunks(roles.len().div_ceil(self.threads_for(roles.len())).max(1));
@@ -105,7 +105,8 @@ impl Performance {
                 thread::sleep(Duration::from_millis(20));
                 let elapsed = clock.now().since(self.start);
                 if elapsed.as_secs() > second {
-                    let (mut record, before) = (scribe.record(), std::mem::replace(&mut cpu, cpu_micros()));
+                    let (mut record, before) =
+                        (record_writer.record(), std::mem::replace(&mut cpu, cpu_micros()));
                     record.second_mut(second as usize).bot_cpu_micros += cpu - before;
                     second = elapsed.as_secs();
                     progress(elapsed, &record);
@@ -113,7 +114,7 @@ impl Performance {
             }
             threads.into_iter().try_for_each(|thread| thread.join().expect("no bot has panicked"))
         })?;
-        Ok(std::mem::take(&mut scribe.record()))
+        Ok(std::mem::take(&mut record_writer.record()))
     }
 
     /// Before a first message can be sent: QUIC's, or those of TCP, TLS and the upgrade. A connection is

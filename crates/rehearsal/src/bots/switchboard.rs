@@ -15,7 +15,7 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 
 /// A seat on a connection. Neither is ever used again, so one that is over does nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hookup {
+pub struct ConnectionSeat {
     pub connection: ConnectionId,
     pub seat: Seat,
     /// By its place in the list of gates.
@@ -30,7 +30,7 @@ pub struct Line {
     shared: bool,
     timetable: Timetable,
     is_open: bool,
-    /// Each seat's player, by its place in the troupe, until it hangs up.
+    /// Each seat's player, by its place in the thread, until it hangs up.
     seats: Vec<Option<u32>>,
     seated: u16,
     heard: Time,
@@ -40,16 +40,21 @@ pub struct Line {
 
 impl Line {
     /// None for a seat that was never given out, and `Some(None)` for one that is over.
-    pub fn player_at(&self, seat: Seat) -> Option<Option<(u32, Hookup)>> {
+    pub fn player_at(&self, seat: Seat) -> Option<Option<(u32, ConnectionSeat)>> {
         let player = self.seats.get(usize::from(seat.0))?;
-        Some(player.map(|player| (player, self.hookup(seat))))
+        Some(player.map(|player| (player, self.connection_seat(seat))))
     }
 
-    fn hookup(&self, seat: Seat) -> Hookup {
-        Hookup { connection: self.connection, seat, gate: self.gate as u16, timetable: self.timetable }
+    fn connection_seat(&self, seat: Seat) -> ConnectionSeat {
+        ConnectionSeat {
+            connection: self.connection,
+            seat,
+            gate: self.gate as u16,
+            timetable: self.timetable,
+        }
     }
 
-    pub fn players(&self) -> impl Iterator<Item = (u32, Hookup)> {
+    pub fn players(&self) -> impl Iterator<Item = (u32, ConnectionSeat)> {
         (0..self.seats.len()).filter_map(|seat| self.player_at(Seat(seat as u16))?)
     }
 }
@@ -77,7 +82,7 @@ impl<'a> Switchboard<'a> {
         player: u32,
         gate: usize,
         alone: bool,
-    ) -> io::Result<(Hookup, bool)> {
+    ) -> io::Result<(ConnectionSeat, bool)> {
         let room = self.performance.sharing_to(gate);
         let shared = !alone && room > 1;
         let has_room = |line: &Line| {
@@ -93,7 +98,7 @@ impl<'a> Switchboard<'a> {
         line.seated += 1;
         self.hub.admit(connection, line.seated.into());
         let seat = Seat(line.seats.len() as u16 - 1);
-        Ok((line.hookup(seat), line.is_open))
+        Ok((line.connection_seat(seat), line.is_open))
     }
 
     fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
@@ -124,11 +129,14 @@ impl<'a> Switchboard<'a> {
     }
 
     /// Says whether it went.
-    pub fn send(&mut self, hookup: Hookup, packet: &[u8]) -> bool {
-        let most =
-            if hookup.connection.transport() == Transport::WebSocket { MAX_BATCH } else { MAX_DATAGRAM };
-        let Some(line) = self.lines.get_mut(&hookup.connection) else { return false };
-        if line.seats[usize::from(hookup.seat.0)].is_none() {
+    pub fn send(&mut self, connection_seat: ConnectionSeat, packet: &[u8]) -> bool {
+        let most = if connection_seat.connection.transport() == Transport::WebSocket {
+            MAX_BATCH
+        } else {
+            MAX_DATAGRAM
+        };
+        let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return false };
+        if line.seats[usize::from(connection_seat.seat.0)].is_none() {
             return false;
         }
         if !line.shared {
@@ -146,32 +154,32 @@ impl<'a> Switchboard<'a> {
     }
 
     /// `bye` frees the seat, if others go on using its connection.
-    pub fn hang_up(&mut self, hookup: Hookup, bye: &[u8]) {
-        if self.lines.get(&hookup.connection).is_some_and(|line| line.seated > 1) {
-            self.send(hookup, bye);
+    pub fn hang_up(&mut self, connection_seat: ConnectionSeat, bye: &[u8]) {
+        if self.lines.get(&connection_seat.connection).is_some_and(|line| line.seated > 1) {
+            self.send(connection_seat, bye);
         }
-        let Some(line) = self.lines.get_mut(&hookup.connection) else { return };
-        line.seated -= u16::from(line.seats[usize::from(hookup.seat.0)].take().is_some());
+        let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return };
+        line.seated -= u16::from(line.seats[usize::from(connection_seat.seat.0)].take().is_some());
         if line.seated == 0 {
-            self.hub.close(hookup.connection, "goodbye");
-            self.lines.remove(&hookup.connection);
-            self.shared.retain(|&connection| connection != hookup.connection);
+            self.hub.close(connection_seat.connection, "goodbye");
+            self.lines.remove(&connection_seat.connection);
+            self.shared.retain(|&connection| connection != connection_seat.connection);
         }
     }
 
     /// Says nothing to the gate, then or later.
-    pub fn abandon(&mut self, hookup: Hookup) {
-        let Some(line) = self.lines.get_mut(&hookup.connection) else { return };
-        line.seated -= u16::from(line.seats[usize::from(hookup.seat.0)].take().is_some());
+    pub fn abandon(&mut self, connection_seat: ConnectionSeat) {
+        let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return };
+        line.seated -= u16::from(line.seats[usize::from(connection_seat.seat.0)].take().is_some());
         if line.seated == 0 {
-            self.hub.abandon(hookup.connection);
-            self.lines.remove(&hookup.connection);
-            self.shared.retain(|&connection| connection != hookup.connection);
+            self.hub.abandon(connection_seat.connection);
+            self.lines.remove(&connection_seat.connection);
+            self.shared.retain(|&connection| connection != connection_seat.connection);
         }
     }
 
-    pub fn deafen(&mut self, hookup: Hookup) {
-        self.hub.deafen(hookup.connection);
+    pub fn deafen(&mut self, connection_seat: ConnectionSeat) {
+        self.hub.deafen(connection_seat.connection);
     }
 
     /// Does not wait.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use glam::Vec2;
 use quayside_world::{Body, BodyId, Bounds, Events, Input, InputNumber, Islands, Lattice, Place, World};
 
-use super::mind::Mind;
+use super::behaviour::Behaviour;
 use super::role::deal;
 use super::steering::point;
 use crate::scenario::Scenario;
@@ -20,7 +20,7 @@ pub fn scenario(crowd: &str) -> Scenario {
 struct Stage {
     scenario: Scenario,
     world: World,
-    minds: Vec<Mind>,
+    minds: Vec<Behaviour>,
     seen: VecDeque<Vec<Place>>,
     islands: Islands,
     inputs: Vec<(u64, Input)>,
@@ -44,7 +44,7 @@ impl Stage {
         let mut world = World::new(scenario.venue.clone());
         world.step(Events { joins: &joins, ..Events::default() });
         let routes = super::Routes::plan(&scenario).into();
-        let minds = deal(&scenario).iter().map(|role| Mind::new(&scenario, &routes, role)).collect();
+        let minds = deal(&scenario).iter().map(|role| Behaviour::new(&scenario, &routes, role)).collect();
         Stage {
             scenario,
             world,
@@ -62,14 +62,18 @@ impl Stage {
             let tick = self.world.tick().next();
             let now = Duration::from_secs(tick.0) / 30;
             let mut inputs = Vec::new();
-            for ((body, mind), &place) in
+            for ((body, behaviour), &place) in
                 (0..).map(BodyId).zip(&mut self.minds).zip(self.seen.back().unwrap())
             {
-                if mind.is_cued(now) {
-                    mind.take_cues(&self.scenario, now, Some(place));
+                if behaviour.is_cued(now) {
+                    behaviour.take_cues(&self.scenario, now, Some(place));
                 }
                 let number = InputNumber(tick.0 as u32);
-                inputs.extend(mind.decide(now, || Some(place)).map(|intent| Input { body, number, intent }));
+                inputs.extend(behaviour.decide(now, || Some(place)).map(|intent| Input {
+                    body,
+                    number,
+                    intent,
+                }));
             }
             let moved = self.world.advance();
             self.islands.observe(tick, moved.bodies(), moved.touches());

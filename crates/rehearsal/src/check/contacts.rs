@@ -30,7 +30,7 @@ impl Contacts {
     pub fn of(frame: &Frame, measured: bool) -> Contacts {
         let (mut contacts, tick, ground) = (Contacts::default(), frame.tick(), &frame.before.venue.1);
         for touch in frame.touches.iter().filter(|touch| measured && touch.depth > 0) {
-            let [a, b] = [touch.a, touch.b].map(|index| frame.before.berths[index as usize]);
+            let [a, b] = [touch.a, touch.b].map(|index| frame.before.owned_bodies[index as usize]);
             contacts.all.add(touch.depth);
             if tick.since(a.joined.max(b.joined)) > TICKS_PER_SECOND {
                 if a.lot == b.lot { &mut contacts.within } else { &mut contacts.across }.add(touch.depth);
@@ -122,7 +122,7 @@ mod tests {
     fn trespasses_in(venue: &Venue, before: Vec<Body>, after: Vec<Body>) -> u64 {
         let state = |bodies| {
             let venue = Arc::new((venue.clone(), Ground::new(venue)));
-            Arc::new(State { bodies, berths: Vec::new(), venue })
+            Arc::new(State { bodies, owned_bodies: Vec::new(), venue })
         };
         let (entry, starts) = (Entry { tick_events: Arc::default(), inputs: Vec::new() }, Default::default());
         let frame = Frame { entry, starts, before: state(before), after: state(after), touches: Vec::new() };

@@ -38,14 +38,14 @@ impl<'a> IslandWatch<'a> {
     }
 
     pub fn observe(&mut self, frame: &Frame) {
-        let State { bodies, berths, .. } = &*frame.before;
+        let State { bodies, owned_bodies, .. } = &*frame.before;
         let churn = self.islands.observe(frame.tick() - 1, bodies, frame.touches.iter().copied());
         // Islands ask for their members by rising id, so one cursor finds them all.
         let cursor = std::cell::Cell::new(0);
         let lot = |id| {
             let from = Some(cursor.get()).filter(|&at: &usize| bodies[at].id <= id).unwrap_or(0);
             cursor.set(from + bodies[from..].iter().take_while(|body| body.id < id).count());
-            berths[cursor.get()].lot
+            owned_bodies[cursor.get()].lot
         };
         let (at, largest) = (frame.starts, self.islands.largest());
         if self.evidence.script().contains(&at) {
@@ -120,8 +120,8 @@ impl<'a> IslandWatch<'a> {
             venue: state.venue.0.clone(),
             lots: Default::default(),
         };
-        for (body, berth) in state.bodies.iter().zip(&state.berths) {
-            picture.lots.entry(berth.lot.0).or_default().push([body.place().x, body.place().y].map(metres));
+        for (body, owned) in state.bodies.iter().zip(&state.owned_bodies) {
+            picture.lots.entry(owned.lot.0).or_default().push([body.place().x, body.place().y].map(metres));
         }
         Some(picture)
     }

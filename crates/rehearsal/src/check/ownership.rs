@@ -15,14 +15,14 @@ use crate::report::Violations;
 
 /// A body that is in the venue.
 #[derive(Clone, Copy, Default)]
-pub struct Berth {
+pub struct OwnedBody {
     pub lot: LotId,
     pub joined: Tick,
 }
 
 #[derive(Default)]
 pub struct Ownership {
-    berths: FxHashMap<BodyId, Berth>,
+    owned_bodies: FxHashMap<BodyId, OwnedBody>,
     member_hashes: BTreeMap<LotId, MemberHash>,
     assignment: Assignment,
     /// For each tick from 1: its plan, and the size of each lot that has anyone.
@@ -35,8 +35,8 @@ pub struct Ownership {
 }
 
 impl Ownership {
-    pub fn berth(&self, body: BodyId) -> Option<Berth> {
-        self.berths.get(&body).copied()
+    pub fn owned(&self, body: BodyId) -> Option<OwnedBody> {
+        self.owned_bodies.get(&body).copied()
     }
 
     /// The lots that have anyone in them when a tick is over.
@@ -56,8 +56,11 @@ impl Ownership {
                 "the member hashes of tick {tick} are not what joins, handoffs and leaves add up to"
             ));
         }
-        if self.berths.len() != replayed {
-            self.breach(format!("in tick {tick}, {} bodies have a lot, of {replayed}", self.berths.len()));
+        if self.owned_bodies.len() != replayed {
+            self.breach(format!(
+                "in tick {tick}, {} bodies have a lot, of {replayed}",
+                self.owned_bodies.len()
+            ));
         }
         if let Some(assignment) = &tick_events.assignment {
             self.assignment = assignment.clone();
@@ -85,7 +88,7 @@ impl Ownership {
         let (tick, mut named) = (tick_events.tick, FxHashSet::default());
         for (body, from, to) in handoffs.chain(joins).chain(leaves) {
             let reused = from.is_none() && self.stays.contains_key(&body);
-            let now = self.berth(body).map(|berth| berth.lot);
+            let now = self.owned(body).map(|owned| owned.lot);
             if !named.insert(body) || now != from || reused {
                 self.breach(format!(
                     "tick {tick} moves body {body} from {from:?} to {to:?}, but it is in {now:?}"
@@ -97,14 +100,14 @@ impl Ownership {
 
     fn shift(&mut self, tick: Tick, body: BodyId, to: Option<LotId>) {
         if let Some(member_hash) =
-            self.berths.remove(&body).and_then(|it| self.member_hashes.get_mut(&it.lot))
+            self.owned_bodies.remove(&body).and_then(|it| self.member_hashes.get_mut(&it.lot))
         {
             *member_hash = *member_hash - body;
         }
         let (joined, left) = self.stays.entry(body).or_insert((tick, None));
         *left = to.is_none().then_some(tick);
         if let Some(lot) = to {
-            self.berths.insert(body, Berth { lot, joined: *joined });
+            self.owned_bodies.insert(body, OwnedBody { lot, joined: *joined });
             let member_hash = self.member_hashes.entry(lot).or_default();
             *member_hash = *member_hash + body;
         }

@@ -5,7 +5,7 @@ use quayside_world::{Body, BodyId, StateSum, Tick};
 use rustc_hash::FxHashMap;
 
 use super::walk::{Frame, State};
-use crate::record::{Exact, FinalViews, Glimpse, Record, ViewMark};
+use crate::record::{Exact, FinalViews, Record, ViewMark, ViewSample};
 use crate::report::Violations;
 
 /// A player is due this many neighbours in every tick, and this many more at 5 Hz.
@@ -20,7 +20,7 @@ struct Claims<'a> {
     views: Vec<&'a FinalViews>,
     exact: Vec<&'a Exact>,
     /// With the index of this tick's frame.
-    glimpses: Vec<(&'a Glimpse, usize)>,
+    view_samples: Vec<(&'a ViewSample, usize)>,
 }
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub struct Neighbours {
     pub at: Time,
     pub nearest_provisional: [u64; 2],
     pub nearest_final: [u64; 2],
-    /// Shown at any time in the glimpse. Counted for its middle tick only.
+    /// Shown at any time in the view sample. Counted for its middle tick only.
     pub next: [u64; 2],
 }
 
@@ -46,9 +46,9 @@ impl<'a> ViewAudit<'a> {
         for exact in record.exact.iter().filter(|exact| exact.outcome == crate::record::Outcome::Answered) {
             ticks.entry(exact.tick).or_default().exact.push(exact);
         }
-        for glimpse in &record.glimpses {
-            for (index, frame) in glimpse.frames.iter().enumerate() {
-                ticks.entry(frame.tick).or_default().glimpses.push((glimpse, index));
+        for view_sample in &record.view_samples {
+            for (index, frame) in view_sample.frames.iter().enumerate() {
+                ticks.entry(frame.tick).or_default().view_samples.push((view_sample, index));
             }
         }
         ViewAudit(ticks)
@@ -80,22 +80,24 @@ impl<'a> ViewAudit<'a> {
                 )
             });
         }
-        let neighbours =
-            claims.glimpses.iter().filter_map(|&(glimpse, index)| neighbours(frame, glimpse, index));
+        let neighbours = claims
+            .view_samples
+            .iter()
+            .filter_map(|&(view_sample, index)| neighbours(frame, view_sample, index));
         Sightings { violations, neighbours: neighbours.collect() }
     }
 }
 
-fn neighbours(frame: &Frame, glimpse: &Glimpse, index: usize) -> Option<Neighbours> {
-    let by_distance = nearest_first(&frame.after, frame.after.body(glimpse.body)?);
+fn neighbours(frame: &Frame, view_sample: &ViewSample, index: usize) -> Option<Neighbours> {
+    let by_distance = nearest_first(&frame.after, frame.after.body(view_sample.body)?);
     let (nearest, next) = by_distance.split_at(NEAREST.min(by_distance.len()));
-    let next = if glimpse.is_owed_farther && index == glimpse.frames.len() / 2 { next } else { &[] };
+    let next = if view_sample.is_owed_farther && index == view_sample.frames.len() / 2 { next } else { &[] };
     let count = |due: &[BodyId], shown: &dyn Fn(&BodyId) -> bool| {
         [due.iter().filter(|body| shown(body)).count() as u64, due.len() as u64]
     };
-    let now = &glimpse.frames[index];
+    let now = &view_sample.frames[index];
     let ever = |body: &BodyId| {
-        glimpse.frames.iter().any(|it| it.provisional.contains(body) || it.fin.contains(body))
+        view_sample.frames.iter().any(|it| it.provisional.contains(body) || it.fin.contains(body))
     };
     Some(Neighbours {
         at: frame.starts,

@@ -15,7 +15,7 @@ use super::bodies::IntentWatch;
 use super::contacts::Contacts;
 use super::inputs::InputAudit;
 use super::islands::IslandWatch;
-use super::ownership::{Berth, Ownership};
+use super::ownership::{OwnedBody, Ownership};
 use super::show::Programme;
 use super::views::{Sightings, ViewAudit};
 use super::whole_crowd::CrowdAudit;
@@ -38,7 +38,7 @@ pub struct State {
     /// By id.
     pub bodies: Vec<Body>,
     /// Of each body, by the log.
-    pub berths: Vec<Berth>,
+    pub owned_bodies: Vec<OwnedBody>,
     pub venue: Arc<(Venue, Ground)>,
 }
 
@@ -126,7 +126,7 @@ impl Framer {
     fn run(evidence: &Evidence, frames: &SyncSender<Frame>) -> (Result<Outcome, ReplayError>, Framer) {
         let state = Arc::new(State {
             bodies: Vec::new(),
-            berths: Vec::new(),
+            owned_bodies: Vec::new(),
             venue: ground(&evidence.scenario.venue),
         });
         let (digests, calendar, ownership) = Default::default();
@@ -141,10 +141,10 @@ impl Framer {
         self.ownership.follow(&entry.tick_events, world.bodies().len());
         let after = Arc::new(State {
             bodies: world.bodies().to_vec(),
-            berths: world
+            owned_bodies: world
                 .bodies()
                 .iter()
-                .map(|body| self.ownership.berth(body.id).unwrap_or_default())
+                .map(|body| self.ownership.owned(body.id).unwrap_or_default())
                 .collect(),
             venue: if entry.tick_events.venue.is_some() {
                 ground(world.venue())

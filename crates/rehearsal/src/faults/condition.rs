@@ -52,7 +52,7 @@ impl Condition {
 
 /// One part, and what has been done to it.
 #[derive(Default)]
-pub struct Patient {
+pub struct FaultedPart {
     pub condition: Condition,
     /// It was asked to leave, so its end is no death.
     pub leaving: bool,
@@ -63,10 +63,10 @@ pub struct Patient {
     switch_at: Time,
 }
 
-impl Patient {
+impl FaultedPart {
     pub fn suffer(&mut self, part: Address, condition: Condition, stage: &Stage) -> anyhow::Result<()> {
         if condition.sabotage != self.condition.sabotage {
-            condition.sabotage.write(&stage.backstage, part)?;
+            condition.sabotage.write(&stage.sabotage_folder, part)?;
             // A process that has no handler yet would die of the signal, and has yet to read the file anyway.
             if stage.launcher.child(part).is_some_and(|child| child.catches(Signal::USR1)) {
                 stage.launcher.signal(part, Signal::USR1);

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-use quayside_server::process::Precedence;
+use quayside_server::process::Priority;
 
 const BLOCK: u64 = 64 << 10;
 const ATTEMPTS: usize = 20;
@@ -25,7 +25,7 @@ impl Copies {
     pub fn begin(disks: Vec<PathBuf>, folder: PathBuf) -> Copies {
         let into = folder.clone();
         let copier = thread::spawn(move || {
-            Precedence::Spare.assume();
+            Priority::Spare.assume();
             disks.iter().try_for_each(|disk| copy_disk(disk, &place_of(disk, &into)))
         });
         Copies { folder, copier: Some(copier) }

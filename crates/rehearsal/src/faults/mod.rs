@@ -19,7 +19,7 @@ use quayside_server::recorder::wall_time;
 use quayside_wire::Time;
 
 use self::aim::Victim;
-use self::condition::{Condition, Patient};
+use self::condition::{Condition, FaultedPart};
 use self::disk::Copies;
 use crate::manifest::{Death, Manifest, Strike};
 use crate::run::Stage;
@@ -43,18 +43,18 @@ struct Blow {
     has_looked: bool,
 }
 
-pub(crate) struct Saboteur {
+pub(crate) struct FaultInjector {
     start: Time,
     /// Nothing strikes after this.
     end: Time,
     blows: Vec<Blow>,
-    patients: BTreeMap<Address, Patient>,
+    patients: BTreeMap<Address, FaultedPart>,
     deaths: Vec<Death>,
     news: Vec<String>,
 }
 
-impl Saboteur {
-    pub fn new(scenario: &Scenario, start: Time) -> Saboteur {
+impl FaultInjector {
+    pub fn new(scenario: &Scenario, start: Time) -> FaultInjector {
         let mut random = fastrand::Rng::with_seed(scenario.seed);
         let blow = |strike| Blow {
             strike,
@@ -65,7 +65,7 @@ impl Saboteur {
         };
         let blows = Strike::all_due(scenario).into_iter().map(blow).collect();
         let end = start + scenario.duration;
-        Saboteur { start, end, blows, patients: BTreeMap::new(), deaths: Vec::new(), news: Vec::new() }
+        FaultInjector { start, end, blows, patients: BTreeMap::new(), deaths: Vec::new(), news: Vec::new() }
     }
 
     /// Does whatever is due, and says when to be called again.
@@ -215,7 +215,7 @@ fn copy_disks(target: Target, index: usize, stage: &Stage) -> Copies {
         _ => part.has_disk() && matches!(target, Target::Machine | Target::All),
     };
     let disks = stage.ours.iter().copied().filter(may_be_hit).map(|part| stage.launcher.home.disk(part));
-    Copies::begin(disks.collect(), stage.backstage.join(format!("copies-{index}")))
+    Copies::begin(disks.collect(), stage.sabotage_folder.join(format!("copies-{index}")))
 }
 
 fn kill(blow: &mut Blow, stage: &mut Stage) -> anyhow::Result<()> {

@@ -24,7 +24,7 @@ pub use self::plan::{Machines, Plan};
 use self::records::Collector;
 pub(crate) use self::records::joined_manifest;
 use crate::manifest::{Manifest, RunFolder};
-use crate::run::{Onlooker, Show, Stage, Troupe, curtain, make_ready};
+use crate::run::{BotProcesses, Observer, RunningShow, Stage, curtain, make_ready};
 use crate::scenario::Scenario;
 
 /// One machine's share of a rehearsal.
@@ -42,7 +42,7 @@ pub struct Share<'a> {
 
 impl Share<'_> {
     /// Leaves no process behind. On the first machine it leaves everything that the check needs in the folder.
-    pub fn play(&self, onlooker: &mut dyn Onlooker) -> anyhow::Result<()> {
+    pub fn play(&self, observer: &mut dyn Observer) -> anyhow::Result<()> {
         let plan = Plan::load(self.plan)?;
         let machines = plan.machines.len();
         ensure!(
@@ -69,14 +69,14 @@ impl Share<'_> {
             (0..).zip(&gates).filter(|(_, gate)| stage.ours.contains(gate)).map(|(nth, _)| nth),
         );
 
-        let mut show = Show::new(&scenario, stage, onlooker)?;
+        let mut show = RunningShow::new(&scenario, stage, observer)?;
         show.open(opens_by)?;
-        let troupe = self.start_bots(&plan, scenario.seed, &near, gates.len() as u32)?;
-        let manifest = show.perform(self.start, troupe)?;
+        let bot_processes = self.start_bots(&plan, scenario.seed, &near, gates.len() as u32)?;
+        let manifest = show.perform(self.start, bot_processes)?;
         let stage = show.into_stage();
         self.save(&plan, &scenario, &stage, manifest)?;
         match collector {
-            Some(collector) => collector.collect(&self.folder, onlooker),
+            Some(collector) => collector.collect(&self.folder, observer),
             None => records::send(&plan, run, &self.folder),
         }
     }
@@ -98,8 +98,14 @@ impl Share<'_> {
     }
 
     /// A part of the crowd for each gate that is `near`, or one of witnesses.
-    fn start_bots(&self, plan: &Plan, seed: u64, near: &[u32], gates: u32) -> anyhow::Result<Troupe<'_>> {
-        let mut troupe = Troupe::new(self.program, &self.folder, self.start, seed);
+    fn start_bots(
+        &self,
+        plan: &Plan,
+        seed: u64,
+        near: &[u32],
+        gates: u32,
+    ) -> anyhow::Result<BotProcesses<'_>> {
+        let mut bot_processes = BotProcesses::new(self.program, &self.folder, self.start, seed);
         let of = gates + u32::from(plan.witness_machines);
         let mut options = Vec::from_iter(plan.transport.clone().map(|transport| ("--transport", transport)));
         if plan.witness_machines > 0 {
@@ -107,15 +113,15 @@ impl Share<'_> {
             options.push(("--witness-parts", plan.witness_machines.to_string()));
         }
         if let Some(nth) = plan.nth_witness_machine(self.machine) {
-            troupe.start(gates + nth, of, &self.folder.witnesses(), &options)?;
+            bot_processes.start(gates + nth, of, &self.folder.witnesses(), &options)?;
         }
         options.extend([
             ("--players-per-connection", plan.players_per_connection.to_string()),
             ("--players-per-far-connection", plan.players_per_far_connection.to_string()),
             ("--near-gates", Vec::from_iter(near.iter().map(u32::to_string)).join(",")),
         ]);
-        near.iter().try_for_each(|&gate| troupe.start(gate, of, &self.folder.bots(), &options))?;
-        Ok(troupe)
+        near.iter().try_for_each(|&gate| bot_processes.start(gate, of, &self.folder.bots(), &options))?;
+        Ok(bot_processes)
     }
 
     /// A machine's manifest has only what it did itself.

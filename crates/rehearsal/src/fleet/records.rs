@@ -14,7 +14,7 @@ use quayside_server::misuse;
 
 use super::Plan;
 use crate::manifest::{Manifest, Network, Probes, RunFolder};
-use crate::run::Onlooker;
+use crate::run::Observer;
 
 /// What a record is made of. The manifest goes last, so that one which has come shows that the rest has.
 const FOLDERS: [&str; 5] = ["events", "bots", "logs", "history", "machines"];
@@ -117,15 +117,15 @@ impl Collector {
     }
 
     /// A machine that never calls is left to the check, for which that voids the run.
-    pub fn collect(&self, folder: &RunFolder, onlooker: &mut dyn Onlooker) -> anyhow::Result<()> {
+    pub fn collect(&self, folder: &RunFolder, observer: &mut dyn Observer) -> anyhow::Result<()> {
         fs::write(folder.machines().join("count"), self.machines.to_string())?;
         let (mut records, mut deadline) = (1, Instant::now() + PATIENCE);
         while records < self.machines && Instant::now() < deadline {
-            onlooker.standing(format!("{records} of {} machines' records are here", self.machines));
+            observer.standing(format!("{records} of {} machines' records are here", self.machines));
             match self.listener.accept() {
                 Ok((stream, from)) => match self.receive(stream, folder) {
                     Ok(()) => (records, deadline) = (records + 1, Instant::now() + PATIENCE),
-                    Err(error) => onlooker.news(format!("a record from {from} was not taken: {error:#}")),
+                    Err(error) => observer.news(format!("a record from {from} was not taken: {error:#}")),
                 },
                 Err(error) if error.kind() == ErrorKind::WouldBlock => sleep(Duration::from_millis(20)),
                 Err(error) => return Err(error.into()),

@@ -38,7 +38,7 @@ pub use samples::{Sampler, Samples};
 pub use second::{Second, Stamps};
 pub use show::{Audience, Listener, Seen, ShowRecord};
 pub(crate) use views::mix;
-pub use views::{Exact, FinalViews, Glimpse, GlimpsedFrame, Outcome, ViewMark};
+pub use views::{Exact, FinalViews, Outcome, SampledFrame, ViewMark, ViewSample};
 
 use crate::scenario::Abuse;
 
@@ -86,7 +86,7 @@ pub struct Record {
     /// there for one tick in this many. All copies in a process are compared with each other regardless.
     pub strangers_stride: u32,
     pub exact: Vec<Exact>,
-    pub glimpses: Vec<Glimpse>,
+    pub view_samples: Vec<ViewSample>,
     pub show: ShowRecord,
     pub drawings: Vec<Drawing>,
     /// Indexed by whole seconds since `start`. It runs past the script's end, while answers are awaited.
@@ -196,7 +196,7 @@ impl Record {
         self.inputs.extend(other.inputs);
         self.final_views.extend(other.final_views);
         self.exact.extend(other.exact);
-        self.glimpses.extend(other.glimpses);
+        self.view_samples.extend(other.view_samples);
         self.show.join(other.show);
         self.drawings.extend(other.drawings);
         other.seconds.iter().enumerate().for_each(|(index, second)| self.second_mut(index).join(second));

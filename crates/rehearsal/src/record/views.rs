@@ -85,24 +85,24 @@ pub enum Outcome {
     NotAwaited,
 }
 
-/// Everyone that one honest player was shown in a run of consecutive ticks. Glimpses are a sample.
+/// Everyone that one honest player was shown in a run of consecutive ticks. Only some are taken.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct ViewSample {
     pub body: BodyId,
     /// A player who has asked for less is owed only their nearest.
     pub is_owed_farther: bool,
-    /// One for each of [`Glimpse::TICKS`] ticks, in order, even if nothing came for it.
-    pub frames: Vec<GlimpsedFrame>,
+    /// One for each of [`ViewSample::TICKS`] ticks, in order, even if nothing came for it.
+    pub frames: Vec<SampledFrame>,
 }
 
-impl Glimpse {
+impl ViewSample {
     /// A body that is sent at 5 Hz or better comes at least once in this many ticks.
     pub const TICKS: u64 = 6;
 }
 
 /// Whose provisional and whose final state in this tick came, the player's own included.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GlimpsedFrame {
+pub struct SampledFrame {
     pub tick: Tick,
     pub provisional: Vec<BodyId>,
     pub fin: Vec<BodyId>,

@@ -10,7 +10,7 @@ use quayside_server::archive::{History, Stretch};
 use quayside_world::{Digest, Tick};
 use rayon::prelude::*;
 
-use super::{Difference, Export, Ledger, Options, Outcome, ReplayError, each_stretch, step, world_at};
+use super::{Difference, DigestChecker, Export, Options, Outcome, ReplayError, each_stretch, step, world_at};
 
 /// For each thread, at a time. More would keep more of an export waiting; fewer would leave cores idle.
 const LEGS_IN_HAND: usize = 4;
@@ -32,12 +32,12 @@ pub fn replay_side_by_side(
     options: Options,
     mut export: Option<Export>,
 ) -> Result<Outcome, ReplayError> {
-    each_stretch(history, options, |stretch, history_checkpoints, ledger| {
+    each_stretch(history, options, |stretch, history_checkpoints, digest_checker| {
         let ends = history_checkpoints
             .iter()
             .copied()
-            .filter(|&tick| ledger.compared < tick && tick <= stretch.last);
-        let starts = Vec::from_iter([ledger.compared].into_iter().chain(ends));
+            .filter(|&tick| digest_checker.compared < tick && tick <= stretch.last);
+        let starts = Vec::from_iter([digest_checker.compared].into_iter().chain(ends));
         let legs = Vec::from_iter(
             starts.iter().enumerate().map(|(nth, &start)| (start, starts.get(nth + 1).copied())),
         );
@@ -45,7 +45,7 @@ pub fn replay_side_by_side(
         for legs in legs.chunks(LEGS_IN_HAND * rayon::current_num_threads()) {
             let run = |&(start, end): &_| Leg::run(history, stretch, (start, end), options, export.as_ref());
             for leg in legs.par_iter().with_max_len(1).map(run).collect::<Vec<_>>() {
-                stepped += leg?.hand_in(ledger, export.as_mut())?;
+                stepped += leg?.hand_in(digest_checker, export.as_mut())?;
             }
         }
         Ok(stepped)
@@ -87,10 +87,14 @@ impl Leg {
     }
 
     /// Says how many ticks it had.
-    fn hand_in(self, ledger: &mut Ledger, export: Option<&mut Export>) -> Result<u64, ReplayError> {
-        self.ticks.iter().for_each(|(digest, announced)| ledger.enter(*digest, announced));
-        ledger.note(self.difference);
-        self.differs_otherwise.into_iter().for_each(|tick| ledger.mismatch(tick));
+    fn hand_in(
+        self,
+        digest_checker: &mut DigestChecker,
+        export: Option<&mut Export>,
+    ) -> Result<u64, ReplayError> {
+        self.ticks.iter().for_each(|(digest, announced)| digest_checker.enter(*digest, announced));
+        digest_checker.note(self.difference);
+        self.differs_otherwise.into_iter().for_each(|tick| digest_checker.mismatch(tick));
         export.zip(self.exported).map(|(export, rows)| export.append(rows)).transpose()?;
         Ok(self.ticks.len() as u64)
     }

@@ -106,16 +106,16 @@ pub fn replay(
     options: Options,
     mut watch: impl FnMut(Step),
 ) -> Result<Outcome, ReplayError> {
-    each_stretch(history, options, |stretch, history_checkpoints, ledger| {
-        replay_stretch(history, stretch, history_checkpoints, options, ledger, &mut watch)
+    each_stretch(history, options, |stretch, history_checkpoints, digest_checker| {
+        replay_stretch(history, stretch, history_checkpoints, options, digest_checker, &mut watch)
     })
 }
 
-/// `replay` takes a stretch on from the tick that the ledger has come to, and says how many ticks it has stepped.
+/// `replay` takes a stretch on from the tick that the digest checker has come to, and says how many ticks it has stepped.
 fn each_stretch(
     history: &History,
     options: Options,
-    mut replay: impl FnMut(&Stretch, &[Tick], &mut Ledger) -> Result<u64, ReplayError>,
+    mut replay: impl FnMut(&Stretch, &[Tick], &mut DigestChecker) -> Result<u64, ReplayError>,
 ) -> Result<Outcome, ReplayError> {
     let began = Instant::now();
     let history_checkpoints = Vec::from_iter(history.checkpoints()?.into_iter().map(|(tick, _)| tick));
@@ -133,9 +133,9 @@ fn each_stretch(
                 options.from,
                 &mut outcome.notes,
             );
-            let mut ledger = Ledger { compared: start, waiting: VecDeque::new(), outcome };
-            stepped += replay(stretch, &history_checkpoints, &mut ledger)?;
-            outcome = ledger.outcome;
+            let mut digest_checker = DigestChecker { compared: start, waiting: VecDeque::new(), outcome };
+            stepped += replay(stretch, &history_checkpoints, &mut digest_checker)?;
+            outcome = digest_checker.outcome;
         } else if nth + 1 < stretches.len() {
             outcome.notes.push(format!("{}.", ReplayError::rules_of(stretch)));
         } else {
@@ -173,19 +173,19 @@ fn replay_stretch(
     stretch: &Stretch,
     history_checkpoints: &[Tick],
     options: Options,
-    ledger: &mut Ledger,
+    digest_checker: &mut DigestChecker,
     watch: &mut impl FnMut(Step),
 ) -> Result<u64, ReplayError> {
-    let (start, mut world) = (ledger.compared, world_at(history, stretch, ledger.compared)?);
+    let (start, mut world) = (digest_checker.compared, world_at(history, stretch, digest_checker.compared)?);
     std::thread::scope(|scope| {
         let (ahead, segments) = mpsc::sync_channel(1);
         scope.spawn(move || history.follow(stretch, start).try_for_each(|read| ahead.send(read).ok()));
         for segment in segments {
             for entry in segment?.0.entries {
                 let touches = step(&mut world, &entry, options.pieces)?;
-                ledger.enter(world.digest(), &entry.tick_events.announced);
+                digest_checker.enter(world.digest(), &entry.tick_events.announced);
                 if history_checkpoints.binary_search(&world.tick()).is_ok() {
-                    ledger.note(Difference::between(&history.state(stretch, world.tick())?, &world));
+                    digest_checker.note(Difference::between(&history.state(stretch, world.tick())?, &world));
                 }
                 watch(Step { entry, touches, world: &world });
             }
@@ -240,14 +240,14 @@ fn step(
 }
 
 /// Holds each replayed digest until the log says what was announced.
-struct Ledger {
+struct DigestChecker {
     compared: Tick,
     /// Of the ticks after `compared`.
     waiting: VecDeque<Digest>,
     outcome: Outcome,
 }
 
-impl Ledger {
+impl DigestChecker {
     /// Takes the next tick's digest, and the earlier ones that its events record.
     fn enter(&mut self, replayed: Digest, announced: &[(Tick, Digest)]) {
         self.waiting.push_back(replayed);

@@ -1,11 +1,11 @@
 //! Playing a scenario against a cluster of real processes on this computer, and keeping the record.
 
+mod bot_processes;
 mod calls;
 mod clearing;
 mod meter;
 mod show;
 mod stage;
-mod troupe;
 mod watch;
 
 use std::path::{Path, PathBuf};
@@ -15,11 +15,11 @@ use quayside_server::config::{Ports, Size};
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, keys};
 
+pub(crate) use self::bot_processes::BotProcesses;
 pub(crate) use self::clearing::make_ready;
-pub(crate) use self::show::{Show, curtain};
+pub(crate) use self::show::{RunningShow, curtain};
 pub(crate) use self::stage::{PartState, Stage};
-pub(crate) use self::troupe::Troupe;
-pub(crate) use self::watch::Watch;
+pub(crate) use self::watch::ClusterWatch;
 use crate::manifest::{Manifest, RunFolder};
 use crate::scenario::Scenario;
 
@@ -28,7 +28,7 @@ const OPEN_WITHIN: Duration = Duration::from_secs(60);
 const CONNECTIONS_PER_PROCESS: u32 = 10_000;
 
 /// Whoever is shown how a rehearsal goes.
-pub trait Onlooker {
+pub trait Observer {
     /// How things stand. It replaces what stood before.
     fn standing(&mut self, line: String);
     fn news(&mut self, line: String);
@@ -48,25 +48,30 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Leaves everything that the check needs in the folder, and no process behind. `source` is the
     /// scenario's file.
-    pub fn play(&self, source: &Path, onlooker: &mut dyn Onlooker) -> anyhow::Result<Manifest> {
+    pub fn play(&self, source: &Path, observer: &mut dyn Observer) -> anyhow::Result<Manifest> {
         let script = Scenario::standalone(source)?.into_bytes();
         let _lock = self.folder.home().occupy()?;
         let config = self.prepare(&script)?;
         let parts = config.parts.keys().copied().collect();
-        let mut show =
-            Show::new(&self.scenario, Stage::new(&self.program, config, parts, &self.folder)?, onlooker)?;
+        let mut show = RunningShow::new(
+            &self.scenario,
+            Stage::new(&self.program, config, parts, &self.folder)?,
+            observer,
+        )?;
         show.open(wall_time() + OPEN_WITHIN)?;
 
         let start = wall_time() + curtain(&self.scenario);
-        let mut troupe = Troupe::new(&self.program, &self.folder, start, self.scenario.seed);
+        let mut bot_processes = BotProcesses::new(&self.program, &self.folder, start, self.scenario.seed);
         let connections = self.scenario.players().div_ceil(self.players_per_connection);
         let of = connections.div_ceil(CONNECTIONS_PER_PROCESS).max(1);
         let mut options = vec![("--players-per-connection", self.players_per_connection.to_string())];
         options.extend(self.transport.clone().map(|transport| ("--transport", transport)));
-        (0..of).try_for_each(|part| troupe.start(part, of, &self.folder.bots(), &options))?;
+        (0..of).try_for_each(|part| bot_processes.start(part, of, &self.folder.bots(), &options))?;
 
-        let manifest =
-            Manifest { players_per_connection: self.players_per_connection, ..show.perform(start, troupe)? };
+        let manifest = Manifest {
+            players_per_connection: self.players_per_connection,
+            ..show.perform(start, bot_processes)?
+        };
         self.folder.save(&manifest)?;
         Ok(manifest)
     }

@@ -17,8 +17,8 @@ use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use super::calls::Caller;
 use super::meter::{Meter, Reading};
-use super::{Onlooker, Stage, Troupe};
-use crate::faults::Saboteur;
+use super::{BotProcesses, Observer, Stage};
+use crate::faults::FaultInjector;
 use crate::fleet::{Counters, Phase};
 use crate::manifest::Manifest;
 use crate::scenario::Scenario;
@@ -37,22 +37,22 @@ pub fn curtain(scenario: &Scenario) -> Duration {
 }
 
 /// Dropping it kills every process that it started.
-pub struct Show<'a> {
+pub struct RunningShow<'a> {
     scenario: &'a Scenario,
     stage: Stage,
     manifest: Manifest,
     interrupt: Interrupt,
-    onlooker: &'a mut dyn Onlooker,
+    observer: &'a mut dyn Observer,
 }
 
-impl<'a> Show<'a> {
+impl<'a> RunningShow<'a> {
     pub fn new(
         scenario: &'a Scenario,
         stage: Stage,
-        onlooker: &'a mut dyn Onlooker,
-    ) -> anyhow::Result<Show<'a>> {
+        observer: &'a mut dyn Observer,
+    ) -> anyhow::Result<RunningShow<'a>> {
         let manifest = Manifest { seed: scenario.seed, ..Manifest::default() };
-        Ok(Show { scenario, stage, manifest, interrupt: Interrupt::catch()?, onlooker })
+        Ok(RunningShow { scenario, stage, manifest, interrupt: Interrupt::catch()?, observer })
     }
 
     /// Starts this machine's parts, and waits until each of its gates has heard ticks become final at their proper pace.
@@ -60,7 +60,7 @@ impl<'a> Show<'a> {
         self.stage.ours.clone().into_iter().try_for_each(|part| self.stage.launcher.start(part))?;
         loop {
             let (before, since) = (self.stage.watch.heard.clone(), Instant::now());
-            self.onlooker.standing(format!("Opening: {} parts started", self.stage.launcher.running()));
+            self.observer.standing(format!("Opening: {} parts started", self.stage.launcher.running()));
             self.rest(Duration::from_millis(500))?;
             if let Some(&(part, status)) = self.stage.launcher.reap().first() {
                 bail!("{part} ended at the start ({status}):\n{}", self.stage.launcher.last_words(part));
@@ -78,9 +78,9 @@ impl<'a> Show<'a> {
     }
 
     /// Stops the parts when it is over.
-    pub fn perform(&mut self, start: Time, mut troupe: Troupe) -> anyhow::Result<Manifest> {
+    pub fn perform(&mut self, start: Time, mut bot_processes: BotProcesses) -> anyhow::Result<Manifest> {
         self.manifest.start = start;
-        let (mut saboteur, mut meter) = (Saboteur::new(self.scenario, start), Meter::default());
+        let (mut injector, mut meter) = (FaultInjector::new(self.scenario, start), Meter::default());
         let (mut round, mut measure) = (Time::default(), start);
         // Of several machines, one plays the operator.
         let makes_calls =
@@ -90,27 +90,27 @@ impl<'a> Show<'a> {
         loop {
             let now = wall_time();
             if now >= measure {
-                measure = self.measure(now, &mut troupe, &mut meter);
+                measure = self.measure(now, &mut bot_processes, &mut meter);
             }
             if now >= round {
                 round = now + ROUND;
-                saboteur.reap(&mut self.stage)?;
-                self.tell(now, &mut saboteur)?;
-                caller.iter().flat_map(Caller::take_news).for_each(|news| self.onlooker.news(news));
-                if self.is_over(now, &mut troupe) {
+                injector.reap(&mut self.stage)?;
+                self.tell(now, &mut injector)?;
+                caller.iter().flat_map(Caller::take_news).for_each(|news| self.observer.news(news));
+                if self.is_over(now, &mut bot_processes) {
                     break;
                 }
             }
             let next_call = caller.as_mut().map_or(Time::NEVER, |caller| caller.tend(now));
-            let next = saboteur.tend(&mut self.stage)?.min(next_call);
+            let next = injector.tend(&mut self.stage)?.min(next_call);
             self.rest(next.min(round).min(measure).since(wall_time()))?;
         }
-        drop(troupe);
+        drop(bot_processes);
         self.manifest.end = wall_time();
-        saboteur.relent(&mut self.stage)?;
-        self.let_archive_catch_up(&mut saboteur)?;
+        injector.relent(&mut self.stage)?;
+        self.let_archive_catch_up(&mut injector)?;
         meter.settle(self.stage.measure(), &mut self.manifest);
-        saboteur.settle(&mut self.manifest);
+        injector.settle(&mut self.manifest);
         self.stage.launcher.stop();
         Ok(std::mem::take(&mut self.manifest))
     }
@@ -120,12 +120,16 @@ impl<'a> Show<'a> {
     }
 
     /// Says when to measure next.
-    fn measure(&mut self, now: Time, troupe: &mut Troupe, meter: &mut Meter) -> Time {
+    fn measure(&mut self, now: Time, bot_processes: &mut BotProcesses, meter: &mut Meter) -> Time {
         let (warm, end) =
             (self.manifest.start + self.scenario.warmup, self.manifest.start + self.scenario.duration);
         let network = self.stage.peers.as_ref().map(|_| Counters::read());
-        let reading =
-            Reading { at: Instant::now(), bots: troupe.cpu(), parts: self.stage.measure().clone(), network };
+        let reading = Reading {
+            at: Instant::now(),
+            bots: bot_processes.cpu(),
+            parts: self.stage.measure().clone(),
+            network,
+        };
         if now >= warm {
             meter.note(reading);
         }
@@ -133,11 +137,11 @@ impl<'a> Show<'a> {
         edge.map_or(Time::NEVER, |edge| edge.min(now + MEASURE_EVERY))
     }
 
-    fn tell(&mut self, now: Time, saboteur: &mut Saboteur) -> anyhow::Result<()> {
+    fn tell(&mut self, now: Time, injector: &mut FaultInjector) -> anyhow::Result<()> {
         self.stage.follow()?;
         let played = now.since(self.manifest.start).as_secs_f64();
-        for news in saboteur.take_news().into_iter().chain(self.stage.watch.alarms.drain(..)) {
-            self.onlooker.news(format!("{played:6.1} s  {news}"));
+        for news in injector.take_news().into_iter().chain(self.stage.watch.alarms.drain(..)) {
+            self.observer.news(format!("{played:6.1} s  {news}"));
         }
         let (length, tick, parts) =
             (self.scenario.duration.as_secs_f64(), self.stage.last_final(), self.stage.survey(now));
@@ -147,28 +151,28 @@ impl<'a> Show<'a> {
             parts.values().filter(|part| part.is_running).count(),
         );
         let machines = self.stage.peers.as_ref().map(|peers| format!(" on {} machines", peers.in_touch()));
-        self.onlooker.standing(format!(
+        self.observer.standing(format!(
             "{played:6.1} s  of {length}: tick {tick} is final, {owners} nodes own {bodies} bodies, {running} parts run{}",
             machines.unwrap_or_default()
         ));
         Ok(())
     }
 
-    fn is_over(&mut self, now: Time, troupe: &mut Troupe) -> bool {
+    fn is_over(&mut self, now: Time, bot_processes: &mut BotProcesses) -> bool {
         let end = self.manifest.start + self.scenario.duration;
-        let mishap = match troupe.has_ended() {
+        let mishap = match bot_processes.has_ended() {
             Ok(true) if now < end => return false,
             Ok(true) => return self.stage.meet(Phase::Played) || now >= end + BOTS_END_WITHIN,
             Ok(false) if now < end + BOTS_END_WITHIN => return false,
             Ok(false) => "the bots did not end".to_owned(),
             Err(name) => format!("{name} failed: {}", self.stage.launcher.last_words(&name)),
         };
-        self.onlooker.news(mishap.clone());
+        self.observer.news(mishap.clone());
         self.manifest.mishaps.push(mishap);
         true
     }
 
-    fn let_archive_catch_up(&mut self, saboteur: &mut Saboteur) -> anyhow::Result<()> {
+    fn let_archive_catch_up(&mut self, injector: &mut FaultInjector) -> anyhow::Result<()> {
         // A tick's digest is logged with the next checkpoint, once that has been kept.
         let wanted = self.stage.last_final() + 2 * CHECKPOINT_EVERY;
         let history = History::of(&self.stage.launcher.config)?;
@@ -181,14 +185,14 @@ impl<'a> Show<'a> {
                 return Ok(());
             }
             if Instant::now() > deadline {
-                self.onlooker.news(format!("the archive did not reach tick {wanted}"));
+                self.observer.news(format!("the archive did not reach tick {wanted}"));
                 self.stage.meet(Phase::Archived);
                 return Ok(());
             }
-            self.onlooker.standing(format!("Waiting for the archive to reach tick {wanted}"));
+            self.observer.standing(format!("Waiting for the archive to reach tick {wanted}"));
             self.rest(ROUND)?;
-            saboteur.reap(&mut self.stage)?;
-            saboteur.tend(&mut self.stage)?;
+            injector.reap(&mut self.stage)?;
+            injector.tend(&mut self.stage)?;
         }
     }
 

@@ -13,7 +13,7 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::Watch;
+use super::ClusterWatch;
 use crate::fleet::{Peers, Phase};
 use crate::manifest::RunFolder;
 
@@ -35,9 +35,9 @@ pub struct Stage {
     /// The machines that run the rest, if there are any.
     pub peers: Option<Peers>,
     pub launcher: Launcher,
-    pub watch: Watch,
+    pub watch: ClusterWatch,
     /// For the parts' sabotage, and for copies of their disks.
-    pub backstage: PathBuf,
+    pub sabotage_folder: PathBuf,
     usage: BTreeMap<Address, Usage>,
     /// CPU time between the last two measurements.
     lately: BTreeMap<Address, Duration>,
@@ -51,18 +51,18 @@ impl Stage {
         ours: BTreeSet<Address>,
         folder: &RunFolder,
     ) -> anyhow::Result<Stage> {
-        let backstage = folder.sabotage();
-        std::fs::create_dir_all(&backstage)?;
-        let watch = Watch::new(&ours, &folder.events());
+        let sabotage_folder = folder.sabotage();
+        std::fs::create_dir_all(&sabotage_folder)?;
+        let watch = ClusterWatch::new(&ours, &folder.events());
         let launcher = Launcher::new(program, config, folder.home())
             .recording(Some(folder.events()))
-            .sabotaged(Some(backstage.clone()));
+            .sabotaged(Some(sabotage_folder.clone()));
         Ok(Stage {
             ours,
             peers: None,
             launcher,
             watch,
-            backstage,
+            sabotage_folder,
             usage: BTreeMap::new(),
             lately: BTreeMap::new(),
         })

@@ -14,7 +14,7 @@ use quayside_world::Tick;
 /// What a node last said of its bodies holds for this long.
 const OWNING_LASTS: Duration = Duration::from_secs(1);
 
-pub struct Watch {
+pub struct ClusterWatch {
     readers: BTreeMap<Address, Reader>,
     /// When each part that believes that it leads began to.
     claims: BTreeMap<Address, Time>,
@@ -27,9 +27,9 @@ pub struct Watch {
     pub alarms: Vec<String>,
 }
 
-impl Watch {
-    pub fn new(parts: &BTreeSet<Address>, folder: &Path) -> Watch {
-        Watch {
+impl ClusterWatch {
+    pub fn new(parts: &BTreeSet<Address>, folder: &Path) -> ClusterWatch {
+        ClusterWatch {
             readers: parts.iter().map(|&part| (part, Reader::new(folder, part))).collect(),
             claims: BTreeMap::new(),
             owned: BTreeMap::new(),

@@ -25,7 +25,7 @@ use quayside_cluster::archive::{Archive, Done, FullCheckpoint, Job, Shipping, Up
 use quayside_cluster::finality::Checkpoint;
 
 use crate::files::Files;
-use crate::process::Precedence;
+use crate::process::Priority;
 use crate::{Launch, Shell, drive};
 pub use chain::Stretch;
 pub use checkpoints::Checkpoints;
@@ -49,7 +49,7 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker = ArchiveWorker::open(&data, uploader, reach)?;
     // The whole process already gives way to finality, so its worker need not give way any further.
-    drive(shell, archive, worker, Precedence::Finality)
+    drive(shell, archive, worker, Priority::Finality)
 }
 
 /// Opens the object store. It is told whether a folder that is not there may be made.

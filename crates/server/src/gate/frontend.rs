@@ -14,7 +14,7 @@ use quayside_wire::Time;
 use super::inbox::Inbox;
 use super::pacer::Pacer;
 use super::shared::Shared;
-use crate::process::Precedence;
+use crate::process::Priority;
 
 /// More than a slice of frames takes, so that a thread which is behind still reads as much as it writes.
 const LONGEST_SLICE: Duration = Duration::from_millis(4);
@@ -45,7 +45,7 @@ impl FrontendThread {
         let ((updates, heard), waker) = (mpsc::channel(), hub.waker()?);
         let mut server = Server { nth, frontend, hub, shared, reports, reported: None, now: Time::default() };
         let thread = thread::Builder::new().name(format!("frontend-{nth}")).spawn(move || {
-            Precedence::Players.assume();
+            Priority::Players.assume();
             if let Err(error) = server.run(&heard) {
                 tracing::error!("a thread that served players has failed: {error}");
             }

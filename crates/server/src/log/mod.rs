@@ -16,7 +16,7 @@ use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;
 use crate::files::Files;
-use crate::process::Precedence;
+use crate::process::Priority;
 use crate::{Config, Shell, drive, misuse};
 
 /// How the names of logs that were set aside begin. The second is what earlier versions called theirs.
@@ -42,7 +42,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         .with_context(|| misuse!("cannot go on with the log in {}", data.display()))?;
     let Some((replica, disk)) = recovered else { return Ok(()) };
     tracing::info!(ms = began.elapsed().as_millis() as u64, "read the log");
-    drive(shell, replica, disk, Precedence::Finality)
+    drive(shell, replica, disk, Priority::Finality)
 }
 
 /// A corrupt log is set aside, and the replica starts with an empty one, and knows why.

@@ -5,7 +5,7 @@
 
 pub mod access;
 mod ask;
-mod glimpses;
+mod console_cache;
 mod metrics;
 mod routes;
 mod touch;
@@ -23,10 +23,10 @@ use quayside_wire::Time;
 
 pub(crate) use self::ask::Outgoing;
 pub use self::ask::{Monitors, Refused};
-pub use self::glimpses::Diary;
-use self::glimpses::Glimpses;
+use self::console_cache::ConsoleCache;
+pub use self::console_cache::StatusReport;
 use self::metrics::Metrics;
-use self::touch::Touch;
+use self::touch::Connectivity;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::Relay;
@@ -82,7 +82,7 @@ impl Monitor {
     ) -> anyhow::Result<(Monitor, Receiver<Call>)> {
         let (queue, called) = mpsc::sync_channel(MOST_CALLS_WAITING);
         let monitor = Monitor::new(*me, Calls { queue, waker });
-        monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Touch::default);
+        monitor.vitals().touch = matches!(me, Address::Gate(_)).then(Connectivity::default);
         // One that cannot be read keeps the gate from starting, with a better message.
         monitor.vitals().certificate_ends =
             certificate::ends(config).ok().filter(|_| matches!(me, Address::Gate(_)));
@@ -110,8 +110,8 @@ impl Monitor {
         if let (Message::CallReply(reply), Some(relay)) = (message, &self.relay) {
             relay.hear(reply);
         }
-        if Glimpses::cares_for(self.me, message) {
-            self.vitals().glimpses.overhear(message);
+        if ConsoleCache::cares_for(self.me, message) {
+            self.vitals().console_cache.overhear(message);
         }
     }
 
@@ -129,7 +129,7 @@ impl Monitor {
     }
 
     fn keep_in_touch(&self, peer: Address, message: &Message) {
-        if matches!(self.me, Address::Gate(_)) && Touch::cares_for(message) {
+        if matches!(self.me, Address::Gate(_)) && Connectivity::cares_for(message) {
             self.vitals().touch.iter_mut().for_each(|touch| touch.note(Instant::now(), peer, message));
         }
     }
@@ -163,7 +163,7 @@ impl Monitor {
         vitals.status.ready = now.is_some() && !draining;
         vitals.status.draining = draining;
         for event in events {
-            vitals.glimpses.note(now.unwrap_or_default(), event);
+            vitals.console_cache.note(now.unwrap_or_default(), event);
             let lag = vitals.note(now.unwrap_or_default(), event);
             self.metrics.count(event, lag);
         }
@@ -173,14 +173,18 @@ impl Monitor {
         self.vitals().status()
     }
 
-    fn diary(&self, after: Time) -> Diary {
+    fn status_report(&self, after: Time) -> StatusReport {
         let vitals = self.vitals();
-        Diary { status: vitals.status(), now: vitals.now(), events: vitals.glimpses.events_after(after) }
+        StatusReport {
+            status: vitals.status(),
+            now: vitals.now(),
+            events: vitals.console_cache.events_after(after),
+        }
     }
 
     /// The part's loop takes this lock too, so `look` must only copy pointers.
-    fn glimpse<T>(&self, look: impl FnOnce(&Glimpses) -> T) -> T {
-        look(&self.vitals().glimpses)
+    fn with_console_cache<T>(&self, look: impl FnOnce(&ConsoleCache) -> T) -> T {
+        look(&self.vitals().console_cache)
     }
 
     fn vitals(&self) -> MutexGuard<'_, Vitals> {

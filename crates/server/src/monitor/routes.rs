@@ -84,7 +84,8 @@ impl Routes {
 fn tell(request: &Request, monitor: &Monitor) -> Reply {
     match request.path.as_str() {
         "/metrics" => {
-            let cluster_state = monitor.glimpse(|glimpses| glimpses.cluster_state.clone());
+            let cluster_state =
+                monitor.with_console_cache(|console_cache| console_cache.cluster_state.clone());
             Reply::content(
                 OPEN_METRICS,
                 monitor.metrics.encode(&monitor.status(), cluster_state.as_deref()).into(),
@@ -93,11 +94,11 @@ fn tell(request: &Request, monitor: &Monitor) -> Reply {
         "/status" => Reply::json(&monitor.status()),
         "/diary" => {
             let after = request.parameter("after").and_then(|micros| micros.parse().ok());
-            packed(monitor.diary(Time(after.unwrap_or(0))))
+            packed(monitor.status_report(Time(after.unwrap_or(0))))
         }
-        "/notice" => packed(monitor.glimpse(|glimpses| glimpses.cluster_state.clone())),
-        "/surveys" => packed(monitor.glimpse(|glimpses| glimpses.surveys())),
-        "/deposits" => packed(monitor.glimpse(|glimpses| glimpses.checkpoint_parts())),
+        "/notice" => packed(monitor.with_console_cache(|console_cache| console_cache.cluster_state.clone())),
+        "/surveys" => packed(monitor.with_console_cache(|console_cache| console_cache.surveys())),
+        "/deposits" => packed(monitor.with_console_cache(|console_cache| console_cache.checkpoint_parts())),
         _ => Reply::text(404, "get /healthz, /readyz, /metrics or /status, or post to /drain or /leave"),
     }
 }

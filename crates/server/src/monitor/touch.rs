@@ -10,13 +10,13 @@ use quayside_cluster::{Address, Message};
 pub(super) const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct Touch {
+pub(super) struct Connectivity {
     control_heard: Option<Instant>,
     /// By shard: when it was first and last sent inputs since it last answered any.
     unanswered: BTreeMap<Group, (Instant, Instant)>,
 }
 
-impl Touch {
+impl Connectivity {
     pub fn cares_for(message: &Message) -> bool {
         matches!(message, Message::TellTime(_) | Message::Submit(_) | Message::Answers(_))
     }

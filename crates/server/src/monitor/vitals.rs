@@ -11,8 +11,8 @@ use quayside_world::Tick;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use super::glimpses::Glimpses;
-use super::touch::{OUT_OF_TOUCH, Touch};
+use super::console_cache::ConsoleCache;
+use super::touch::{Connectivity, OUT_OF_TOUCH};
 
 /// An idle part's loop turns once a second.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
@@ -73,10 +73,10 @@ pub struct Status {
 
 #[derive(Default)]
 pub(super) struct Vitals {
-    pub glimpses: Glimpses,
+    pub console_cache: ConsoleCache,
     pub status: Status,
     /// For a gate.
-    pub touch: Option<Touch>,
+    pub touch: Option<Connectivity>,
     pub certificate_ends: Option<Time>,
     pub wall_offset: WallOffset,
     /// Whether the timekeepers' wall clocks are far from the venue's clock, and this machine's from theirs.
@@ -131,12 +131,12 @@ impl Vitals {
             self.lags.iter().map(|&(_, lag)| lag).max().map(|worst| worst.max(awaited.unwrap_or_default()));
         let owned = self.owned.values().filter(|(_, at)| now.since(*at) < OWNING_LASTS);
         let hears_ticks = awaited.is_some_and(|awaited| awaited < OUT_OF_TOUCH);
-        let lack = |touch: &Touch| {
+        let lack = |touch: &Connectivity| {
             touch.lack(Instant::now()).or((!hears_ticks).then(|| "hears of no final tick".into()))
         };
         let ticket_time = time.map(|_| Time(now.0.saturating_add_signed(self.wall_offset.micros)));
         let has_expired = self.certificate_ends.is_some_and(|ends| ticket_time > Some(ends));
-        let cluster_state = self.glimpses.cluster_state.as_deref();
+        let cluster_state = self.console_cache.cluster_state.as_deref();
         Status {
             healthy,
             awaited_ms: awaited.map(|awaited| awaited.as_micros() as f64 / 1000.0),
@@ -157,7 +157,7 @@ impl Vitals {
 
     /// By the latest cluster state's schedule. That need not start the latest, as the venue's clock can be set back.
     fn age_of(&self, tick: Tick, now: Time) -> Option<Duration> {
-        Some(now.since(self.glimpses.cluster_state.as_ref()?.schedule.start_of(tick)))
+        Some(now.since(self.console_cache.cluster_state.as_ref()?.schedule.start_of(tick)))
     }
 }
 
@@ -213,7 +213,7 @@ mod tests {
         let new = Schedule { tick: Tick(500), starts: Time(1_000_000_000) };
         let mut vitals = Vitals::default();
         for (version, schedule) in [(1, old), (2, new), (1, old)] {
-            vitals.glimpses.overhear(&control_update(version, schedule).into());
+            vitals.console_cache.overhear(&control_update(version, schedule).into());
         }
         let (lag, heard) =
             (Duration::from_millis(450), Event::HeardFinal { tick: new.tick, digest: Default::default() });

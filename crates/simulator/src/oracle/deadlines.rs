@@ -10,8 +10,8 @@ use quayside_wire::{FINAL_WITHIN, Schedule, Time};
 use quayside_world::Tick;
 
 use super::{Breach, Summary, promise};
-use crate::agenda::true_time;
-use crate::{Script, Weather};
+use crate::event_queue::true_time;
+use crate::{FaultProfile, Script};
 
 const RECOVERY: Duration = Duration::from_secs(2);
 /// By now every process has started. Ticks of the empty venue before that are not timed.
@@ -84,7 +84,7 @@ impl Deadlines {
         let gaps = self.heard.values().flat_map(|heard| heard.values().zip(heard.values().skip(1)));
         summary.longest_standstill =
             gaps.map(|(&one, next)| next.saturating_sub(one)).max().unwrap_or_default();
-        if script.weather == Weather::Storm {
+        if script.profile == FaultProfile::Storm {
             return Ok(());
         }
         promise!(4, self.schedules.len() == 1, "the schedule restarted, though no majority was lost");
@@ -104,7 +104,11 @@ impl Deadlines {
                 let excuses = |fault: &Outage| {
                     fault.struck <= starts + FINAL_WITHIN && heard <= fault.struck + RECOVERY
                 };
-                promise!(4, script.weather != Weather::Calm, "tick {tick}, of {starts:.3?}, took {lag:.3?}");
+                promise!(
+                    4,
+                    script.profile != FaultProfile::Calm,
+                    "tick {tick}, of {starts:.3?}, took {lag:.3?}"
+                );
                 promise!(
                     7,
                     self.faults.values().any(excuses),

@@ -10,7 +10,7 @@ use quayside_wire::{Area, PlayerId, Profile, Purpose, Seat, SessionId, Ticket, T
 use quayside_world::PlayerRole;
 
 use super::Show;
-use crate::agenda::Happening;
+use crate::event_queue::SimEvent;
 
 /// Beyond every player's. It is also the low half of their connections' ids.
 pub const GATECRASHER: usize = 0xffff;
@@ -31,6 +31,6 @@ impl Show {
         message.encode(Seat(0), &mut packet);
         let gate = Address::Gate(GateId((nth % gates) as u16));
         let connection = ConnectionId(nth << 16 | GATECRASHER as u64);
-        self.agenda.after(Duration::ZERO, Happening::Up { gate, connection, packet });
+        self.queue.after(Duration::ZERO, SimEvent::Up { gate, connection, packet });
     }
 }

@@ -11,8 +11,8 @@ use quayside_wire::{Area, PlayerId};
 use rand::RngExt;
 
 use super::{GATECRASHER, Show};
-use crate::agenda::Happening;
 use crate::concert;
+use crate::event_queue::SimEvent;
 
 /// As often as a director sends a call again.
 const TURN: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ impl Steward {
 
 impl Show {
     pub(super) fn stewards_turn(&mut self) {
-        self.agenda.after(TURN, Happening::StewardsTurn);
+        self.queue.after(TURN, SimEvent::StewardsTurn);
         self.steward.turns += 1;
         if self.script.steward {
             self.crash_a_gate(self.steward.turns);
@@ -55,26 +55,26 @@ impl Show {
             let caller = if action.is_open_to_stewards() { Caller::Steward(TOKEN) } else { Caller::Operator };
             let call = Call { id: CallId(self.steward.calls), caller, request: Request::Act(action) };
             self.narrate(format_args!("CALL {:?}", call.request));
-            self.oracle.called(self.agenda.now, &call);
+            self.oracle.called(self.queue.now, &call);
             self.steward.waiting = Some(call);
         }
         let Some(call) = self.steward.waiting.clone() else { return };
-        let director = Address::Director(DirectorId(self.dice.random_range(0..self.script.layout.directors)));
+        let director = Address::Director(DirectorId(self.rng.random_range(0..self.script.layout.directors)));
         for replica in self.script.layout.replicas_of(Group::Control) {
             self.send(director, replica, call.clone().into());
         }
     }
 
     fn next_action(&mut self) -> Option<Action> {
-        let (now, Steward { calls, banned, is_finishing, .. }) = (self.agenda.now, &mut self.steward);
+        let (now, Steward { calls, banned, is_finishing, .. }) = (self.queue.now, &mut self.steward);
         if let Some((player, _)) = banned.pop_front_if(|(_, until)| *is_finishing || now >= *until) {
             return Some(Action::Unban { player });
         }
-        if self.script.concert && (!self.script.steward || (*calls > 0 && self.dice.random())) {
-            return concert::operate(&mut self.dice).filter(|_| !*is_finishing);
+        if self.script.concert && (!self.script.steward || (*calls > 0 && self.rng.random())) {
+            return concert::operate(&mut self.rng).filter(|_| !*is_finishing);
         }
-        let player = PlayerId(self.dice.random_range(0..self.script.players as u64));
-        let roll = self.dice.random_range(0..10);
+        let player = PlayerId(self.rng.random_range(0..self.script.players as u64));
+        let roll = self.rng.random_range(0..10);
         let player = if roll == 5 { PlayerId(GATECRASHER as u64) } else { player };
         match roll {
             _ if *is_finishing => None,

@@ -11,7 +11,7 @@ use quayside_world::{BodyId, Input, InputNumber, Intent, Place, Tick, Venue};
 
 use super::Show;
 use crate::SlowLog;
-use crate::agenda::{Happening, true_time};
+use crate::event_queue::{SimEvent, true_time};
 
 /// No show has so many gates, so all that comes from this one is the thief's.
 pub const THIEF: Address = Address::Gate(GateId(u16::MAX));
@@ -29,13 +29,13 @@ impl Show {
         for at in times.take_while(|&at| at < during.end && flood > 0) {
             for to in self.script.layout.replicas_of(Group::Shard(ShardId(0))) {
                 let message = Submit { inputs: inputs.clone() }.into();
-                self.agenda.at(at, Happening::Message { from: THIEF, to, message });
+                self.queue.at(at, SimEvent::Message { from: THIEF, to, message });
             }
         }
     }
 
     pub(super) fn speak_as_thief(&mut self) {
-        let next_year = true_time(self.agenda.now) + Duration::from_secs(365 * 86_400);
+        let next_year = true_time(self.queue.now) + Duration::from_secs(365 * 86_400);
         let venue = self.script.venue.clone();
         let mut lies: Vec<Message> = vec![
             AskTime { life: 1, asked: Duration::ZERO, has: Some((next_year, Setting(1))) }.into(),
@@ -45,7 +45,7 @@ impl Show {
             Call::by_operator(3, Action::Venue(Venue { size: Place { x: -1, y: -1 }, ..venue })).into(),
         ];
         // Whichever tick comes next.
-        for tick in Tick(1).through(Tick(30 * (self.agenda.now.as_secs() + 1))) {
+        for tick in Tick(1).through(Tick(30 * (self.queue.now.as_secs() + 1))) {
             lies.push(
                 Announcement { tick, digest: Default::default(), footprint_map: Default::default() }.into(),
             );

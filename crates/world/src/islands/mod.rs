@@ -49,7 +49,7 @@ struct Member {
 
 /// How many bodies went from an island of the tick before to one of this tick.
 #[derive(Clone, Copy, Debug)]
-struct Bequest {
+struct CarryOver {
     from: u32,
     to: u32,
     bodies: usize,
@@ -68,9 +68,9 @@ impl Islands {
         self.tick = tick;
         self.find(bodies, touches);
         let stayers = stayers(&old_members, &self.members);
-        let bequests =
-            bequests(stayers.iter().map(|&(was, is)| (old_members[was].island, self.members[is].island)));
-        let ancestors = ancestors(self.islands.len(), &bequests);
+        let carry_overs =
+            carry_overs(stayers.iter().map(|&(was, is)| (old_members[was].island, self.members[is].island)));
+        let ancestors = ancestors(self.islands.len(), &carry_overs);
         for &(was, is) in &stayers {
             let (was, is) = (old_members[was], &mut self.members[is]);
             if ancestors[is.island as usize] == Some(was.island) {
@@ -80,7 +80,7 @@ impl Islands {
         }
 
         let beyond_one_each = |members: &[Member], islands: &[Island]| {
-            bequests.len() + members.len() - stayers.len() - islands.len()
+            carry_overs.len() + members.len() - stayers.len() - islands.len()
         };
         Churn {
             merges: beyond_one_each(&self.members, &self.islands) as u32,
@@ -142,20 +142,20 @@ fn stayers(old: &[Member], new: &[Member]) -> Vec<(usize, usize)> {
 }
 
 /// Sorted by where they come from.
-fn bequests(moves: impl Iterator<Item = (u32, u32)>) -> Vec<Bequest> {
+fn carry_overs(moves: impl Iterator<Item = (u32, u32)>) -> Vec<CarryOver> {
     let mut moves: Vec<u64> = moves.map(|(from, to)| u64::from(from) << 32 | u64::from(to)).collect();
     moves.sort_unstable();
-    let bequest =
-        |same: &[u64]| Bequest { from: (same[0] >> 32) as u32, to: same[0] as u32, bodies: same.len() };
-    moves.chunk_by(u64::eq).map(bequest).collect()
+    let carry_over =
+        |same: &[u64]| CarryOver { from: (same[0] >> 32) as u32, to: same[0] as u32, bodies: same.len() };
+    moves.chunk_by(u64::eq).map(carry_over).collect()
 }
 
 /// For each of `count` new islands, the old one that lives on in it, if any.
-fn ancestors(count: usize, bequests: &[Bequest]) -> Vec<Option<u32>> {
+fn ancestors(count: usize, carry_overs: &[CarryOver]) -> Vec<Option<u32>> {
     let (mut ancestors, mut most_received) = (vec![None; count], vec![1; count]);
-    for estate in bequests.chunk_by(|a, b| a.from == b.from) {
-        let largest = estate.iter().min_by_key(|bequest| Reverse(bequest.bodies));
-        let &Bequest { from, to, bodies } = largest.expect("no chunk is empty");
+    for estate in carry_overs.chunk_by(|a, b| a.from == b.from) {
+        let largest = estate.iter().min_by_key(|carry_over| Reverse(carry_over.bodies));
+        let &CarryOver { from, to, bodies } = largest.expect("no chunk is empty");
         if bodies > most_received[to as usize] {
             (ancestors[to as usize], most_received[to as usize]) = (Some(from), bodies);
         }

@@ -9,7 +9,7 @@ import { clamp, divide, INPUT_WINDOW, MS, NEVER } from "./units.js";
 /** The least time between an input and its repeat. Sooner, and both would often be lost together. */
 const REPEAT_GAP = 5 * MS;
 /** For the client's own work, between its coming round to a packet and that leaving. */
-const SLOTH = 3 * MS;
+const LOOP_DELAY = 3 * MS;
 /** A copy leaves for the partner this long before its last chance, for the sake of a clock that is a little off. */
 const COPY_AHEAD = 20 * MS;
 /** It rides in one more of the partner's packets, in case the first is lost. */
@@ -123,7 +123,7 @@ export class Inputs {
     const number = this.#last.number + 1;
     if (this.givenUp || this.#unanswered.length >= MOST_UNANSWERED || number >= 2 ** 32) return;
     const time = now + path.offset;
-    const arrives = time + this.pumpEvery + SLOTH + path.longestWayUp;
+    const arrives = time + this.pumpEvery + LOOP_DELAY + path.longestWayUp;
     // A new reading may set the clock back a little, and the player's ticks then stand still.
     this.#present = Math.max(notBefore(this.#present, Math.floor(tickAt(terms, time))), this.#since);
     if (!this.isActive) this.#holding.onRest(now);

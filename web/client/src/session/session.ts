@@ -8,7 +8,13 @@ import { encode, type Input, type Purpose, type Up, VERSION } from "../wire/up.j
 import type { Venue } from "../wire/venue.js";
 import { Clock, type Path } from "./clock.js";
 import { type CueEvent, Cues } from "./cues.js";
-import { dueErrand, type Errand, errands, type Line, type Standing } from "./errands.js";
+import {
+  dueConnectionAction,
+  type ConnectionAction,
+  connectionActions,
+  type Line,
+  type SessionStatus,
+} from "./connection-actions.js";
 import { Finals } from "./finals.js";
 import { Inputs } from "./inputs.js";
 import { Questions } from "./questions.js";
@@ -111,11 +117,11 @@ export class Session {
     return this.path?.roundTrip ?? ASSUMED_ROUND_TRIP;
   }
 
-  /** When there will next be something to transmit, or an errand. */
+  /** When there will next be something to transmit, or a connection action. */
   get nextWake(): number {
     const copies = this.standby.takesCopies ? (this.#inputs?.copiesDue ?? NEVER) : NEVER;
     const packets = [this.#nextPacket, this.standby.call?.askDue ?? NEVER, copies, this.#nextToOldGate];
-    return Math.min(...packets, ...errands(this.#standing).map(([due]) => due));
+    return Math.min(...packets, ...connectionActions(this.#standing).map(([due]) => due));
   }
 
   /** Tries again, after being turned away, ended, or having left. A leave that has been sent cannot be taken back. */
@@ -148,27 +154,27 @@ export class Session {
     return this.#inputs ? this.#cues.give(now + this.path!.offset, draft) : "NotAllowed";
   }
 
-  /** The next errand that is due, which the session takes to be done. */
-  errand(now: number): Errand | undefined {
+  /** The next connection action that is due, which the session takes to be done. */
+  connectionAction(now: number): ConnectionAction | undefined {
     const [{ standby, roundTrip }, { handshakeTrips }] = [this, this.platform];
-    const errand = dueErrand(now, this.#standing, handshakeTrips);
-    if (errand === "dial") {
+    const connectionAction = dueConnectionAction(now, this.#standing, handshakeTrips);
+    if (connectionAction === "dial") {
       this.#greet(now, now + (handshakeTrips + 1) * roundTrip + WORD_WITHIN);
       standby.giveHeadStart(now);
     }
-    if (errand === "dialStandby") standby.dial(now);
-    if (errand === "dropStandby") standby.hangUp();
-    if (errand === "switch" || errand === "move") {
+    if (connectionAction === "dialStandby") standby.dial(now);
+    if (connectionAction === "dropStandby") standby.hangUp();
+    if (connectionAction === "switch" || connectionAction === "move") {
       const call = standby.take(now, this.#line.is === "greeting");
       // A partner starts at its next round, so the old gate is left one more.
-      if (errand === "move")
+      if (connectionAction === "move")
         this.#oldSeat = { attempt: this.#attempt, hushDue: now + (call.isSeated ? TICK : 0) };
       const takesInputs = call.isSeated && this.#inputs !== undefined;
       this.#greet(now, call.wordDue(now, roundTrip, handshakeTrips), takesInputs);
       if (takesInputs) this.#inputs!.resume(now);
       if (call.isOpen) this.opened(now);
     }
-    return errand;
+    return connectionAction;
   }
 
   /** The present connection's handshake is over. */
@@ -266,7 +272,7 @@ export class Session {
     return this.#inputs?.waitingSince === undefined;
   }
 
-  get #standing(): Standing {
+  get #standing(): SessionStatus {
     const [line, askedToMove, { standby, roundTrip }] = [this.#line, this.#askedToMove, this];
     const { heard, cutOffSince, blindFrom, hasShown } = this.#watch;
     const watched = { ...this.#deadlines, heard, cutOffSince, blindFrom, hasShown };

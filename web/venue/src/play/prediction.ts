@@ -20,7 +20,7 @@ export interface Place {
   z: number;
 }
 
-interface Sighting {
+interface OwnView {
   tick: number;
   lastInput: number;
   figure: Figure;
@@ -37,7 +37,7 @@ interface Sighting {
 export class Prediction {
   #legs: Legs | undefined;
   #steps: Step[] = [];
-  #seen: Sighting | undefined;
+  #seen: OwnView | undefined;
 
   /** The share of what legs would do on empty ground that the crowd around will let them do. */
   #freedom = 1;
@@ -60,7 +60,7 @@ export class Prediction {
     this.#steps = this.#steps.filter((step) => step.number !== number);
   }
 
-  onProvisional(seen: Sighting): void {
+  onProvisional(seen: OwnView): void {
     if (this.#seen && seen.tick < this.#seen.tick) return;
     this.#seen = seen;
     const nearness = ({ x, y }: Place) =>

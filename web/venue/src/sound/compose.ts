@@ -73,7 +73,7 @@ function drums() {
 }
 
 /** Two buses: drums, and all that the kick ducks and the echo repeats. */
-class Desk {
+class Mixer {
   readonly dry = silence();
   readonly wet = silence();
   readonly #sounds = new Map<string, Float32Array>();
@@ -114,7 +114,7 @@ const silence = (): Stereo => [
 
 /** A minute of dance music: a verse that builds, a chorus with a tune, and a quiet ending. Its first sample is its first beat. */
 export function compose(tune: number, bpm: number): Stereo {
-  const [desk, kit, beatSeconds] = [new Desk((SAMPLE_RATE * 60) / bpm), drums(), 60 / bpm];
+  const [mixer, kit, beatSeconds] = [new Mixer((SAMPLE_RATE * 60) / bpm), drums(), 60 / bpm];
   const pick = <Item>(items: Item[], salt = 0) => items[(tune + salt) % items.length]!;
   const noteOf = (step: number) => pick(KEYS) + 12 * Math.floor(step / 7) + MINOR[((step % 7) + 7) % 7]!;
   const bars = Math.floor((SECONDS * bpm) / 240);
@@ -131,32 +131,32 @@ export function compose(tune: number, bpm: number): Stereo {
         () => (isChorus ? 2200 : 700),
         (it) => Math.min(1, it * 12),
       );
-    desk.play(desk.wet, start, desk.kept(`pad ${root} ${isChorus}`, pad), 0.2);
-    if (bar === 0 || bar % 8 === CHORUS[0] % 8) desk.play(desk.dry, start, kit.crash, 0.25);
+    mixer.play(mixer.wet, start, mixer.kept(`pad ${root} ${isChorus}`, pad), 0.2);
+    if (bar === 0 || bar % 8 === CHORUS[0] % 8) mixer.play(mixer.dry, start, kit.crash, 0.25);
     if (isLast) continue;
 
     const low = noteOf(root) - (root > 3 ? 24 : 12);
-    const bass = desk.kept(`bass ${root}`, () =>
+    const bass = mixer.kept(`bass ${root}`, () =>
       saws([low], 0.45 * beatSeconds, (it) => 220 + 900 * fade(18)(it), fade(2)),
     );
     for (const nth of range(16)) {
       const [beat, isDown, isOff] = [start + nth / 4, nth % 4 === 0, nth % 4 === 2];
       const note = chord[[0, 1, 2, 1][(nth + (tune % 3)) % 4]!]! + (nth % 8 < 4 ? 12 : 0);
       const pluck = () => saws([note], 0.22, (it) => 500 + 3500 * fade(25)(it), fade(12));
-      desk.play(
-        desk.wet,
+      mixer.play(
+        mixer.wet,
         beat,
-        desk.kept(`pluck ${note}`, pluck),
+        mixer.kept(`pluck ${note}`, pluck),
         isChorus ? 0.1 : 0.15,
         nth % 2 ? 0.5 : -0.5,
       );
-      if (builds) desk.play(desk.dry, beat, kit.snare, 0.06 + 0.018 * nth);
+      if (builds) mixer.play(mixer.dry, beat, kit.snare, 0.06 + 0.018 * nth);
       if (builds || bar >= CHORUS[1] + 2) continue;
-      if (isDown) desk.play(desk.dry, beat, kit.kick, isChorus ? 0.8 : 0.6);
-      if (nth % 8 === 4 && bar >= 4) desk.play(desk.dry, beat, kit.snare, 0.26);
-      if (isOff && bar >= 2) desk.play(desk.dry, beat, bass, 0.5);
-      if (isOff) desk.play(desk.dry, beat, isChorus ? kit.openHat : kit.hat, 0.16, 0.3);
-      else if (isChorus) desk.play(desk.dry, beat, kit.hat, 0.09, -0.3);
+      if (isDown) mixer.play(mixer.dry, beat, kit.kick, isChorus ? 0.8 : 0.6);
+      if (nth % 8 === 4 && bar >= 4) mixer.play(mixer.dry, beat, kit.snare, 0.26);
+      if (isOff && bar >= 2) mixer.play(mixer.dry, beat, bass, 0.5);
+      if (isOff) mixer.play(mixer.dry, beat, isChorus ? kit.openHat : kit.hat, 0.16, 0.3);
+      else if (isChorus) mixer.play(mixer.dry, beat, kit.hat, 0.09, -0.3);
     }
 
     // The tune has one shape, which it lays over each chord, and another for every fourth bar.
@@ -168,8 +168,8 @@ export function compose(tune: number, bpm: number): Stereo {
       const voices = bar >= CHORUS[0] + 8 ? [note, note + 12] : [note];
       const lead = () =>
         saws(voices, 0.9 * beats * beatSeconds, (it) => 1800 + 2500 * fade(6)(it), fade(1.5));
-      desk.play(desk.wet, start + at / 4, desk.kept(`lead ${voices} ${beats}`, lead), 0.24);
+      mixer.play(mixer.wet, start + at / 4, mixer.kept(`lead ${voices} ${beats}`, lead), 0.24);
     });
   }
-  return desk.mixDown();
+  return mixer.mixDown();
 }

@@ -1,9 +1,9 @@
-//! Faults at random, many at once, in foul weather.
+//! Faults at random, many at once, on a bad network.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::rig::{Fate, Rig, Weather, group_of};
+use super::rig::{Fate, Network, Rig, group_of};
 use super::{for_each_seed, ms, seconds};
 use crate::Address;
 use crate::log::{Disk, MemoryDisk};
@@ -14,7 +14,7 @@ fn storm(seed: u64, replicas: u8, calm_before: Duration) -> Rig {
     rig.witness.churn = 0.002;
     rig.run_for(calm_before);
     let (delay, sync) = (100..rig.rng.u64(200..12_000), 200..rig.rng.u64(500..25_000));
-    rig.weather = Weather { delay, sync, mischief: rig.rng.choice([0.0, 0.002, 0.03]).unwrap() };
+    rig.network = Network { delay, sync, mischief: rig.rng.choice([0.0, 0.002, 0.03]).unwrap() };
     let mut backups = BTreeMap::<Address, MemoryDisk>::new();
     let mut ends = BTreeMap::new();
     let (group, gap) = (group_of(rig.rng.choice(rig.addresses()).unwrap()), rig.rng.u64(40..300));

@@ -1,11 +1,11 @@
-//! Follows the parts' diaries and the cluster state.
+//! Follows the parts' status reports and the cluster state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_cluster::Address;
 use quayside_cluster::control::ClusterState;
-use quayside_server::monitor::{Diary, Status};
+use quayside_server::monitor::{Status, StatusReport};
 use quayside_server::{Config, Operator};
 use quayside_wire::Time;
 
@@ -35,33 +35,33 @@ struct Seen {
 impl Watch {
     pub fn look(&mut self, operator: &Operator) {
         let read = |part| self.parts.get(&part).map_or(Time::default(), |seen| seen.read);
-        let diaries = operator.ask_all(|part| operator.diary(part, read(part)).ok());
+        let status_reports = operator.ask_all(|part| operator.status_report(part, read(part)).ok());
         // By the median, as one part's clock may be wrong, or not yet set.
         let mut clocks =
-            Vec::from_iter(diaries.values().flatten().filter(|it| it.status.ready).map(|it| it.now));
+            Vec::from_iter(status_reports.values().flatten().filter(|it| it.status.ready).map(|it| it.now));
         clocks.sort_unstable();
         let last_look = self.now;
         self.now = clocks.get(clocks.len() / 2).copied().unwrap_or(last_look);
-        let answers = |director: &Address| matches!(diaries.get(director), Some(Some(_)));
+        let answers = |director: &Address| matches!(status_reports.get(director), Some(Some(_)));
         let cluster_states =
             operator.config.layout.directors().filter(answers).flat_map(|it| operator.cluster_state_at(it));
         if let Some(cluster_state) = cluster_states.max_by_key(|cluster_state| cluster_state.version) {
             self.post(cluster_state);
         }
-        self.parts.retain(|part, _| diaries.contains_key(part));
-        diaries.into_iter().for_each(|(part, diary)| self.read(part, diary));
+        self.parts.retain(|part, _| status_reports.contains_key(part));
+        status_reports.into_iter().for_each(|(part, status_report)| self.read(part, status_report));
         self.chronicle.move_on_to(self.chronicle.tick_at(self.now));
-        // Of a tick at a diary's edge we may have only a lane's going over it again, which would look late.
-        if self.now.since(last_look) > Diary::SPAN {
-            self.chronicle.forget_before(self.chronicle.tick_at(self.now - Diary::SPAN).next());
+        // Of a tick at a status report's edge we may have only a lane's going over it again, which would look late.
+        if self.now.since(last_look) > StatusReport::SPAN {
+            self.chronicle.forget_before(self.chronicle.tick_at(self.now - StatusReport::SPAN).next());
         }
     }
 
-    fn read(&mut self, part: Address, diary: Option<Diary>) {
+    fn read(&mut self, part: Address, status_report: Option<StatusReport>) {
         let was = self.parts.get(&part).map(Seen::health);
         let seen = self.parts.entry(part).or_default();
         let before = seen.status.take();
-        if let Some(Diary { status, now, events }) = diary {
+        if let Some(StatusReport { status, now, events }) = status_report {
             events.iter().for_each(|(at, event)| self.chronicle.hear(part, *at, event));
             let cores = before.map(|before| (status.cpu_s - before.cpu_s) / now.since(seen.at).as_secs_f64());
             let read = events.last().map_or(seen.read, |&(at, _)| at);

@@ -7,9 +7,9 @@ use quayside_world::{BodyId, Bounds, Intent, Place, TICKS_PER_SECOND, Tick};
 
 use super::{Player, uptime};
 use crate::bots::abuse;
+use crate::bots::bot_thread::ThreadState;
 use crate::bots::link::EmulatedLink;
 use crate::bots::switchboard::Switchboard;
-use crate::bots::troupe::Backstage;
 use crate::bots::watch::{Lead, Witness};
 use crate::record::{Band, Exact, Outcome};
 use crate::scenario::{Abuse, Deed, Line, Scenario};
@@ -20,7 +20,7 @@ const PLAINLY_NEAR: Duration = Duration::from_millis(150);
 const FRAME_TELLS_WITHIN: Duration = Duration::from_millis(200);
 /// Beyond their round trip. Close to the limit, it takes a few to see through the jitter.
 const PINGS_TELL_WITHIN: Duration = Duration::from_millis(1000);
-/// About this many glimpses and exact queries in a run, over the whole crowd.
+/// About this many view samples and exact queries in a run, over the whole crowd.
 const SAMPLES: f64 = 3000.0;
 const CUTS_EVERY_TICKS: u64 = 4 * TICKS_PER_SECOND;
 const MOST_SAMPLES_PER_S: f64 = 20.0;
@@ -32,14 +32,14 @@ impl Player {
         now: Time,
         moment: Time,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
-        let start = backstage.performance.start;
-        if self.mind.is_cued(moment.since(start)) {
-            self.take_cues(now, moment, board, backstage);
+        let start = thread_state.performance.start;
+        if self.behaviour.is_cued(moment.since(start)) {
+            self.take_cues(now, moment, board, thread_state);
         }
         if self.session.is_spectator() {
-            return self.look_about(backstage);
+            return self.look_about(thread_state);
         }
         // A player whose gate has failed does not know that yet, or goes on playing all the same.
         let is_playing = self.has_a_gate() || self.is_owed_ticks();
@@ -50,37 +50,43 @@ impl Player {
 
         // It hears the beat by its own clock.
         let believed = Time(moment.0.saturating_add_signed(self.clock_error_micros));
-        let intent = self.mind.decide(believed.since(start), || witness.place(now));
-        if self.writes_own_inputs || !self.mind.directions().abuses.is_empty() {
-            self.misbehave(now, intent, board, backstage);
+        let intent = self.behaviour.decide(believed.since(start), || witness.place(now));
+        if self.writes_own_inputs || !self.behaviour.directions().abuses.is_empty() {
+            self.misbehave(now, intent, board, thread_state);
         } else if let Some(intent) = intent {
-            self.act(now, intent, backstage);
+            self.act(now, intent, thread_state);
         }
-        self.sample(now, backstage);
+        self.sample(now, thread_state);
     }
 
     /// Every few seconds a spectator's camera cuts to another place in their crowd's area.
-    fn look_about(&mut self, backstage: &Backstage) {
+    fn look_about(&mut self, thread_state: &ThreadState) {
         if self.rng.u64(..CUTS_EVERY_TICKS) == 0 {
-            let Bounds { min, max } = backstage.performance.scenario.crowds[self.crowd].spawn;
+            let Bounds { min, max } = thread_state.performance.scenario.crowds[self.crowd].spawn;
             self.session
                 .set_camera(Some(Place { x: self.rng.i32(min.x..=max.x), y: self.rng.i32(min.y..=max.y) }));
         }
     }
 
-    fn take_cues(&mut self, now: Time, moment: Time, board: &mut Switchboard, backstage: &mut Backstage) {
-        let performance = backstage.performance;
+    fn take_cues(
+        &mut self,
+        now: Time,
+        moment: Time,
+        board: &mut Switchboard,
+        thread_state: &mut ThreadState,
+    ) {
+        let performance = thread_state.performance;
         let place = self.witness.as_mut().and_then(|witness| witness.place(now));
-        for deed in self.mind.take_cues(&performance.scenario, moment.since(performance.start), place) {
+        for deed in self.behaviour.take_cues(&performance.scenario, moment.since(performance.start), place) {
             match deed {
                 Deed::Line(Line::Reconnect { after }) => self.drop_out(now, after, board),
-                Deed::Line(Line::Vanish) => return self.vanish(now, board, &mut backstage.watch),
+                Deed::Line(Line::Vanish) => return self.vanish(now, board, &mut thread_state.watch),
                 Deed::Line(Line::Leave { rejoin_after }) => self.leave(now, rejoin_after),
                 Deed::Line(Line::Abuse(abuse)) => self.turn_hostile(abuse),
                 _ => {}
             }
         }
-        self.follow_directions(now, board, backstage);
+        self.follow_directions(now, board, thread_state);
     }
 
     /// Makes the link what the cues that hold say it is.
@@ -88,18 +94,18 @@ impl Player {
         &mut self,
         now: Time,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
         let delay = self.link.up.delay();
-        self.link.direct(self.mind.directions());
+        self.link.direct(self.behaviour.directions());
         if self.link.up.delay() < delay && !Band::of(delay).is_near() {
             self.lag_ended = now;
         }
-        if self.mind.directions().stalled {
+        if self.behaviour.directions().stalled {
             self.held.get_or_insert_default();
         } else if let Some(held) = self.held.take() {
             self.attendance.end_stall(now, self.link.longest_round_trip());
-            held.iter().for_each(|(due, bytes)| self.handle((now, now), due, bytes, board, backstage));
+            held.iter().for_each(|(due, bytes)| self.handle((now, now), due, bytes, board, thread_state));
         }
     }
 
@@ -107,8 +113,8 @@ impl Player {
         self.session.is_seated() || self.old_call.is_some()
     }
 
-    fn act(&mut self, now: Time, intent: Intent, backstage: &mut Backstage) {
-        let (has_a_gate, watch) = (self.has_a_gate(), &mut backstage.watch);
+    fn act(&mut self, now: Time, intent: Intent, thread_state: &mut ThreadState) {
+        let (has_a_gate, watch) = (self.has_a_gate(), &mut thread_state.watch);
         let (Ok(acted), Some(witness)) = (self.session.act(uptime(now), intent), &mut self.witness) else {
             return;
         };
@@ -119,27 +125,33 @@ impl Player {
             _ if was_far => Lead::AheadAfterLag,
             _ => Lead::Ahead,
         };
-        witness.ledger.made(now, acted.input, band, lead, watch);
+        witness.input_tracker.made(now, acted.input, band, lead, watch);
         if !has_a_gate {
-            witness.ledger.held_up(now + self.link.up.longest(), [acted.input.number].into_iter(), watch);
+            witness.input_tracker.held_up(
+                now + self.link.up.longest(),
+                [acted.input.number].into_iter(),
+                watch,
+            );
         }
-        if witness.ledger.honest && self.attendance.joined_on_an_even_line {
-            let error = backstage.performance.scenario.crowds[self.crowd].clock_error;
+        if witness.input_tracker.honest && self.attendance.joined_on_an_even_line {
+            let error = thread_state.performance.scenario.crowds[self.crowd].clock_error;
             watch.stamp(now, acted.input.tick, self.crowd, error, was_far || !band.is_near());
         }
     }
 
     /// Now and then, notes who it is shown, and asks for the exact state of its own body or of any.
-    fn sample(&mut self, now: Time, backstage: &Backstage) {
-        if self.rng.f32() >= backstage.sampling {
+    fn sample(&mut self, now: Time, thread_state: &ThreadState) {
+        if self.rng.f32() >= thread_state.sampling {
             return;
         }
-        let Some(witness) = self.witness.as_mut().filter(|witness| witness.ledger.honest) else { return };
-        witness.start_glimpse(now, &backstage.watch);
+        let Some(witness) = self.witness.as_mut().filter(|witness| witness.input_tracker.honest) else {
+            return;
+        };
+        witness.start_view_sample(now, &thread_state.watch);
 
         let Some(last_final) = witness.last_final().filter(|_| self.question.is_none()) else { return };
         let tick = last_final - (self.rng.u64(..quayside_wire::KEPT_TICKS * 3 / 4) >> self.rng.u32(..7));
-        let anyone = BodyId(self.rng.u32(1..=backstage.performance.scenario.players()));
+        let anyone = BodyId(self.rng.u32(1..=thread_state.performance.scenario.players()));
         let body = if self.rng.bool() { witness.body() } else { anyone };
         let question = Exact { asked: now, tick, body, outcome: Outcome::NotAwaited, state: None };
         self.question = self.session.ask_exact(tick, body).then(|| Box::new(question));
@@ -150,9 +162,9 @@ impl Player {
         now: Time,
         intent: Option<Intent>,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
-        let abuses = self.mind.directions().abuses.clone();
+        let abuses = self.behaviour.directions().abuses.clone();
         self.writes_own_inputs |= abuse::writes_own_inputs(&abuses);
         let Some(present) = self.session.tick(uptime(now)) else { return };
         if self.writes_own_inputs {
@@ -164,50 +176,60 @@ impl Player {
             for nth in 0..count {
                 let stamp = abuse::stamp(&abuses, present, &mut self.rng);
                 let at = Time(now.0 + nth * 1_000_000 / TICKS_PER_SECOND / count);
-                self.send_own_input(at, stamp, intent.unwrap_or(self.mind.held_intent()), backstage);
+                self.send_own_input(at, stamp, intent.unwrap_or(self.behaviour.held_intent()), thread_state);
             }
         } else if let Some(intent) = intent {
-            self.act(now, intent, backstage);
+            self.act(now, intent, thread_state);
         }
         for abuse in abuses {
-            let Some(ledger) = self.witness.as_ref().map(|witness| &witness.ledger) else { return };
-            let (rng, packet) = (&mut self.rng, &mut backstage.packet);
+            let Some(input_tracker) = self.witness.as_ref().map(|witness| &witness.input_tracker) else {
+                return;
+            };
+            let (rng, packet) = (&mut self.rng, &mut thread_state.packet);
             packet.clear();
             match abuse {
                 Abuse::Garbage => abuse::garbage(rng, packet),
-                Abuse::Forge => abuse::forge(ledger.body(), ledger.next_number(), present, rng, packet),
+                Abuse::Forge => {
+                    abuse::forge(input_tracker.body(), input_tracker.next_number(), present, rng, packet)
+                }
                 Abuse::Replay => {
-                    let old = ledger.answered().nth(rng.usize(..32));
-                    old.inspect(|&number| abuse::replay(ledger.body(), number, present, rng, packet));
+                    let old = input_tracker.answered().nth(rng.usize(..32));
+                    old.inspect(|&number| abuse::replay(input_tracker.body(), number, present, rng, packet));
                 }
                 Abuse::Deaf => self.go_deaf(board),
                 Abuse::Pry => abuse::pry(present, rng, packet),
-                Abuse::Rehello => self.burst_and_say_hello(now, ledger.body(), present, backstage),
+                Abuse::Rehello => self.burst_and_say_hello(now, input_tracker.body(), present, thread_state),
                 Abuse::Flood | Abuse::Future | Abuse::Stale => {}
                 // These abuses are made by the `raid` thread.
                 Abuse::Pester | Abuse::Hoard | Abuse::Knock | Abuse::Idle => {}
             }
-            self.send_packet(now, self.call, backstage);
+            self.send_packet(now, self.call, thread_state);
         }
     }
 
-    fn burst_and_say_hello(&mut self, now: Time, body: BodyId, present: Tick, backstage: &mut Backstage) {
+    fn burst_and_say_hello(
+        &mut self,
+        now: Time,
+        body: BodyId,
+        present: Tick,
+        thread_state: &mut ThreadState,
+    ) {
         for nth in 0..abuse::PACKETS_IN_A_BURST {
-            abuse::scatter(body, present, nth, &mut self.rng, &mut backstage.packet);
-            self.send_packet(now, self.call, backstage);
-            backstage.packet.clear();
+            abuse::scatter(body, present, nth, &mut self.rng, &mut thread_state.packet);
+            self.send_packet(now, self.call, thread_state);
+            thread_state.packet.clear();
         }
         self.session.connected(uptime(now));
         self.session.opened(uptime(now));
     }
 
-    fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, backstage: &mut Backstage) {
-        let Some(Witness { ledger, .. }) = &mut self.witness else { return };
-        let input = Stamped { number: ledger.next_number(), tick, intent };
-        ledger.made(at, input, Band::of(self.link.up.delay()), Lead::None, &mut backstage.watch);
-        backstage.packet.clear();
-        Up::encode_inputs(Seat(0), ledger.body(), [input].into_iter(), &mut backstage.packet);
-        self.send_packet(at, self.call, backstage);
+    fn send_own_input(&mut self, at: Time, tick: Tick, intent: Intent, thread_state: &mut ThreadState) {
+        let Some(Witness { input_tracker, .. }) = &mut self.witness else { return };
+        let input = Stamped { number: input_tracker.next_number(), tick, intent };
+        input_tracker.made(at, input, Band::of(self.link.up.delay()), Lead::None, &mut thread_state.watch);
+        thread_state.packet.clear();
+        Up::encode_inputs(Seat(0), input_tracker.body(), [input].into_iter(), &mut thread_state.packet);
+        self.send_packet(at, self.call, thread_state);
     }
 }
 

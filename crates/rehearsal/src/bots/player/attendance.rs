@@ -9,15 +9,15 @@ use quayside_world::BodyId;
 use super::dialling::SERVED_WITHIN;
 use super::{Player, uptime};
 use crate::bots::Performance;
+use crate::bots::bot_thread::ThreadState;
 use crate::bots::role::Role;
 use crate::bots::switchboard::Switchboard;
-use crate::bots::troupe::Backstage;
 use crate::bots::watch::{Watch, Witness};
 use crate::record::{BreachKind, Outage, RefusedJoin, Silence};
 use crate::scenario::Abuse;
 
 /// A player who is thrown out comes back after this long.
-const SULK: Duration = Duration::from_secs(1);
+const REJOIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Attendance {
@@ -118,7 +118,7 @@ impl Player {
     /// For a `vanish` cue. All that is on its link is lost.
     pub(super) fn vanish(&mut self, now: Time, board: &mut Switchboard, watch: &mut Watch) {
         let calls = [self.call.take(), self.standby.take(), self.old_call.take()];
-        calls.into_iter().flatten().for_each(|call| board.abandon(call.hookup));
+        calls.into_iter().flatten().for_each(|call| board.abandon(call.connection_seat));
         self.witness.iter_mut().for_each(Witness::vanish);
         self.abandon_join(now, watch);
         watch.record().never_came.extend(self.witness.is_none().then_some(self.attendance.player));
@@ -160,7 +160,7 @@ impl Player {
         self.attendance.abuses.push(abuse);
         self.attendance.outage = None;
         if let Some(witness) = &mut self.witness {
-            witness.ledger.honest = false;
+            witness.input_tracker.honest = false;
             witness.life.abuses.push(abuse);
         }
     }
@@ -174,7 +174,7 @@ impl Player {
             watch.record().never_came.extend(self.witness.is_none().then_some(self.attendance.player));
         }
         self.attendance.outage = None;
-        self.witness.iter_mut().for_each(|witness| witness.ledger.honest = false);
+        self.witness.iter_mut().for_each(|witness| witness.input_tracker.honest = false);
     }
 
     /// A frame or a welcome has reached its socket.
@@ -192,7 +192,7 @@ impl Player {
             return;
         }
         if let Some(old) =
-            self.witness.as_ref().filter(|it| it.ledger.honest && self.attendance.leaving.is_some())
+            self.witness.as_ref().filter(|it| it.input_tracker.honest && self.attendance.leaving.is_some())
         {
             let detail = || {
                 format!(
@@ -205,19 +205,19 @@ impl Player {
             watch.breach(BreachKind::BodyUnasked, now, detail);
         }
         self.attendance.joined_on_an_even_line = self.link.up.delay() == self.link.down.delay();
-        self.mourn(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
+        self.note_body_lost(now, BreachKind::BodyLost, &format!("was given body {}", welcome.body), watch);
         self.close_life(now, false, watch);
         let Attendance { asked_to_join, abuses, .. } = &self.attendance;
         let witness = self.witness.insert(Witness::new(welcome, *asked_to_join, now, abuses, watch));
         witness.budget_kbit = self.attendance.budget_kbit;
         (self.attendance.last_frame, self.writes_own_inputs) = (now, false);
-        self.mind.enter_new_body();
+        self.behaviour.enter_new_body();
     }
 
     /// Notes a breach, if the player had a body and every right to keep it.
-    fn mourn(&self, now: Time, kind: BreachKind, what: &str, watch: &Watch) {
+    fn note_body_lost(&self, now: Time, kind: BreachKind, what: &str, watch: &Watch) {
         let Attendance { player, leaving, last_frame, .. } = &self.attendance;
-        if let Some(witness) = self.witness.as_ref().filter(|witness| witness.ledger.honest)
+        if let Some(witness) = self.witness.as_ref().filter(|witness| witness.input_tracker.honest)
             && leaving.is_none()
             && now.since(*last_frame) < Silence::BODY_KEPT_FOR
         {
@@ -230,14 +230,14 @@ impl Player {
         now: Time,
         event: Event,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
-        let watch = &mut backstage.watch;
+        let watch = &mut thread_state.watch;
         self.heed_ban(now, watch);
         match event {
-            Event::Joined(_) | Event::Resumed => self.settle_in(now, backstage),
+            Event::Joined(_) | Event::Resumed => self.settle_in(now, thread_state),
             Event::TurnedAway { reason: why, .. } => {
-                self.mourn(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
+                self.note_body_lost(now, BreachKind::ThrownOut, &format!("was turned away: {why:?}"), watch);
                 watch.record().refused_joins.push(RefusedJoin {
                     player: self.attendance.player,
                     asked: self.attendance.asked_to_join,
@@ -254,7 +254,7 @@ impl Player {
             }
             Event::Ended { reason, why } => {
                 tracing::debug!("player {} was thrown out: {why}", self.attendance.player.0);
-                self.mourn(now, BreachKind::ThrownOut, &format!("was thrown out: {why}"), watch);
+                self.note_body_lost(now, BreachKind::ThrownOut, &format!("was thrown out: {why}"), watch);
                 self.abandon_join(now, watch);
                 if reason.ends_the_session() {
                     self.close_life(now, self.attendance.leaving.is_some(), watch);
@@ -262,9 +262,9 @@ impl Player {
                 if reason == Reason::Banned {
                     let ticket =
                         Ticket::new(self.attendance.player, Area::Anywhere, now + Duration::from_secs(3600));
-                    self.session.renew_ticket(&backstage.performance.issuer.issue(&ticket));
+                    self.session.renew_ticket(&thread_state.performance.issuer.issue(&ticket));
                 }
-                self.go_outside(if now < backstage.end { now + SULK } else { Time::NEVER }, board);
+                self.go_outside(if now < thread_state.end { now + REJOIN_AFTER } else { Time::NEVER }, board);
             }
             _ => {}
         }

@@ -3,13 +3,13 @@
 use std::io;
 use std::time::Duration;
 
-use quayside_client::Errand;
+use quayside_client::ConnectionAction;
 use quayside_wire::{TICK, Time, Up};
 
 use super::attendance::Attendance;
 use super::{Due, Player, uptime};
-use crate::bots::switchboard::{Hookup, Switchboard};
-use crate::bots::troupe::Backstage;
+use crate::bots::bot_thread::ThreadState;
+use crate::bots::switchboard::{ConnectionSeat, Switchboard};
 use crate::bots::watch::{Watch, Witness};
 use crate::record::Outage;
 use crate::scenario::Abuse;
@@ -27,7 +27,7 @@ const FARTHEST: Duration = Duration::from_millis(300);
 /// One of a player's connections.
 #[derive(Clone, Copy, Debug)]
 pub struct Call {
-    pub hookup: Hookup,
+    pub connection_seat: ConnectionSeat,
     /// That of its hello, or 0 before that.
     attempt: u32,
     /// Its handshake is over, with all that the player's link would have added to it.
@@ -38,17 +38,17 @@ impl Call {
     /// What frees its seat, if others go on using the connection.
     fn bye(self) -> Vec<u8> {
         let mut bye = Vec::new();
-        Up::Bye { attempt: self.attempt }.encode(self.hookup.seat, &mut bye);
+        Up::Bye { attempt: self.attempt }.encode(self.connection_seat.seat, &mut bye);
         bye
     }
 }
 
-pub fn is_on(call: Option<Call>, hookup: Hookup) -> bool {
-    call.is_some_and(|call| call.hookup == hookup)
+pub fn is_on(call: Option<Call>, connection_seat: ConnectionSeat) -> bool {
+    call.is_some_and(|call| call.connection_seat == connection_seat)
 }
 
 fn hang_up(call: &mut Option<Call>, board: &mut Switchboard) {
-    call.take().inspect(|call| board.hang_up(call.hookup, &call.bye()));
+    call.take().inspect(|call| board.hang_up(call.connection_seat, &call.bye()));
 }
 
 impl Player {
@@ -57,39 +57,39 @@ impl Player {
         &mut self,
         now: Time,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) -> io::Result<()> {
         // A stalled or deaf player would hear no better from another gate.
-        let is_deaf = self.attendance.deaf && self.mind.directions().abuses.contains(&Abuse::Deaf);
+        let is_deaf = self.attendance.deaf && self.behaviour.directions().abuses.contains(&Abuse::Deaf);
         if now < self.attendance.away_until || (self.call.is_some() && (self.held.is_some() || is_deaf)) {
             return Ok(());
         }
         if std::mem::take(&mut self.attendance.outside) {
             self.session.join(uptime(now));
             self.session.connected(uptime(now));
-            backstage.watch.behind_script(now.since(self.attendance.away_until + TICK));
+            thread_state.watch.behind_script(now.since(self.attendance.away_until + TICK));
             self.attendance.asked_to_join = now;
-            let call = self.dial(now, self.attendance.first_gate, board, backstage)?;
+            let call = self.dial(now, self.attendance.first_gate, board, thread_state)?;
             self.greet_on(now, Some(call));
         }
-        while let Some(errand) = self.session.errand(uptime(now)) {
-            self.run_errand(now, errand, board, backstage)?;
+        while let Some(connection_action) = self.session.connection_action(uptime(now)) {
+            self.run_connection_action(now, connection_action, board, thread_state)?;
         }
         Ok(())
     }
 
-    fn run_errand(
+    fn run_connection_action(
         &mut self,
         now: Time,
-        errand: Errand,
+        connection_action: ConnectionAction,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) -> io::Result<()> {
-        let gates = backstage.performance.gates.len();
-        let next = match errand {
-            Errand::DialStandby => {
+        let gates = thread_state.performance.gates.len();
+        let next = match connection_action {
+            ConnectionAction::DialStandby => {
                 let gate = match self.session.partner_address() {
-                    Some(address) => backstage.performance.gate_at(address),
+                    Some(address) => thread_state.performance.gate_at(address),
                     None => Some(self.other_gate(gates)),
                 };
                 hang_up(&mut self.standby, board);
@@ -97,23 +97,23 @@ impl Player {
                     self.session.standby_disconnected();
                     return Ok(());
                 };
-                self.standby = Some(self.dial(now, gate, board, backstage)?);
+                self.standby = Some(self.dial(now, gate, board, thread_state)?);
                 return Ok(());
             }
-            Errand::DropStandby => {
+            ConnectionAction::DropStandby => {
                 hang_up(&mut self.standby, board);
                 return Ok(());
             }
-            Errand::Dial => {
+            ConnectionAction::Dial => {
                 let scripted = self.attendance.outage.is_some_and(|outage| outage.scripted);
                 // Half come back through another gate, which has to give the same answers.
                 let stays = scripted && self.attendance.tries == 0 && self.rng.bool();
                 let gate = if stays { self.attendance.gate } else { self.other_gate(gates) };
-                Some(self.dial(now, gate, board, backstage)?)
+                Some(self.dial(now, gate, board, thread_state)?)
             }
-            Errand::Switch | Errand::Move => self.standby.take(),
+            ConnectionAction::Switch | ConnectionAction::Move => self.standby.take(),
         };
-        if errand == Errand::Move {
+        if connection_action == ConnectionAction::Move {
             hang_up(&mut self.old_call, board);
             self.old_call = self.call.take();
         } else {
@@ -129,7 +129,7 @@ impl Player {
     /// As the client libraries do: the next of the list that is not in use.
     fn other_gate(&mut self, gates: usize) -> usize {
         let Attendance { gate: present, last_picked, .. } = self.attendance;
-        let standby = self.standby.map(|call| usize::from(call.hookup.gate));
+        let standby = self.standby.map(|call| usize::from(call.connection_seat.gate));
         let mut in_turn = (1..=gates).map(|turn| (last_picked + turn) % gates);
         self.attendance.last_picked = in_turn
             .find(|&gate| gate != present && Some(gate) != standby)
@@ -139,7 +139,7 @@ impl Player {
 
     /// Whether its gate is serving it, and only a cue on its link keeps it from hearing that.
     fn is_misled_by_own_line(&self, now: Time) -> bool {
-        let (directions, attendance) = (self.mind.directions(), &self.attendance);
+        let (directions, attendance) = (self.behaviour.directions(), &self.attendance);
         let is_cued = directions.has_lag() || now.since(attendance.stall_ended) < STALL_MISLEADS_FOR;
         is_cued && now.since(attendance.last_frame) < SERVED_WITHIN
     }
@@ -149,36 +149,42 @@ impl Player {
         now: Time,
         gate: usize,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) -> io::Result<Call> {
-        let (hookup, is_up) = board.connect(now, self.index, gate, self.attendance.sits_alone)?;
+        let (connection_seat, is_up) = board.connect(now, self.index, gate, self.attendance.sits_alone)?;
         if is_up {
-            self.shake_hands(now, hookup, backstage);
+            self.shake_hands(now, connection_seat, thread_state);
         }
-        Ok(Call { hookup, attempt: 0, is_open: false })
+        Ok(Call { connection_seat, attempt: 0, is_open: false })
     }
 
     fn greet_on(&mut self, now: Time, call: Option<Call>) {
         let call = call.expect("the session knows whether there is a standby");
         let attendance = &mut self.attendance;
         (attendance.gate, attendance.away_until, attendance.deaf) =
-            (call.hookup.gate.into(), now + REDIAL_AFTER, false);
+            (call.connection_seat.gate.into(), now + REDIAL_AFTER, false);
         attendance.tries += 1;
         self.call = Some(Call { attempt: self.session.attempt(), ..call });
     }
 
     /// The connection has opened at the socket. The link is above that, so the player now pays its share.
-    pub fn shake_hands(&mut self, now: Time, hookup: Hookup, backstage: &mut Backstage) {
-        let takes = self.link.handshake(backstage.performance.handshake_round_trips(hookup.gate.into()));
-        backstage.schedule(now + takes, self.index, Due::Opened(hookup), &[]);
+    pub fn shake_hands(
+        &mut self,
+        now: Time,
+        connection_seat: ConnectionSeat,
+        thread_state: &mut ThreadState,
+    ) {
+        let takes =
+            self.link.handshake(thread_state.performance.handshake_round_trips(connection_seat.gate.into()));
+        thread_state.schedule(now + takes, self.index, Due::Opened(connection_seat), &[]);
     }
 
-    pub(super) fn notice_opening(&mut self, now: Time, hookup: Hookup) {
+    pub(super) fn notice_opening(&mut self, now: Time, connection_seat: ConnectionSeat) {
         let calls = [&mut self.call, &mut self.standby].into_iter().flatten();
-        calls.filter(|call| call.hookup == hookup).for_each(|call| call.is_open = true);
-        if is_on(self.standby, hookup) {
+        calls.filter(|call| call.connection_seat == connection_seat).for_each(|call| call.is_open = true);
+        if is_on(self.standby, connection_seat) {
             self.session.standby_opened(uptime(now));
-        } else if is_on(self.call, hookup) {
+        } else if is_on(self.call, connection_seat) {
             self.session.opened(uptime(now));
         }
     }
@@ -193,12 +199,12 @@ impl Player {
         self.witness.iter_mut().for_each(Witness::look_away);
     }
 
-    pub(super) fn notice_loss(&mut self, hookup: Hookup) {
-        self.old_call.take_if(|call| call.hookup == hookup);
-        if self.standby.take_if(|call| call.hookup == hookup).is_some() {
+    pub(super) fn notice_loss(&mut self, connection_seat: ConnectionSeat) {
+        self.old_call.take_if(|call| call.connection_seat == connection_seat);
+        if self.standby.take_if(|call| call.connection_seat == connection_seat).is_some() {
             self.session.standby_disconnected();
         }
-        if self.call.take_if(|call| call.hookup == hookup).is_some() {
+        if self.call.take_if(|call| call.connection_seat == connection_seat).is_some() {
             self.session.disconnected();
         }
     }
@@ -210,7 +216,7 @@ impl Player {
             (self.attendance.outage, self.attendance.lost_own_line) = (None, true);
             self.begin_outage(until, true);
             self.attendance.outage.iter_mut().for_each(|outage| outage.was_long = after > LONG_OUTAGE);
-            self.witness.iter_mut().for_each(|witness| witness.ledger.lose_answers());
+            self.witness.iter_mut().for_each(|witness| witness.input_tracker.lose_answers());
             self.hang_up(board);
             self.attendance.away_until = until;
         }
@@ -218,7 +224,7 @@ impl Player {
 
     fn begin_outage(&mut self, from: Time, scripted: bool) {
         let Attendance { player, outage, lost_before_outage, .. } = &mut self.attendance;
-        if outage.is_none() && self.witness.as_ref().is_some_and(|witness| witness.ledger.honest) {
+        if outage.is_none() && self.witness.as_ref().is_some_and(|witness| witness.input_tracker.honest) {
             let (player, playing_again) = (*player, None);
             *outage =
                 Some(Outage { player, scripted, from, playing_again, was_long: false, on_a_bad_line: false });
@@ -226,10 +232,10 @@ impl Player {
         }
     }
 
-    pub(super) fn note_frame(&mut self, now: Time, hookup: Hookup, watch: &Watch) {
+    pub(super) fn note_frame(&mut self, now: Time, connection_seat: ConnectionSeat, watch: &Watch) {
         self.attendance.last_frame = now;
         let is_away = self.attendance.outage.is_some() || self.attendance.lost_own_line;
-        if is_away && is_on(self.call, hookup) && self.session.is_seated() {
+        if is_away && is_on(self.call, connection_seat) && self.session.is_seated() {
             let on_a_bad_line = self.link.lost() != self.attendance.lost_before_outage
                 || self.link.up.delay().max(self.link.down.delay()) > FARTHEST;
             let outage = self.attendance.outage.take();
@@ -239,16 +245,21 @@ impl Player {
         }
     }
 
-    pub(super) fn settle_in(&mut self, now: Time, backstage: &mut Backstage) {
+    pub(super) fn settle_in(&mut self, now: Time, thread_state: &mut ThreadState) {
         self.attendance.tries = 0;
         if let Some(old) = self.old_call.take() {
             // The old gate is given up only after all that is on its way there.
-            backstage.schedule(now + self.link.up.longest(), self.index, Due::HangUp(old.hookup), &old.bye());
+            thread_state.schedule(
+                now + self.link.up.longest(),
+                self.index,
+                Due::HangUp(old.connection_seat),
+                &old.bye(),
+            );
         }
     }
 
     pub(super) fn go_deaf(&mut self, board: &mut Switchboard) {
         self.attendance.deaf = true;
-        self.call.inspect(|call| board.deafen(call.hookup));
+        self.call.inspect(|call| board.deafen(call.connection_seat));
     }
 }

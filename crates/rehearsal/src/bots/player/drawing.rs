@@ -6,7 +6,7 @@ use quayside_wire::{Time, Watch};
 use quayside_world::Tick;
 
 use super::{Player, uptime};
-use crate::bots::troupe::Backstage;
+use crate::bots::bot_thread::ThreadState;
 use crate::record::{DecodedSlice, Drawing, DrawnFigure};
 
 const OWED_AFTER: Duration = Duration::from_secs(15);
@@ -20,37 +20,37 @@ const SLICES: usize = 3;
 const FINES: usize = 40;
 
 #[derive(Debug)]
-pub struct Easel {
+pub struct CrowdDrawer {
     /// The player has had a line of their own, without a break, since then.
     steady_since: Time,
     next: Time,
 }
 
-impl Default for Easel {
-    fn default() -> Easel {
-        Easel { steady_since: Time::NEVER, next: Time::default() }
+impl Default for CrowdDrawer {
+    fn default() -> CrowdDrawer {
+        CrowdDrawer { steady_since: Time::NEVER, next: Time::default() }
     }
 }
 
 impl Player {
     /// Once a tick.
-    pub(super) fn draw(&mut self, now: Time, backstage: &Backstage) {
+    pub(super) fn draw(&mut self, now: Time, thread_state: &ThreadState) {
         let is_steady = self.is_owed_ticks() && self.session.has_entered();
-        let Some(easel) = &mut self.easel else { return };
-        easel.steady_since = if is_steady { easel.steady_since.min(now) } else { Time::NEVER };
-        if now < easel.next || !is_steady {
+        let Some(crowd_drawer) = &mut self.crowd_drawer else { return };
+        crowd_drawer.steady_since = if is_steady { crowd_drawer.steady_since.min(now) } else { Time::NEVER };
+        if now < crowd_drawer.next || !is_steady {
             return;
         }
-        let scenario = &backstage.performance.scenario;
+        let scenario = &thread_state.performance.scenario;
         let gap = scenario
             .duration
             .mul_f64(f64::from(crate::bots::role::decoders(scenario)) / DRAWINGS)
             .max(LEAST_GAP);
-        easel.next = now + gap.mul_f64(0.5 + self.rng.f64());
+        crowd_drawer.next = now + gap.mul_f64(0.5 + self.rng.f64());
         let has_all = scenario.crowds[self.crowd].budget_kbit == *Watch::BUDGETS_KBIT.end();
-        let is_owed = has_all && now >= easel.steady_since + OWED_AFTER;
+        let is_owed = has_all && now >= crowd_drawer.steady_since + OWED_AFTER;
         let drawing = self.drawing(now, is_owed);
-        backstage.watch.record().drawings.extend(drawing);
+        thread_state.watch.record().drawings.extend(drawing);
     }
 
     fn drawing(&mut self, now: Time, is_owed: bool) -> Option<Drawing> {

@@ -1,4 +1,4 @@
-//! One bot: a mind, a session, the link between it and the socket, and a witness to what crosses that.
+//! One bot: its behaviour, a session, the link between it and the socket, and a witness to what crosses that.
 
 mod acting;
 mod attendance;
@@ -14,19 +14,19 @@ use quayside_client::{CrowdWish, Session};
 use quayside_wire::{Area, SessionId, Ticket, Time};
 use quayside_world::{PlayerRole, TICKS_PER_SECOND};
 
+use super::behaviour::Behaviour;
+use super::bot_thread::ThreadState;
 use super::link::EmulatedLink;
-use super::mind::Mind;
 use super::prefetch::{prefetch, prefetch_after, prefetch_line};
 use super::role::Role;
-use super::switchboard::{Hookup, Switchboard};
-use super::troupe::Backstage;
+use super::switchboard::{ConnectionSeat, Switchboard};
 use super::watch::{Attention, Watch, Witness};
 use super::wheel::Slot;
 use crate::record::{Exact, mix};
 pub use acting::sampling;
 use attendance::Attendance;
 use dialling::Call;
-use drawing::Easel;
+use drawing::CrowdDrawer;
 
 const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
 
@@ -36,20 +36,20 @@ pub enum Due {
     /// Its session has something to do before its next moment.
     Wake,
     /// A packet has come through its link, to the socket or to the player.
-    Up(Hookup),
-    Down(Hookup),
+    Up(ConnectionSeat),
+    Down(ConnectionSeat),
     /// The same, just before the player's moment, which is soon enough to say anything in reply.
-    DownAtMoment(Hookup),
+    DownAtMoment(ConnectionSeat),
     /// So has the news that the connection has ended, at the gate's end or at its own.
-    Closed(Hookup),
+    Closed(ConnectionSeat),
     /// The handshake is over.
-    Opened(Hookup),
-    HangUp(Hookup),
+    Opened(ConnectionSeat),
+    HangUp(ConnectionSeat),
 }
 
 #[derive(Debug)]
 pub struct Player {
-    /// Its place in its troupe.
+    /// Its place in its thread.
     index: u32,
     /// Its moment in the script's first tick.
     first_moment: Time,
@@ -58,7 +58,7 @@ pub struct Player {
     lag_ended: Time,
     clock_error_micros: i64,
     crowd: usize,
-    mind: Mind,
+    behaviour: Behaviour,
     session: Session,
     link: EmulatedLink,
     call: Option<Call>,
@@ -75,14 +75,14 @@ pub struct Player {
     writes_own_inputs: bool,
     question: Option<Box<Exact>>,
     /// If it decodes the whole crowd.
-    easel: Option<Box<Easel>>,
+    crowd_drawer: Option<Box<CrowdDrawer>>,
     rng: Rng,
 }
 
 impl Player {
-    pub fn new(index: u32, role: &Role, backstage: &Backstage) -> Player {
-        let performance = backstage.performance;
-        let expires = backstage.end + Duration::from_secs(3600);
+    pub fn new(index: u32, role: &Role, thread_state: &ThreadState) -> Player {
+        let performance = thread_state.performance;
+        let expires = thread_state.end + Duration::from_secs(3600);
         let area = Area::Rect(performance.scenario.crowds[role.crowd].spawn);
         let ticket = Ticket {
             profile: role.profile(&performance.scenario),
@@ -108,7 +108,7 @@ impl Player {
             lag_ended: Time::default(),
             clock_error_micros: role.clock_error_micros,
             crowd: role.crowd,
-            mind: Mind::new(&performance.scenario, &performance.routes, role),
+            behaviour: Behaviour::new(&performance.scenario, &performance.routes, role),
             session,
             link: EmulatedLink::new(
                 &performance.scenario.crowds[role.crowd].link,
@@ -125,7 +125,7 @@ impl Player {
             attendance: Attendance::new(performance, role),
             writes_own_inputs: false,
             question: None,
-            easel: role.decodes.then(Box::default),
+            crowd_drawer: role.decodes.then(Box::default),
             rng: Rng::with_seed(mix(!role.seed)),
         }
     }
@@ -137,24 +137,26 @@ impl Player {
         due: Due,
         bytes: &[u8],
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
         match (due, &mut self.held) {
             _ if self.attendance.has_vanished => return,
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
-            (Due::Up(hookup), None) => {
-                return self.put_on_socket(now, hookup, bytes, board, &backstage.watch);
+            (Due::Up(connection_seat), None) => {
+                return self.put_on_socket(now, connection_seat, bytes, board, &thread_state.watch);
             }
-            (Due::Down(hookup), None) => self.hear((now, due_at), hookup, bytes, board, backstage),
-            (Due::DownAtMoment(hookup), None) => {
-                return self.hear((now, now), hookup, bytes, board, backstage);
+            (Due::Down(connection_seat), None) => {
+                self.hear((now, due_at), connection_seat, bytes, board, thread_state)
             }
-            (Due::Closed(hookup), None) => self.notice_loss(hookup),
-            (Due::Opened(hookup), None) => self.notice_opening(now, hookup),
-            (Due::HangUp(hookup), None) => board.hang_up(hookup, bytes),
+            (Due::DownAtMoment(connection_seat), None) => {
+                return self.hear((now, now), connection_seat, bytes, board, thread_state);
+            }
+            (Due::Closed(connection_seat), None) => self.notice_loss(connection_seat),
+            (Due::Opened(connection_seat), None) => self.notice_opening(now, connection_seat),
+            (Due::HangUp(connection_seat), None) => board.hang_up(connection_seat, bytes),
         }
-        self.transmit(now, backstage);
+        self.transmit(now, thread_state);
     }
 
     /// Its turn in a tick, which was due at `moment`.
@@ -163,31 +165,31 @@ impl Player {
         now: Time,
         moment: Time,
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) -> io::Result<()> {
-        self.heed_ban(now, &backstage.watch);
+        self.heed_ban(now, &thread_state.watch);
         let attends = self.attention.is_some() && self.is_attending();
-        self.attention.iter_mut().for_each(|attention| attention.tick(now, attends, &mut backstage.watch));
+        self.attention.iter_mut().for_each(|attention| attention.tick(now, attends, &mut thread_state.watch));
         if self.attendance.has_vanished {
             return Ok(());
         }
-        if moment < backstage.end {
-            backstage.watch.behind_script(now.since(moment));
-            self.follow_script(now, moment, board, backstage);
-            self.draw(now, backstage);
-        } else if self.mind.end_script() {
-            self.follow_directions(now, board, backstage);
+        if moment < thread_state.end {
+            thread_state.watch.behind_script(now.since(moment));
+            self.follow_script(now, moment, board, thread_state);
+            self.draw(now, thread_state);
+        } else if self.behaviour.end_script() {
+            self.follow_directions(now, board, thread_state);
             self.stop_coming_and_going(now);
         }
         let is_owed_ticks = self.is_owed_ticks();
         if let Some(witness) = &mut self.witness {
-            witness.tick(now, is_owed_ticks, &mut backstage.watch);
+            witness.tick(now, is_owed_ticks, &mut thread_state.watch);
         }
         // A thread that is behind has not heard its gates, and dialling others would put it further behind.
         if now.since(moment) < TOO_FAR_BEHIND_TO_DIAL {
-            self.attend(now, board, backstage)?;
+            self.attend(now, board, thread_state)?;
         }
-        self.transmit(now, backstage);
+        self.transmit(now, thread_state);
         Ok(())
     }
 
@@ -234,7 +236,7 @@ impl Player {
     }
 
     pub fn prefetch_for_sending(&self) {
-        self.witness.iter().for_each(|witness| witness.ledger.prefetch_for_sending());
+        self.witness.iter().for_each(|witness| witness.input_tracker.prefetch_for_sending());
     }
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.

@@ -9,8 +9,8 @@ use quayside_world::{BodyId, InputNumber, StateSum};
 
 use super::dialling::{Call, is_on};
 use super::{Due, Player, uptime};
-use crate::bots::switchboard::{Hookup, Switchboard};
-use crate::bots::troupe::Backstage;
+use crate::bots::bot_thread::ThreadState;
+use crate::bots::switchboard::{ConnectionSeat, Switchboard};
 use crate::bots::watch::Watch;
 use crate::record::{Announced, BreachKind, Outcome};
 
@@ -31,15 +31,15 @@ fn write_empty_copy(frame: Frame, seat: Seat, out: &mut Vec<u8>) {
 
 impl Player {
     /// Puts what the session has to say on the link, and sees that it is woken for the next.
-    pub(super) fn transmit(&mut self, now: Time, backstage: &mut Backstage) {
-        backstage.packet.clear();
+    pub(super) fn transmit(&mut self, now: Time, thread_state: &mut ThreadState) {
+        thread_state.packet.clear();
         let writers = [Session::transmit, Session::transmit_to_standby, Session::transmit_to_old_gate];
         // A hello waits for the handshake. A standby's question is lost, or the session would stay due.
         let calls = [self.call.filter(|call| call.is_open), self.standby, self.old_call];
         for (call, write) in calls.into_iter().zip(writers).filter_map(|(call, write)| Some((call?, write))) {
-            while write(&mut self.session, uptime(now), call.hookup.seat, &mut backstage.packet) {
-                self.send_packet(now, Some(call), backstage);
-                backstage.packet.clear();
+            while write(&mut self.session, uptime(now), call.connection_seat.seat, &mut thread_state.packet) {
+                self.send_packet(now, Some(call), thread_state);
+                thread_state.packet.clear();
             }
         }
         // The wheel rounds down, and a session that is woken early does nothing.
@@ -47,28 +47,31 @@ impl Player {
             Time(u64::try_from(self.session.next_wake().as_micros()).unwrap_or(u64::MAX).saturating_add(999));
         if now.0 + 999 < wake.0 && wake < self.wake_at.min(self.first_moment_after(now)) {
             self.wake_at = wake;
-            backstage.schedule(wake, self.index, Due::Wake, &[]);
+            thread_state.schedule(wake, self.index, Due::Wake, &[]);
         }
     }
 
-    /// Takes the packet that has been built backstage.
-    pub(super) fn send_packet(&mut self, now: Time, call: Option<Call>, backstage: &mut Backstage) {
-        if let Some(Call { hookup, .. }) = call.filter(|call| call.is_open && !backstage.packet.is_empty()) {
+    /// Takes the packet that has been built in the thread's buffer.
+    pub(super) fn send_packet(&mut self, now: Time, call: Option<Call>, thread_state: &mut ThreadState) {
+        if let Some(Call { connection_seat, .. }) =
+            call.filter(|call| call.is_open && !thread_state.packet.is_empty())
+        {
             let possible = self.link.up.delay()..=self.link.up.longest();
-            let times = self.link.up.carry().map(|delay| hookup.timetable.departure(now, delay, &possible));
-            backstage.carry(times, self.index, Due::Up(hookup));
+            let times =
+                self.link.up.carry().map(|delay| connection_seat.timetable.departure(now, delay, &possible));
+            thread_state.carry(times, self.index, Due::Up(connection_seat));
         }
     }
 
     pub(super) fn put_on_socket(
         &mut self,
         now: Time,
-        hookup: Hookup,
+        connection_seat: ConnectionSeat,
         packet: &[u8],
         board: &mut Switchboard,
         watch: &Watch,
     ) {
-        let has_gone = board.send(hookup, packet);
+        let has_gone = board.send(connection_seat, packet);
         let is_held_up = !has_gone && self.is_owed_ticks();
         let Some(witness) = &mut self.witness else { return };
         if has_gone {
@@ -77,10 +80,10 @@ impl Player {
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
             if body == witness.body() && has_gone {
-                let delivered = now + watch.transits.least_to(hookup.gate);
-                witness.ledger.sent(delivered, is_on(self.standby, hookup), numbers, watch);
+                let delivered = now + watch.transits.least_to(connection_seat.gate);
+                witness.input_tracker.sent(delivered, is_on(self.standby, connection_seat), numbers, watch);
             } else if body == witness.body() && is_held_up {
-                witness.ledger.held_up(now, numbers, watch);
+                witness.input_tracker.held_up(now, numbers, watch);
             }
         }
     }
@@ -88,63 +91,63 @@ impl Player {
     /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
     /// Of a frame the session needs only that it came and of which ticks, so an empty one goes in its place. So it does for
     /// the whole crowd, unless this player decodes that.
-    pub fn overhear(
+    pub fn receive_from_socket(
         &mut self,
         (now, arrived): (Time, Time),
-        hookup: Hookup,
+        connection_seat: ConnectionSeat,
         packet: &[u8],
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
-        backstage.watch.packet_arrived = arrived;
+        thread_state.watch.packet_arrived = arrived;
         let delays = self.link.down.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
         let mut can_wait = true;
-        backstage.packet.clear();
+        thread_state.packet.clear();
         for envelope in envelopes(packet).flatten() {
             if let Some(frame) = Down::frame(envelope) {
-                write_empty_copy(frame, hookup.seat, &mut backstage.packet);
-                self.note_frame(now, hookup, &backstage.watch);
-                self.note_served(arrived, &backstage.watch);
+                write_empty_copy(frame, connection_seat.seat, &mut thread_state.packet);
+                self.note_frame(now, connection_seat, &thread_state.watch);
+                self.note_served(arrived, &thread_state.watch);
                 self.attention.iter_mut().for_each(|attention| attention.frame(frame));
                 if let Some(witness) = &mut self.witness {
-                    witness.frame(now, hookup.gate, frame, known_from, &mut backstage.watch);
+                    witness.frame(now, connection_seat.gate, frame, known_from, &mut thread_state.watch);
                 }
                 continue;
             }
             if let Some(crowd) = Down::crowd(envelope) {
-                let crowd = if self.easel.is_some() { crowd } else { crowd.emptied() };
-                Down::Crowd(crowd).encode(hookup.seat, &mut backstage.packet);
+                let crowd = if self.crowd_drawer.is_some() { crowd } else { crowd.emptied() };
+                Down::Crowd(crowd).encode(connection_seat.seat, &mut thread_state.packet);
                 continue;
             }
             let read = match Down::answers(envelope) {
-                Some((body, answers)) => self.witness_answers(now, body, answers, &mut backstage.watch),
+                Some((body, answers)) => self.witness_answers(now, body, answers, &mut thread_state.watch),
                 None => Down::decode(envelope).map(|message| {
                     can_wait &= message.is_none();
                     if let Some(Down::Pong(pong)) = &message
-                        && backstage.performance.is_elsewhere(hookup.gate.into())
+                        && thread_state.performance.is_elsewhere(connection_seat.gate.into())
                     {
-                        backstage.watch.transits.note(hookup.gate, pong.sent, arrived);
+                        thread_state.watch.transits.note(connection_seat.gate, pong.sent, arrived);
                     }
-                    message.into_iter().for_each(|it| self.witness_message(now, it, &mut backstage.watch));
+                    message.into_iter().for_each(|it| self.witness_message(now, it, &mut thread_state.watch));
                 }),
             };
             match read {
-                Ok(()) => backstage.packet.extend_from_slice(envelope.bytes),
-                Err(error) => backstage.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
+                Ok(()) => thread_state.packet.extend_from_slice(envelope.bytes),
+                Err(error) => thread_state.watch.breach(BreachKind::Unreadable, now, || error.to_string()),
             }
         }
         if let Some(witness) = &mut self.witness {
-            let transport = hookup.connection.transport();
+            let transport = connection_seat.connection.transport();
             let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead_bytes(transport);
-            witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut backstage.watch);
+            witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut thread_state.watch);
         }
         // Frames and answers change nothing until the player next acts, and then it is in the cache anyway.
         if can_wait {
             let moments = delays.map(|delay| self.first_moment_after(now + delay));
-            backstage.carry(moments, self.index, Due::DownAtMoment(hookup));
+            thread_state.carry(moments, self.index, Due::DownAtMoment(connection_seat));
         } else {
-            backstage.carry(delays.map(|delay| arrived + delay), self.index, Due::Down(hookup));
+            thread_state.carry(delays.map(|delay| arrived + delay), self.index, Due::Down(connection_seat));
         }
     }
 
@@ -158,7 +161,7 @@ impl Player {
         let mut witness = self.witness.as_mut().filter(|witness| witness.body() == body);
         for answer in answers {
             let (number, answer) = answer?;
-            witness.iter_mut().for_each(|witness| witness.ledger.answer(now, number, answer, watch));
+            witness.iter_mut().for_each(|witness| witness.input_tracker.answer(now, number, answer, watch));
         }
         Ok(())
     }
@@ -179,10 +182,10 @@ impl Player {
     pub(super) fn hear(
         &mut self,
         (now, arrived): (Time, Time),
-        hookup: Hookup,
+        connection_seat: ConnectionSeat,
         packet: &[u8],
         board: &mut Switchboard,
-        backstage: &mut Backstage,
+        thread_state: &mut ThreadState,
     ) {
         let mut news = Vec::new();
         let tell = |event| match event {
@@ -190,8 +193,10 @@ impl Player {
             event => news.push(event),
         };
         let read = match () {
-            () if is_on(self.standby, hookup) => self.session.receive_from_standby(uptime(now), packet, tell),
-            () if is_on(self.call, hookup) || is_on(self.old_call, hookup) => {
+            () if is_on(self.standby, connection_seat) => {
+                self.session.receive_from_standby(uptime(now), packet, tell)
+            }
+            () if is_on(self.call, connection_seat) || is_on(self.old_call, connection_seat) => {
                 self.session.receive(uptime(arrived), packet, tell)
             }
             () => return,
@@ -202,22 +207,22 @@ impl Player {
                 Event::Exact { tick, body, finding } => {
                     // The session goes on asking a question that the bot gave up when it left.
                     if self.question.as_ref().is_some_and(|it| (it.tick, it.body) == (tick, body)) {
-                        self.close_question(Some(finding), &backstage.watch);
+                        self.close_question(Some(finding), &thread_state.watch);
                     }
                 }
                 Event::Cue(cue) => {
                     if let Some(schedule) = self.session.schedule().filter(|_| &*cue.says.topic == "jump") {
-                        self.mind
-                            .jump_at(schedule.start_of(cue.says.tick).since(backstage.performance.start));
+                        self.behaviour
+                            .jump_at(schedule.start_of(cue.says.tick).since(thread_state.performance.start));
                     }
-                    self.attention.iter_mut().for_each(|it| it.hear(arrived, &cue, &mut backstage.watch))
+                    self.attention.iter_mut().for_each(|it| it.hear(arrived, &cue, &mut thread_state.watch))
                 }
                 Event::Following(friends) => {
                     self.attention
                         .iter_mut()
                         .for_each(|it| it.follow(now, friends.iter().filter_map(|friend| friend.1)));
                 }
-                event => self.on_news(now, event, board, backstage),
+                event => self.on_news(now, event, board, thread_state),
             }
         }
     }
@@ -237,7 +242,7 @@ impl Player {
     }
 
     /// The connection has ended at the socket. The player learns that after all that came before it.
-    pub fn lose(&mut self, now: Time, hookup: Hookup, backstage: &mut Backstage) {
-        backstage.schedule(now + self.link.down.longest(), self.index, Due::Closed(hookup), &[]);
+    pub fn lose(&mut self, now: Time, connection_seat: ConnectionSeat, thread_state: &mut ThreadState) {
+        thread_state.schedule(now + self.link.down.longest(), self.index, Due::Closed(connection_seat), &[]);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use quayside_wire::{Scene, Time};
 use quayside_world::{BodyId, Digest, Tick};
 
-use super::Scribe;
+use super::RecordWriter;
 use super::marks::{Marks, OWN};
 use crate::record::{Announced, BreachKind, FinalViews, ViewMark};
 
@@ -28,18 +28,19 @@ pub struct OpenTicks(Mutex<BTreeMap<Tick, Weak<Pool>>>);
 /// All threads' marks of one tick. It writes itself to the record when the last of them lets go.
 #[derive(Debug)]
 struct Pool {
-    scribe: Arc<Scribe>,
+    record_writer: Arc<RecordWriter>,
     tick: Tick,
     /// What each thread has handed in, and when it first heard of the tick.
     sheets: Mutex<Vec<(Time, Vec<ViewMark>)>>,
 }
 
 impl Pool {
-    fn open(scribe: &Arc<Scribe>, tick: Tick) -> Arc<Pool> {
-        let mut pools = scribe.open_ticks.0.lock().expect("no bot has panicked");
+    fn open(record_writer: &Arc<RecordWriter>, tick: Tick) -> Arc<Pool> {
+        let mut pools = record_writer.open_ticks.0.lock().expect("no bot has panicked");
         pools.retain(|_, pool| pool.strong_count() > 0);
         pools.get(&tick).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let pool = Arc::new(Pool { scribe: scribe.clone(), tick, sheets: Mutex::default() });
+            let pool =
+                Arc::new(Pool { record_writer: record_writer.clone(), tick, sheets: Mutex::default() });
             pools.insert(tick, Arc::downgrade(&pool));
             pool
         })
@@ -48,13 +49,13 @@ impl Pool {
     #[cold]
     fn differs(&self, now: Time, body: BodyId) {
         let detail = || format!("players were sent different views of body {body} in tick {}", self.tick);
-        self.scribe.record().breaches.note(BreachKind::FinalViewsDiffer, now, detail);
+        self.record_writer.record().breaches.note(BreachKind::FinalViewsDiffer, now, detail);
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        let with_strangers = self.tick.0.is_multiple_of(self.scribe.record().strangers_stride.into());
+        let with_strangers = self.tick.0.is_multiple_of(self.record_writer.record().strangers_stride.into());
         let mut all = Marks::default();
         for (heard, marks) in std::mem::take(self.sheets.get_mut().expect("no bot has panicked")) {
             marks
@@ -64,7 +65,7 @@ impl Drop for Pool {
         }
         let wanted = all.by_body().filter(|mark| with_strangers || mark.0 & OWN != 0);
         let views = FinalViews::of(self.tick, wanted.map(|mark| ViewMark(mark.0 & !OWN)));
-        self.scribe.record().final_views.push(views);
+        self.record_writer.record().final_views.push(views);
     }
 }
 
@@ -88,14 +89,14 @@ impl Sheet {
 
 #[derive(Debug)]
 pub struct Finals {
-    scribe: Arc<Scribe>,
+    record_writer: Arc<RecordWriter>,
     /// In the order in which they were opened.
     sheets: Vec<Sheet>,
 }
 
 impl Finals {
-    pub fn new(scribe: Arc<Scribe>) -> Finals {
-        Finals { scribe, sheets: Vec::new() }
+    pub fn new(record_writer: Arc<RecordWriter>) -> Finals {
+        Finals { record_writer, sheets: Vec::new() }
     }
 
     /// The scene's first view is the player's own.
@@ -113,8 +114,9 @@ impl Finals {
     }
 
     fn open(&mut self, now: Time, tick: Tick, digest: Digest) -> usize {
-        let (announced, pool) = (Announced { digest, first_heard: now }, Pool::open(&self.scribe, tick));
-        self.scribe.record().note_announced(tick, announced);
+        let (announced, pool) =
+            (Announced { digest, first_heard: now }, Pool::open(&self.record_writer, tick));
+        self.record_writer.record().note_announced(tick, announced);
         let mut marks = Marks::default();
         let mut is_full = self.sheets.len() >= MOST_OPEN;
         let is_done = |sheet: &mut Sheet| std::mem::take(&mut is_full) || now > sheet.last_used + OPEN_FOR;

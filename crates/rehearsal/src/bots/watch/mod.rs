@@ -1,12 +1,12 @@
 //! Watches all that crosses the sockets, and writes the record. It takes nothing on the word of the client
 //! library: it reads the same bytes as the gates do.
 //!
-//! A process has one [`Scribe`], each thread a [`Watch`] that reports to it once a second, and each body
+//! A process has one [`RecordWriter`], each thread a [`Watch`] that reports to it once a second, and each body
 //! a [`Witness`].
 
 mod attention;
 mod finals;
-mod ledger;
+mod input_tracker;
 mod marks;
 mod receipts;
 mod sight;
@@ -29,19 +29,19 @@ use crate::record::{
 };
 pub use attention::Attention;
 use finals::{Finals, OpenTicks};
-pub use ledger::Lead;
+pub use input_tracker::Lead;
 use transit::Transits;
 pub use witness::Witness;
 
 #[derive(Debug)]
-pub struct Scribe {
+pub struct RecordWriter {
     record: Mutex<Record>,
     open_ticks: OpenTicks,
 }
 
-impl Scribe {
-    pub fn new(blank: Record) -> Arc<Scribe> {
-        Arc::new(Scribe { record: Mutex::new(blank), open_ticks: OpenTicks::default() })
+impl RecordWriter {
+    pub fn new(blank: Record) -> Arc<RecordWriter> {
+        Arc::new(RecordWriter { record: Mutex::new(blank), open_ticks: OpenTicks::default() })
     }
 
     pub fn record(&self) -> MutexGuard<'_, Record> {
@@ -66,7 +66,7 @@ struct Samplers {
 
 #[derive(Debug)]
 pub struct Watch {
-    scribe: Arc<Scribe>,
+    record_writer: Arc<RecordWriter>,
     start: Time,
     lists_every_input: bool,
     /// By rising version. A tick goes by the newest that pins it or an earlier one.
@@ -90,14 +90,14 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(scribe: Arc<Scribe>) -> Watch {
+    pub fn new(record_writer: Arc<RecordWriter>) -> Watch {
         let (start, lists_every_input, split_seconds) = {
-            let record = scribe.record();
+            let record = record_writer.record();
             (record.start, record.lists_every_input, record.split_seconds.clone())
         };
         Watch {
-            finals: Finals::new(scribe.clone()),
-            scribe,
+            finals: Finals::new(record_writer.clone()),
+            record_writer,
             start,
             lists_every_input,
             terms: Vec::new(),
@@ -118,7 +118,7 @@ impl Watch {
 
     /// For what is rare. It takes a lock.
     pub fn record(&self) -> MutexGuard<'_, Record> {
-        self.scribe.record()
+        self.record_writer.record()
     }
 
     pub fn breach(&self, kind: BreachKind, now: Time, detail: impl FnOnce() -> String) {
@@ -206,7 +206,7 @@ impl Watch {
             behind_script_ms: samplers.behind_script_ms.take(),
             ..std::mem::take(&mut self.counts)
         };
-        let mut record = self.scribe.record();
+        let mut record = self.record_writer.record();
         record.add_figures(self.slice, &second);
         for (index, (inputs, accepted_late)) in std::mem::take(&mut self.inputs_by_slice) {
             record.add_figures(index, &Second { inputs, accepted_late, ..Second::default() });

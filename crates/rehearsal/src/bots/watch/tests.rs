@@ -24,9 +24,9 @@ fn watched(play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
 }
 
 fn watched_with_stride(strangers_stride: u32, play: impl FnOnce(&mut [(Witness, Watch); 2])) -> Record {
-    let scribe = Scribe::new(Record { start: at(0), strangers_stride, ..Record::default() });
+    let record_writer = RecordWriter::new(Record { start: at(0), strangers_stride, ..Record::default() });
     let mut pair = [1, 2].map(|body| {
-        let mut watch = Watch::new(scribe.clone());
+        let mut watch = Watch::new(record_writer.clone());
         let welcome = Welcome {
             attempt: 1,
             player: PlayerId(body.into()),
@@ -39,15 +39,15 @@ fn watched_with_stride(strangers_stride: u32, play: impl FnOnce(&mut [(Witness, 
     });
     play(&mut pair);
     pair.into_iter().for_each(|(witness, mut watch)| witness.close(at(1000), &mut watch));
-    scribe.record().clone()
+    record_writer.record().clone()
 }
 
 /// Stamped with tick 100.
 fn send((witness, watch): &mut (Witness, Watch), millis: u64) -> InputNumber {
-    let number = witness.ledger.next_number();
+    let number = witness.input_tracker.next_number();
     let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
-    witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
-    witness.ledger.sent(at(millis), false, [number].into_iter(), watch);
+    witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
+    witness.input_tracker.sent(at(millis), false, [number].into_iter(), watch);
     number
 }
 
@@ -81,8 +81,8 @@ fn an_input_is_counted_once_and_timed_from_its_arrival() {
         let [accepted, refused, _] = [60, 301, 70].map(|millis| send(one, millis));
         show(one, 85, Tier::Own { last_input: accepted }, &[view(1, 1000)]);
         for millis in [310, 400] {
-            one.0.ledger.answer(at(millis), refused, Answer::Refused(Refusal::Late), &mut one.1);
-            one.0.ledger.answer(at(millis - 240), accepted, Answer::Accepted(Tick(100)), &mut one.1);
+            one.0.input_tracker.answer(at(millis), refused, Answer::Refused(Refusal::Late), &mut one.1);
+            one.0.input_tracker.answer(at(millis - 240), accepted, Answer::Accepted(Tick(100)), &mut one.1);
         }
         show(one, 320, Tier::Final { digest: Digest(7) }, &[view(1, 1016)]);
         assert_eq!((one.0.place(at(134)), one.0.place(at(135))), (None, Some(view(1, 1000).place())));
@@ -106,14 +106,14 @@ fn an_answer_is_timed_from_the_players_own_gate_unless_only_the_partner_has_had_
     for (copy, original, expected) in [(100, Some(170), 30.0), (170, Some(100), 100.0), (100, None, 100.0)] {
         let record = watched(|[(witness, watch), _]| {
             let input = Stamped { number: InputNumber(1), tick: Tick(100), intent: Intent::default() };
-            witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
+            witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
             let mut sendings =
                 Vec::from_iter([(copy, true)].into_iter().chain(original.map(|it| (it, false))));
             sendings.sort();
             for (millis, to_partner) in sendings {
-                witness.ledger.sent(at(millis), to_partner, [input.number].into_iter(), watch);
+                witness.input_tracker.sent(at(millis), to_partner, [input.number].into_iter(), watch);
             }
-            witness.ledger.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
+            witness.input_tracker.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
         });
         let timed = record.total(|_, _| true).ack_extra_ms.max().unwrap();
         assert!((expected..expected + 1.0).contains(&timed), "{copy}, {original:?}: {timed}");
@@ -124,9 +124,9 @@ fn an_answer_is_timed_from_the_players_own_gate_unless_only_the_partner_has_had_
 fn an_input_from_before_the_schedule_restarted_is_counted_when_it_was_made() {
     let record = watched(|[(witness, watch), _]| {
         let input = Stamped { number: InputNumber(1), tick: Tick(220), intent: Intent::default() };
-        witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
-        witness.ledger.sent(at(2500), false, [input.number].into_iter(), watch);
-        witness.ledger.answer(at(2520), input.number, Answer::Refused(Refusal::Early), watch);
+        witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
+        witness.input_tracker.sent(at(2500), false, [input.number].into_iter(), watch);
+        witness.input_tracker.answer(at(2520), input.number, Answer::Refused(Refusal::Early), watch);
     });
     let counts = record.total(|from, _| from < at(1000)).inputs[1];
     assert_eq!([counts.in_window, counts.in_window_accepted], [1, 0]);
@@ -136,9 +136,9 @@ fn an_input_from_before_the_schedule_restarted_is_counted_when_it_was_made() {
 fn but_not_if_it_then_arrives_in_its_window() {
     let record = watched(|[(witness, watch), _]| {
         let input = Stamped { number: InputNumber(1), tick: Tick(180), intent: Intent::default() };
-        witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
-        witness.ledger.sent(at(2500), false, [input.number].into_iter(), watch);
-        witness.ledger.answer(at(2520), input.number, Answer::Refused(Refusal::Late), watch);
+        witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
+        witness.input_tracker.sent(at(2500), false, [input.number].into_iter(), watch);
+        witness.input_tracker.answer(at(2520), input.number, Answer::Refused(Refusal::Late), watch);
     });
     let counts = record.total(|from, _| from >= at(2000)).inputs[1];
     assert_eq!([counts.in_window, counts.in_window_accepted], [1, 0]);
@@ -149,22 +149,22 @@ fn an_answer_that_waits_for_want_of_a_gate_is_not_blamed_on_the_link() {
     for (held_up, copy) in [(90, 100), (100, 90)] {
         let record = watched(|[(witness, watch), _]| {
             let input = Stamped { number: InputNumber(1), tick: Tick(100), intent: Intent::default() };
-            witness.ledger.made(at(0), input, Band(1), Lead::None, watch);
+            witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
             for millis in [90, 100] {
-                witness.ledger.held_up(
+                witness.input_tracker.held_up(
                     at(millis),
                     (millis == held_up).then_some(input.number).into_iter(),
                     watch,
                 );
-                witness.ledger.sent(
+                witness.input_tracker.sent(
                     at(millis),
                     true,
                     (millis == copy).then_some(input.number).into_iter(),
                     watch,
                 );
             }
-            witness.ledger.sent(at(190), false, [input.number].into_iter(), watch);
-            witness.ledger.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
+            witness.input_tracker.sent(at(190), false, [input.number].into_iter(), watch);
+            witness.input_tracker.answer(at(200), input.number, Answer::Accepted(Tick(100)), watch);
         });
         assert!(record.total(|_, _| true).ack_extra_ms.max().unwrap() >= 100.0);
     }
@@ -183,9 +183,9 @@ fn a_wrong_answer_is_a_breach() {
     for (number, answers, breach) in cases {
         let record = watched(|[one, _]| {
             send(one, 60);
-            answers
-                .iter()
-                .for_each(|&answer| one.0.ledger.answer(at(70), InputNumber(number), answer, &mut one.1));
+            answers.iter().for_each(|&answer| {
+                one.0.input_tracker.answer(at(70), InputNumber(number), answer, &mut one.1)
+            });
         });
         assert_eq!(breaches(&record), [breach]);
     }
@@ -279,10 +279,13 @@ fn an_input_that_only_a_dead_gate_kept_out_of_its_window_counts_as_in_it_and_a_v
  {
     let record = watched(|[one, two]| {
         for would_arrive in [290, 310] {
-            let input =
-                Stamped { number: one.0.ledger.next_number(), tick: Tick(100), intent: Intent::default() };
-            one.0.ledger.made(at(0), input, Band(1), Lead::None, &mut one.1);
-            one.0.ledger.held_up(at(would_arrive), [input.number].into_iter(), &one.1);
+            let input = Stamped {
+                number: one.0.input_tracker.next_number(),
+                tick: Tick(100),
+                intent: Intent::default(),
+            };
+            one.0.input_tracker.made(at(0), input, Band(1), Lead::None, &mut one.1);
+            one.0.input_tracker.held_up(at(would_arrive), [input.number].into_iter(), &one.1);
         }
         send(two, 60);
         two.0.vanish();
@@ -296,10 +299,10 @@ fn an_input_that_only_a_dead_gate_kept_out_of_its_window_counts_as_in_it_and_a_v
 fn an_input_for_a_far_tick_does_not_make_later_ones_seem_slow_to_show() {
     let record = watched(|[one, _]| {
         let far = Stamped { number: InputNumber(1), tick: Tick(190), intent: Intent::default() };
-        one.0.ledger.made(at(0), far, Band(1), Lead::None, &mut one.1);
-        one.0.ledger.sent(at(10), false, [far.number].into_iter(), &one.1);
+        one.0.input_tracker.made(at(0), far, Band(1), Lead::None, &mut one.1);
+        one.0.input_tracker.sent(at(10), false, [far.number].into_iter(), &one.1);
         let near = send(one, 60);
-        one.0.ledger.answer(at(70), near, Answer::Accepted(Tick(100)), &mut one.1);
+        one.0.input_tracker.answer(at(70), near, Answer::Accepted(Tick(100)), &mut one.1);
         show(one, 85, Tier::Own { last_input: near }, &[view(1, 1000)]);
     });
     assert_eq!(record.total(|_, _| true).input_shows_ms.max(), Some(25.0));

@@ -5,13 +5,13 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Frame, Grid, NO_BODY, Scene, Section, Tier, Time, View, Welcome};
 use quayside_world::{BodyId, Digest, Place, Tick};
 
-use super::ledger::Ledger;
+use super::input_tracker::InputTracker;
 use super::receipts::Receipts;
 use super::sight::Sight;
 use super::traffic::{Packet, Traffic};
 use super::{Watch, millis_between};
 use crate::bots::steering::point;
-use crate::record::{Glimpse, GlimpsedFrame, Life, Silence};
+use crate::record::{Life, SampledFrame, Silence, ViewSample};
 use crate::scenario::Abuse;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -24,7 +24,7 @@ const GRID_OVERDUE: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub struct Witness {
-    pub ledger: Ledger,
+    pub input_tracker: InputTracker,
     sight: Sight,
     last_final: Tick,
     receipts: Receipts,
@@ -38,7 +38,7 @@ pub struct Witness {
     last_gate: (Option<u16>, Time),
     /// When the player last put a packet onto the socket, and whether a cue has taken its line since.
     last_spoke: (Time, bool),
-    glimpse: Option<Box<Glimpse>>,
+    view_sample: Option<Box<ViewSample>>,
     pub life: Box<Life>,
 }
 
@@ -70,7 +70,7 @@ impl Witness {
             receipts.start(now, welcome.since, watch);
         }
         Witness {
-            ledger: Ledger::new(welcome.body, welcome.last_input, abuses.is_empty()),
+            input_tracker: InputTracker::new(welcome.body, welcome.last_input, abuses.is_empty()),
             sight: Sight::default(),
             last_final: Tick::OPENING,
             receipts,
@@ -80,13 +80,13 @@ impl Witness {
             budget_kbit: WHOLE_BUDGET_KBIT,
             last_gate: Default::default(),
             last_spoke: (now, false),
-            glimpse: None,
+            view_sample: None,
             life: Box::new(life),
         }
     }
 
     pub fn body(&self) -> BodyId {
-        self.ledger.body()
+        self.input_tracker.body()
     }
 
     /// Where the player believes that it stands.
@@ -100,12 +100,12 @@ impl Witness {
 
     pub fn prefetch_for_frame(&self) {
         self.sight.prefetch_for_frame(self.last_final);
-        self.ledger.prefetch_for_answers();
+        self.input_tracker.prefetch_for_answers();
     }
 
     pub fn prefetch_for_acting(&self) {
         self.sight.prefetch_for_steering();
-        self.ledger.prefetch_for_making();
+        self.input_tracker.prefetch_for_making();
     }
 
     /// Traffic goes by arrival: bots that fall behind read several seconds of it in one.
@@ -118,7 +118,7 @@ impl Witness {
     }
 
     fn note_traffic(&self, by: Time, bytes: u32, watch: &mut Watch) {
-        if self.ledger.honest {
+        if self.input_tracker.honest {
             watch.samplers.kbit.record(f64::from(bytes) * 0.008);
             // It is about a second that has ended up to a second before `by`.
             let had_two_gates = by.since(self.last_gate.1) < 2 * SECOND;
@@ -160,8 +160,8 @@ impl Witness {
         match scene.tier {
             Tier::Own { last_input } => {
                 let Some(own) = own() else { return };
-                self.ledger.show(now, scene.tick, last_input, watch);
-                if self.sight.see(scene.tick, own.place(), known_from) && self.ledger.honest {
+                self.input_tracker.show(now, scene.tick, last_input, watch);
+                if self.sight.see(scene.tick, own.place(), known_from) && self.input_tracker.honest {
                     watch.counts.own_provisional += u64::from(now >= self.counted_from);
                     watch.samplers.provisional_age_ms.record(millis_between(watch.start_of(scene.tick), now));
                 }
@@ -169,8 +169,8 @@ impl Witness {
             Tier::Final { digest } => self.final_scene((now, gate), scene, digest, own(), watch),
             Tier::Others | Tier::Farther => {}
         }
-        if self.glimpse.is_some() {
-            self.add_to_glimpse(scene, watch);
+        if self.view_sample.is_some() {
+            self.add_to_view_sample(scene, watch);
         }
     }
 
@@ -186,7 +186,7 @@ impl Witness {
         watch.finals.compare(now, digest, &scene);
         let Some(own) = own.filter(|_| self.receipts.receive(now, scene.tick, gate, watch)) else { return };
         self.last_final = self.last_final.max(scene.tick);
-        if self.ledger.honest {
+        if self.input_tracker.honest {
             watch.counts.own_final += u64::from(now >= self.counted_from);
             if self.receipts.owes(scene.tick) {
                 watch.samplers.final_age_ms.record(millis_between(watch.start_of(scene.tick), now));
@@ -199,7 +199,7 @@ impl Witness {
     }
 
     fn grid(&mut self, now: Time, grid: Grid, watch: &mut Watch) {
-        let Some(reception) = self.reception.as_mut().filter(|_| self.ledger.honest) else { return };
+        let Some(reception) = self.reception.as_mut().filter(|_| self.input_tracker.honest) else { return };
         reception.cells += grid.cells().len();
         if reception.cells >= grid.shape.cells() {
             watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
@@ -217,57 +217,59 @@ impl Witness {
             _ => {}
         }
         let Some(reception) = &mut self.reception else { return };
-        watch.counts.player_ticks += u64::from(has_body && self.ledger.honest && now >= self.counted_from);
+        watch.counts.player_ticks +=
+            u64::from(has_body && self.input_tracker.honest && now >= self.counted_from);
         if now.since(reception.tidied) < SECOND {
             return;
         }
-        if self.ledger.honest && now.since(reception.last_grid) > GRID_OVERDUE {
+        if self.input_tracker.honest && now.since(reception.last_grid) > GRID_OVERDUE {
             watch.samplers.grid_gap_ms.record(millis_between(reception.last_grid, now));
         }
         reception.tidied = now;
-        self.ledger.tidy(watch);
+        self.input_tracker.tidy(watch);
     }
 
     /// Notes everyone who is shown in a few ticks, starting soon.
-    pub fn start_glimpse(&mut self, now: Time, watch: &Watch) {
+    pub fn start_view_sample(&mut self, now: Time, watch: &Watch) {
         let Some(schedule) = watch.schedule().filter(|_| self.reception.is_some()) else { return };
         let first = schedule.tick_at(now) + 3;
-        let empty = |tick| GlimpsedFrame { tick, provisional: Vec::new(), fin: Vec::new() };
-        let frames = first.through(first + (Glimpse::TICKS - 1)).map(empty).collect();
-        let glimpse =
-            Glimpse { body: self.body(), is_owed_farther: self.budget_kbit == WHOLE_BUDGET_KBIT, frames };
-        self.glimpse.get_or_insert(Box::new(glimpse));
+        let empty = |tick| SampledFrame { tick, provisional: Vec::new(), fin: Vec::new() };
+        let frames = first.through(first + (ViewSample::TICKS - 1)).map(empty).collect();
+        let view_sample =
+            ViewSample { body: self.body(), is_owed_farther: self.budget_kbit == WHOLE_BUDGET_KBIT, frames };
+        self.view_sample.get_or_insert(Box::new(view_sample));
     }
 
-    fn add_to_glimpse(&mut self, scene: Scene, watch: &Watch) {
-        let Some(glimpse) = &mut self.glimpse else { return };
-        if let Some(frame) = glimpse.frames.iter_mut().find(|frame| frame.tick == scene.tick) {
+    fn add_to_view_sample(&mut self, scene: Scene, watch: &Watch) {
+        let Some(view_sample) = &mut self.view_sample else { return };
+        if let Some(frame) = view_sample.frames.iter_mut().find(|frame| frame.tick == scene.tick) {
             let bodies = if scene.is_final() { &mut frame.fin } else { &mut frame.provisional };
             bodies.extend(scene.views().map(|view| view.body));
-        } else if scene.tick > glimpse.frames[0].tick + Glimpse::TICKS + if scene.is_final() { 0 } else { 90 }
+        } else if scene.tick
+            > view_sample.frames[0].tick + ViewSample::TICKS + if scene.is_final() { 0 } else { 90 }
         {
-            watch.record().glimpses.extend(self.glimpse.take().map(|glimpse| *glimpse));
+            watch.record().view_samples.extend(self.view_sample.take().map(|view_sample| *view_sample));
         }
     }
 
     /// The connection is gone, or the player has stopped looking.
     pub fn look_away(&mut self) {
-        (self.reception, self.glimpse) = (None, None);
-        self.ledger.look_away();
+        (self.reception, self.view_sample) = (None, None);
+        self.input_tracker.look_away();
     }
 
     /// The player will never be heard from again, and is owed no more answers.
     pub fn vanish(&mut self) {
         self.last_spoke.1 = true;
-        self.ledger.is_owed_answers = false;
+        self.input_tracker.is_owed_answers = false;
     }
 
     pub fn close(mut self, now: Time, watch: &mut Watch) {
         self.receipts.stop(now, watch);
         self.spoke(Time::NEVER);
         self.traffic.rest().into_iter().for_each(|bytes| self.note_traffic(now, bytes, watch));
-        self.ledger.close(watch);
-        let Ledger { accepted, unsettled, .. } = self.ledger;
+        self.input_tracker.close(watch);
+        let InputTracker { accepted, unsettled, .. } = self.input_tracker;
         match self.life.body {
             NO_BODY => watch.record().spectators.push(self.life.player),
             _ => watch.record().lives.push(Life { accepted, unsettled, ..*self.life }),

@@ -18,7 +18,7 @@ const STILL_HEARD_FOR: Duration = Duration::from_millis(200);
 
 /// Something to do to the player's connections. Each dial should be to a gate that is not in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
+pub enum ConnectionAction {
     /// Hang up the present connection, if there is one, and dial another.
     Dial,
     /// To [`Session::partner_address`], if there is one. Hang up any standby that there was.
@@ -41,31 +41,31 @@ pub(super) struct OldSeat {
 }
 
 impl Session {
-    /// The next errand that is due, which the session takes to be done.
-    pub fn errand(&mut self, now: Duration) -> Option<Errand> {
-        let (_, errand) = self.errands().find(|&(due, _)| due <= now)?;
+    /// The next connection action that is due, which the session takes to be done.
+    pub fn connection_action(&mut self, now: Duration) -> Option<ConnectionAction> {
+        let (_, connection_action) = self.connection_actions().find(|&(due, _)| due <= now)?;
         let round_trip = self.round_trip();
         // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
         let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
         // A gate that only fails to answer goes on sending final ticks until the partner has taken over.
         let is_heard =
             self.is_seated() && self.watch.heard().is_some_and(|heard| now < heard + STILL_HEARD_FOR);
-        let errand = match errand {
-            Errand::Switch if is_overdue => Errand::Dial,
-            Errand::Switch if is_heard && self.standby.takes_copies() => Errand::Move,
+        let connection_action = match connection_action {
+            ConnectionAction::Switch if is_overdue => ConnectionAction::Dial,
+            ConnectionAction::Switch if is_heard && self.standby.takes_copies() => ConnectionAction::Move,
             other => other,
         };
-        match errand {
-            Errand::Dial => {
+        match connection_action {
+            ConnectionAction::Dial => {
                 self.connected(now);
                 self.standby.give_head_start(now);
             }
-            Errand::DialStandby => self.standby.dial(now),
-            Errand::DropStandby => self.standby_disconnected(),
-            Errand::Switch | Errand::Move => {
+            ConnectionAction::DialStandby => self.standby.dial(now),
+            ConnectionAction::DropStandby => self.standby_disconnected(),
+            ConnectionAction::Switch | ConnectionAction::Move => {
                 let has_raced = matches!(self.line, Line::Greeting { .. });
                 let call = self.standby.take(now, has_raced).expect("there is a standby to change to");
-                if errand == Errand::Move {
+                if connection_action == ConnectionAction::Move {
                     // A partner starts at its next round, so the old gate is left one more.
                     let hush_due = if call.is_seated() { now + TICK } else { now };
                     self.old_seat = Some(OldSeat { attempt: self.attempt, hush_due });
@@ -83,7 +83,7 @@ impl Session {
                 }
             }
         }
-        Some(errand)
+        Some(connection_action)
     }
 
     /// From now on, what is transmitted goes to a new connection. It need not have finished its handshake.
@@ -117,7 +117,7 @@ impl Session {
         self.standby.hang_up();
     }
 
-    /// Where [`Errand::DialStandby`] is to dial, as `host:port`. If there is none, any gate will do.
+    /// Where [`ConnectionAction::DialStandby`] is to dial, as `host:port`. If there is none, any gate will do.
     pub fn partner_address(&self) -> Option<&str> {
         self.standby.naming.address()
     }
@@ -186,7 +186,7 @@ impl Session {
         Ok(())
     }
 
-    /// Appends a packet for the old connection, if one is due: see [`Errand::Move`].
+    /// Appends a packet for the old connection, if one is due: see [`ConnectionAction::Move`].
     pub fn transmit_to_old_gate(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) -> bool {
         let (round_trip, due) = (self.round_trip(), self.next_to_old_gate());
         let Some(old) = self.old_seat.as_mut().filter(|_| due <= now) else { return false };
@@ -205,44 +205,50 @@ impl Session {
     }
 
     /// What may have to be done, and from when. Of two that are due, the first goes first.
-    pub(super) fn errands(&self) -> impl Iterator<Item = (Duration, Errand)> {
+    pub(super) fn connection_actions(&self) -> impl Iterator<Item = (Duration, ConnectionAction)> {
         let Deadlines { doubt, give_up } = self.deadlines();
         let wants_gate = give_up != NEVER;
         let Some(call) = self.standby.call else {
             let needed = self.asked_to_move.unwrap_or(doubt);
             let dial_standby = if wants_gate { self.standby.dial_due(needed) } else { NEVER };
-            return [(give_up, Errand::Dial), (dial_standby, Errand::DialStandby)].into_iter();
+            return [(give_up, ConnectionAction::Dial), (dial_standby, ConnectionAction::DialStandby)]
+                .into_iter();
         };
         let served = self.watch.heard().filter(|_| self.is_seated() && self.asked_to_move.is_none());
         let drop = if wants_gate { self.standby.drop_due(self.round_trip(), served) } else { Duration::ZERO };
         let change = match (&self.line, call.ready) {
             // A gate that is leaving still serves, so there is time to hear that the other is sound.
             (Line::Seated, ready) if self.asked_to_move.is_some_and(|asked| ready > Some(asked)) => {
-                (Duration::ZERO, Errand::Move)
+                (Duration::ZERO, ConnectionAction::Move)
             }
             // A body's first provisional state comes long before its first final tick.
             (Line::Seated | Line::Greeting { .. }, Some(_))
                 if call.has_covered() && !self.watch.has_shown() =>
             {
-                (Duration::ZERO, Errand::Switch)
+                (Duration::ZERO, ConnectionAction::Switch)
             }
             // Of two that race, the first to open wins.
             (Line::Greeting { is_open, .. }, _) if call.is_open && self.watch.heard().is_none() => {
-                (if *is_open { doubt } else { Duration::ZERO }, Errand::Switch)
+                (if *is_open { doubt } else { Duration::ZERO }, ConnectionAction::Switch)
             }
-            (Line::Greeting { .. }, Some(_)) => (doubt, Errand::Switch),
+            (Line::Greeting { .. }, Some(_)) => (doubt, ConnectionAction::Switch),
             // A gate that answers and shows nothing is at fault if its partner has something to show.
             (Line::Seated, _) if self.watch.blind_from() < call.covers_until().min(give_up) => {
-                (self.watch.blind_from(), Errand::Switch)
+                (self.watch.blind_from(), ConnectionAction::Switch)
             }
             // While its partner covers, a gate that has only stalled is given time to come back.
-            (Line::Seated, _) => {
-                (call.covers_until().clamp(give_up, give_up.saturating_add(COVERED_GRACE)), Errand::Switch)
-            }
-            _ => (give_up, Errand::Switch),
+            (Line::Seated, _) => (
+                call.covers_until().clamp(give_up, give_up.saturating_add(COVERED_GRACE)),
+                ConnectionAction::Switch,
+            ),
+            _ => (give_up, ConnectionAction::Switch),
         };
         let redial = self.standby.redial_due(self.round_trip(), self.watch.cut_off_since());
-        let first = if redial < drop { (redial, Errand::DialStandby) } else { (drop, Errand::DropStandby) };
+        let first = if redial < drop {
+            (redial, ConnectionAction::DialStandby)
+        } else {
+            (drop, ConnectionAction::DropStandby)
+        };
         [first, change].into_iter()
     }
 

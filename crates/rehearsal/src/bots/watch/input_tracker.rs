@@ -13,7 +13,7 @@ use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
 
 /// An answered input is kept, to compare later answers with, until the player is this many past resending it.
 const KEPT_BEHIND: u32 = 32;
-/// Enough for 30 inputs a second. If ledgers grew, a whole crowd's would do so in the second that it gets busy.
+/// Enough for 30 inputs a second. If input trackers grew, a whole crowd's would do so in the second that it gets busy.
 const USUALLY_KEPT: usize = 128;
 /// Beyond this many, the oldest goes whether or not it has its answer. Only a flood gets there.
 const MOST_KEPT: usize = 8192;
@@ -115,7 +115,7 @@ impl Entry {
 }
 
 #[derive(Debug)]
-pub struct Ledger {
+pub struct InputTracker {
     body: BodyId,
     pub honest: bool,
     pub is_owed_answers: bool,
@@ -134,9 +134,9 @@ pub struct Ledger {
     pub unsettled: RoaringBitmap,
 }
 
-impl Ledger {
-    pub fn new(body: BodyId, last_input: InputNumber, honest: bool) -> Ledger {
-        Ledger {
+impl InputTracker {
+    pub fn new(body: BodyId, last_input: InputNumber, honest: bool) -> InputTracker {
+        InputTracker {
             body,
             honest,
             is_owed_answers: true,

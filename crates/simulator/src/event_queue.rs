@@ -17,7 +17,7 @@ pub fn true_time(at: Duration) -> Time {
     EPOCH + at
 }
 
-pub enum Happening {
+pub enum SimEvent {
     Message {
         from: Address,
         to: Address,
@@ -43,26 +43,26 @@ pub enum Happening {
 }
 
 #[derive(Default)]
-pub struct Agenda {
+pub struct EventQueue {
     pub now: Duration,
     /// By time, and then in the order in which they were added. Each has its key in `happenings`, which are too
     /// large to be moved about.
     coming: BinaryHeap<Reverse<(Duration, u64, usize)>>,
-    happenings: Slab<Happening>,
+    happenings: Slab<SimEvent>,
     added: u64,
 }
 
-impl Agenda {
-    pub fn at(&mut self, when: Duration, happening: Happening) {
+impl EventQueue {
+    pub fn at(&mut self, when: Duration, happening: SimEvent) {
         self.added += 1;
         self.coming.push(Reverse((when.max(self.now), self.added, self.happenings.insert(happening))));
     }
 
-    pub fn after(&mut self, delay: Duration, happening: Happening) {
+    pub fn after(&mut self, delay: Duration, happening: SimEvent) {
         self.at(self.now + delay, happening);
     }
 
-    pub fn next_before(&mut self, end: Duration) -> Option<Happening> {
+    pub fn next_before(&mut self, end: Duration) -> Option<SimEvent> {
         let &Reverse((when, _, key)) = self.coming.peek().filter(|Reverse((when, ..))| *when < end)?;
         self.coming.pop();
         self.now = when;

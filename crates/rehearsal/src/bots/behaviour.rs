@@ -17,7 +17,7 @@ const TICK_SECONDS: f64 = 1.0 / TICKS_PER_SECOND as f64;
 
 /// A player's behaviour, without any connection. Times count from the start of the script.
 #[derive(Debug)]
-pub struct Mind {
+pub struct Behaviour {
     directions: Directions,
     sheet: CueSheet,
     crowd: usize,
@@ -37,11 +37,11 @@ pub struct Mind {
     has_ended: bool,
 }
 
-impl Mind {
-    pub fn new(scenario: &Scenario, routes: &Arc<Routes>, role: &Role) -> Mind {
+impl Behaviour {
+    pub fn new(scenario: &Scenario, routes: &Arc<Routes>, role: &Role) -> Behaviour {
         let mut rng = Rng::with_seed(role.seed);
         let cues = &scenario.crowds[role.crowd].cues;
-        Mind {
+        Behaviour {
             directions: Directions::of([]),
             sheet: CueSheet::new(role.cues.iter().map(|&cue| cues[cue])),
             crowd: role.crowd,

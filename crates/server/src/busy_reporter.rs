@@ -12,12 +12,12 @@ use quayside_cluster::part::BUSY_EVERY;
 use quayside_cluster::{Address, Message};
 use rustix::time::{ClockId, clock_gettime};
 
-/// What the minder needs of a shell.
+/// What the busy reporter needs of a shell.
 pub trait Sender: Send + 'static {
     fn send(&mut self, messages: impl Iterator<Item = (Address, Message)>);
 }
 
-pub struct Minder<S>(Arc<Shared<S>>);
+pub struct BusyReporter<S>(Arc<Shared<S>>);
 
 struct Shared<S> {
     loan: Mutex<Loan<S>>,
@@ -34,13 +34,13 @@ struct Loan<S> {
     asleep: bool,
 }
 
-impl<S: Sender> Minder<S> {
-    pub fn start() -> io::Result<Minder<S>> {
+impl<S: Sender> BusyReporter<S> {
+    pub fn start() -> io::Result<BusyReporter<S>> {
         let loan = Mutex::new(Loan { number: 0, shell: None, listeners: Vec::new(), asleep: false });
         let shared = Arc::new(Shared { loan, roused: Condvar::new() });
-        let minder = Minder(shared.clone());
-        thread::Builder::new().name("minder".into()).spawn(move || shared.mind())?;
-        Ok(minder)
+        let busy_reporter = BusyReporter(shared.clone());
+        thread::Builder::new().name("busy-reporter".into()).spawn(move || shared.run())?;
+        Ok(busy_reporter)
     }
 
     /// Does `work`, and meanwhile tells the listeners that it is going on. Returns the processor time that it used.
@@ -60,7 +60,7 @@ impl<S: Sender> Minder<S> {
 }
 
 impl<S: Sender> Shared<S> {
-    fn mind(&self) {
+    fn run(&self) {
         loop {
             let seen = self.loan().number;
             thread::sleep(BUSY_EVERY);
@@ -103,11 +103,11 @@ mod tests {
 
     #[test]
     fn a_part_is_spoken_for_while_its_turn_lasts_and_not_after() {
-        let (minder, director) = (Minder::start().unwrap(), Address::Director(DirectorId(1)));
+        let (busy_reporter, director) = (BusyReporter::start().unwrap(), Address::Director(DirectorId(1)));
         let (mut shell, sent) = mpsc::channel();
         for _ in 0..2 {
             let hear = || assert_eq!(sent.recv_timeout(Duration::from_secs(30)), Ok((director, Busy.into())));
-            (shell, _) = minder.during(shell, &[director], || (0..3).for_each(|_| hear()));
+            (shell, _) = busy_reporter.during(shell, &[director], || (0..3).for_each(|_| hear()));
             sent.try_iter().for_each(drop);
             assert!(sent.recv_timeout(4 * BUSY_EVERY).is_err());
         }

@@ -10,7 +10,7 @@ use quayside_wire::Time;
 use crate::manifest::RunFolder;
 
 /// Dropping it kills them.
-pub struct Troupe<'a> {
+pub struct BotProcesses<'a> {
     program: &'a Path,
     folder: &'a RunFolder,
     start: Time,
@@ -18,9 +18,9 @@ pub struct Troupe<'a> {
     children: Vec<(String, Child)>,
 }
 
-impl<'a> Troupe<'a> {
-    pub fn new(program: &'a Path, folder: &'a RunFolder, start: Time, seed: u64) -> Troupe<'a> {
-        Troupe { program, folder, start, seed, children: Vec::new() }
+impl<'a> BotProcesses<'a> {
+    pub fn new(program: &'a Path, folder: &'a RunFolder, start: Time, seed: u64) -> BotProcesses<'a> {
+        BotProcesses { program, folder, start, seed, children: Vec::new() }
     }
 
     /// `options` are more of `quayside bots`.

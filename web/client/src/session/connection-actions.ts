@@ -11,7 +11,7 @@ const STILL_HEARD_FOR = 200 * MS;
  * Something to do to the player's connections. With `switch` and `move` the standby becomes the present one.
  * After a `move` the old one is kept until the player is seated, so that no input is late.
  */
-export type Errand = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
+export type ConnectionAction = "dial" | "dialStandby" | "dropStandby" | "switch" | "move";
 
 /** The present connection. One that is `unused` is there, and the player wants nothing of it. */
 export type Line =
@@ -26,7 +26,7 @@ export type Line =
     };
 
 /** All that decides when to dial, and when to change gate. */
-export interface Standing extends Deadlines {
+export interface SessionStatus extends Deadlines {
   line: Line;
   standby: Standby;
   /** When the present gate was last heard, and when it first asked the player to move. */
@@ -39,7 +39,7 @@ export interface Standing extends Deadlines {
 }
 
 /** What may have to be done, and from when. Of two that are due, the first goes first. */
-export function errands(standing: Standing): [number, Errand][] {
+export function connectionActions(standing: SessionStatus): [number, ConnectionAction][] {
   const { line, standby, heard, askedToMove, roundTrip, doubt, giveUp } = standing;
   const wantsGate = giveUp !== NEVER;
   if (!standby.call) {
@@ -55,9 +55,13 @@ export function errands(standing: Standing): [number, Errand][] {
   return [redial < drop ? [redial, "dialStandby"] : [drop, "dropStandby"], change(standing)];
 }
 
-export function dueErrand(now: number, standing: Standing, handshakeTrips: number): Errand | undefined {
-  const errand = errands(standing).find(([due]) => due <= now)?.[1];
-  if (errand !== "switch") return errand;
+export function dueConnectionAction(
+  now: number,
+  standing: SessionStatus,
+  handshakeTrips: number,
+): ConnectionAction | undefined {
+  const connectionAction = connectionActions(standing).find(([due]) => due <= now)?.[1];
+  if (connectionAction !== "switch") return connectionAction;
   const { line, standby, heard = -Infinity, roundTrip } = standing;
   // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
   if (standby.call!.wordDue(now, roundTrip, handshakeTrips) <= now) return "dial";
@@ -65,7 +69,7 @@ export function dueErrand(now: number, standing: Standing, handshakeTrips: numbe
   return line.is === "seated" && now < heard + STILL_HEARD_FOR && standby.takesCopies ? "move" : "switch";
 }
 
-function change(standing: Standing): [number, Errand] {
+function change(standing: SessionStatus): [number, ConnectionAction] {
   const { line, standby, heard, askedToMove = NEVER, blindFrom, doubt, giveUp } = standing;
   const { ready, isOpen, coversUntil, hasCovered } = standby.call!;
   // A gate that is leaving still serves, so there is time to hear that the other is sound.

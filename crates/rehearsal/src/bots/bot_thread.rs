@@ -11,8 +11,8 @@ use quayside_wire::{Down, Envelope, Time, envelopes};
 use super::player::{Due, Player, moment, sampling};
 use super::prefetch::{prefetch, prefetch_ahead};
 use super::role::Role;
-use super::switchboard::{Hookup, Line, Switchboard};
-use super::watch::{Scribe, Watch};
+use super::switchboard::{ConnectionSeat, Line, Switchboard};
+use super::watch::{RecordWriter, Watch};
 use super::wheel::{Slot, Wheel};
 use super::{Clock, Performance};
 use crate::record::BreachKind;
@@ -26,7 +26,7 @@ const MOST_SCRIPT_IN_A_TURN: u64 = 8;
 const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
 
 /// What a thread's players share, apart from their connections.
-pub struct Backstage<'a> {
+pub struct ThreadState<'a> {
     pub performance: &'a Performance,
     pub end: Time,
     /// The chance that a player takes a sample in a tick.
@@ -37,7 +37,7 @@ pub struct Backstage<'a> {
     pub packet: Vec<u8>,
 }
 
-impl Backstage<'_> {
+impl ThreadState<'_> {
     pub fn schedule(&mut self, at: Time, player: u32, due: Due, bytes: &[u8]) {
         self.wheel.push(at.0 / 1000, (player, due), bytes);
     }
@@ -49,7 +49,7 @@ impl Backstage<'_> {
     }
 }
 
-pub struct Troupe<'a> {
+pub struct BotThread<'a> {
     clock: Clock,
     /// In the order in which they act in each tick.
     players: Vec<Player>,
@@ -63,30 +63,30 @@ pub struct Troupe<'a> {
     incoming: Vec<(u32, u32)>,
     turns: Vec<Turn>,
     board: Switchboard<'a>,
-    backstage: Backstage<'a>,
+    thread_state: ThreadState<'a>,
 }
 
-impl<'a> Troupe<'a> {
+impl<'a> BotThread<'a> {
     pub fn new(
         performance: &'a Performance,
         roles: &[Role],
-        scribe: Arc<Scribe>,
+        record_writer: Arc<RecordWriter>,
         clock: Clock,
-    ) -> io::Result<Troupe<'a>> {
-        let backstage = Backstage {
+    ) -> io::Result<BotThread<'a>> {
+        let thread_state = ThreadState {
             performance,
             end: performance.start + performance.scenario.duration,
             sampling: sampling(&performance.scenario),
-            watch: Watch::new(scribe),
+            watch: Watch::new(record_writer),
             wheel: Wheel::new(clock.now().min(performance.start).0 / 1000),
             packet: Vec::new(),
         };
         let mut roles: Vec<_> = roles.iter().collect();
         roles.sort_by_key(|role| role.phase);
-        let player = |(index, role): (u32, &Role)| Player::new(index, role, &backstage);
+        let player = |(index, role): (u32, &Role)| Player::new(index, role, &thread_state);
         let players: Vec<_> = (0..).zip(roles).map(player).collect();
         let first_moments = players.iter().map(|player| player.moment(0)).collect();
-        Ok(Troupe {
+        Ok(BotThread {
             clock,
             players,
             first_moments,
@@ -96,17 +96,17 @@ impl<'a> Troupe<'a> {
             incoming: Vec::new(),
             turns: Vec::new(),
             board: Switchboard::new(performance)?,
-            backstage,
+            thread_state,
         })
     }
 
     pub fn perform(mut self) -> io::Result<()> {
-        let (mut slot, turn) = (Slot::default(), u64::from(self.backstage.performance.turn_ms()) * 1000);
+        let (mut slot, turn) = (Slot::default(), u64::from(self.thread_state.performance.turn_ms()) * 1000);
         while !self.is_over() {
             let began = self.clock.now();
             self.read_all()?;
             if !self.board.has_unread() {
-                self.backstage.watch.all_read_at = began;
+                self.thread_state.watch.all_read_at = began;
             }
             let caught_up = self.do_what_is_due(&mut slot)?;
             self.board.flush();
@@ -116,13 +116,13 @@ impl<'a> Troupe<'a> {
             }
         }
         let now = self.clock.now();
-        self.players.into_iter().for_each(|player| player.bow_out(now, &mut self.backstage.watch));
-        self.backstage.watch.record().connections += self.board.most_lines as u32;
+        self.players.into_iter().for_each(|player| player.bow_out(now, &mut self.thread_state.watch));
+        self.thread_state.watch.record().connections += self.board.most_lines as u32;
         Ok(())
     }
 
     fn is_over(&self) -> bool {
-        let after = self.clock.now().since(self.backstage.end);
+        let after = self.clock.now().since(self.thread_state.end);
         after >= LISTEN_AT_MOST || (after >= LISTEN_AT_LEAST && self.players.iter().all(Player::is_settled))
     }
 
@@ -137,19 +137,19 @@ impl<'a> Troupe<'a> {
     }
 
     fn read(&mut self) -> io::Result<()> {
-        let Troupe { clock, players, board, backstage, runs, .. } = self;
-        backstage.watch.advance(clock.now());
+        let BotThread { clock, players, board, thread_state, runs, .. } = self;
+        thread_state.watch.advance(clock.now());
         board.receive(clock.now(), |line, event| {
             let now = clock.now();
             let Event::Message(packet, arrived) = event else {
                 let tell = if let Event::Opened = event { Player::shake_hands } else { Player::lose };
                 return line
                     .players()
-                    .for_each(|(index, on)| tell(&mut players[index as usize], now, on, backstage));
+                    .for_each(|(index, on)| tell(&mut players[index as usize], now, on, thread_state));
             };
             let arrived = clock.at(arrived);
-            find_runs(now, line, packet, &backstage.watch, runs);
-            for (nth, (index, hookup, bytes)) in runs.iter().cloned().enumerate() {
+            find_runs(now, line, packet, &thread_state.watch, runs);
+            for (nth, (index, connection_seat, bytes)) in runs.iter().cloned().enumerate() {
                 let hearer = |nth: usize| Some(&players[runs.get(nth)?.0 as usize]);
                 prefetch_ahead::<2>(
                     nth,
@@ -157,7 +157,12 @@ impl<'a> Troupe<'a> {
                     Player::prefetch_for_receiving,
                     Player::prefetch_for_traffic,
                 );
-                players[index as usize].overhear((now, arrived), hookup, &packet[bytes], backstage);
+                players[index as usize].receive_from_socket(
+                    (now, arrived),
+                    connection_seat,
+                    &packet[bytes],
+                    thread_state,
+                );
             }
         })
     }
@@ -168,7 +173,7 @@ impl<'a> Troupe<'a> {
         let present = self.clock.now().0 / 1000;
         let (tick, index) = self.next_turn;
         let last = moment(self.first_moments[index], tick).0 / 1000 + MOST_SCRIPT_IN_A_TURN;
-        while let Some(millisecond) = self.backstage.wheel.take(present, slot) {
+        while let Some(millisecond) = self.thread_state.wheel.take(present, slot) {
             slot.prefetch();
             self.send(slot);
             self.take_turns_through(millisecond.min(last));
@@ -179,7 +184,7 @@ impl<'a> Troupe<'a> {
 
     /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.
     fn play(&mut self, slot: &Slot<(u32, Due)>, due_at: Time) -> io::Result<()> {
-        let Troupe { clock, players, board, backstage, turns, incoming, .. } = self;
+        let BotThread { clock, players, board, thread_state, turns, incoming, .. } = self;
         let (first, all) = (turns.first().map_or(0, |&(_, index)| index), players.len());
         let place_in_line = |index: usize| if index < first { index + all - first } else { index - first };
         incoming.clear();
@@ -201,23 +206,23 @@ impl<'a> Troupe<'a> {
             );
             let player = &mut players[index];
             while let Some((_, ((_, due), bytes))) = incoming.next_if(|&(place, _)| place == nth) {
-                player.handle((now, now.min(due_at)), due, bytes, board, backstage);
+                player.handle((now, now.min(due_at)), due, bytes, board, thread_state);
             }
-            player.tick(now, player.moment(tick), board, backstage)?;
+            player.tick(now, player.moment(tick), board, thread_state)?;
         }
         for (_, ((index, due), bytes)) in incoming {
-            players[index as usize].handle((now, now.min(due_at)), due, bytes, board, backstage);
+            players[index as usize].handle((now, now.min(due_at)), due, bytes, board, thread_state);
         }
         Ok(())
     }
 
     /// An input is timed from when it is handled, so only its own packet comes between that and the socket.
     fn send(&mut self, slot: &Slot<(u32, Due)>) {
-        let Troupe { clock, players, board, backstage, outgoing, .. } = self;
+        let BotThread { clock, players, board, thread_state, outgoing, .. } = self;
         outgoing.clear();
         for (nth, ((_, due), _)) in slot.iter().enumerate() {
-            if let Due::Up(hookup) = due {
-                outgoing.push((hookup.connection, nth));
+            if let Due::Up(connection_seat) = due {
+                outgoing.push((connection_seat.connection, nth));
             }
         }
         outgoing.sort_unstable();
@@ -233,7 +238,7 @@ impl<'a> Troupe<'a> {
                     Player::prefetch_for_transmitting,
                     Player::prefetch_for_sending,
                 );
-                players[index as usize].handle((now, now), due, bytes, board, backstage);
+                players[index as usize].handle((now, now), due, bytes, board, thread_state);
                 sent += 1;
             }
             board.flush_line(packet[0].0);
@@ -257,7 +262,7 @@ type Turn = (u64, usize);
 
 /// The messages for one player that stand together in a packet. They would have been one packet on a
 /// connection of its own, and so share one fate on its link.
-type Run = (u32, Hookup, Range<usize>);
+type Run = (u32, ConnectionSeat, Range<usize>);
 
 fn find_runs(now: Time, line: &Line, packet: &[u8], watch: &Watch, runs: &mut Vec<Run>) {
     runs.clear();
@@ -273,7 +278,7 @@ fn find_runs(now: Time, line: &Line, packet: &[u8], watch: &Watch, runs: &mut Ve
             (Some(Some((player, _))), Some((last, _, bytes))) if (*last, bytes.end) == (player, start) => {
                 bytes.end = end
             }
-            (Some(Some((player, hookup))), _) => runs.push((player, hookup, start..end)),
+            (Some(Some((player, connection_seat))), _) => runs.push((player, connection_seat, start..end)),
             (Some(None), _) => {}
             (None, _) => note_if_admitted(now, envelope, watch),
         }

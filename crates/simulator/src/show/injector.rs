@@ -11,22 +11,22 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Show;
-use crate::agenda::Happening;
 use crate::disks::Disk;
+use crate::event_queue::SimEvent;
 use crate::network::Link;
-use crate::{Cue, Harm, Victim};
+use crate::{Harm, Trigger, Victim};
 
 /// A rewound disk is up to this many seconds old.
 const BACKUPS: usize = 10;
 
 #[derive(Default)]
-pub struct Havoc {
-    /// Faults that wait for their cue.
+pub struct FaultInjector {
+    /// Faults that wait for their trigger.
     armed: Vec<usize>,
     /// Faults that hold, with their victims.
     struck: BTreeMap<usize, (Harm, BTreeSet<Address>)>,
-    /// Each fault that frays, with the senders and receivers that it keeps apart.
-    frayed: BTreeSet<(usize, Address, Address)>,
+    /// Each partial cut, with the senders and receivers that it keeps apart.
+    partial_cuts: BTreeSet<(usize, Address, Address)>,
     /// Each fault that congests, with its onset.
     congested: BTreeMap<usize, Duration>,
     backups: BTreeMap<Address, VecDeque<Disk>>,
@@ -36,12 +36,12 @@ pub struct Havoc {
     healed: bool,
 }
 
-impl Havoc {
+impl FaultInjector {
     /// None stands for the players, who are on the far side of every cut.
     pub fn lets_through(&self, from: Option<Address>, to: Option<Address>) -> bool {
         self.struck.iter().all(|(&fault, (harm, victims))| {
             let &Harm::Cut { hears, is_heard } = harm else {
-                return from.zip(to).is_none_or(|(from, to)| !self.frayed.contains(&(fault, from, to)));
+                return from.zip(to).is_none_or(|(from, to)| !self.partial_cuts.contains(&(fault, from, to)));
             };
             match [from, to].map(|end| end.is_some_and(|end| victims.contains(&end))) {
                 [true, false] => is_heard,
@@ -77,32 +77,32 @@ impl Havoc {
 
 impl Show {
     pub(super) fn arm(&mut self, fault: usize) {
-        match self.script.faults[fault].cue {
-            Cue::None => self.strike(fault, None),
-            _ => self.havoc.armed.push(fault),
+        match self.script.faults[fault].trigger {
+            Trigger::None => self.strike(fault, None),
+            _ => self.injector.armed.push(fault),
         }
     }
 
     pub(super) fn watch(&mut self, from: Address, event: &Event) {
         match event {
-            Event::Leads(true) => _ = self.havoc.leaders.insert(from),
-            Event::Leads(false) => _ = self.havoc.leaders.remove(&from),
+            Event::Leads(true) => _ = self.injector.leaders.insert(from),
+            Event::Leads(false) => _ = self.injector.leaders.remove(&from),
             _ => {}
         }
-        let cued = self.havoc.armed.iter().enumerate().find_map(|(at, &fault)| {
-            Some((at, self.script.faults[fault].cue.names(from, event, &mut self.dice)?))
+        let cued = self.injector.armed.iter().enumerate().find_map(|(at, &fault)| {
+            Some((at, self.script.faults[fault].trigger.names(from, event, &mut self.rng)?))
         });
         if let Some((at, named)) = cued {
-            let fault = self.havoc.armed.remove(at);
+            let fault = self.injector.armed.remove(at);
             self.strike(fault, Some(named));
         }
     }
 
     fn strike(&mut self, index: usize, named: Option<Address>) {
-        if self.havoc.healed {
+        if self.injector.healed {
             return;
         }
-        let (fault, now) = (self.script.faults[index], self.agenda.now);
+        let (fault, now) = (self.script.faults[index], self.queue.now);
         let victims = match fault.harm {
             Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => BTreeSet::new(),
             _ => self.choose(fault.victim, named),
@@ -115,34 +115,36 @@ impl Show {
             let host = self.hosts.get_mut(&address).expect("a known part");
             match fault.harm {
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt => {
-                    host.kill(&mut self.dice);
-                    self.havoc.leaders.remove(&address);
+                    host.kill(&mut self.rng);
+                    self.injector.leaders.remove(&address);
                 }
                 Harm::Destroy => {
-                    host.kill(&mut self.dice);
+                    host.kill(&mut self.rng);
                     host.destroyed = true;
-                    self.havoc.leaders.remove(&address);
+                    self.injector.leaders.remove(&address);
                 }
                 Harm::Hang => host.hung += 1,
                 Harm::Miscompute => {}
                 Harm::Pause => host.paused += 1,
                 Harm::Slow => host.slow += 1,
                 Harm::Stutter { ms } => host.stutter += Duration::from_millis(ms),
-                Harm::Congest { .. } => _ = self.havoc.congested.insert(index, now),
-                Harm::Swamp => host.swamped += 1,
+                Harm::Congest { .. } => _ = self.injector.congested.insert(index, now),
+                Harm::SlowJobs => host.slow_jobs += 1,
                 Harm::Skew { ms } => host.skew += ms * 1000,
                 Harm::Full => host.disk.set_full(true),
                 Harm::Drain => host.ask_to_leave(now),
-                Harm::Fray => self.fray(index, address, |_| true),
+                Harm::PartialCut => self.fray(index, address, |_| true),
                 Harm::FraySimsAndGates => {
                     self.fray(index, address, |other| matches!(other, Address::Sim(_) | Address::Gate(_)))
                 }
-                Harm::Estrange => self.part(index, address, |other| is_of_another_group(address, other)),
+                Harm::LoseOtherGroups => {
+                    self.part(index, address, |other| is_of_another_group(address, other))
+                }
                 Harm::Schism => self.split(index, address),
                 Harm::LosePartners { hears, is_heard } => {
                     for other in (0..self.script.gates).map(|gate| Address::Gate(GateId(gate))) {
-                        self.havoc.frayed.extend((!hears).then_some((index, other, address)));
-                        self.havoc.frayed.extend((!is_heard).then_some((index, address, other)));
+                        self.injector.partial_cuts.extend((!hears).then_some((index, other, address)));
+                        self.injector.partial_cuts.extend((!is_heard).then_some((index, address, other)));
                     }
                 }
                 Harm::LoseGates => self.part(index, address, |other| matches!(other, Address::Gate(_))),
@@ -151,7 +153,7 @@ impl Show {
                 }
                 Harm::LoseSims => self.part(index, address, |other| matches!(other, Address::Sim(_))),
                 Harm::LoseLog => self.part(index, address, |other| matches!(other, Address::Log(..))),
-                Harm::Press => host.note_busy(now, 100),
+                Harm::OverloadGate => host.note_busy(now, 100),
                 Harm::Cut { .. } | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
             }
             if may_damage {
@@ -166,62 +168,62 @@ impl Show {
         }
         self.players.lose_gates(now, &victims);
         self.store.away |= fault.harm == Harm::NoStore;
-        self.havoc.struck.insert(index, (fault.harm, victims));
-        self.agenda.after(fault.lasts, Happening::Undo(index));
+        self.injector.struck.insert(index, (fault.harm, victims));
+        self.queue.after(fault.lasts, SimEvent::Undo(index));
     }
 
     fn damage(&mut self, victim: Address, harm: Harm) {
         let disk = &mut self.hosts.get_mut(&victim).expect("a known part").disk;
-        let backups = self.havoc.backups.get(&victim).into_iter().flatten();
+        let backups = self.injector.backups.get(&victim).into_iter().flatten();
         match harm {
             Harm::Corrupt => disk.corrupt(),
-            Harm::Rewind => *disk = backups.choose(&mut self.dice).cloned().unwrap_or_default(),
+            Harm::Rewind => *disk = backups.choose(&mut self.rng).cloned().unwrap_or_default(),
             _ => *disk = Disk::default(),
         }
         disk.set_full(false);
         disk.damaged = true;
-        self.havoc.damaged.insert(victim);
+        self.injector.damaged.insert(victim);
     }
 
     fn fray(&mut self, fault: usize, victim: Address, from: impl Fn(Address) -> bool) {
         for other in self.hosts.keys().copied().filter(|&other| from(other)) {
             let ways = [(fault, victim, other), (fault, other, victim)];
             let lost = [&[][..], &[], &[], &ways, &ways[..1], &ways[1..]];
-            self.havoc.frayed.extend(*lost.choose(&mut self.dice).expect("some ways"));
+            self.injector.partial_cuts.extend(*lost.choose(&mut self.rng).expect("some ways"));
         }
     }
 
     fn part(&mut self, fault: usize, victim: Address, from: impl Fn(Address) -> bool) {
         for other in self.hosts.keys().copied().filter(|&other| from(other)) {
-            self.havoc.frayed.extend([(fault, victim, other), (fault, other, victim)]);
+            self.injector.partial_cuts.extend([(fault, victim, other), (fault, other, victim)]);
         }
     }
 
     fn split(&mut self, fault: usize, victim: Address) {
         let Address::Log(group, _) = victim else { return };
         let mut rest: Vec<_> = self.script.layout.replicas_of(group).filter(|&one| one != victim).collect();
-        let loyal = rest.swap_remove(self.dice.random_range(0..rest.len()));
+        let loyal = rest.swap_remove(self.rng.random_range(0..rest.len()));
         self.part(fault, victim, |other| rest.contains(&other));
-        self.havoc.frayed.extend(rest.iter().map(|&other| (fault, other, loyal)));
+        self.injector.partial_cuts.extend(rest.iter().map(|&other| (fault, other, loyal)));
     }
 
     /// It comes down wherever it is put, on whoever stands there.
     fn move_barrier(&mut self) {
         let mut venue = self.script.venue.without_terrain();
         let Bounds { min, max } = venue.blocks[0].rect;
-        let x = self.dice.random_range(0..venue.size.x - (max.x - min.x));
+        let x = self.rng.random_range(0..venue.size.x - (max.x - min.x));
         venue.blocks[0].rect = Bounds { min: Place { x, ..min }, max: Place { x: x + max.x - min.x, ..max } };
-        let call = Call::by_operator(self.agenda.now.as_micros() as u64, Action::Venue(venue));
+        let call = Call::by_operator(self.queue.now.as_micros() as u64, Action::Venue(venue));
         for to in self.script.layout.replicas_of(Group::Control) {
             self.send(Address::Director(DirectorId(0)), to, call.clone().into());
         }
     }
 
     pub(super) fn undo(&mut self, index: usize) {
-        let Some((harm, victims)) = self.havoc.struck.remove(&index) else { return };
+        let Some((harm, victims)) = self.injector.struck.remove(&index) else { return };
         self.store.away &= harm != Harm::NoStore;
         self.narrate(format_args!("FAULT {harm:?} is over for {:?}", names(&victims)));
-        self.oracle.undone(self.agenda.now, index);
+        self.oracle.undone(self.queue.now, index);
         for address in victims {
             let host = self.hosts.get_mut(&address).expect("a known part");
             match harm {
@@ -230,29 +232,39 @@ impl Show {
                 Harm::Pause => host.paused -= 1,
                 Harm::Slow => host.slow -= 1,
                 Harm::Stutter { ms } => host.stutter -= Duration::from_millis(ms),
-                Harm::Congest { .. } => _ = self.havoc.congested.remove(&index),
-                Harm::Swamp => host.swamped -= 1,
+                Harm::Congest { .. } => _ = self.injector.congested.remove(&index),
+                Harm::SlowJobs => host.slow_jobs -= 1,
                 Harm::Skew { ms } => host.skew -= ms * 1000,
                 Harm::Full => host.disk.set_full(false),
                 Harm::Kill | Harm::Wipe | Harm::Rewind | Harm::Corrupt | Harm::Drain => self.start(address),
-                Harm::Cut { .. } | Harm::Fray | Harm::NoStore | Harm::MoveBarrier | Harm::StealGateKey => {}
-                Harm::Estrange | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
+                Harm::Cut { .. }
+                | Harm::PartialCut
+                | Harm::NoStore
+                | Harm::MoveBarrier
+                | Harm::StealGateKey => {}
+                Harm::LoseOtherGroups | Harm::Schism | Harm::LoseGates | Harm::LoseDirectors => {}
                 Harm::LosePartners { .. } | Harm::LoseSims | Harm::LoseLog | Harm::FraySimsAndGates => {}
-                Harm::Press => host.note_busy(self.agenda.now, 0),
+                Harm::OverloadGate => host.note_busy(self.queue.now, 0),
             }
-            self.schedule(address, self.agenda.now);
+            self.schedule(address, self.queue.now);
         }
     }
 
     pub(super) fn heal(&mut self) {
-        self.havoc.healed = true;
-        self.havoc.struck.keys().copied().collect::<Vec<_>>().into_iter().for_each(|fault| self.undo(fault));
+        self.injector.healed = true;
+        self.injector
+            .struck
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|fault| self.undo(fault));
         self.script.network = Link { loss: 0.0, stray: 0.0, ..self.script.network };
     }
 
     pub(super) fn back_up_disks(&mut self) {
         for (&address, host) in &self.hosts {
-            let backups = self.havoc.backups.entry(address).or_default();
+            let backups = self.injector.backups.entry(address).or_default();
             backups.push_front(host.disk.clone());
             backups.truncate(BACKUPS);
             self.oracle.weighed(&host.disk);
@@ -261,7 +273,7 @@ impl Show {
 
     /// A group of 3 survives one old or empty disk at a time, and a group of 5 two. The archives are three.
     fn may_damage(&mut self, victim: Address) -> bool {
-        self.havoc.damaged.retain(|address| !self.hosts[address].is_trusted_replica());
+        self.injector.damaged.retain(|address| !self.hosts[address].is_trusted_replica());
         let (team, size): (Vec<_>, _) = match victim {
             Address::Log(group, _) => {
                 (self.script.layout.replicas_of(group).collect(), self.script.layout.replicas)
@@ -269,17 +281,17 @@ impl Show {
             Address::Archive(_) => (self.script.layout.archives().collect(), self.script.layout.archives),
             _ => return false,
         };
-        let others = team.iter().filter(|&&other| other != victim && self.havoc.damaged.contains(&other));
+        let others = team.iter().filter(|&&other| other != victim && self.injector.damaged.contains(&other));
         others.count() < usize::from(size / 2)
     }
 
     fn choose(&mut self, victim: Victim, named: Option<Address>) -> BTreeSet<Address> {
-        let (dice, layout) = (&mut self.dice, self.script.layout);
+        let (rng, layout) = (&mut self.rng, self.script.layout);
         let all = || self.hosts.keys().copied();
-        let anyone = named.or_else(|| all().choose(dice)).expect("there are parts");
-        let assigned = self.oracle.assignment().by_lot.choose(dice);
+        let anyone = named.or_else(|| all().choose(rng)).expect("there are parts");
+        let assigned = self.oracle.assignment().by_lot.choose(rng);
         let is_replica = |address: &Address| matches!(address, Address::Log(..));
-        let leaders = self.havoc.leaders.iter().copied();
+        let leaders = self.injector.leaders.iter().copied();
         match victim {
             Victim::Any => [anyone].into(),
             Victim::Part(address) => [address].into(),
@@ -287,18 +299,18 @@ impl Show {
             Victim::Understudies => {
                 assigned.into_iter().flat_map(|assigned| assigned.nodes().skip(1)).map(Address::Sim).collect()
             }
-            Victim::WholeRole => {
+            Victim::WholeLot => {
                 assigned.into_iter().flat_map(|assigned| assigned.nodes()).map(Address::Sim).collect()
             }
             Victim::Gate => {
-                all().filter(|one| matches!(one, Address::Gate(_))).sample(dice, 1).into_iter().collect()
+                all().filter(|one| matches!(one, Address::Gate(_))).sample(rng, 1).into_iter().collect()
             }
-            Victim::Replica => all().filter(is_replica).choose(dice).into_iter().collect(),
+            Victim::Replica => all().filter(is_replica).choose(rng).into_iter().collect(),
             Victim::AllReplicas => all().filter(is_replica).collect(),
-            Victim::Leader => leaders.filter(is_replica).choose(dice).into_iter().collect(),
-            Victim::Director => leaders.filter(|one| !is_replica(one)).choose(dice).into_iter().collect(),
-            Victim::Archive => layout.archives().choose(dice).into_iter().collect(),
-            Victim::MostArchives => layout.archives().sample(dice, 2).into_iter().collect(),
+            Victim::Leader => leaders.filter(is_replica).choose(rng).into_iter().collect(),
+            Victim::Director => leaders.filter(|one| !is_replica(one)).choose(rng).into_iter().collect(),
+            Victim::Archive => layout.archives().choose(rng).into_iter().collect(),
+            Victim::MostArchives => layout.archives().sample(rng, 2).into_iter().collect(),
             Victim::AllDirectors => layout.directors().collect(),
             Victim::Timekeepers => layout.replicas_of(Group::Control).collect(),
             Victim::Newcomers => {
@@ -309,14 +321,14 @@ impl Show {
                 let group = if let Address::Log(group, _) = anyone { group } else { Group::Control };
                 layout
                     .replicas_of(group)
-                    .sample(dice, usize::from(layout.replicas / 2 + 1))
+                    .sample(rng, usize::from(layout.replicas / 2 + 1))
                     .into_iter()
                     .collect()
             }
             Victim::Machine => {
                 all().filter(|one| self.hosts[one].machine == self.hosts[&anyone].machine).collect()
             }
-            Victim::Many => all().filter(|_| dice.random_ratio(1, 3)).collect(),
+            Victim::Many => all().filter(|_| rng.random_ratio(1, 3)).collect(),
             Victim::AllSims => all().filter(|one| matches!(one, Address::Sim(_))).collect(),
             Victim::All => all().collect(),
         }

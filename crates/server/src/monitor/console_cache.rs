@@ -18,20 +18,20 @@ const MOST_EVENTS: usize = 4096;
 
 /// How a part is, and what it has told since it was last asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Diary {
+pub struct StatusReport {
     pub status: Status,
     /// All times are by the venue's clock.
     pub now: Time,
     pub events: Vec<(Time, Event)>,
 }
 
-impl Diary {
+impl StatusReport {
     /// How far back it can go.
     pub const SPAN: Duration = Duration::from_secs(15);
 }
 
 #[derive(Default)]
-pub(super) struct Glimpses {
+pub(super) struct ConsoleCache {
     pub cluster_state: Option<Arc<ClusterState>>,
     events: VecDeque<(Time, Event)>,
     /// Each lot's latest. Only the leading director gets surveys, and only archives get every checkpoint part.
@@ -39,7 +39,7 @@ pub(super) struct Glimpses {
     checkpoint_parts: BTreeMap<LotId, CheckpointPart>,
 }
 
-impl Glimpses {
+impl ConsoleCache {
     pub fn cares_for(me: Address, message: &Message) -> bool {
         match message {
             Message::ControlUpdate(control_update) => control_update.cluster_state.is_some(),
@@ -65,7 +65,7 @@ impl Glimpses {
     }
 
     pub fn note(&mut self, now: Time, event: &Event) {
-        while self.events.pop_front_if(|(at, _)| now.since(*at) > Diary::SPAN).is_some() {}
+        while self.events.pop_front_if(|(at, _)| now.since(*at) > StatusReport::SPAN).is_some() {}
         if self.events.len() == MOST_EVENTS {
             self.events.pop_front();
         }

@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use quayside_cluster::address::{Group, ShardId};
 use quayside_cluster::log::{check_entry, check_snapshot};
+use quayside_cluster::protocol::address::{Group, ShardId};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for group in [Group::Control, Group::Shard(ShardId(0))] {

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use quayside_cluster::address::NodeId;
+use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::{Address, Layout, Message};
 use quayside_server::mesh::frame::{Deframer, Hello, decode, encode};
 

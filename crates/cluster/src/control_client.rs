@@ -7,10 +7,11 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use crate::address::{Group, ReplicaId};
-use crate::control::{ClusterState, Proposal, TickEvents};
-use crate::cues::CueSheet;
-use crate::message::{ControlUpdate, NotLeader, PullControl};
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::control::{ClusterState, Proposal};
+use crate::protocol::cue_sheet::CueSheet;
+use crate::protocol::message::{ControlUpdate, NotLeader, PullControl};
+use crate::protocol::tick_events::TickEvents;
 use crate::{Address, Layout, Outbox};
 
 /// The control group seals every tick, so a replica that is silent for two is passed over.

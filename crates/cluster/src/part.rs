@@ -30,7 +30,7 @@ pub trait Part {
     fn next_wake(&self) -> Time;
 
     /// Whom to tell, every [`BUSY_EVERY`] for as long as the coming wake lasts, that this part is
-    /// [`Busy`](crate::message::Busy). Whoever drives it does so from another thread.
+    /// [`Busy`](crate::protocol::message::Busy). Whoever drives it does so from another thread.
     fn while_busy(&self) -> &[Address] {
         &[]
     }

@@ -1,7 +1,7 @@
 //! What one part may say to another (P11).
 //!
 //! The mesh proves who sent a message. This decides whether they had any business to, before a part or its
-//! clock sees it. Who may send what to whom is the table in [`crate::message`]. Here are the few rules that
+//! clock sees it. Who may send what to whom is the table in [`crate::protocol::message`]. Here are the few rules that
 //! depend on what a message holds. Gates face the public, so they are trusted least: what they ask is also
 //! bounded in size and in rate.
 
@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::{GateId, Group};
-use crate::control::Proposal;
-use crate::message::{AskPeople, AskTime};
+use crate::protocol::address::GateId;
+use crate::protocol::control::Proposal;
+use crate::protocol::message::{AskPeople, AskTime, Kind, Route};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Message};
 
@@ -24,39 +24,6 @@ type Names = TokenBucket<400_000, 100_000>;
 /// No list in a gate's question is longer than this.
 const MOST_ITEMS: usize = 1 << 16;
 const LONGEST_ADDRESS: usize = 300;
-
-/// A kind of part, as the table names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
-    Control,
-    Shard,
-    Sim,
-    Gate,
-    Director,
-    Archive,
-    Any,
-}
-
-impl Kind {
-    fn includes(self, part: Address) -> bool {
-        let its = match part {
-            Address::Log(Group::Control, _) => Kind::Control,
-            Address::Log(Group::Shard(_), _) => Kind::Shard,
-            Address::Sim(_) => Kind::Sim,
-            Address::Gate(_) => Kind::Gate,
-            Address::Director(_) => Kind::Director,
-            Address::Archive(_) => Kind::Archive,
-        };
-        self == its || self == Kind::Any
-    }
-}
-
-/// One row of the table.
-pub(crate) struct Route {
-    pub name: &'static str,
-    pub from: &'static [Kind],
-    pub to: &'static [Kind],
-}
 
 /// Why a message was dropped, with its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -170,9 +137,10 @@ mod tests {
     use quayside_world::{BodyId, Tick, Venue};
 
     use super::*;
-    use crate::address::{ReplicaId, ShardId};
-    use crate::calls::{Action, Call};
-    use crate::message::{Heard, Inquiry, PullControl, SessionKey, SessionRequest, Setting};
+    use crate::protocol::address::{Group, ReplicaId, ShardId};
+    use crate::protocol::calls::{Action, Call};
+    use crate::protocol::ids::SessionKey;
+    use crate::protocol::message::{Heard, Inquiry, PullControl, SessionRequest, Setting};
 
     const GATE: Address = Address::Gate(GateId(0));
     const CONTROL: Address = Address::Log(Group::Control, ReplicaId(0));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::Layout;
-use crate::address::ReplicaId;
+use crate::protocol::address::ReplicaId;
 
 /// After this long with another follower, an asker tries its own again, so that the askers stay spread.
 const AWAY_FOR: Duration = Duration::from_secs(3);

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quayside_cluster::address::MachineId;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_rehearsal::fleet::{Machines, Plan, Share};
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::scenario::Scenario;

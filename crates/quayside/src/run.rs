@@ -3,7 +3,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::MachineId;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
 use quayside_server::{Config, Launch, misuse};
 

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::Group;
+use quayside_cluster::protocol::address::Group;
 use quayside_server::Config;
 use serde_json::{Value, json};
 

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
-use quayside_cluster::address::NodeId;
-use quayside_cluster::message::{PullInputs, Whose};
+use quayside_cluster::protocol::address::NodeId;
+use quayside_cluster::protocol::message::{PullInputs, Whose};
 use quayside_cluster::{Address, Message};
 use quayside_server::config::{Ports, Size};
 use quayside_server::mesh::Mesh;

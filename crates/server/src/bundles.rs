@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::address::MachineId;
+use quayside_cluster::protocol::address::MachineId;
 
 use crate::gate::certificate;
 use crate::keys::{PUBLIC_FILES, write_secret};

@@ -7,8 +7,8 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use quayside_cluster::message::Busy;
 use quayside_cluster::part::BUSY_EVERY;
+use quayside_cluster::protocol::message::Busy;
 use quayside_cluster::{Address, Message};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -91,7 +91,7 @@ pub(crate) fn processor_time() -> Duration {
 mod tests {
     use std::sync::mpsc;
 
-    use quayside_cluster::address::DirectorId;
+    use quayside_cluster::protocol::address::DirectorId;
 
     use super::*;
 

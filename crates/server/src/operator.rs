@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use quayside_cluster::Address;
-use quayside_cluster::control::ClusterState;
-use quayside_cluster::message::{CheckpointPart, Survey};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_wire::Time;
 use quayside_world::{Block, Venue, units};
 use serde::Deserialize;

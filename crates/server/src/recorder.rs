@@ -136,7 +136,7 @@ pub fn read_all(folder: &Path) -> io::Result<BTreeMap<Address, Vec<Recorded>>> {
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::address::NodeId;
+    use quayside_cluster::protocol::address::NodeId;
     use quayside_world::Tick;
 
     use super::*;

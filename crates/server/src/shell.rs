@@ -13,10 +13,10 @@ use std::{io, vec};
 
 use anyhow::Context;
 use mio::{Events, Poll, Registry, Token, Waker};
-use quayside_cluster::address::Group;
 use quayside_cluster::clock::{Clock, Local};
-use quayside_cluster::lineage::ClusterId;
 use quayside_cluster::permissions::Permissions;
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::lineage::ClusterId;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::Time;
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_simulator::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
 use rayon::prelude::*;
 

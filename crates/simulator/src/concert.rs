@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_client::Session;
-use quayside_cluster::calls::Action;
-use quayside_cluster::cues::{Item, ItemCue, SetCommand, SetList};
+use quayside_cluster::protocol::calls::Action;
+use quayside_cluster::protocol::set_list::{Item, ItemCue, SetCommand, SetList};
 use quayside_wire::{CueDraft, PlayerId, Profile};
 use quayside_world::{BodyId, PlayerRole, Tick};
 use rand::RngExt;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::archive::{Done, FullCheckpoint, Job, Replayer, Shipping, Upload};
-use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::archive::{Done, Job, Replayer, Shipping, Upload};
 use quayside_cluster::log::MemoryDisk;
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_world::{Body, Tick};
 
 #[derive(Clone, Default)]

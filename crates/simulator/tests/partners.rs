@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::GateId;
 use quayside_cluster::placement::Sizing;
+use quayside_cluster::protocol::address::GateId;
 use quayside_simulator::{Fault, FaultProfile, Harm, Script, Summary, Victim, play};
 use quayside_world::{Place, Venue};
 use rayon::prelude::*;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{ArchiveId, DirectorId, NodeId};
 use quayside_cluster::placement::Sizing;
+use quayside_cluster::protocol::address::{ArchiveId, DirectorId, NodeId};
 use quayside_simulator::{Fault, FaultProfile, Harm, Script, SlowTicks, Summary, Victim, play};
 use quayside_world::Tick;
 use rayon::prelude::*;

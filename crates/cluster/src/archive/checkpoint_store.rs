@@ -7,12 +7,15 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::{Body, MemberHash, StateSum, Tick};
 
-use super::{FullCheckpoint, HISTORY_CHECKPOINT_EVERY, Job};
-use crate::address::ArchiveId;
-use crate::control::{ClusterState, LotAssignment, LotId};
-use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::message::{CheckpointPart, CheckpointSynced, FetchCheckpointPart};
-use crate::packed::Packed;
+use super::Job;
+use crate::protocol::address::ArchiveId;
+use crate::protocol::assignment::LotAssignment;
+use crate::protocol::control::ClusterState;
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullCheckpoint};
+use crate::protocol::history::HISTORY_CHECKPOINT_EVERY;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{CheckpointPart, CheckpointSynced, FetchCheckpointPart};
+use crate::protocol::packed::Packed;
 use crate::{Address, Event, Layout, Outbox};
 
 /// How many checkpoints are held in memory. One that is pushed out stays on disk.

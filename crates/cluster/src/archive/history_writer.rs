@@ -10,12 +10,15 @@ use std::time::Duration;
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::{Input, Tick};
 
-use super::{FullCheckpoint, Head, Job, SEGMENT_TICKS, Shipping, TickLog, Upload};
-use crate::address::{ArchiveId, Group, ShardId};
-use crate::control::{ClusterState, Proposal, TickEvents};
+use super::{Job, Shipping, TickLog, Upload};
 use crate::control_client::ControlClient;
-use crate::message::{Inputs, PullInputs, Whose};
-use crate::packed::Packed;
+use crate::protocol::address::{ArchiveId, Group, ShardId};
+use crate::protocol::control::{ClusterState, Proposal};
+use crate::protocol::finality::FullCheckpoint;
+use crate::protocol::history::{Head, SEGMENT_TICKS};
+use crate::protocol::message::{Inputs, PullInputs, Whose};
+use crate::protocol::packed::Packed;
+use crate::protocol::tick_events::TickEvents;
 use crate::source::Source;
 use crate::{Address, Event, Layout, Outbox};
 

@@ -2,7 +2,6 @@
 //! venue's history, in the object store, so that the live log can stay short.
 
 mod checkpoint_store;
-mod head;
 mod history_writer;
 mod replayer;
 #[cfg(test)]
@@ -11,37 +10,20 @@ mod tests;
 use std::sync::Arc;
 
 use quayside_wire::Time;
-use quayside_world::{Body, Input, Tick};
-use serde::{Deserialize, Serialize};
+use quayside_world::{Input, Tick};
 
-use crate::address::ArchiveId;
-use crate::control::{LotId, TickEvents};
 use crate::control_client::ControlClient;
-use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::lineage::Lineage;
-use crate::message::{AskOpened, TellOpened};
-use crate::packed::Packed;
+use crate::protocol::address::ArchiveId;
+use crate::protocol::finality::{Checkpoint, FullCheckpoint};
+use crate::protocol::history::Head;
+use crate::protocol::lineage::Lineage;
+use crate::protocol::message::{AskOpened, TellOpened};
+use crate::protocol::packed::Packed;
+use crate::protocol::tick_events::TickEvents;
 use crate::{Address, Layout, Message, Outbox, Part};
 use checkpoint_store::CheckpointStore;
-pub use head::{Head, IdleSpan, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
 use history_writer::HistoryWriter;
 pub use replayer::Replayer;
-
-/// A segment ends at each multiple of this, whoever writes it. So writing one twice does no harm.
-pub const SEGMENT_TICKS: u64 = 60;
-/// The checkpoints of the multiples of this go to the object store too, for a replay to start from.
-pub const HISTORY_CHECKPOINT_EVERY: u64 = 10 * CHECKPOINT_EVERY;
-
-/// A hash of a stored segment, which holds the link of the one before. So it stands for all history up to there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link(pub [u8; 16]);
-
-/// A checkpoint with its bodies.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FullCheckpoint {
-    pub checkpoint: Arc<Checkpoint>,
-    pub lots: Vec<(LotId, Packed<Body>)>,
-}
 
 /// All that the log holds about one tick.
 #[derive(Clone, Debug, PartialEq)]

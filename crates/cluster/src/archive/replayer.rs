@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use quayside_world::{Body, BodyId, Events, Input, World};
 
 use super::FullCheckpoint;
-use crate::control::{LotId, TickEvents};
-use crate::packed::Packed;
+use crate::protocol::ids::LotId;
+use crate::protocol::packed::Packed;
+use crate::protocol::tick_events::TickEvents;
 
 pub struct Replayer {
     world: World,

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quayside_wire::Schedule;
-use quayside_world::{BodyId, InputNumber, Intent, MemberHash, Place, StateSum, Venue};
+use quayside_world::{Body, BodyId, InputNumber, Intent, MemberHash, Place, StateSum, Venue};
 
 use super::*;
-use crate::address::{DirectorId, Group, NodeId};
-use crate::control::{ClusterState, Proposal};
-use crate::message::{
+use crate::protocol::address::{DirectorId, Group, NodeId};
+use crate::protocol::control::{ClusterState, Proposal};
+use crate::protocol::history::SEGMENT_TICKS;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{
     CheckpointPart, CheckpointSynced, ControlUpdate, FetchCheckpointPart, Inputs, LogIndex, SyncCheckpoint,
     Whose,
 };

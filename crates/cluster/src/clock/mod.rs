@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::Group;
-use crate::message::{AskTime, ClockDoubt, Setting, TellTime, WallOffset};
+use crate::protocol::address::Group;
+use crate::protocol::message::{AskTime, ClockDoubt, Setting, TellTime, WallOffset};
 use crate::timeouts::MOST_CLOCK_DOUBT;
 use crate::{Address, Layout, Message, Outbox};
 

@@ -4,8 +4,6 @@
 //! tick. Gates and directors follow its public half, the [`CueSheet`].
 
 mod programme;
-mod set_list;
-mod sheet;
 #[cfg(test)]
 mod tests;
 
@@ -15,11 +13,9 @@ use quayside_wire::{Cue, CueDraft, CueNumber, CueRefusal, CueVerdict};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-pub use self::programme::{Programme, SetChange};
-use self::set_list::Runner;
-pub use self::set_list::{BadSetList, Item, ItemCue, SetCommand, SetList, SetStatus};
-pub use self::sheet::{CueSheet, Posted};
-use crate::message::SessionKey;
+pub use self::programme::Programme;
+use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
+use crate::protocol::set_list::{BadSetList, Runner, SetChange, SetCommand};
 
 /// A tick's events are sealed this many ticks after it starts.
 const SEALED_AFTER: u64 = 3;
@@ -32,14 +28,6 @@ const MOST_OPEN: usize = 64;
 const MOST_OPEN_FOR_PERFORMERS: usize = 48;
 /// Every cue costs every player a packet, so all performers together may give so many in so many ticks.
 const PERFORMERS_RATE: (usize, u64) = (8, 4 * TICKS_PER_SECOND);
-
-/// A performer's cue, as their gate passes it on.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PerformersCue {
-    pub session: SessionKey,
-    pub key: u64,
-    pub draft: CueDraft,
-}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct CueBook {

@@ -1,23 +1,13 @@
 //! The cues and the set list as of one tick, in the form in which they pass from one generation to the next.
 
-use std::sync::Arc;
-
 use quayside_wire::CueDraft;
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::set_list::{Playhead, Runner};
-use super::{CueBook, CueSheet, SetList, USUAL_LEAD};
-use crate::control::TickEvents;
-
-/// What commands have made of the set list, for the tick events of the next tick. From these, history can run it again.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SetChange {
-    /// If it is a new one.
-    pub(super) list: Option<Arc<SetList>>,
-    /// Where it is before that tick. None if it has stopped.
-    pub(super) playhead: Option<Playhead>,
-}
+use super::{CueBook, USUAL_LEAD};
+use crate::protocol::cue_sheet::CueSheet;
+use crate::protocol::set_list::{Runner, SetChange};
+use crate::protocol::tick_events::TickEvents;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Programme {

@@ -1,7 +1,9 @@
 use quayside_wire::{PlayerId, SessionId};
 
 use super::*;
-use crate::control::TickEvents;
+use crate::protocol::ids::SessionKey;
+use crate::protocol::set_list::{Item, ItemCue, SetList};
+use crate::protocol::tick_events::TickEvents;
 
 const SINGER: BodyId = BodyId(1);
 

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::address::{MachineId, NodeId};
-use crate::control::{Assignment, AssignmentId, LotAssignment, LotId};
+use crate::protocol::address::{MachineId, NodeId};
+use crate::protocol::assignment::{Assignment, LotAssignment};
+use crate::protocol::ids::{AssignmentId, LotId};
 
 /// The load of owning a lot, against that of understudying one. An owner also runs the provisional lane, which costs
 /// about twice the final one. It is no higher because every lane takes the same memory, and understudies would pile

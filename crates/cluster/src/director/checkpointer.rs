@@ -8,11 +8,11 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::tally::Tally;
-use crate::address::ArchiveId;
-use crate::control::Proposal;
 use crate::control_client::ControlClient;
-use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::message::SyncCheckpoint;
+use crate::protocol::address::ArchiveId;
+use crate::protocol::control::Proposal;
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::protocol::message::SyncCheckpoint;
 use crate::{Address, Layout, Outbox};
 
 /// How often a request or a proposal is repeated.
@@ -102,11 +102,12 @@ mod tests {
     use quayside_world::{Body, BodyId, MemberHash, Place, StateSum, TICKS_PER_SECOND, Venue};
 
     use super::*;
-    use crate::address::{DirectorId, NodeId};
     use crate::archive::{Archive, Done, Job};
-    use crate::control::{ClusterState, LotId};
     use crate::log::MOST_UNKEPT_TICKS;
-    use crate::message::{CheckpointPart, ControlUpdate};
+    use crate::protocol::address::{DirectorId, NodeId};
+    use crate::protocol::control::ClusterState;
+    use crate::protocol::ids::LotId;
+    use crate::protocol::message::{CheckpointPart, ControlUpdate};
     use crate::{Message, Part};
 
     const LAYOUT: Layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 3 };

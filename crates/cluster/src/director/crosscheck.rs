@@ -11,10 +11,11 @@ use quayside_wire::Time;
 use quayside_world::{StateSum, Tick};
 
 use super::tally::{Alarm, HELD_TICKS};
-use crate::address::NodeId;
-use crate::control::{Assignment, LotId};
-use crate::finality::{CHECKPOINT_EVERY, Checkpoint};
-use crate::message::{Report, ResendReports};
+use crate::protocol::address::NodeId;
+use crate::protocol::assignment::Assignment;
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Report, ResendReports};
 use crate::{Address, Event, Outbox};
 
 /// A second lane that has confirmed nothing for this long does not count as one. It may be unable to catch up

@@ -9,9 +9,10 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::assigning::Candidate;
-use crate::address::{MachineId, NodeId};
-use crate::control::{Assignment, LotId};
-use crate::message::NodeHeartbeat;
+use crate::protocol::address::{MachineId, NodeId};
+use crate::protocol::assignment::Assignment;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::NodeHeartbeat;
 use crate::sim::DORMANT_HEARTBEAT_EVERY;
 use crate::stall::Trouble;
 use crate::timeouts::{MISSED_HEARTBEATS, NODE_HEARTBEAT_EVERY, SPARE_HEARTBEAT_EVERY};

@@ -29,11 +29,12 @@ use self::placing::Placing;
 use self::relief::Gates;
 use self::succession::Succession;
 use self::tally::{Alarm, Tally};
-use crate::address::{DirectorId, Group, NodeId};
-use crate::control::{AssignmentId, ClusterState, Plan, Proposal};
 use crate::control_client::ControlClient;
-use crate::message::{DirectorHeartbeat, Report, ResendReports};
 use crate::placement::{PlanInput, Planner, Sizing};
+use crate::protocol::address::{DirectorId, Group, NodeId};
+use crate::protocol::control::{ClusterState, Plan, Proposal};
+use crate::protocol::ids::AssignmentId;
+use crate::protocol::message::{DirectorHeartbeat, Report, ResendReports};
 use crate::stall::{StallMeter, Trouble};
 use crate::timeouts::{
     ANNOUNCEMENTS_SENT_FOR, DIRECTOR_HEARTBEAT_EVERY, SETTLE_AFTER_BLACKOUT, SHORTEST_FATAL_SILENCE,

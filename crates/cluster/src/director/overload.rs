@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_wire::{FINAL_WITHIN, Time};
 
-use crate::message::NodeHeartbeat;
+use crate::protocol::message::NodeHeartbeat;
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// A tick that is final this late had little slack left.

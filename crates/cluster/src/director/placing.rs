@@ -8,10 +8,12 @@ use quayside_world::Tick;
 
 use super::assigning::reassign;
 use super::health::Health;
-use crate::control::{Assignment, LotAssignment, LotId, Plan, Proposal};
 use crate::control_client::ControlClient;
-use crate::message::Survey;
 use crate::placement::{PlanInput, SURVEY_EVERY, Sizing};
+use crate::protocol::assignment::{Assignment, LotAssignment};
+use crate::protocol::control::{Plan, Proposal};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::Survey;
 use crate::{Event, Outbox};
 
 const REASSIGN_EVERY: Duration = Duration::from_millis(25);

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::GateId;
-use crate::message::{Load, Movers, Partners, Relief};
+use crate::protocol::address::GateId;
+use crate::protocol::message::{Load, Movers, Partners, Relief};
 use crate::timeouts::LOAD_FRESH_FOR;
 
 /// In strict pairs a gate would have to stay under 42% busy, to have room to cover for the other. With four, under 68%.
@@ -125,7 +125,7 @@ impl Gates {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::address::MachineId;
+    use crate::protocol::address::MachineId;
 
     /// Every gate reports five times a second. Returns where the first was sent after each of its reports.
     fn referrals(reports: u64, loads: impl Fn(u64) -> Vec<(u8, bool)>) -> Vec<String> {

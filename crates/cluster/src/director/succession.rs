@@ -7,8 +7,8 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
-use crate::address::DirectorId;
-use crate::message::DirectorHeartbeat;
+use crate::protocol::address::DirectorId;
+use crate::protocol::message::DirectorHeartbeat;
 use crate::timeouts::SUCCEED_AFTER;
 
 const STAGGER: Duration = Duration::from_millis(60);

@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use quayside_world::{Digest, Tick, Venue};
 
-use crate::control::{LotId, TickEvents};
 use crate::control_client::ControlClient;
-use crate::finality::{Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap, Lookahead};
-use crate::message::Report;
+use crate::lookahead::Lookahead;
+use crate::protocol::finality::{Announcement, CHECKPOINT_EVERY, Checkpoint, FootprintMap};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::Report;
+use crate::protocol::tick_events::TickEvents;
 
 /// A report is kept this long after its tick, to compare the slower lane's with it.
 const COMPARED_TICKS: u64 = 60;
@@ -148,8 +150,8 @@ mod tests {
 
     use super::*;
     use crate::Layout;
-    use crate::control::PlanId;
-    use crate::message::ControlUpdate;
+    use crate::protocol::ids::PlanId;
+    use crate::protocol::message::ControlUpdate;
 
     const LOTS: [[u32; 2]; 2] = [[1, 2], [3, 4]];
 

@@ -12,12 +12,12 @@ use super::batcher::Batcher;
 use super::peers::{Own, PeerTable, Peers};
 use super::sessions::SanctionFeed;
 use super::view::{CrowdView, Snapshot};
-use crate::address::{GateId, MachineId};
-use crate::calls::Sanctions;
-use crate::control::ClusterState;
 use crate::control_client::ControlClient;
-use crate::event::Verdicts;
-use crate::message::{Load, SessionRequest, Subscribe};
+use crate::protocol::address::{GateId, MachineId};
+use crate::protocol::calls::Sanctions;
+use crate::protocol::control::ClusterState;
+use crate::protocol::event::Verdicts;
+use crate::protocol::message::{Load, SessionRequest, Subscribe};
 use crate::timeouts::RENEW_ANNOUNCEMENTS_EVERY;
 use crate::{Address, Event, Layout, Message, Part};
 

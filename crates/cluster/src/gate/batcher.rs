@@ -8,7 +8,7 @@ use quayside_wire::{Schedule, Time};
 
 use super::Out;
 use crate::Address;
-use crate::message::{Submit, Submitted};
+use crate::protocol::message::{Submit, Submitted};
 use crate::timeouts::{GATHER_FOR, LAST_CALL, MOST_CLOCK_DOUBT};
 
 /// A batch also waits until this long after the last one.
@@ -71,8 +71,8 @@ mod tests {
     use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 
     use super::*;
-    use crate::address::{Group, ReplicaId, ShardId};
-    use crate::message::Epoch;
+    use crate::protocol::address::{Group, ReplicaId, ShardId};
+    use crate::protocol::ids::Epoch;
 
     #[test]
     fn inputs_that_have_waited_past_their_window_are_not_kept_for_others() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quayside_wire::{Terms, Time, describe_venue, venue_tag};
 
 use super::view::Announcements;
-use crate::control::ClusterState;
+use crate::protocol::control::ClusterState;
 
 #[derive(Debug, Default)]
 pub struct Context {

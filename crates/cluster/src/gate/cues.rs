@@ -8,9 +8,9 @@ use quayside_world::{PlayerRole, TICKS_PER_SECOND, Tick};
 use super::Out;
 use super::connections::{Outgoing, Player};
 use crate::Layout;
-use crate::address::Group;
-use crate::control::Proposal;
-use crate::cues::{CueSheet, PerformersCue};
+use crate::protocol::address::Group;
+use crate::protocol::control::Proposal;
+use crate::protocol::cue_sheet::{CueSheet, PerformersCue};
 use crate::token_bucket::TokenBucket;
 
 /// A gate does not wait a round trip to learn that a cue was lost. It repeats it for as long as it may be in time,

@@ -14,10 +14,10 @@ use super::ingress::Ingress;
 use super::lookups::{self, Lookups};
 use super::sessions::{Hello, Sessions};
 use super::{Out, Status, Update};
-use crate::address::{GateId, Group};
-use crate::control::ClusterState;
-use crate::event::Verdicts;
-use crate::message::NotLeader;
+use crate::protocol::address::{GateId, Group};
+use crate::protocol::control::ClusterState;
+use crate::protocol::event::Verdicts;
+use crate::protocol::message::NotLeader;
 use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use crate::{Address, Event, Layout, Message};
 

@@ -19,8 +19,8 @@ use quayside_world::Tick;
 
 use super::Out;
 use crate::Address;
-use crate::address::GateId;
-use crate::message::{GateHeartbeat, Relief};
+use crate::protocol::address::GateId;
+use crate::protocol::message::{GateHeartbeat, Relief};
 use crate::timeouts::{GATE_HEARTBEAT_EVERY, LOST_AFTER, QUIET_FOR, SENT_BY};
 
 /// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use quayside_world::Tick;
 
-use super::LogSnapshot;
-use crate::control::ClusterState;
+use crate::protocol::control::ClusterState;
+use crate::protocol::entry::LogSnapshot;
 
 /// There is one bookmark for this many ticks. While the archive is away only the bookmarks grow in memory, by 170 KB
 /// an hour.

@@ -2,31 +2,15 @@
 
 use std::io;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, control, shard};
-use crate::message::{ControlUpdate, PullInputs};
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{ControlUpdate, PullInputs};
 use crate::{Address, Message, Worker};
 
 /// How much is read at a time. A sync that queues behind a read waits about a millisecond.
 pub(super) const READ_BYTES: usize = 1 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    pub index: u64,
-    pub term: u64,
-    /// Empty in the entry with which a leader opens its term.
-    pub data: Bytes,
-}
-
-/// Raft's snapshot: it stands for all entries up to `index`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogSnapshot {
-    pub index: u64,
-    pub term: u64,
-    pub summary: Bytes,
-}
 
 /// Raft's hard state: what a replica must not forget, because it has promised it to others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,17 +10,19 @@ use quayside_world::{
     Venue,
 };
 
-use super::{
-    Entry, HardState, LogSnapshot, Unreadable, Write, check_entry, check_snapshot, control, encode, shard,
-};
+use super::{HardState, Unreadable, Write, check_entry, check_snapshot, control, encode, shard};
 use crate::Layout;
-use crate::address::{DirectorId, Group, NodeId};
-use crate::archive::{FullCheckpoint, Head, Link};
-use crate::calls::{CallRecord, TokenHash};
-use crate::control::{Admission, Assignment, AssignmentId, ClusterState, LotAssignment, LotId, TickEvents};
 use crate::cues::{CueBook, Programme};
-use crate::finality::{Checkpoint, FootprintMap, HORIZON};
-use crate::lineage::Lineage;
+use crate::protocol::address::{DirectorId, Group, NodeId};
+use crate::protocol::assignment::{Assignment, LotAssignment};
+use crate::protocol::calls::{CallRecord, TokenHash};
+use crate::protocol::control::{Admission, ClusterState};
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::finality::{Checkpoint, FootprintMap, FullCheckpoint, HORIZON};
+use crate::protocol::history::{Head, Link};
+use crate::protocol::ids::{AssignmentId, LotId};
+use crate::protocol::lineage::Lineage;
+use crate::protocol::tick_events::TickEvents;
 
 /// The first schedule lies this far in the past, so that the first leader starts it afresh.
 const OPENED_AGO: Duration = Duration::from_secs(60);

@@ -6,7 +6,8 @@ use std::io;
 use quayside_world::{BodyId, InputNumber};
 
 use super::shard::Batch;
-use super::{Disk, DurableState, Entry, Write};
+use super::{Disk, DurableState, Write};
+use crate::protocol::entry::Entry;
 
 /// Holds exactly what has been synced. To crash a replica, drop it with its unfinished jobs; to wipe its
 /// disk, make a new one; to rewind it, put back an earlier clone.

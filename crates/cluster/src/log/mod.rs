@@ -20,13 +20,14 @@ use std::io;
 use quayside_wire::{TicketChecker, Time};
 use quayside_world::{TICKS_PER_SECOND, Venue};
 
-use crate::address::{Group, ReplicaId};
-use crate::lineage::ClusterId;
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::lineage::ClusterId;
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
 pub use control::SEAL_EVENTS_AFTER;
-pub use disk::{Disk, Done, DurableState, Entry, HardState, Job, LogSnapshot, Write};
+pub use disk::{Disk, Done, DurableState, HardState, Job, Write};
 pub use genesis::{Genesis, Remains, Residents};
 pub use memory_disk::MemoryDisk;
 pub use readable::{Unreadable, check_entry, check_snapshot};

@@ -5,7 +5,7 @@ use std::io;
 use serde::de::DeserializeOwned;
 
 use super::{control, shard};
-use crate::address::Group;
+use crate::protocol::address::Group;
 
 /// Bytes on the disk that this program cannot decode. They passed their checksum, so they are not damaged, and every
 /// replica has the same. To set them aside as corrupt would empty the whole group.

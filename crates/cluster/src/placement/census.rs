@@ -2,8 +2,9 @@
 
 use quayside_world::{BodyId, Groups, Place};
 
-use crate::control::{Handoff, LotId};
-use crate::message::{Sighting, Survey};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Sighting, Survey};
+use crate::protocol::tick_events::Handoff;
 
 /// Bodies are known by their index here: survey after survey, and by id within each.
 pub struct Census<'a> {

@@ -4,7 +4,7 @@ use quayside_world::{Groups, Place, PlacementUnit};
 
 use super::approaching;
 use super::census::{Census, Person};
-use crate::control::LotId;
+use crate::protocol::ids::LotId;
 
 pub struct PlacementUnits {
     /// Each is labelled with its index, as it is at first.

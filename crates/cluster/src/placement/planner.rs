@@ -7,8 +7,10 @@ use quayside_world::{Bounds, Cutter, Headcount};
 use super::Sizing;
 use super::census::Census;
 use super::placement_units::PlacementUnits;
-use crate::control::{Handoff, LotId, Plan, TickEvents};
-use crate::message::Survey;
+use crate::protocol::control::Plan;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::Survey;
+use crate::protocol::tick_events::{Handoff, TickEvents};
 
 /// All the ground that any venue can have.
 const EVERYWHERE: Bounds = Bounds::from_metres([0.0, 0.0, 30_000.0, 30_000.0]);

@@ -2,8 +2,8 @@
 
 use quayside_world::{Axis, Body, Bounds, Groups, Place, TICKS_PER_SECOND, Tick, Touch, UNITS_PER_METRE};
 
-use crate::control::LotId;
-use crate::message::{Contact, Sighting, Survey};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Contact, Sighting, Survey};
 
 /// At a metre a second.
 const UNITS_A_TICK: f32 = UNITS_PER_METRE as f32 / TICKS_PER_SECOND as f32;

@@ -8,10 +8,10 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, Digest, Input, MemberHash, StateSum, Tick};
 
 use super::LaneContext;
-use crate::address::{Group, ReplicaId, ShardId};
-use crate::control::LotId;
-use crate::message::{Inputs, LogIndex, PullInputs, Whose};
-use crate::packed::Packed;
+use crate::protocol::address::{Group, ReplicaId, ShardId};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::protocol::packed::Packed;
 use crate::source::Source;
 use crate::{Address, Layout};
 

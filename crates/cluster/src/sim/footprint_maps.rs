@@ -6,10 +6,10 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::{Bounds, REACH, Tick};
 
-use crate::address::DirectorId;
-use crate::control::LotId;
-use crate::finality::{Announcement, Checkpoint, FootprintMap, HORIZON};
-use crate::message::ResendAnnouncements;
+use crate::protocol::address::DirectorId;
+use crate::protocol::finality::{Announcement, Checkpoint, FootprintMap, HORIZON};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::ResendAnnouncements;
 use crate::{Address, Layout, Outbox};
 
 const ANNOUNCEMENT_PATIENCE: Duration = Duration::from_millis(30);

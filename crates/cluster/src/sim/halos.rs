@@ -13,10 +13,10 @@ use quayside_world::{Body, Bounds, Tick};
 use super::LaneContext;
 use super::history::History;
 use crate::Address;
-use crate::address::NodeId;
-use crate::control::LotId;
-use crate::message::{Halo, WantHalo};
-use crate::packed::Packed;
+use crate::protocol::address::NodeId;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Halo, WantHalo};
+use crate::protocol::packed::Packed;
 
 /// Neighbours finish a tick within a few milliseconds of each other.
 const PATIENCE: Duration = Duration::from_millis(12);

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use quayside_world::{Body, TICKS_PER_SECOND, Tick};
 
-use crate::message::Report;
-use crate::packed::Packed;
+use crate::protocol::message::Report;
+use crate::protocol::packed::Packed;
 
 /// As far back as players can ask for the exact state of a body, and a second for the question to get here.
 pub const KEPT_TICKS: u64 = quayside_wire::KEPT_TICKS + TICKS_PER_SECOND;

@@ -13,10 +13,13 @@ use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
 use super::provisional::{ProvisionalLane, RIM, RollbackBase};
-use crate::control::{LotAssignment, LotId, TickEvents};
-use crate::finality::{CHECKPOINT_EVERY, Checkpoint, Lookahead};
-use crate::message::{self, CheckpointPart, FetchCheckpointPart, Report};
+use crate::lookahead::Lookahead;
 use crate::placement::{SURVEY_EVERY, survey};
+use crate::protocol::assignment::LotAssignment;
+use crate::protocol::finality::{CHECKPOINT_EVERY, Checkpoint};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{self, CheckpointPart, FetchCheckpointPart, Report};
+use crate::protocol::tick_events::TickEvents;
 use crate::{Address, Event};
 
 const FETCH_PATIENCE: Duration = Duration::from_millis(40);

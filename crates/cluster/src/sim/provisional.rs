@@ -9,8 +9,8 @@ use quayside_world::{Body, BodyId, Ground, Tick, units};
 use super::LaneContext;
 use super::feed::Feed;
 use super::rollback::Pass;
-use crate::control::LotId;
-use crate::packed::Packed;
+use crate::protocol::ids::LotId;
+use crate::protocol::packed::Packed;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
 /// edge is wrong, and the error must not travel this far before the pass ends.

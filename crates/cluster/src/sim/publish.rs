@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use quayside_wire::{Record, Time, View};
 use quayside_world::{Body, Tick};
 
-use crate::address::GateId;
-use crate::control::{AssignmentId, LotId};
-use crate::delta::{Bodies, Codec, Notes};
-use crate::message::{ExactQuery, ExactReply, Lane, ResendScene, Scene};
+use crate::protocol::address::GateId;
+use crate::protocol::delta::{Bodies, Codec, Notes};
+use crate::protocol::ids::{AssignmentId, LotId};
+use crate::protocol::message::{ExactQuery, ExactReply, Lane, ResendScene, Scene};
 use crate::timeouts::SCENES_SENT_FOR;
 use crate::{Address, Outbox};
 

@@ -12,7 +12,7 @@ use quayside_world::Tick;
 
 use super::lane::FinalLane;
 use super::{LaneContext, TICKS_A_TURN};
-use crate::control::LotId;
+use crate::protocol::ids::LotId;
 
 /// A replay begins only once no tick has become final for this long.
 const STUCK: Duration = Duration::from_secs(3);

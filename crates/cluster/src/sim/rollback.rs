@@ -10,7 +10,8 @@ use super::Sim;
 use super::crowd::come_and_go;
 use super::feed::{Batches, absorb, is_among};
 use super::provisional::RollbackBase;
-use crate::control::{LotId, TickEvents};
+use crate::protocol::ids::LotId;
+use crate::protocol::tick_events::TickEvents;
 use crate::{Event, Worker};
 
 /// One frame's work: from the last final state up to the present, however many inputs came late.

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_cluster::address::{DirectorId, GateId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::Partners;
+use quayside_cluster::protocol::address::{DirectorId, GateId};
+use quayside_cluster::protocol::message::Partners;
 use quayside_cluster::{Address, Message};
 use quayside_wire::{PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
 use quayside_world::Tick;

@@ -1,6 +1,6 @@
-use quayside_cluster::address::{DirectorId, GateId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::{Movers, Relief};
+use quayside_cluster::protocol::address::{DirectorId, GateId};
+use quayside_cluster::protocol::message::{Movers, Relief};
 use quayside_cluster::{Address, Part};
 use quayside_wire::{Down, Reason, Seat, Section, Turnaway, Up, VERSION, read_venue, venue_tag};
 use quayside_world::{Block, BodyId, Bounds, InputNumber};

@@ -1,9 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use quayside_cluster::address::NodeId;
-use quayside_cluster::control::{AssignmentId, LotId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::Lane;
+use quayside_cluster::protocol::address::NodeId;
+use quayside_cluster::protocol::ids::{AssignmentId, LotId};
+use quayside_cluster::protocol::message::Lane;
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Message, Outbox};
 use quayside_wire::{
@@ -296,7 +296,7 @@ fn a_lot_that_falls_behind_is_shown_under_its_own_tick_and_holds_up_nobody() {
     let mut rig = small_venue();
     rig.admit(1..=20);
     rig.lose = Box::new(|from, message| {
-        let slow = |scene: &quayside_cluster::message::Scene| {
+        let slow = |scene: &quayside_cluster::protocol::message::Scene| {
             scene.lane == Lane::Provisional && !scene.tick.0.is_multiple_of(5)
         };
         from == Address::Sim(NodeId(1)) && matches!(message, Message::Scene(scene) if slow(scene))

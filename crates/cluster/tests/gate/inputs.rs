@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{GateId, ReplicaId};
 use quayside_cluster::gate::ConnectionId;
-use quayside_cluster::message::ClockDoubt;
+use quayside_cluster::protocol::address::{GateId, ReplicaId};
+use quayside_cluster::protocol::message::ClockDoubt;
 use quayside_wire::{Answer, Down, Refusal, Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 

@@ -1,8 +1,8 @@
 //! What a gate tells its partners, and believes of them. The simulator has them at work.
 
-use quayside_cluster::address::GateId;
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::GateHeartbeat;
+use quayside_cluster::protocol::address::GateId;
+use quayside_cluster::protocol::message::GateHeartbeat;
 use quayside_cluster::{Address, Part};
 use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
 use quayside_world::{InputNumber, Tick};

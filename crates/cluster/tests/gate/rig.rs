@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
-use quayside_cluster::calls::{LogPosition, PullSanctions};
-use quayside_cluster::control::{Assignment, AssignmentId, ClusterState, LotAssignment, LotId};
-use quayside_cluster::finality::{Announcement, Checkpoint, FootprintMap};
 use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
-use quayside_cluster::message::{
-    Admitted, Answers, ControlUpdate, Epoch, Lane, NotLeader, People, SessionEnd, SessionKey, SessionReply,
-    SessionRequest, Submit,
+use quayside_cluster::protocol::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
+use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
+use quayside_cluster::protocol::calls::{LogPosition, PullSanctions};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap};
+use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
+use quayside_cluster::protocol::message::{
+    Admitted, Answers, ControlUpdate, Lane, NotLeader, People, SessionEnd, SessionReply, SessionRequest,
+    Submit,
 };
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};

@@ -1,9 +1,10 @@
 //! One ticket, in several sessions and on several connections.
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::gate::{Carrier, ConnectionId};
-use quayside_cluster::message::{SessionKey, SessionReply};
+use quayside_cluster::protocol::address::{Group, ReplicaId};
+use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::protocol::message::SessionReply;
 use quayside_wire::{Answer, Down, PlayerId, Purpose, Reason, Refusal, Seat, SessionId, Up, VERSION};
 use quayside_world::{BodyId, InputNumber};
 

@@ -1,9 +1,9 @@
 //! Performers, friends and cues.
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::cues::CueBook;
-use quayside_cluster::message::ControlUpdate;
+use quayside_cluster::protocol::address::{Group, ReplicaId};
+use quayside_cluster::protocol::message::ControlUpdate;
 use quayside_wire::{
     CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, PlayerId, Seat, Up, View, WhoDown, WhoUp,
 };

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use quayside_cluster::address::{Group, ReplicaId};
-use quayside_cluster::calls::{Sanction, Sanctions};
 use quayside_cluster::gate::{Carrier, ConnectionId};
+use quayside_cluster::protocol::address::{Group, ReplicaId};
+use quayside_cluster::protocol::calls::{Sanction, Sanctions};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{
     Area, Down, NO_BODY, PlayerId, Profile, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, Tier,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quayside_cluster::Message;
-use quayside_cluster::message::Lane;
+use quayside_cluster::protocol::message::Lane;
 use quayside_wire::{FarView, Holdings, Receipt, Seat, Up, View, Watch};
 use quayside_world::{Body, BodyId, Place, Tick};
 

@@ -3,9 +3,9 @@
 mod shows;
 mod trial;
 
-use quayside_cluster::control::LotId;
-use quayside_cluster::message::{Contact, Sighting, Survey};
 use quayside_cluster::placement::{PlanInput, Planner};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{Contact, Sighting, Survey};
 use quayside_world::scenes::{Scene, quantile};
 use quayside_world::{BodyId, Place};
 use trial::{Figures, Trial};

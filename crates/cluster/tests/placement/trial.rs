@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::control::{LotId, TickEvents};
-use quayside_cluster::message::Survey;
 use quayside_cluster::placement::{PlanInput, Planner, SURVEY_EVERY, Sizing, survey};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::Survey;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::scenes::Scene;
 use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quayside_cluster::Address;
-use quayside_cluster::control::Assignment;
+use quayside_cluster::protocol::assignment::Assignment;
 use quayside_world::{Bounds, Tick, Venue, metres};
 use serde::Serialize;
 

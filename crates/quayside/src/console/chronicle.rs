@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quayside_cluster::address::Group;
-use quayside_cluster::control::LotId;
-use quayside_cluster::event::Verdicts;
-use quayside_cluster::finality::HORIZON;
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::event::Verdicts;
+use quayside_cluster::protocol::finality::HORIZON;
+use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{TICKS_PER_SECOND, Tick};

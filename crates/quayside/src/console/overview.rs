@@ -1,8 +1,8 @@
 //! The whole crowd from above: where each body is, whose it is, and whom it touches.
 
 use bytemuck::{Pod, Zeroable};
-use quayside_cluster::control::LotId;
-use quayside_cluster::message::{CheckpointPart, Survey};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_rehearsal::replay::Still;
 use quayside_world::{BodyId, Groups, Place, Tick, metres};
 
@@ -107,7 +107,7 @@ fn find(dots: &[Dot], body: &BodyId) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::message::{Contact, Sighting};
+    use quayside_cluster::protocol::message::{Contact, Sighting};
 
     use super::*;
 

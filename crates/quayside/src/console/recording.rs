@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::control::{Assignment, LotAssignment, TickEvents};
+use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::replay::{self, Projector, ReplayError};
 use quayside_server::{misuse, recorder};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::Group;
+use quayside_cluster::protocol::address::Group;
 use quayside_server::Config;
 use quayside_server::monitor::Status;
 use quayside_wire::{FINAL_WITHIN, Time};

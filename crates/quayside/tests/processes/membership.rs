@@ -4,8 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::{GateId, NodeId};
-use quayside_cluster::message::PullControl;
+use quayside_cluster::protocol::address::{GateId, NodeId};
+use quayside_cluster::protocol::message::PullControl;
 use quayside_server::archive::History;
 use quayside_server::config::Size;
 use quayside_server::mesh::Mesh;

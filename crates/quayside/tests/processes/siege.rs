@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
-use quayside_cluster::address::Group;
-use quayside_cluster::calls::{Action, Call};
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::calls::{Action, Call};
 use quayside_server::keys;
 use quayside_server::mesh::Mesh;
 use quayside_server::operator::Operator;

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::{fs, io, thread};
 
 use quayside_cluster::Address;
-use quayside_cluster::address::Group;
-use quayside_cluster::archive::STORED_AFTER_ACTIVITY;
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::history::STORED_AFTER_ACTIVITY;
 use quayside_server::archive::{History, Kind};
 use quayside_server::launcher::Signal;
 use quayside_server::{Operator, process};

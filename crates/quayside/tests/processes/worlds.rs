@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use quayside_cluster::Address;
-use quayside_cluster::lineage::Lineage;
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_server::archive::Kind;
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::Signal;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use quayside_cluster::calls::Action;
-use quayside_cluster::control::TickEvents;
 use quayside_cluster::log::SEAL_EVENTS_AFTER;
+use quayside_cluster::protocol::calls::Action;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{PlayerId, Time};
 use quayside_world::{BodyId, Tick};
 

@@ -39,7 +39,7 @@ pub fn align(
 #[cfg(test)]
 mod tests {
     use quayside_cluster::Event;
-    use quayside_cluster::address::GateId;
+    use quayside_cluster::protocol::address::GateId;
     use quayside_wire::Time;
 
     use super::*;

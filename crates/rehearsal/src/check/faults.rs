@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_cluster::address::Group;
+use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{FINAL_WITHIN, Time};
 

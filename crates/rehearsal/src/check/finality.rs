@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_cluster::address::Group;
-use quayside_cluster::control::LotId;
-use quayside_cluster::event::Hindrance;
-use quayside_cluster::finality::HORIZON;
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::event::Hindrance;
+use quayside_cluster::protocol::finality::HORIZON;
+use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{FINAL_WITHIN, Time};
 use quayside_world::Tick;

@@ -33,7 +33,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use quayside_cluster::address::MachineId;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::{Address, Event, Layout};
 use quayside_server::archive::History;
 use quayside_server::misuse;

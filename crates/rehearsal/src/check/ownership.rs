@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::Event;
-use quayside_cluster::control::{Assignment, LotId, PlanId, TickEvents};
+use quayside_cluster::protocol::assignment::Assignment;
+use quayside_cluster::protocol::ids::{LotId, PlanId};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{BodyId, MemberHash, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 

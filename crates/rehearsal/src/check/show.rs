@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_cluster::control::TickEvents;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Cue, MAX_PERFORMERS, Time};
 use quayside_world::{BodyId, PlayerRole, TICKS_PER_SECOND, Tick};
 

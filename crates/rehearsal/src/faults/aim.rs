@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::NodeId;
+use quayside_cluster::protocol::address::NodeId;
 use quayside_server::Config;
 use quayside_server::config::teams;
 

@@ -13,7 +13,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use quayside_cluster::address::MachineId;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_server::misuse;
 use quayside_server::recorder::wall_time;
 use quayside_wire::Time;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::address::{MachineId, NodeId};
+use quayside_cluster::protocol::address::{MachineId, NodeId};
 use quayside_server::misuse;
 use quayside_server::recorder::wall_time;
 use quayside_wire::Time;

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use quayside_cluster::Address;
-use quayside_cluster::address::MachineId;
+use quayside_cluster::protocol::address::MachineId;
 use quayside_server::config::{Ports, Post, Size, teams};
 use quayside_server::{Config, keys, misuse};
 use serde::{Deserialize, Serialize};

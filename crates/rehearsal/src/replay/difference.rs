@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use quayside_cluster::archive::FullCheckpoint;
+use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_world::{Body, BodyId, Tick, World};
 
 /// How an archived checkpoint differs from the replay of its tick.

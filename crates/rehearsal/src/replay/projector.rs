@@ -1,6 +1,6 @@
 //! Shows any tick of a history, by stepping on from where it is or from the nearest checkpoint.
 
-use quayside_cluster::control::LotId;
+use quayside_cluster::protocol::ids::LotId;
 use quayside_server::archive::{Entry, History, Stretch};
 use quayside_world::{Body, BodyId, Digest, Tick, Touch, World};
 use rustc_hash::FxHashMap;

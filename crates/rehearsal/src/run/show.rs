@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use quayside_cluster::Address;
-use quayside_cluster::address::DirectorId;
-use quayside_cluster::finality::CHECKPOINT_EVERY;
+use quayside_cluster::protocol::address::DirectorId;
+use quayside_cluster::protocol::finality::CHECKPOINT_EVERY;
 use quayside_server::Operator;
 use quayside_server::api::ApiClient;
 use quayside_server::archive::History;

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use quayside_cluster::address::NodeId;
+use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::{Address, Event};
 use quayside_server::recorder::{Reader, Recorded};
 use quayside_wire::Time;

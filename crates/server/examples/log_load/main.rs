@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use anyhow::{Context, bail};
-use quayside_cluster::address::{DirectorId, GateId, Group, NodeId, ShardId};
+use quayside_cluster::protocol::address::{DirectorId, GateId, Group, NodeId, ShardId};
 use quayside_cluster::{Address, Event};
 use quayside_server::config::{Ports, Size};
 use quayside_server::launcher::{Home, Launcher, Signal};

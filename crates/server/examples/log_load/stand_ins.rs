@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use quayside_cluster::address::{ArchiveId, Group, NodeId, ReplicaId, ShardId};
-use quayside_cluster::control::{Assignment, AssignmentId, LotAssignment, Plan, Proposal};
 use quayside_cluster::control_client::ControlClient;
-use quayside_cluster::finality::Checkpoint;
-use quayside_cluster::message::{
-    JoinRequest, LogIndex, PullInputs, SessionKey, SessionRequest, Submit, Submitted, TellOpened, Whose,
+use quayside_cluster::protocol::address::{ArchiveId, Group, NodeId, ReplicaId, ShardId};
+use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
+use quayside_cluster::protocol::control::{Plan, Proposal};
+use quayside_cluster::protocol::finality::Checkpoint;
+use quayside_cluster::protocol::ids::{AssignmentId, SessionKey};
+use quayside_cluster::protocol::message::{
+    JoinRequest, LogIndex, PullInputs, SessionRequest, Submit, Submitted, TellOpened, Whose,
 };
 use quayside_cluster::{Address, Layout, Message, Outbox};
 use quayside_server::{Shell, keys};

@@ -1,6 +1,7 @@
 //! Cues and set lists, as operators write and read them. `docs/cues.md` describes the set list's file.
 
-use quayside_cluster::cues::{CueSheet, Item, ItemCue, SetList, SetStatus};
+use quayside_cluster::protocol::cue_sheet::CueSheet;
+use quayside_cluster::protocol::set_list::{Item, ItemCue, SetList, SetStatus};
 use quayside_wire::CueDraft;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use quayside_cluster::calls::{Call, CallError, CallId, CallReply, Caller, Reply};
+use quayside_cluster::protocol::calls::{Call, CallError, CallId, CallReply, Caller, Reply};
 
 /// Fewer than the server answers at once, so that a silent log does not hold up `/healthz`.
 const MOST_WAITING: usize = 40;

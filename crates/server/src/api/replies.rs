@@ -1,6 +1,6 @@
 //! The JSON that the API answers with. Players' numbers are strings, as they may not fit a double.
 
-use quayside_cluster::calls::{self, CallError, CallRecord, Found};
+use quayside_cluster::protocol::calls::{self, CallError, CallRecord, Found};
 use serde::{Deserialize, Serialize};
 
 use super::cues::Programme;

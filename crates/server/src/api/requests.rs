@@ -2,8 +2,8 @@
 
 use std::fmt::Display;
 
-use quayside_cluster::calls::{self, Action, Query, Search, TokenHash};
-use quayside_cluster::cues::SetCommand;
+use quayside_cluster::protocol::calls::{self, Action, Query, Search, TokenHash};
+use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_wire::{Area, PlayerId, TicketKey};
 use quayside_world::{BodyId, Bounds, Venue};
 use serde::Deserialize;

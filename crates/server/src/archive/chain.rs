@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::archive::{FullCheckpoint, Head, IdleSpan, Link, Replayer, SEGMENT_TICKS};
-use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::archive::Replayer;
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
 use quayside_world::{RULES_VERSION, Tick};
 
 use super::stored::{Damaged, Header, Kind, Opening, StoredFile};

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use quayside_cluster::archive::FullCheckpoint;
+use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_world::Tick;
 
 use super::format::{decode_full_checkpoint, encode_full_checkpoint};

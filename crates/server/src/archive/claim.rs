@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use quayside_cluster::lineage::{ClusterId, Lineage, WorldId};
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage, WorldId};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 

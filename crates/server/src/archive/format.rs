@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use quayside_cluster::archive::{FullCheckpoint, TickLog};
-use quayside_cluster::control::TickEvents;
-use quayside_cluster::packed::Packed;
+use quayside_cluster::archive::TickLog;
+use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::packed::Packed;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::{BodyId, Input, InputNumber, Intent};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

@@ -9,7 +9,8 @@ use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
-use quayside_cluster::archive::{FullCheckpoint, SEGMENT_TICKS};
+use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::history::SEGMENT_TICKS;
 use quayside_world::Tick;
 use tokio::runtime::Runtime;
 

@@ -20,9 +20,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use quayside_cluster::Worker;
-use quayside_cluster::address::ArchiveId;
-use quayside_cluster::archive::{Archive, Done, FullCheckpoint, Job, Shipping, Upload};
-use quayside_cluster::finality::Checkpoint;
+use quayside_cluster::archive::{Archive, Done, Job, Shipping, Upload};
+use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 
 use crate::files::Files;
 use crate::process::Priority;

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 use std::io::Read;
 
-use quayside_cluster::archive::{FullCheckpoint, Head, IdleSpan, Link, SEGMENT_TICKS};
-use quayside_cluster::calls::{CallRecord, TokenHash};
-use quayside_cluster::control::Assignment;
 use quayside_cluster::cues::Programme;
-use quayside_cluster::lineage::{Lineage, WorldId};
+use quayside_cluster::protocol::assignment::Assignment;
+use quayside_cluster::protocol::calls::{CallRecord, TokenHash};
+use quayside_cluster::protocol::finality::FullCheckpoint;
+use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
+use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_wire::{PlayerId, Profile, Schedule, TicketKey};
 use quayside_world::{BodyId, RULES_VERSION, Tick};
 use serde::de::DeserializeOwned;

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use futures_util::future::join3;
-use quayside_cluster::archive::{Head, SEGMENT_TICKS, Upload};
-use quayside_cluster::lineage::Lineage;
+use quayside_cluster::archive::Upload;
+use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::Tick;
 
 use super::history::whose;

@@ -8,7 +8,7 @@ use std::fs;
 use std::num::{NonZeroU8, NonZeroU16};
 use std::path::{Path, PathBuf};
 
-use quayside_cluster::address::{Group, MachineId};
+use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_cluster::{Address, Layout};
 use quayside_world::Venue;
 use serde::{Deserialize, Serialize};

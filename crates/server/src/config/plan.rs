@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use quayside_cluster::address::{GateId, MachineId, NodeId};
+use quayside_cluster::protocol::address::{GateId, MachineId, NodeId};
 use quayside_cluster::{Address, Layout};
 
 use super::{Config, Post, teams};

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::sync::mpsc;
 
 use anyhow::Context;
-use quayside_cluster::address::GateId;
 use quayside_cluster::gate::{Backend, Frontend, Identity, Out};
+use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::{Outbox, Part};
 use quayside_transport::{Hub, MAX_DATAGRAM_BYTES, MAX_WEBSOCKET_BYTES, Page, Pages, Port};
 

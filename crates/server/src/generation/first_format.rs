@@ -5,11 +5,12 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Context;
-use quayside_cluster::address::Group;
-use quayside_cluster::archive::{FullCheckpoint, SEGMENT_TICKS};
-use quayside_cluster::control::{Handoff, Join, LotId, TickEvents};
-use quayside_cluster::finality::Checkpoint;
 use quayside_cluster::log::Remains;
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::tick_events::{Handoff, Join, TickEvents};
 use quayside_wire::PlayerId;
 use quayside_world::{
     Block, Body, BodyId, Bounds, Digest, Input, InputNumber, Intent, Place, Tick, Venue, Zone,
@@ -335,9 +336,10 @@ fn word(bytes: &[u8], at: usize) -> u32 {
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::archive::{Link, Replayer};
-    use quayside_cluster::lineage::WorldId;
+    use quayside_cluster::archive::Replayer;
     use quayside_cluster::log::Residents;
+    use quayside_cluster::protocol::history::Link;
+    use quayside_cluster::protocol::lineage::WorldId;
     use quayside_world::{PlayerRole, units};
 
     use super::*;

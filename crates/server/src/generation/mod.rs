@@ -11,9 +11,10 @@ mod upgrade;
 use std::path::Path;
 
 use quayside_cluster::Address;
-use quayside_cluster::archive::{HISTORY_CHECKPOINT_EVERY, Link, Replayer};
-use quayside_cluster::lineage::{Lineage, StartId};
+use quayside_cluster::archive::Replayer;
 use quayside_cluster::log::{Disk, Genesis, Residents};
+use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Link};
+use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_world::{Body, Intent, Tick};
 
 pub use self::prune::{Pruned, prune};

@@ -1,7 +1,7 @@
 //! Deletes the oldest history. It first stores an opening that says all that the deleted part did, so a prune that is
 //! cut short leaves a whole history, and the next one clears away the rest.
 
-use quayside_cluster::archive::Link;
+use quayside_cluster::protocol::history::Link;
 use quayside_wire::Time;
 use quayside_world::Tick;
 

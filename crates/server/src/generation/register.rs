@@ -1,8 +1,9 @@
 //! What the tick events of a history add up to, apart from the bodies. No checkpoint holds this.
 
-use quayside_cluster::calls::Action;
-use quayside_cluster::control::{Assignment, TickEvents};
 use quayside_cluster::log::Residents;
+use quayside_cluster::protocol::assignment::Assignment;
+use quayside_cluster::protocol::calls::Action;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::Schedule;
 
 use crate::archive::Stretch;

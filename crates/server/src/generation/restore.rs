@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use quayside_cluster::lineage::Lineage;
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
 use super::register::Register;

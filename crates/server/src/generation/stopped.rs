@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use quayside_cluster::address::Group;
-use quayside_cluster::archive::{FullCheckpoint, Link, Replayer, SEGMENT_TICKS};
-use quayside_cluster::control::TickEvents;
-use quayside_cluster::finality::Checkpoint;
-use quayside_cluster::lineage::{Lineage, WorldId};
-use quayside_cluster::log::{Disk, Entry, LogSnapshot, Remains};
+use quayside_cluster::archive::Replayer;
+use quayside_cluster::log::{Disk, Remains};
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
+use quayside_cluster::protocol::lineage::{Lineage, WorldId};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout};
 use quayside_world::{Input, RULES_VERSION, Tick};
 

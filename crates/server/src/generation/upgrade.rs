@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::address::{Group, ReplicaId, ShardId};
-use quayside_cluster::lineage::Lineage;
+use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::Tick;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use quayside_cluster::log::{Disk, DurableState, Entry, LogSnapshot, Write};
+use quayside_cluster::log::{Disk, DurableState, Write};
+use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustix::fs::{StatVfs, fstatvfs};

@@ -10,8 +10,8 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Context;
-use quayside_cluster::address::{Group, ReplicaId};
 use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, MOST_UNKEPT_TICKS, Replica, Settings};
+use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 
-use quayside_cluster::address::Group;
-use quayside_cluster::lineage::{ClusterId, Lineage, LineageMismatch};
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage, LineageMismatch};
 use quayside_cluster::{Address, Layout};
 use serde::{Deserialize, Serialize};
 

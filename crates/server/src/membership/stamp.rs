@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
-use quayside_cluster::lineage::Lineage;
+use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::RULES_VERSION;
 use serde::{Deserialize, Serialize};
 

@@ -1,5 +1,5 @@
-use quayside_cluster::address::ReplicaId;
-use quayside_cluster::lineage::{Start, StartId};
+use quayside_cluster::protocol::address::ReplicaId;
+use quayside_cluster::protocol::lineage::{Start, StartId};
 
 use super::*;
 use crate::files::Files;

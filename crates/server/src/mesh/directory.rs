@@ -138,7 +138,7 @@ fn settle_doubts(file: &Path, doubted: &Receiver<Address>, known: &Shared, resol
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-    use quayside_cluster::address::NodeId;
+    use quayside_cluster::protocol::address::NodeId;
 
     use super::*;
     use crate::config::{Ports, Size};

@@ -3,8 +3,8 @@
 
 use std::hash::BuildHasher;
 
-use quayside_cluster::lineage::{Lineage, LineageMismatch};
-use quayside_cluster::message::MessageTag;
+use quayside_cluster::protocol::lineage::{Lineage, LineageMismatch};
+use quayside_cluster::protocol::message::MessageTag;
 use quayside_cluster::{Address, Layout, Message};
 use quayside_world::RULES_VERSION;
 use serde::de::DeserializeOwned;

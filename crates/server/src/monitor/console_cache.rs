@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_cluster::control::{ClusterState, LotId};
-use quayside_cluster::message::{CheckpointPart, Survey};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};

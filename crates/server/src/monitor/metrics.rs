@@ -8,7 +8,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Registry, Unit};
 use quayside_cluster::Event;
-use quayside_cluster::control::ClusterState;
+use quayside_cluster::protocol::control::ClusterState;
 use quayside_wire::FINAL_WITHIN;
 
 use super::Status;

@@ -16,9 +16,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
 use mio::Waker;
-use quayside_cluster::message::WallOffset;
 use quayside_cluster::permissions::Denial;
-use quayside_cluster::{Address, Event, Message, calls};
+use quayside_cluster::protocol::calls;
+use quayside_cluster::protocol::message::WallOffset;
+use quayside_cluster::{Address, Event, Message};
 use quayside_wire::Time;
 
 pub(crate) use self::ask::Outgoing;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use quayside_cluster::address::Group;
+use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Message};
 
 /// Longer than any election, and than the second between two questions about the time.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use quayside_cluster::Event;
-use quayside_cluster::control::LotId;
-use quayside_cluster::message::WallOffset;
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::WallOffset;
 use quayside_wire::Time;
 use quayside_world::Tick;
 use rustix::time::{ClockId, clock_gettime};
@@ -163,9 +163,9 @@ impl Vitals {
 
 #[cfg(test)]
 mod tests {
-    use quayside_cluster::control::ClusterState;
-    use quayside_cluster::finality::Checkpoint;
-    use quayside_cluster::message::ControlUpdate;
+    use quayside_cluster::protocol::control::ClusterState;
+    use quayside_cluster::protocol::finality::Checkpoint;
+    use quayside_cluster::protocol::message::ControlUpdate;
     use quayside_wire::Schedule;
     use quayside_world::Venue;
 

@@ -4,10 +4,10 @@ use std::io;
 use std::path::Path;
 
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
-use quayside_cluster::archive::FullCheckpoint;
-use quayside_cluster::control::LotId;
-use quayside_cluster::finality::Checkpoint;
-use quayside_cluster::log::{Disk, DurableState, Entry, HardState, LogSnapshot, MemoryDisk, Write};
+use quayside_cluster::log::{Disk, DurableState, HardState, MemoryDisk, Write};
+use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
+use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
+use quayside_cluster::protocol::ids::LotId;
 use quayside_server::archive::{Checkpoints, FolderStore};
 use quayside_server::files::Files;
 use quayside_server::log::EngineDisk;

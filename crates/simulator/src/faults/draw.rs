@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use quayside_cluster::address::{ArchiveId, DirectorId, Group, NodeId, ShardId};
+use quayside_cluster::protocol::address::{ArchiveId, DirectorId, Group, NodeId, ShardId};
 use quayside_cluster::{Address, Layout};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayside_cluster::calls::{Action, Call, CallId, CallRecord, CallReply, Reply, Request};
-use quayside_cluster::control::TickEvents;
+use quayside_cluster::protocol::calls::{Action, Call, CallId, CallRecord, CallReply, Reply, Request};
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{CueDown, Down, Finding, PlayerId, envelopes};
 use quayside_world::BodyId;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_client::Event as Told;
-use quayside_cluster::control::TickEvents;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, PlayerId};
 use quayside_world::{BodyId, PlayerRole, Tick};
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::address::GateId;
-use quayside_cluster::control::TickEvents;
+use quayside_cluster::protocol::address::GateId;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{FINAL_WITHIN, Schedule, Time};
 use quayside_world::Tick;
 

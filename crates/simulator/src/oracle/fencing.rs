@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_cluster::control::{Assignment, LotId};
-use quayside_cluster::delta::{Bodies, Codec, Decoder};
-use quayside_cluster::message::Lane;
+use quayside_cluster::protocol::assignment::Assignment;
+use quayside_cluster::protocol::delta::{Bodies, Codec, Decoder};
+use quayside_cluster::protocol::ids::LotId;
+use quayside_cluster::protocol::message::Lane;
 use quayside_cluster::{Address, Message};
 use quayside_wire::{PlayerId, Record, View};
 use quayside_world::Tick;

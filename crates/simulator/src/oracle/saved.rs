@@ -4,7 +4,7 @@
 //! A power cut at just the right moment would show the same, and only one show in a hundred has such luck.
 
 use quayside_cluster::log::MemoryDisk;
-use quayside_cluster::message::LogIndex;
+use quayside_cluster::protocol::message::LogIndex;
 use quayside_world::{BodyId, InputNumber};
 
 use super::{Breach, promise};

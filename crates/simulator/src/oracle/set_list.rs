@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quayside_cluster::calls::Action;
-use quayside_cluster::control::TickEvents;
-use quayside_cluster::cues::SetCommand;
+use quayside_cluster::protocol::calls::Action;
+use quayside_cluster::protocol::set_list::SetCommand;
+use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_world::Tick;
 
 use super::promise;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_cluster::address::{DirectorId, GateId, Group, NodeId};
-use quayside_cluster::calls::{Action, Call};
+use quayside_cluster::protocol::address::{DirectorId, GateId, Group, NodeId};
+use quayside_cluster::protocol::calls::{Action, Call};
 use quayside_cluster::{Address, Event, Message};
 use quayside_world::{Bounds, Input, Intent, Place, Stance};
 use rand::RngExt;

@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quayside_cluster::address::{DirectorId, Group};
-use quayside_cluster::calls::{Action, Call, CallId, CallReply, Caller, Request, TokenHash};
+use quayside_cluster::protocol::address::{DirectorId, Group};
+use quayside_cluster::protocol::calls::{Action, Call, CallId, CallReply, Caller, Request, TokenHash};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{Area, PlayerId};
 use rand::RngExt;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use quayside_cluster::address::{GateId, Group, ShardId};
-use quayside_cluster::calls::{Action, Call};
-use quayside_cluster::finality::Announcement;
-use quayside_cluster::message::{AskTime, Epoch, Inquiry, Setting, Submit, Submitted};
+use quayside_cluster::protocol::address::{GateId, Group, ShardId};
+use quayside_cluster::protocol::calls::{Action, Call};
+use quayside_cluster::protocol::finality::Announcement;
+use quayside_cluster::protocol::ids::Epoch;
+use quayside_cluster::protocol::message::{AskTime, Inquiry, Setting, Submit, Submitted};
 use quayside_cluster::{Address, Message};
 use quayside_world::{BodyId, Input, InputNumber, Intent, Place, Tick, Venue};
 

@@ -10,7 +10,8 @@ use crate::gate::cues::CueCursor;
 use crate::gate::egress::{BandwidthBudget, Friends, ShownBodies, Viewer};
 use crate::gate::ingress::{LastHeard, RecentAnswers};
 use crate::gate::sessions::{Duty, Matchmaker};
-use crate::message::{Admitted, Epoch, SessionKey};
+use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::message::Admitted;
 use crate::token_bucket::TokenBucket;
 
 /// So that no backlog of answers is too large ever to be sent.

@@ -4,7 +4,7 @@ use quayside_wire::{Close, Down, Reason, Seat, Time, TurnedAway};
 use quayside_world::BodyId;
 
 use super::Outlet;
-use crate::message::Epoch;
+use crate::protocol::ids::Epoch;
 
 /// One attempt to get into one seat.
 #[derive(Clone, Copy, Debug)]

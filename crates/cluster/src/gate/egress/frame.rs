@@ -9,9 +9,9 @@ use quayside_wire::{
 use quayside_world::{BodyId, Tick};
 
 use super::overload::Pace;
-use crate::delta::Notes;
 use crate::gate::connections::{Outgoing, Player};
 use crate::gate::view::{CELLS_PER_FRAME, CoarseGrid, Neighbours, SpatialIndex};
+use crate::protocol::delta::Notes;
 
 /// Room for the few answers that usually go with a frame.
 const ANSWER_BYTES: usize = 32;

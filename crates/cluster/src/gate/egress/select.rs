@@ -7,9 +7,9 @@ use quayside_world::{BodyId, Tick};
 
 use super::frame::FrameBuilder;
 use super::overload::Pace;
-use crate::delta::Notes;
 use crate::gate::connections::Player;
 use crate::gate::view::{Edge, FinalView, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
+use crate::protocol::delta::Notes;
 use crate::timeouts::FINAL_SENT_BY;
 
 /// The far tier's reach is measured once in each turn of it, so it takes in a few more than it must.

@@ -3,10 +3,10 @@
 use quayside_wire::Time;
 
 use crate::Layout;
-use crate::address::Group;
 use crate::gate::Out;
 use crate::gate::connections::Players;
-use crate::message::Heard;
+use crate::protocol::address::Group;
+use crate::protocol::message::Heard;
 use crate::timeouts::REPORT_HEARD_EVERY;
 
 /// Each packet is reported this many times, as a report may be lost.

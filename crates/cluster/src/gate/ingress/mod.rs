@@ -18,9 +18,9 @@ use super::Out;
 use super::connections::{Connections, Player, Players, SeatEntry, Slot};
 use super::sessions::Retired;
 use crate::Layout;
-use crate::address::{ReplicaId, ShardId};
-use crate::event::Verdicts;
-use crate::message::Submitted;
+use crate::protocol::address::{ReplicaId, ShardId};
+use crate::protocol::event::Verdicts;
+use crate::protocol::message::Submitted;
 
 /// A packet costs far more than its bytes, so an answer waits for the player's next frame if that is due
 /// within this long of the input's arrival. The guard is 50 ms.

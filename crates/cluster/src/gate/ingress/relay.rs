@@ -8,9 +8,9 @@ use quayside_world::{BodyId, InputNumber};
 use rustc_hash::FxHashMap;
 
 use super::backpressure::Backpressure;
-use crate::address::{Group, ReplicaId, ShardId};
 use crate::gate::Out;
-use crate::message::{Submit, Submitted};
+use crate::protocol::address::{Group, ReplicaId, ShardId};
+use crate::protocol::message::{Submit, Submitted};
 use crate::timeouts::BACKLOGGED_RESEND_AFTER;
 use crate::{Address, Layout};
 

@@ -7,10 +7,10 @@ use quayside_wire::{Down, MAX_FRIENDS, MAX_LOOKUPS, Person, PlayerId, Time, WhoD
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use crate::address::{Group, ReplicaId};
 use crate::gate::Out;
 use crate::gate::connections::{Outgoing, Player, Players};
-use crate::message::{AskPeople, People};
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::message::{AskPeople, People};
 use crate::{Address, Layout};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);

@@ -8,12 +8,13 @@ use quayside_wire::{Down, Finding, KEPT_TICKS, Time};
 use quayside_world::{BodyId, Tick};
 
 use crate::Address;
-use crate::address::NodeId;
-use crate::control::{Assignment, LotId};
 use crate::gate::Out;
 use crate::gate::connections::{Connections, Outgoing, Player};
 use crate::gate::context::Context;
-use crate::message::{ExactQuery, ExactReply};
+use crate::protocol::address::NodeId;
+use crate::protocol::assignment::Assignment;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{ExactQuery, ExactReply};
 
 const BATCH_EVERY: Duration = Duration::from_millis(25);
 /// Counted in batches. The owners are asked first, and then their understudies and forerunners too.

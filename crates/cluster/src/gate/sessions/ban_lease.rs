@@ -12,9 +12,9 @@ use std::sync::Arc;
 use quayside_wire::Time;
 
 use crate::Layout;
-use crate::address::{Group, ReplicaId};
-use crate::calls::{LogPosition, PullSanctions, Sanctions};
 use crate::gate::Out;
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::calls::{LogPosition, PullSanctions, Sanctions};
 use crate::timeouts::{BAN_LEASE, RENEW_BAN_LEASE_EVERY};
 
 /// The backend's half of the ban list: it fetches sanctions, and keeps the lease.

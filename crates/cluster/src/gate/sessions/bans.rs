@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use quayside_wire::PlayerId;
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
-use crate::calls::{Sanction, Sanctions};
-use crate::message::{Epoch, SessionEnd};
+use crate::protocol::calls::{Sanction, Sanctions};
+use crate::protocol::ids::Epoch;
+use crate::protocol::message::SessionEnd;
 
 const REMOVAL_KEPT_TICKS: u64 = 30 * TICKS_PER_SECOND;
 

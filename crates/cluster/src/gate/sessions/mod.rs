@@ -29,9 +29,10 @@ use super::connections::{Connections, Ending, Outlet, Player, SeatAttempt, SeatE
 use super::context::Context;
 use super::cues::CueCursor;
 use crate::Layout;
-use crate::address::GateId;
-use crate::calls::Sanctions;
-use crate::message::{Admitted, Relief, SessionEnd, SessionKey, SessionReply};
+use crate::protocol::address::GateId;
+use crate::protocol::calls::Sanctions;
+use crate::protocol::ids::SessionKey;
+use crate::protocol::message::{Admitted, Relief, SessionEnd, SessionReply};
 use crate::timeouts::SENT_BY;
 
 #[derive(Debug)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 use quayside_wire::{Down, Partner, PartnerState, Time};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
-use crate::address::GateId;
 use crate::gate::peers::{PeerState, PeerTable};
+use crate::protocol::address::GateId;
 
 /// A name that the client has not confirmed is sent this often, this many rounds apart. A client that knows
 /// nothing of partners never confirms, and one that does asks again with each ping.

@@ -7,13 +7,14 @@ use std::time::Duration;
 use quayside_wire::{MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, Time};
 
 use super::fair_queue::FairQueue;
-use crate::address::{Group, ReplicaId};
 use crate::gate::Out;
 use crate::gate::connections::{ConnectionId, Connections, SeatAttempt};
 use crate::gate::context::Context;
 use crate::gate::lookups::Directory;
 use crate::gate::view::Snapshots;
-use crate::message::{JoinRequest, SessionKey, SessionRequest};
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::ids::SessionKey;
+use crate::protocol::message::{JoinRequest, SessionRequest};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Layout};
 

@@ -7,7 +7,7 @@ use quayside_wire::{Down, Time};
 
 use super::partnership::{Duty, Matchmaker};
 use crate::gate::connections::{Outgoing, Player, Players};
-use crate::message::{Movers, Relief};
+use crate::protocol::message::{Movers, Relief};
 
 /// Of its players, for each referral. There are five a second at most.
 const ONE_IN: usize = 40;

@@ -6,7 +6,7 @@ use quayside_wire::{Answer, Down, MAX_ANSWERS, PlayerId, Seat, Time};
 use quayside_world::{BodyId, InputNumber};
 
 use crate::gate::connections::{Outgoing, Outlet};
-use crate::message::Epoch;
+use crate::protocol::ids::Epoch;
 use crate::token_bucket::TokenBucket;
 
 /// In seconds since the session last asked, within its allowance.

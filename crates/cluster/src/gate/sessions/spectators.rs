@@ -5,11 +5,12 @@ use quayside_world::{InputNumber, PlayerRole};
 
 use super::bans::BanList;
 use super::partnership::Duty;
-use crate::control::ClusterState;
 use crate::gate::connections::{Connections, Player, SeatAttempt};
 use crate::gate::context::Context;
 use crate::gate::cues::CueCursor;
-use crate::message::{Admitted, Epoch, SessionEnd, SessionKey};
+use crate::protocol::control::ClusterState;
+use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::message::{Admitted, SessionEnd};
 
 /// Why one who is not banned may not come in, if they may not.
 pub fn refusal(

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use quayside_wire::{KEPT_TICKS, Time};
 use quayside_world::{Digest, Tick};
 
-use crate::control::LotId;
-use crate::finality::{Announcement, HORIZON};
+use crate::protocol::finality::{Announcement, HORIZON};
+use crate::protocol::ids::LotId;
 
 #[derive(Debug, Default)]
 pub struct Announcements {

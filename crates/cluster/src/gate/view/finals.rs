@@ -11,11 +11,12 @@ use super::announcements::{Announcements, forget_before};
 use super::merged::MergedScene;
 use super::pool::Pool;
 use crate::Address;
-use crate::control::{Assignment, LotAssignment, LotId};
-use crate::finality::Announcement;
 use crate::gate::Out;
-use crate::message::{Lane, ResendScene};
-use crate::packed::Packed;
+use crate::protocol::assignment::{Assignment, LotAssignment};
+use crate::protocol::finality::Announcement;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Lane, ResendScene};
+use crate::protocol::packed::Packed;
 
 /// A scene comes about when its announcement does. If it has not this long after, it is asked for.
 const ASK_AFTER: Duration = Duration::from_millis(15);

@@ -5,8 +5,8 @@ use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use super::index::SpatialIndex;
-use crate::delta::Notes;
-use crate::packed::Packed;
+use crate::protocol::delta::Notes;
+use crate::protocol::packed::Packed;
 
 /// A body is looked for within this of where it last was, and then by its id.
 const STRIDE: u32 = STEPS_PER_METRE / 3;

@@ -31,11 +31,13 @@ pub use self::provisional::{ProvisionalView, SHOWN_BY};
 pub use self::snapshots::{Snapshot, Snapshots};
 use super::Out;
 use crate::Address;
-use crate::address::NodeId;
-use crate::control::{Assignment, AssignmentId, ClusterState, LotAssignment, LotId};
-use crate::delta::{Codec, Decoder};
-use crate::finality::Announcement;
-use crate::message::{Lane, ResendScene, Scene, SubscribeScenes};
+use crate::protocol::address::NodeId;
+use crate::protocol::assignment::{Assignment, LotAssignment};
+use crate::protocol::control::ClusterState;
+use crate::protocol::delta::{Codec, Decoder};
+use crate::protocol::finality::Announcement;
+use crate::protocol::ids::{AssignmentId, LotId};
+use crate::protocol::message::{Lane, ResendScene, Scene, SubscribeScenes};
 use crate::timeouts::RENEW_SCENES_EVERY;
 
 /// A scene that stands alone is several times as large as the rest, so one has time to come before the next is asked for.

@@ -10,9 +10,9 @@ use quayside_world::{BodyId, Tick};
 use super::index::SpatialIndex;
 use super::merged::{MergedScene, Sieve};
 use super::pool::Pool;
-use crate::address::NodeId;
-use crate::control::{AssignmentId, LotId};
-use crate::packed::Packed;
+use crate::protocol::address::NodeId;
+use crate::protocol::ids::{AssignmentId, LotId};
+use crate::protocol::packed::Packed;
 
 /// A tick is shown once every lot has sent it, and at the latest this long after it starts. The players of a lot that is
 /// later still skip that tick.

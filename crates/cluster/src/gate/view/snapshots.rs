@@ -10,7 +10,7 @@ use super::coarse::CoarseGrid;
 use super::finals::{FinalView, MOST_FINALS_BEHIND};
 use super::pieces::PieceRing;
 use super::provisional::ProvisionalView;
-use crate::cues::CueSheet;
+use crate::protocol::cue_sheet::CueSheet;
 
 #[derive(Clone, Debug)]
 pub enum Snapshot {

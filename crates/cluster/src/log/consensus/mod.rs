@@ -11,9 +11,10 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use super::disk::Recall;
-use super::{Entry, Job, LogSnapshot, Settings, Write};
-use crate::address::{Group, ReplicaId};
-use crate::message::{AskOpened, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
+use super::{Job, Settings, Write};
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{AskOpened, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Event, Layout, Outbox};
 use leadership::{Callers, Election, HoldOff, LagMeter, LeaderTerm, RoundTrips};
 pub use safety::Store;

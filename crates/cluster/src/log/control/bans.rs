@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use quayside_wire::PlayerId;
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{CallRecord, Sanction, Sanctions};
+use crate::protocol::calls::{CallRecord, Sanction, Sanctions};
 
 /// So that the whole list fits one message to a gate, and a summary of the log stays small.
 const MOST_BANS: usize = 50_000;

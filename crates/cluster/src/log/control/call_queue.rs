@@ -3,8 +3,8 @@
 use quayside_wire::Time;
 
 use super::state::ControlState;
-use crate::calls::{Call, CallReply, Caller, Query, Request};
 use crate::log::Job;
+use crate::protocol::calls::{Call, CallReply, Caller, Query, Request};
 use crate::token_bucket::TokenBucket;
 use crate::{Address, Outbox};
 

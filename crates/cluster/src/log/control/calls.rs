@@ -5,7 +5,7 @@ use quayside_world::{BodyId, Ground, Lattice};
 
 use super::session_manager::bounds;
 use super::state::{ControlState, Departure};
-use crate::calls::{
+use crate::protocol::calls::{
     Action, Call, CallError, CallRecord, Caller, Found, Query, Reply, Request, Sanction, Search,
 };
 

@@ -4,7 +4,7 @@ use quayside_wire::Person;
 use quayside_world::BodyId;
 
 use super::state::ControlState;
-use crate::message::{AskPeople, People};
+use crate::protocol::message::{AskPeople, People};
 
 pub fn look_up(state: &ControlState, ask: AskPeople) -> People {
     let person = |body: BodyId| {

@@ -8,7 +8,8 @@ use quayside_wire::{Area, Profile, SessionId, TicketChecker, Time};
 use quayside_world::{Place, PlayerRole};
 
 use crate::Address;
-use crate::message::{JoinRequest, SessionKey};
+use crate::protocol::ids::SessionKey;
+use crate::protocol::message::JoinRequest;
 use crate::timeouts::JOIN_BELIEVED_FOR;
 
 const MOST_WAITING: usize = 1 << 16;

@@ -9,8 +9,10 @@ use super::call_queue::CallQueue;
 use super::pace::Due;
 use super::session_manager::SessionManager;
 use super::state::{ControlEntry, ControlState};
-use crate::control::{Handoff, Join, LotId, Proposal, TickEvents};
 use crate::log::{Job, Settings};
+use crate::protocol::control::Proposal;
+use crate::protocol::ids::LotId;
+use crate::protocol::tick_events::{Handoff, Join, TickEvents};
 use crate::{Address, Outbox};
 
 const MOST_PROPOSALS: usize = 64;

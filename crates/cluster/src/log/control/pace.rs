@@ -5,8 +5,8 @@ use std::time::Duration;
 use quayside_wire::{Schedule, Time};
 use quayside_world::Tick;
 
-use crate::address::ShardId;
-use crate::message::Progress;
+use crate::protocol::address::ShardId;
+use crate::protocol::message::Progress;
 
 /// From a tick's start to the seal of its events.
 pub const SEAL_EVENTS_AFTER: Duration = Duration::from_millis(100);

@@ -15,13 +15,12 @@ use super::presence::Presence;
 use super::seats::Seats;
 use super::sessions::is_id_available;
 use super::state::{ControlEntry, ControlState, Departure};
-use crate::address::Group;
-use crate::control::{Join, TickEvents};
-use crate::finality::HORIZON;
 use crate::log::Job;
-use crate::message::{
-    Epoch, Findings, Inquiry, JoinRequest, SessionEnd, SessionKey, SessionReply, SessionRequest,
-};
+use crate::protocol::address::Group;
+use crate::protocol::finality::HORIZON;
+use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::message::{Findings, Inquiry, JoinRequest, SessionEnd, SessionReply, SessionRequest};
+use crate::protocol::tick_events::{Join, TickEvents};
 use crate::{Address, Layout, Outbox};
 
 const MOST_WAITING: usize = 1 << 16;

@@ -7,7 +7,8 @@ use quayside_wire::{PlayerId, SessionId};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::message::{SessionEnd, SessionKey};
+use crate::protocol::ids::SessionKey;
+use crate::protocol::message::SessionEnd;
 use crate::timeouts::SESSIONS_KEPT_TICKS;
 
 /// For each player. One who begins more sessions than this in that time can confuse only themselves.

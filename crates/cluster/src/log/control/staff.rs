@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::calls::{CallError, CallId, CallRecord, Caller, OPERATOR, TokenHash};
+use crate::protocol::calls::{CallError, CallId, CallRecord, Caller, OPERATOR, TokenHash};
 
 const MOST_STEWARDS: usize = 1000;
 /// Over a minute of the most calls that stewards may make, which is longer than anyone repeats one.

@@ -11,14 +11,18 @@ use super::bans::Bans;
 use super::sessions::PastSessions;
 use super::staff::Staff;
 use crate::Address;
-use crate::address::DirectorId;
-use crate::calls::{Call, CallRecord};
-use crate::control::{Assignment, ClusterState, LotId, Plan, PlanId, Proposal, TickEvents};
 use crate::cues::CueBook;
-use crate::finality::Checkpoint;
-use crate::lineage::{Lineage, Start};
-use crate::log::{Entry, decode};
-use crate::message::{Admitted, Epoch, SessionEnd, SessionKey};
+use crate::log::decode;
+use crate::protocol::address::DirectorId;
+use crate::protocol::assignment::Assignment;
+use crate::protocol::calls::{Call, CallRecord};
+use crate::protocol::control::{ClusterState, Plan, Proposal};
+use crate::protocol::entry::Entry;
+use crate::protocol::finality::Checkpoint;
+use crate::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
+use crate::protocol::lineage::{Lineage, Start};
+use crate::protocol::message::{Admitted, SessionEnd};
+use crate::protocol::tick_events::TickEvents;
 
 /// Tickets may name any rectangle. Past this many, the least used starts its lattice again.
 const MOST_CURSORS: usize = 1024;

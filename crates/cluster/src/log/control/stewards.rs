@@ -5,10 +5,12 @@ use quayside_world::{BodyId, Bounds, Lattice, Place, RULES_VERSION, Tick, Venue,
 
 use super::call_queue::CallQueue;
 use super::state::{ControlEntry, ControlState};
-use crate::address::DirectorId;
-use crate::calls::{Action, Call, CallError, CallId, Caller, Query, Reply, Request, Search, TokenHash};
-use crate::control::{Join, LotId, TickEvents};
-use crate::message::SessionKey;
+use crate::protocol::address::DirectorId;
+use crate::protocol::calls::{
+    Action, Call, CallError, CallId, Caller, Query, Reply, Request, Search, TokenHash,
+};
+use crate::protocol::ids::{LotId, SessionKey};
+use crate::protocol::tick_events::{Join, TickEvents};
 use crate::{Address, Outbox};
 
 const TOKEN: TokenHash = TokenHash([7; 32]);

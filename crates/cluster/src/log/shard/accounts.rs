@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 
 use super::answer_window::{Age, AnswerWindow};
 use super::recent::Position;
-use crate::message::Epoch;
 use crate::prefetch::prefetch;
+use crate::protocol::ids::Epoch;
 
 /// How many inputs ahead an account is prefetched: about as many as are handled in one read of main memory.
 const AHEAD: usize = 12;

@@ -7,9 +7,11 @@ use quayside_world::{BodyId, Input, InputNumber, Tick};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Entry, decode};
-use crate::message::{Epoch, Inputs, LogIndex, PullInputs, Whose};
-use crate::packed::Packed;
+use crate::log::decode;
+use crate::protocol::entry::Entry;
+use crate::protocol::ids::Epoch;
+use crate::protocol::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::protocol::packed::Packed;
 
 /// An answer stops at the first tick that takes it past this many inputs.
 pub const MOST_INPUTS_IN_AN_ANSWER: usize = 1 << 16;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use quayside_world::{BodyId, InputNumber, Tick};
 
 use crate::Address;
-use crate::message::Submitted;
+use crate::protocol::message::Submitted;
 
 /// Beyond these, copies are dropped. Their gates send them again.
 const MOST_HELD: usize = 1 << 16;

@@ -12,7 +12,7 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use crate::Address;
-use crate::message::Submitted;
+use crate::protocol::message::Submitted;
 use crate::timeouts::{BACKLOGGED_AFTER, INTAKE_KEEPS_FOR, SEAL_WAITS_FOR};
 
 /// In each of a gate's two queues. Beyond these the oldest go.
@@ -161,8 +161,8 @@ mod tests {
     use quayside_world::{BodyId, Input, InputNumber, Intent};
 
     use super::*;
-    use crate::address::GateId;
-    use crate::message::Epoch;
+    use crate::protocol::address::GateId;
+    use crate::protocol::ids::Epoch;
 
     const FLOODER: Address = Address::Gate(GateId(0));
     const HONEST: Address = Address::Gate(GateId(1));

@@ -8,7 +8,7 @@ use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use super::accounts::Accounts;
-use crate::message::Heard;
+use crate::protocol::message::Heard;
 use crate::timeouts::{LAPSE_AFTER, LISTEN_FOR, SCAN_EVERY};
 
 const MISSED_AFTER: Duration = Duration::from_secs(60);

@@ -8,7 +8,7 @@ use crate::log::Job;
 use crate::log::consensus::Consensus;
 use crate::log::disk::Recall;
 use crate::log::waiting::WaitingPulls;
-use crate::message::{Inputs, PullInputs, Whose};
+use crate::protocol::message::{Inputs, PullInputs, Whose};
 use crate::{Address, Outbox};
 
 /// Messages leave only when a wake ends. So one wake answers with about this many inputs at most, which takes a

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use quayside_world::{Input, Tick};
 
-use crate::message::LogIndex;
+use crate::protocol::message::LogIndex;
 
 /// Kept in blocks, so that growing never copies the lot in the middle of a tick.
 const BLOCK: u64 = 1024;

@@ -13,8 +13,10 @@ use super::batch::{Batch, Gathering, MOST_INPUTS_IN_AN_ANSWER};
 use super::closed::ClosedBodies;
 use super::recent::Recent;
 use crate::log::bookmarks::Bookmarks;
-use crate::log::{Entry, LogSnapshot, decode, encode};
-use crate::message::{Epoch, Inputs, LogIndex, PullInputs, Whose};
+use crate::log::{decode, encode};
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::ids::Epoch;
+use crate::protocol::message::{Inputs, LogIndex, PullInputs, Whose};
 use crate::timeouts::ANSWERS_KEPT_TICKS;
 
 /// Inputs stay in memory this long at most, whoever may still need them.

@@ -12,7 +12,8 @@ use super::batch::Batch;
 use super::held::LateCopies;
 use super::state::ShardState;
 use crate::log::Job;
-use crate::message::{Answers, Epoch, Findings, Inquiry, Submitted};
+use crate::protocol::ids::Epoch;
+use crate::protocol::message::{Answers, Findings, Inquiry, Submitted};
 use crate::{Address, Outbox};
 
 /// A table that grew past this during a stall is shrunk again, so that it fits the processor's cache.

@@ -2,8 +2,8 @@
 
 use super::rig::{Fate, Rig};
 use super::{SHARD, for_each_seed, ms, seconds};
-use crate::address::Group;
 use crate::log::{Disk, MemoryDisk};
+use crate::protocol::address::Group;
 use crate::{Address, Part};
 
 /// Strikes a group's leader at a moment that depends on the seed, and sees another take over.

@@ -9,8 +9,8 @@ use super::rig::Rig;
 use super::witness::Player;
 use super::{SHARD, ms, seconds};
 use crate::Address;
-use crate::address::Group;
 use crate::log::Disk;
+use crate::protocol::address::Group;
 
 impl Rig {
     fn send_now(&mut self, body: BodyId, number: u32) {

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use quayside_world::{BodyId, Input, MemberHash, Tick};
 
-use crate::address::ShardId;
-use crate::control::{LotId, TickEvents};
-use crate::message::Inputs;
+use crate::protocol::address::ShardId;
+use crate::protocol::ids::LotId;
+use crate::protocol::message::Inputs;
+use crate::protocol::tick_events::TickEvents;
 
 #[derive(Debug, Default)]
 pub struct History {

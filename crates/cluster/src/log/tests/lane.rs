@@ -7,8 +7,8 @@ use quayside_world::{BodyId, Input, Tick};
 
 use super::history::History;
 use crate::Layout;
-use crate::address::ShardId;
-use crate::message::{Inputs, LogIndex, PullInputs, Whose};
+use crate::protocol::address::ShardId;
+use crate::protocol::message::{Inputs, LogIndex, PullInputs, Whose};
 
 #[derive(Debug, Default)]
 pub struct Lane {

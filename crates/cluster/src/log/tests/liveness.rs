@@ -9,8 +9,8 @@ use super::rig::Rig;
 use super::witness::Player;
 use super::{SHARD, ms, seconds};
 use crate::Address;
-use crate::address::{GateId, Group};
-use crate::message::{ControlUpdate, Heard, Submit};
+use crate::protocol::address::{GateId, Group};
+use crate::protocol::message::{ControlUpdate, Heard, Submit};
 
 fn running_player() -> (Rig, BodyId) {
     let mut rig = Rig::small(1);
@@ -82,7 +82,7 @@ fn a_late_copy_is_refused_only_once_no_copy_that_was_in_time_can_come() {
     let mut send = |number, objections: &[Option<Refusal>]| {
         let copy = rig.witness.make(body, InputNumber(number), tick);
         for (gate, &objection) in (0..).zip(objections) {
-            let inputs = vec![crate::message::Submitted { objection, ..copy }];
+            let inputs = vec![crate::protocol::message::Submitted { objection, ..copy }];
             rig.witness.tell_all(Address::Gate(GateId(gate)), SHARD, Submit { inputs }.into());
             rig.run_for(ms(20));
         }

@@ -4,9 +4,9 @@ use super::old_disks::show;
 use super::rig::{Fate, Rig};
 use super::{SHARD, for_each_seed, ms, seconds};
 use crate::Address;
-use crate::address::Group;
 use crate::log::{Disk, MemoryDisk};
-use crate::message::RaftKind;
+use crate::protocol::address::Group;
+use crate::protocol::message::RaftKind;
 
 impl Rig {
     /// Restarts these with empty disks, and returns the disks that they had.

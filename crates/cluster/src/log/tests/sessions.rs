@@ -11,9 +11,10 @@ use super::rig::Rig;
 use super::witness::{Player, issuer};
 use super::{SHARD, ms, seconds};
 use crate::Address;
-use crate::address::{GateId, Group};
 use crate::log::MemoryDisk;
-use crate::message::{Admitted, Epoch, Findings, JoinRequest, SessionEnd, SessionKey, SessionRequest};
+use crate::protocol::address::{GateId, Group};
+use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::message::{Admitted, Findings, JoinRequest, SessionEnd, SessionRequest};
 
 const PLAYER: PlayerId = PlayerId(0);
 

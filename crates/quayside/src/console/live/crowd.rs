@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_cluster::message::CheckpointPart;
+use quayside_cluster::protocol::message::CheckpointPart;
 use quayside_server::Operator;
 
 use super::Pace;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quayside_cluster::Address;
-use quayside_cluster::control::ClusterState;
+use quayside_cluster::protocol::control::ClusterState;
 use quayside_server::monitor::{Status, StatusReport};
 use quayside_server::{Config, Operator};
 use quayside_wire::Time;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_cluster::calls::{Action, CallId, CallRecord};
+use quayside_cluster::protocol::calls::{Action, CallId, CallRecord};
 use quayside_wire::PlayerId;
 use quayside_world::{BodyId, Tick};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_cluster::Event;
-use quayside_cluster::event::Hindrance;
+use quayside_cluster::protocol::event::Hindrance;
 use quayside_server::recorder::Recorded;
 use quayside_wire::Schedule;
 use quayside_world::Tick;

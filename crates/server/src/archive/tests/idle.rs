@@ -1,7 +1,9 @@
 //! An empty venue stores almost nothing, and its history is whole all the same.
 
-use quayside_cluster::archive::{HISTORY_CHECKPOINT_EVERY, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE};
-use quayside_cluster::control::Join;
+use quayside_cluster::protocol::history::{
+    HISTORY_CHECKPOINT_EVERY, STORED_AFTER_ACTIVITY, STORED_WHILE_IDLE,
+};
+use quayside_cluster::protocol::tick_events::Join;
 use quayside_wire::{Schedule, Time};
 use quayside_world::{Digest, Events, MemberHash, PlayerRole, World};
 

@@ -10,10 +10,10 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::transfer::LeaderTerm;
-use crate::address::ReplicaId;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
-use crate::message::Fitness;
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::Fitness;
 use crate::timeouts::{FIRST_CAMPAIGNS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
 use crate::{Address, Event, Outbox};
 

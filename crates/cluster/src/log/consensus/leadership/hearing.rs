@@ -6,10 +6,12 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::Address;
-use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
 use crate::log::consensus::safety::RaftRole;
-use crate::message::{Fitness, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{
+    Fitness, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
+};
 
 /// A follower whose one write has taken this long takes no more entries.
 const WRITE_HUNG_AFTER: Duration = Duration::from_secs(5);

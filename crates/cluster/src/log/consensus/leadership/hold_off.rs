@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::ReplicaId;
-use crate::message::PeerEnvelope;
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::PeerEnvelope;
 
 /// Long enough for a round trip between two healthy followers, and for the candidate's sync.
 const HOLD_OFF: Duration = Duration::from_millis(20);

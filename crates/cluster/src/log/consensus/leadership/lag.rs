@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::event::Hindrance;
+use crate::protocol::event::Hindrance;
 use crate::stall::Trouble;
 use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
+use crate::protocol::address::ReplicaId;
 use crate::timeouts::QUORUM_PATIENCE;
 
 /// Nothing can be proposed during a transfer, so it is soon given up.

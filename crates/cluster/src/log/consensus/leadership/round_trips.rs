@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::ReplicaId;
-use crate::message::{Echo, Timestamps};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{Echo, Timestamps};
 use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 
 /// The usual age of the last message that a leader has had from a follower, which answers each heartbeat. If it is

@@ -6,8 +6,8 @@ use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 
 use super::election::SLOW_LAG;
-use crate::address::ReplicaId;
 use crate::log::consensus::Consensus;
+use crate::protocol::address::ReplicaId;
 use crate::timeouts::{LEASE, QUORUM_PATIENCE};
 
 /// The lead goes back to the group's preferred leader once that has been healthy for this long. That spreads the

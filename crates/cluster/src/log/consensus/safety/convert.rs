@@ -2,9 +2,9 @@
 
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 
-use crate::address::ReplicaId;
-use crate::log::{Entry, LogSnapshot};
-use crate::message::{RaftKind, RaftMessage};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{RaftKind, RaftMessage};
 
 /// In the order of [`RaftKind`].
 const KINDS: [(RaftKind, MessageType); 10] = [

@@ -10,8 +10,8 @@
 use raft::eraftpb::{self, MessageType};
 
 use super::{RaftNode, RaftRole, convert};
-use crate::address::ReplicaId;
-use crate::message::{LogEnd, PeerEnvelope, PeerMessage};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{LogEnd, PeerEnvelope, PeerMessage};
 
 /// What each replica has last acknowledged, and in which term. Our own entry is what we last told the others.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

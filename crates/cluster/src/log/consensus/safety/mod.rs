@@ -19,9 +19,10 @@ use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
 
 use super::ToApply;
-use crate::address::ReplicaId;
-use crate::log::{Entry, HardState, Job, LogSnapshot, Settings, Write};
-use crate::message::{
+use crate::log::{HardState, Job, Settings, Write};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{
     Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, RecoveryReport, Timestamps,
 };
 use crate::{Event, Outbox};

@@ -5,8 +5,8 @@
 //! *I follow no earlier term*: so it hears nothing of Raft until witnesses have told it their terms. *I hold this
 //! entry*: so it neither votes nor campaigns until its log is as good as the best of theirs.
 
-use crate::address::ReplicaId;
-use crate::message::{Incarnation, LogEnd, RecoveryReport};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
 
 /// One replica's way from suspect to trusted, and the crash vector by which it tells incarnations apart.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

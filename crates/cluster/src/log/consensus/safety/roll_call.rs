@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use crate::address::{Group, ReplicaId};
 use crate::log::{Job, Settings};
-use crate::message::{AskOpened, TellOpened};
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::message::{AskOpened, TellOpened};
 use crate::{Address, Layout, Outbox};
 
 const ASK_EVERY: Duration = Duration::from_millis(20);

@@ -6,8 +6,8 @@
 use raft::{GetEntriesContext, INVALID_ID};
 
 use super::{MESSAGE_BYTES, Phase, RaftNode, convert};
-use crate::address::ReplicaId;
-use crate::message::{NewState, PeerMessage};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{NewState, PeerMessage};
 
 /// A donor that leaves so many requests in a row unanswered is passed over.
 const REQUESTS_TO_ONE_DONOR: usize = 5;

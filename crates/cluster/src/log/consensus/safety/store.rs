@@ -8,7 +8,8 @@ use raft::eraftpb::{self, ConfState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::convert;
-use crate::log::{Disk, DurableState, Entry, HardState, LogSnapshot, Settings, check_entry, disk};
+use crate::log::{Disk, DurableState, HardState, Settings, check_entry, disk};
+use crate::protocol::entry::{Entry, LogSnapshot};
 
 /// About two seconds of a shard's entries, so that a follower that stalls briefly needs no read from the disk.
 const CACHED_ENTRIES: usize = 256;

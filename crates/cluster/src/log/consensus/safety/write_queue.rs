@@ -5,9 +5,10 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::Outbox;
-use crate::address::ReplicaId;
-use crate::log::{Entry, HardState, Job, LogSnapshot, Write};
-use crate::message::{Incarnation, PeerEnvelope};
+use crate::log::{HardState, Job, Write};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{Incarnation, PeerEnvelope};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 

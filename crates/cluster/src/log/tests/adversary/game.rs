@@ -6,12 +6,13 @@ use fastrand::Rng;
 use quayside_wire::Time;
 use quayside_world::{Tick, Venue};
 
-use crate::address::ReplicaId;
 use crate::log::consensus::{Consensus, Store, ToApply};
 use crate::log::shard::Batch;
 use crate::log::tests::{SHARD, ms, witness};
-use crate::log::{Disk, Done, Entry, Job, LogSnapshot, MemoryDisk, Replica, Settings, encode};
-use crate::message::{AskOpened, Incarnation, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
+use crate::log::{Disk, Done, Job, MemoryDisk, Replica, Settings, encode};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::message::{AskOpened, Incarnation, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
 use crate::{Address, Layout, Message, Outbox, Worker};
 
 /// Whatever can take a step.

@@ -10,9 +10,9 @@ use stateright::{Model, Property};
 use super::node::{Body, Disk, Flaw, Log, Node, Role};
 use super::rules::Rules;
 use super::shared::Shared;
-use crate::address::ReplicaId;
 use crate::log::consensus::safety::Phase;
-use crate::message::Incarnation;
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::Incarnation;
 
 pub const SAVED: &str = "a committed entry is on a majority of the disks, counting the old";
 pub const UNCHANGED: &str = "no committed entry changes, and no later leader lacks one";

@@ -16,7 +16,7 @@ use std::marker::PhantomData;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::log::consensus::safety::Recovery;
-use crate::message::LogEnd;
+use crate::protocol::message::LogEnd;
 use group::Fault::{self, Crash, Rewind, Wipe};
 use group::Nonce::{self, Higher, Lower};
 use group::{Bounds, Group, MATCHES, ONE_LEADER, RECOVERS, Restart, SAVED, Step, UNCHANGED};

@@ -1,9 +1,9 @@
 //! One replica of the model: a small Raft, driven by its rules for recovery as `safety::Member` drives the real one.
 
 use super::rules::Rules;
-use crate::address::ReplicaId;
 use crate::log::consensus::safety::{Acknowledged, Phase};
-use crate::message::{Incarnation, LogEnd, RecoveryReport};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
 
 pub const MOST_ENTRIES: usize = 4;
 

@@ -3,9 +3,9 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use crate::address::ReplicaId;
 use crate::log::consensus::safety::{Phase, Recovery};
-use crate::message::{Incarnation, LogEnd, RecoveryReport};
+use crate::protocol::address::ReplicaId;
+use crate::protocol::message::{Incarnation, LogEnd, RecoveryReport};
 
 pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn start(me: ReplicaId, replicas: u8, nonce: u64, recovered: bool) -> Self;

@@ -11,7 +11,7 @@ use quayside_wire::{Record, View};
 use quayside_world::{Body, InputNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::packed::Packed;
+use crate::protocol::packed::Packed;
 
 /// Bounds what a damaged or hostile scene can make a gate allocate.
 const MOST_BODIES: usize = 1 << 20;

@@ -77,6 +77,15 @@ pub struct SetStatus {
     pub paused: bool,
 }
 
+/// What commands have made of the set list, for the tick events of the next tick. From these, history can run it again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SetChange {
+    /// If it is a new one.
+    pub(crate) list: Option<Arc<SetList>>,
+    /// Where it is before that tick. None if it has stopped.
+    pub(crate) playhead: Option<Playhead>,
+}
+
 impl SetList {
     /// Errors number the items from 1.
     pub fn check(&self) -> Result<(), BadSetList> {
@@ -112,13 +121,13 @@ impl Item {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Runner {
+pub(crate) struct Runner {
     pub list: Arc<SetList>,
     pub at: Playhead,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Playhead {
+pub(crate) struct Playhead {
     item: usize,
     /// The item's cues before this many ticks have been given.
     position: u32,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use quayside_world::{Body, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::control::LotId;
-use crate::finality::Checkpoint;
-use crate::packed::Packed;
+use crate::protocol::finality::Checkpoint;
+use crate::protocol::ids::LotId;
+use crate::protocol::packed::Packed;
 
 /// One lot's bodies at a checkpoint's tick. A lane sends it to every archive unasked. It is also the answer
 /// to a [`FetchCheckpointPart`].

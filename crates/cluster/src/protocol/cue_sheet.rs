@@ -6,7 +6,8 @@ use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::SetStatus;
+use crate::protocol::ids::SessionKey;
+use crate::protocol::set_list::SetStatus;
 
 /// A cue that is over is kept for those who were cut off meanwhile: as long as their bodies are.
 const KEPT_TICKS: u64 = 90 * TICKS_PER_SECOND;
@@ -38,8 +39,16 @@ pub struct Posted {
     pub ends: Tick,
 }
 
+/// A performer's cue, as their gate passes it on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PerformersCue {
+    pub session: SessionKey,
+    pub key: u64,
+    pub draft: CueDraft,
+}
+
 impl CueSheet {
-    pub(super) fn numbered_from(opening: Tick) -> CueSheet {
+    pub(crate) fn numbered_from(opening: Tick) -> CueSheet {
         CueSheet { last: CueNumber(opening.0 * NUMBERS_IN_A_TICK), ..CueSheet::default() }
     }
 
@@ -61,7 +70,7 @@ impl CueSheet {
         self.verdict(body, key).is_none() && !self.verdicts.get(&body).is_some_and(is_too_old)
     }
 
-    pub(super) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft) -> Cue {
+    pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft) -> Cue {
         let mut ends = says.until();
         for other in self.posted.iter_mut().filter(|other| other.cue.says.topic == says.topic) {
             if other.cue.says.tick <= says.tick {
@@ -81,25 +90,25 @@ impl CueSheet {
         cue
     }
 
-    pub(super) fn note_verdict(&mut self, body: BodyId, key: u64, verdict: CueVerdict) {
+    pub(crate) fn note_verdict(&mut self, body: BodyId, key: u64, verdict: CueVerdict) {
         let known = self.verdicts.entry(body).or_default();
         known.insert(known.partition_point(|&(other, _)| other < key), (key, verdict));
         known.drain(..known.len().saturating_sub(MOST_VERDICTS));
     }
 
-    pub(super) fn has_verdicts_for(&self, body: BodyId) -> bool {
+    pub(crate) fn has_verdicts_for(&self, body: BodyId) -> bool {
         self.verdicts.contains_key(&body)
     }
 
-    pub(super) fn forget_performer(&mut self, body: BodyId) {
+    pub(crate) fn forget_performer(&mut self, body: BodyId) {
         self.verdicts.remove(&body);
     }
 
-    pub(super) fn has_stale(&self, sealed: Tick) -> bool {
+    pub(crate) fn has_stale(&self, sealed: Tick) -> bool {
         self.posted.iter().any(|it| it.ends < sealed - KEPT_TICKS)
     }
 
-    pub(super) fn forget_stale(&mut self, sealed: Tick) {
+    pub(crate) fn forget_stale(&mut self, sealed: Tick) {
         self.posted.retain(|it| it.ends >= sealed - KEPT_TICKS);
     }
 }

@@ -9,9 +9,14 @@ use std::sync::Arc;
 use quayside_world::{Digest, StateSum, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{FullCheckpoint, HISTORY_CHECKPOINT_EVERY, Link, SEGMENT_TICKS};
-use crate::control::{PlanId, TickEvents};
+use crate::protocol::finality::{CHECKPOINT_EVERY, FullCheckpoint};
+use crate::protocol::ids::PlanId;
+use crate::protocol::tick_events::TickEvents;
 
+/// A segment ends at each multiple of this, whoever writes it. So writing one twice does no harm.
+pub const SEGMENT_TICKS: u64 = 60;
+/// The checkpoints of the multiples of this go to the object store too, for a replay to start from.
+pub const HISTORY_CHECKPOINT_EVERY: u64 = 10 * CHECKPOINT_EVERY;
 /// Ticks are stored for this long after the last that was not idle, so that a history does not end with its show.
 pub const STORED_AFTER_ACTIVITY: u64 = 30 * TICKS_PER_SECOND;
 /// An idle venue stores a segment and a checkpoint this often. `prune` cuts at those, and `restore` tells by them how
@@ -19,6 +24,10 @@ pub const STORED_AFTER_ACTIVITY: u64 = 30 * TICKS_PER_SECOND;
 pub const STORED_WHILE_IDLE: u64 = 3600 * TICKS_PER_SECOND;
 
 const _: () = assert!(STORED_WHILE_IDLE.is_multiple_of(HISTORY_CHECKPOINT_EVERY));
+
+/// A hash of a stored segment, which holds the link of the one before. So it stands for all history up to there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link(pub [u8; 16]);
 
 /// The end of the archived history: all that is needed to add to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

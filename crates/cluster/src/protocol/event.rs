@@ -6,9 +6,10 @@ use quayside_wire::{Answer, Refusal};
 use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::address::NodeId;
-use crate::control::{Assignment, LotId, PlanId};
-use crate::lineage::Lineage;
+use crate::protocol::address::NodeId;
+use crate::protocol::assignment::Assignment;
+use crate::protocol::ids::{LotId, PlanId};
+use crate::protocol::lineage::Lineage;
 
 /// Whoever records an event adds the time, and which part it came from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

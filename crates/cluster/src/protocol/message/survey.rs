@@ -4,8 +4,8 @@ use bytemuck::{Pod, Zeroable};
 use quayside_world::{BodyId, Place, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::control::LotId;
-use crate::packed::Packed;
+use crate::protocol::ids::LotId;
+use crate::protocol::packed::Packed;
 
 /// A lot's owner to the leading director, a few times a second. It is only advice: any placement is correct.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

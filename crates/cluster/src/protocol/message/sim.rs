@@ -5,9 +5,9 @@ use std::time::Duration;
 use quayside_world::{Body, Bounds, MemberHash, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::address::MachineId;
-use crate::control::{LotId, PlanId};
-use crate::packed::Packed;
+use crate::protocol::address::MachineId;
+use crate::protocol::ids::{LotId, PlanId};
+use crate::protocol::packed::Packed;
 
 /// All of one lot's bodies that, at the end of `tick`, are where another lot's next step could read them.
 /// It is sent even when there are none, as that is what completes a halo.
@@ -17,7 +17,7 @@ pub struct Halo {
     pub holder: LotId,
     pub needer: LotId,
     /// By id.
-    #[serde(with = "crate::packed::compressed")]
+    #[serde(with = "crate::protocol::packed::compressed")]
     pub bodies: Packed<Body>,
 }
 

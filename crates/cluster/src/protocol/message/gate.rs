@@ -5,9 +5,10 @@ use std::ops::RangeInclusive;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
-use crate::address::{GateId, MachineId};
+use crate::protocol::address::{GateId, MachineId};
 
-/// A gate to every director, a few times a second: send me each [`Announcement`](crate::finality::Announcement).
+/// A gate to every director, a few times a second: send me each
+/// [`Announcement`](crate::protocol::finality::Announcement).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Subscribe {
     /// The first tick that the gate has not heard of. If it is recent and overdue it is sent again.

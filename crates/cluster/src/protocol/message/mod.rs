@@ -5,6 +5,7 @@ mod clock;
 mod gate;
 mod log;
 mod replica;
+mod route;
 mod scene;
 mod sim;
 mod survey;
@@ -16,13 +17,13 @@ pub use self::clock::*;
 pub use self::gate::*;
 pub use self::log::*;
 pub use self::replica::*;
+pub(crate) use self::route::{Kind, Route};
 pub use self::scene::*;
 pub use self::sim::*;
 pub use self::survey::*;
-use crate::calls::{Call, CallReply, LogPosition, PullSanctions, Sanctions};
-use crate::control::Proposal;
-use crate::finality::Announcement;
-use crate::permissions::{Kind, Route};
+use crate::protocol::calls::{Call, CallReply, LogPosition, PullSanctions, Sanctions};
+use crate::protocol::control::Proposal;
+use crate::protocol::finality::Announcement;
 
 macro_rules! messages {
     ($($kind:ident: $($from:ident)|+ => $($to:ident)|+;)*) => {

@@ -7,9 +7,9 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::Epoch;
 use crate::Address;
-use crate::log::{Entry, LogSnapshot};
+use crate::protocol::entry::{Entry, LogSnapshot};
+use crate::protocol::ids::Epoch;
 
 /// One replica to another of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

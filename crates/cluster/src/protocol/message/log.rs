@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Answer, Person, PlayerId, Refusal, SessionId, Time, Turnaway};
+use quayside_wire::{Answer, Person, PlayerId, Refusal, Time, Turnaway};
 use quayside_world::{BodyId, Input, InputNumber, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::address::ReplicaId;
-use crate::control::{ClusterState, TickEvents};
-use crate::cues::CueSheet;
-use crate::packed::Packed;
+use crate::protocol::address::ReplicaId;
+use crate::protocol::control::ClusterState;
+use crate::protocol::cue_sheet::CueSheet;
+use crate::protocol::ids::{Epoch, SessionKey};
+use crate::protocol::packed::Packed;
+use crate::protocol::tick_events::TickEvents;
 
 /// A gate to a shard's leader. The gate sends an input again until it has its answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,17 +55,6 @@ pub struct Backlogged {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NotLeader {
     pub leader: Option<ReplicaId>,
-}
-
-/// Counts the takeovers of one body, so of two of its sessions the one with the higher epoch is the newer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch(pub u32);
-
-/// Names a session to the cluster. Clients pick the ids, so two players may have picked the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SessionKey {
-    pub player: PlayerId,
-    pub id: SessionId,
 }
 
 /// A gate to the control group's leader, about who comes and goes. Sent again until it is answered.

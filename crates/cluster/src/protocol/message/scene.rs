@@ -3,9 +3,9 @@
 use quayside_world::{Body, BodyId, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{AssignmentId, LotId};
-use crate::delta::Delta;
-use crate::packed::Packed;
+use crate::protocol::delta::Delta;
+use crate::protocol::ids::{AssignmentId, LotId};
+use crate::protocol::packed::Packed;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {

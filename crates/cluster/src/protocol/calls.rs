@@ -11,7 +11,8 @@ use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, Play
 use quayside_world::{BodyId, Tick, Venue, metres};
 use serde::{Deserialize, Serialize};
 
-use crate::cues::{BadSetList, CueSheet, SetCommand};
+use crate::protocol::cue_sheet::CueSheet;
+use crate::protocol::set_list::{BadSetList, SetCommand};
 
 /// The name under which the operator's calls are recorded. No steward may have it.
 pub const OPERATOR: &str = "operator";

@@ -1,0 +1,71 @@
+//! Works out where each lot can be a few ticks from now, which is what a [`FootprintMap`] holds.
+
+use quayside_world::{Body, BodyId, Bounds, MAX_MOVE, Tick};
+
+use crate::control_client::ControlClient;
+use crate::protocol::finality::{FootprintMap, HORIZON};
+use crate::protocol::ids::LotId;
+use crate::protocol::tick_events::TickEvents;
+
+/// The events of the [`HORIZON`] ticks after some tick: enough to tell whose each body will be by then.
+pub struct Lookahead<'a> {
+    tick_events: [&'a TickEvents; HORIZON as usize],
+}
+
+impl<'a> Lookahead<'a> {
+    pub fn after(tick: Tick, control: &'a ControlClient) -> Option<Lookahead<'a>> {
+        // Tick events are consecutive, so whoever has the first and the last has them all.
+        control.tick_events(tick.next())?;
+        control.tick_events(tick + HORIZON)?;
+        let tick_events =
+            std::array::from_fn(|i| &**control.tick_events(tick + 1 + i as u64).expect("consecutive"));
+        Some(Lookahead { tick_events })
+    }
+
+    /// Where the bodies of `lot` are, by the lot that they will be in at the horizon.
+    pub fn ahead(&self, lot: LotId, bodies: &[Body]) -> Vec<(LotId, Bounds)> {
+        let gives =
+            |tick_events: &&TickEvents| tick_events.handoffs.iter().any(|handoff| handoff.giver == lot);
+        if !self.tick_events.iter().any(gives) {
+            return Bounds::around(bodies.iter().map(Body::place))
+                .map(|all| (lot, all))
+                .into_iter()
+                .collect();
+        }
+        merge(
+            bodies.iter().map(|body| (lot_after(body.id, lot, &self.tick_events), Bounds::at(body.place()))),
+        )
+    }
+
+    /// The footprint map of the horizon's tick, from every lot's [`Lookahead::ahead`] and the joins and relocations
+    /// in between.
+    pub fn footprint_map(&self, ahead: impl Iterator<Item = (LotId, Bounds)>) -> FootprintMap {
+        let joiners = self.tick_events.iter().enumerate().flat_map(|(i, tick_events)| {
+            let later = &self.tick_events[i + 1..];
+            let arrivals = tick_events.joins.iter().chain(&tick_events.relocations);
+            arrivals.map(|join| (lot_after(join.body, join.lot, later), Bounds::at(join.place)))
+        });
+        let mut footprints = merge(ahead.chain(joiners));
+        footprints.iter_mut().for_each(|(_, bounds)| *bounds = bounds.grown(HORIZON as i32 * MAX_MOVE));
+        FootprintMap { footprints }
+    }
+}
+
+/// A leaver stays in its last lot's footprint, which is then only a little too large.
+fn lot_after(body: BodyId, lot: LotId, tick_events: &[&TickEvents]) -> LotId {
+    tick_events.iter().fold(lot, |lot, tick_events| {
+        let mut handoffs = tick_events.handoffs.iter().filter(|handoff| handoff.giver == lot);
+        handoffs.find(|handoff| handoff.bodies.binary_search(&body).is_ok()).map_or(lot, |h| h.taker)
+    })
+}
+
+fn merge(parts: impl Iterator<Item = (LotId, Bounds)>) -> Vec<(LotId, Bounds)> {
+    let mut merged: Vec<(LotId, Bounds)> = Vec::new();
+    for (lot, bounds) in parts {
+        match merged.binary_search_by_key(&lot, |&(lot, _)| lot) {
+            Ok(at) => merged[at].1 = merged[at].1.union(bounds),
+            Err(at) => merged.insert(at, (lot, bounds)),
+        }
+    }
+    merged
+}

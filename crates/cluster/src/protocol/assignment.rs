@@ -1,0 +1,42 @@
+//! Which sim nodes step each lot.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::address::NodeId;
+use crate::protocol::ids::{AssignmentId, LotId};
+
+/// Which nodes step each lot. It never gets shorter: a lot that is not needed is only empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub id: AssignmentId,
+    pub by_lot: Vec<LotAssignment>,
+}
+
+impl Assignment {
+    pub fn of(&self, lot: LotId) -> Option<&LotAssignment> {
+        self.by_lot.get(lot.index())
+    }
+
+    pub fn lots(&self) -> impl Iterator<Item = (LotId, &LotAssignment)> {
+        (0..).map(LotId).zip(&self.by_lot)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LotAssignment {
+    pub owner: NodeId,
+    /// They run the lot's final lane on the owner's behalf, on other machines. Usually one; more while
+    /// one takes over from another.
+    pub understudies: Vec<NodeId>,
+}
+
+impl LotAssignment {
+    /// The owner first.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        std::iter::once(self.owner).chain(self.understudies.iter().copied())
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        self.nodes().any(|other| other == node)
+    }
+}

@@ -1,0 +1,100 @@
+//! What the control group says holds now, and the changes that other parts may propose to it.
+
+use std::sync::Arc;
+
+use quayside_wire::{Schedule, TicketKey};
+use quayside_world::{Bounds, Digest, Headcount, Terrain, Tick, Venue};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::address::DirectorId;
+use crate::protocol::assignment::Assignment;
+use crate::protocol::cue_sheet::PerformersCue;
+use crate::protocol::finality::Checkpoint;
+use crate::protocol::history::Head;
+use crate::protocol::ids::LotId;
+use crate::protocol::lineage::Lineage;
+use crate::protocol::tick_events::Handoff;
+
+/// A change of ownership, as the director proposes it. It goes into the next tick's events to be sealed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Ignored unless its id follows that of the latest assignment.
+    pub assignment: Option<Assignment>,
+    /// A body is left out if it is not in the giver's lot, or the taker is not assigned.
+    pub handoffs: Vec<Handoff>,
+    /// Unless empty: from now on a joiner goes to the lot whose rectangle is nearest. At first, to lot 0.
+    pub landings: Vec<(LotId, Bounds)>,
+    /// Where the crowd was when it was surveyed, so that joiners land where there is room. The control group's
+    /// leader keeps this for itself, and it is not logged.
+    pub headcount: Option<Headcount>,
+}
+
+/// What holds now, as far as one control replica has heard. It runs ahead of the sealed tick events:
+/// a node starts on a lot as soon as it is assigned, and works on the logged owner's behalf until the tick
+/// from which the assignment holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// From 1, and higher whenever anything below has changed. The same on every replica.
+    pub version: u64,
+    pub lineage: Lineage,
+    pub rules: u32,
+    pub schedule: Schedule,
+    pub venue: Arc<Venue>,
+    pub assignment: Assignment,
+    /// The director whose plans are accepted.
+    pub director: DirectorId,
+    /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
+    /// log keeps all tick events and inputs after it. At first it is the empty venue of tick 0.
+    pub kept: Arc<Checkpoint>,
+    /// Every tick up to this one is in the object store, or is idle and needs no file.
+    pub archived: Tick,
+    /// How history ends there. By it an archive knows its own history from any other.
+    pub head: Head,
+    /// Joins are refused because the director measures overload (P9).
+    pub overloaded: bool,
+    /// Joins are refused because an operator says so.
+    pub closed: bool,
+    pub admission: Admission,
+}
+
+/// What gates must know to decide who gets in.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    /// How many removals, bans and unbans there have been. A gate that has heard of fewer asks for the rest.
+    pub sanctions: u64,
+    /// Unless there are none, these take the place of the cluster's `tickets.pub`.
+    pub ticket_keys: Vec<TicketKey>,
+}
+
+impl ClusterState {
+    /// The same, with both of its venues on this terrain. It is sent on a bare one.
+    pub fn on(&self, terrain: &Terrain) -> ClusterState {
+        ClusterState {
+            venue: self.venue.on(terrain).into(),
+            kept: self.kept.on(terrain).into(),
+            ..self.clone()
+        }
+    }
+}
+
+/// A change for the control group to record. Each can safely be proposed twice.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Proposal {
+    /// From a standby director: let me place the islands, if `instead_of` still does.
+    Lead {
+        instead_of: DirectorId,
+    },
+    /// Ignored unless it comes from the leading director.
+    Plan(Plan),
+    /// Ignored unless it comes from the leading director.
+    Overloaded(bool),
+    /// Ignored unless it is later than the one in the cluster state. `digests` are those of every tick after an
+    /// earlier kept checkpoint, up to and including this one.
+    Kept {
+        checkpoint: Arc<Checkpoint>,
+        digests: Vec<Digest>,
+    },
+    Archived(Tick, Head),
+    /// From a gate. The cue sheet tells what became of it.
+    Cue(PerformersCue),
+}

@@ -1,0 +1,20 @@
+//! What a Raft log is made of, on a replica's disk and between replicas.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: u64,
+    pub term: u64,
+    /// Empty in the entry with which a leader opens its term.
+    pub data: Bytes,
+}
+
+/// Raft's snapshot: it stands for all entries up to `index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSnapshot {
+    pub index: u64,
+    pub term: u64,
+    pub summary: Bytes,
+}

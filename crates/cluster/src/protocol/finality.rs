@@ -1,0 +1,73 @@
+//! What is said about a tick once it has been stepped.
+
+use std::sync::Arc;
+
+use quayside_world::{Body, Bounds, Digest, MemberHash, StateSum, Terrain, Tick, Venue};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::ids::LotId;
+use crate::protocol::packed::Packed;
+
+/// How many ticks ahead a [`FootprintMap`] looks. More lets lanes run further ahead of the last final tick, and
+/// widens every halo by twice the most that a body can move in the extra ticks.
+pub const HORIZON: u64 = 3;
+
+/// A checkpoint is taken of every tick that is a multiple of this.
+pub const CHECKPOINT_EVERY: u64 = 30;
+
+/// Where each lot of one tick can be: its bodies are inside its rectangle in that tick, and in the tick
+/// before. It is worked out [`HORIZON`] ticks earlier from the cap on speed, so it is a proof and not a
+/// guess, and like final state it is a pure function of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FootprintMap {
+    /// By lot. A lot with no entry has no bodies.
+    pub footprints: Vec<(LotId, Bounds)>,
+}
+
+impl FootprintMap {
+    pub fn footprint(&self, lot: LotId) -> Option<Bounds> {
+        let at = self.footprints.binary_search_by_key(&lot, |&(lot, _)| lot).ok()?;
+        Some(self.footprints[at].1)
+    }
+}
+
+/// A director's word that a tick is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub tick: Tick,
+    pub digest: Digest,
+    /// The footprint map of `tick + HORIZON`.
+    pub footprint_map: FootprintMap,
+}
+
+/// All that is needed to go on from a final tick, apart from the bodies, which the archives keep.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub tick: Tick,
+    pub digest: Digest,
+    pub venue: Venue,
+    /// By lot: what the bodies of each lot that has any must add up to.
+    pub lots: Vec<(LotId, MemberHash, StateSum)>,
+    /// The footprint maps of `tick` up to `tick + HORIZON`, both included.
+    pub footprint_maps: Vec<FootprintMap>,
+}
+
+impl Checkpoint {
+    /// The empty venue. Its footprint maps are true because nobody joins before tick `HORIZON + 1`.
+    pub fn opening(venue: Venue) -> Checkpoint {
+        let footprint_maps = vec![FootprintMap::default(); HORIZON as usize + 1];
+        Checkpoint { tick: Tick::OPENING, digest: Digest::default(), venue, lots: Vec::new(), footprint_maps }
+    }
+
+    /// The same, with its venue on this terrain. It is sent and logged on a bare one, as that happens every second.
+    pub fn on(&self, terrain: &Terrain) -> Checkpoint {
+        Checkpoint { venue: self.venue.on(terrain), ..self.clone() }
+    }
+}
+
+/// A checkpoint with its bodies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FullCheckpoint {
+    pub checkpoint: Arc<Checkpoint>,
+    pub lots: Vec<(LotId, Packed<Body>)>,
+}

@@ -1,0 +1,26 @@
+//! The ids of lots, plans, assignments and sessions. Those of processes are in [`address`](super::address).
+
+use quayside_wire::{PlayerId, SessionId};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::address::numbered;
+
+numbered! {
+    /// The islands and pieces that one owner steps together. A lot is a set of bodies, not a place.
+    LotId(u16);
+    /// Counts the plans that the control group has accepted.
+    PlanId(u64);
+    /// Counts assignments. Output that names an older assignment than the latest may be from a deposed owner.
+    AssignmentId(u64);
+}
+
+/// Counts the takeovers of one body, so of two of its sessions the one with the higher epoch is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+/// Names a session to the cluster. Clients pick the ids, so two players may have picked the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionKey {
+    pub player: PlayerId,
+    pub id: SessionId,
+}

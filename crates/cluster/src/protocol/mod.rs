@@ -1,0 +1,20 @@
+//! The messages that parts send each other, and the data that more than one part must understand.
+//!
+//! Every part depends on this module, and it depends on none of them. A test holds the crate to that.
+
+pub mod address;
+pub mod assignment;
+pub mod calls;
+pub mod control;
+pub mod cue_sheet;
+pub mod delta;
+pub mod entry;
+pub mod event;
+pub mod finality;
+pub mod history;
+pub mod ids;
+pub mod lineage;
+pub mod message;
+pub mod packed;
+pub mod set_list;
+pub mod tick_events;

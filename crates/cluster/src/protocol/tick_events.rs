@@ -1,0 +1,90 @@
+//! What the control group seals for each tick: who comes and goes, and who owns them.
+
+use quayside_wire::{Cue, PlayerId, Profile, Schedule};
+use quayside_world::{Body, BodyId, Digest, MemberHash, Place, PlayerRole, Tick, Venue};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::assignment::Assignment;
+use crate::protocol::calls::CallRecord;
+use crate::protocol::ids::{LotId, PlanId};
+use crate::protocol::set_list::SetChange;
+
+/// Everything that happens in one tick apart from inputs. It never changes once it is sealed.
+///
+/// A body is in at most one of a tick's joins, handoffs and leaves.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TickEvents {
+    pub tick: Tick,
+    /// The one plan under which this tick can become final.
+    pub plan: PlanId,
+    /// The taker steps these bodies through this tick, from the giver's state of the tick before.
+    pub handoffs: Vec<Handoff>,
+    /// By id. They appear after the crowd has moved, and before it acts.
+    pub joins: Vec<Join>,
+    /// Whose those are, in the same order, so that a world can be restored from its history.
+    pub players: Vec<PlayerId>,
+    /// Of those joins whose tickets gave a role, a name or a look.
+    pub profiles: Vec<(BodyId, Profile)>,
+    /// By id. They go after the crowd has moved, so this tick's state is without them.
+    pub leaves: Vec<(BodyId, LotId)>,
+    /// Bodies that a steward moves. Each arrives afresh as a joiner would, and stays in its lot.
+    pub relocations: Vec<Join>,
+    /// Who is in each lot when the tick is over. A lot beyond the end is empty.
+    pub member_hashes: Vec<MemberHash>,
+    /// If it changes: who owns each lot, from this tick on.
+    pub assignment: Option<Assignment>,
+    /// If it changes, as it does in tick 1: the venue of this tick's joins and of every later move. Only a
+    /// generation's first tick has its terrain.
+    pub venue: Option<Venue>,
+    /// If it starts or restarts with this tick.
+    pub schedule: Option<Schedule>,
+    /// In tick 1: the version of the rules that this world is stepped by.
+    pub rules: Option<u32>,
+    /// Those that the log has taken since the tick before, by number. Each is for a later tick, and moves no body.
+    pub cues: Vec<Cue>,
+    /// If a command has changed the set list since the tick before.
+    pub set: Option<SetChange>,
+    /// The digests that were announced for some earlier ticks, each recorded once, for replay to match.
+    pub announced: Vec<(Tick, Digest)>,
+    /// What operators and stewards have asked for since the tick before.
+    pub calls: Vec<CallRecord>,
+}
+
+impl TickEvents {
+    pub fn relocated(&self) -> Vec<Body> {
+        self.relocations.iter().map(Join::newcomer).collect()
+    }
+
+    pub fn member_hash(&self, lot: LotId) -> MemberHash {
+        self.member_hashes.get(lot.index()).copied().unwrap_or_default()
+    }
+
+    /// The lots that have anyone in them when the tick is over.
+    pub fn peopled(&self) -> impl Iterator<Item = LotId> {
+        (0..self.member_hashes.len() as u16).map(LotId).filter(|&lot| !self.member_hash(lot).is_empty())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Join {
+    pub body: BodyId,
+    pub place: Place,
+    /// Of the floor there.
+    pub elevation: i32,
+    pub lot: LotId,
+    pub role: PlayerRole,
+}
+
+impl Join {
+    pub fn newcomer(&self) -> Body {
+        Body::arrive(self.body, self.place).at_elevation(self.elevation).in_role(self.role)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handoff {
+    pub giver: LotId,
+    pub taker: LotId,
+    /// By id.
+    pub bodies: Vec<BodyId>,
+}

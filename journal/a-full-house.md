@@ -140,6 +140,6 @@ A shard's live log stayed between 42 and 105 MB. Memory is flat after the first 
 
 The three gates gained 5.2, 2.6 and 6.0 MB in the first hour, mostly in steps, and 1.0, 0.2 and 0.9 MB in the second. One stood at 24.1 MB for nearly an hour.
 We looked for a leak and found none. We read the tables and queues of the gate's logic and of its WebSockets for one that nothing empties. Then
-`tests/gate/memory.rs` counted the live bytes of the logic while crowds of 200 came, acted, asked, met a stall and were cut off. Over 1,152 crowds, about an hour
+`crates/cluster/src/gate/tests/memory.rs` counted the live bytes of the logic while crowds of 200 came, acted, asked, met a stall and were cut off. Over 1,152 crowds, about an hour
 of virtual time and 230,000 joins, the first 50 added 1.36 MB and all the rest 17 KB. So what we saw is most likely buffers growing to the most that they have had to
 hold, and the allocator's pages. That is an inference: no heap of a real gate was profiled, and the WebTransport library was not in either run.

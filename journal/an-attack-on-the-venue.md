@@ -2,7 +2,7 @@
 
 Someone who had written none of it attacked the living crowd, terrain and zones, the importer, cues, the stewards' API and `upgrade`, with the source open.
 
-The most fruitful tool was `crates/world/tests/building_sites.rs`. It draws a venue at random (stairs, a ramp, cliffs, thin slanting walls, blocks, closed and calm zones),
+The most fruitful tool was `crates/world/src/tests/building_sites.rs`. It draws a venue at random (stairs, a ramp, cliffs, thin slanting walls, blocks, closed and calm zones),
 starts a riot with surfers in it, has a steward move people, and rebuilds it under them three times. Nine of its first 40 sites left bodies stuck, and on one a fan went
 into a closed zone. After the fixes none of those did, but fresh ones found two more faults, and two that the fixes had brought in: a surfer crept into a wedge as it lay back and sat up, and a
 ramp that was judged by its whole plane left a body stepping on and off it for ever. Now 397 of 400 pass; the other three are at the end.

@@ -36,7 +36,7 @@ tickets were checked in a turn, however long the turn.
 | 0-RTT | Browsers do not offer it for WebTransport. |
 | Less patience than 600 ms | A hiccup of the cluster would move the whole house. A doubt costs only a handshake. |
 
-From the fault to the next welcome, in ms, in virtual time; the worst of 10 seeds (`cargo test -p quayside-client --test session gates -- --nocapture`).
+From the fault to the next welcome, in ms, in virtual time; the worst of 10 seeds (`cargo test -p quayside-client --lib session::tests::gates -- --nocapture`).
 The stand-in gate welcomes at once, and a real one takes about 100 ms. In brackets, a gate that still sends frames and cannot reach the log:
 
 | One way, ms | 15 | 50 | 90 | 110 | 300 |

@@ -40,7 +40,7 @@ friends, which keeps frames the same size. All of them in every third frame woul
 
 A copy of every name at every gate would need a snapshot for each gate that starts. Instead a gate asks any control replica for what its players ask, and keeps it: a body's name never changes.
 The first version put an unanswered question back in the queue with every reply. So 59 players who asked about bodies that had never joined kept an honest one from any
-name, as `tests/gate/show.rs` showed. Each question now has one turn.
+name, as `crates/cluster/src/gate/tests/show.rs` showed. Each question now has one turn.
 
 The control group does not know where anybody stands. So the gate says where the friend of a `beside` is, and is believed only within the ticket's area.
 

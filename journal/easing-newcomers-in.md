@@ -25,7 +25,7 @@ The cap on the spring had been there only to ease joins, and had become the thin
 
 The check for passing through a body then caught specks, and was changed to leave out any body that does not reach up to the
 other's axis (20 cm), on the belief that they slip beneath a foot. **That belief was wrong.** A later review put the first check
-back on `tests/newcomers.rs`: it caught 4 of 13,800 newcomers, each 3 to 4 cm tall, with both bodies flat on the floor. They
+back on `crates/world/src/tests/newcomers.rs`: it caught 4 of 13,800 newcomers, each 3 to 4 cm tall, with both bodies flat on the floor. They
 really are trodden on, and go through the sole. For a while the check excused specks under 8 cm. [The kick](#the-kick) ended that.
 
 `scenarios/revolving-door.toml` went from a p99 of 12.8 cm to 5.7, with 7.7 at the deepest. (The machine was too busy for that
@@ -42,7 +42,7 @@ A spring that acts level, or a least size for a speck, would fling out whoever l
 made to avoid. Neither was built. What is wanted is only that the two come no closer. So a pair with a newcomer in it gets a second brace,
 level with the floor and with no spring: it takes away the closing speed that would bring their axes within 5 cm.
 
-The seven crowded scenes of `tests/newcomers.rs`, newcomers among 2,000 grown runners, and newcomers in a riot were each played with 60 fresh seeds, by a program that was not kept:
+The seven crowded scenes of `crates/world/src/tests/newcomers.rs`, newcomers among 2,000 grown runners, and newcomers in a riot were each played with 60 fresh seeds, by a program that was not kept:
 
 | | Rules 2 | Rules 3, with the kick |
 |---|---|---|

@@ -10,7 +10,7 @@ After [the attack on partners](an-attack-on-partners.md) final ticks still went 
 | A gate is cut from some sim nodes and some gates | up to 763, in 18 shows of 30 | none skipped or late |
 | A gate dies while players join | up to 88, in 11 shows of 15 | none skipped in 60 shows; **in most some are late, by up to 2 s** |
 
-`PARTNER_SEEDS=30 cargo test -p quayside-simulator --test partners` plays more of these than CI does.
+`PARTNER_SEEDS=30 cargo test -p quayside-simulator --lib tests::partners` plays more of these than CI does.
 
 ## Who knows what a player has
 

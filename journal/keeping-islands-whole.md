@@ -5,7 +5,7 @@ island. A plan takes effect about nine ticks after its survey and holds for six 
 as a lane is sent everyone within about 4 m of its rectangle.
 
 All figures but the rehearsals' are from `crates/cluster/examples/placement.rs`, whose crowds are in
-`crates/cluster/tests/placement/shows.rs`. The solver changed while this was done, so compare within a table only.
+`crates/cluster/src/placement/tests/shows.rs`. The solver changed while this was done, so compare within a table only.
 
 ## Contacts alone are too late
 

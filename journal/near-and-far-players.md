@@ -14,7 +14,7 @@ whose window they can reach with one repeat. An input rides along with later one
 would still be in time, or when its answer is overdue.
 
 In virtual time, with 15 ms of jitter and 0.5% loss, 10 inputs a second, about 30,000 inputs a row
-(`cargo test -p quayside-client --test session -- --nocapture`):
+(`cargo test -p quayside-client --lib session::tests -- --nocapture`):
 
 | One way, ms | 15 | 100 | 230 | 249 | 253 | 256 | 260 | 280 | 300 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -64,7 +64,7 @@ After a lag, a young frame shows that a player is near again, but an overloaded 
 
 Near players still stamped ahead now and then: from 1 to 501 inputs in large runs, each of which failed for it. So we stopped guessing from
 reports, and gave the stand-in gate and player what real ones have: a gate that sends a pong some time after it wrote the time in it, and a
-computer that is behind. Players at 200, 235, 245, 248 and 249 ms who stamped ahead at least once (`cargo test -p quayside-client --test session near`):
+computer that is behind. Players at 200, 235, 245, 248 and 249 ms who stamped ahead at least once (`cargo test -p quayside-client --lib session::tests::near`):
 
 | | Before | Now | Now, of twenty times as many fresh seeds |
 |---|---|---|---|

@@ -24,7 +24,7 @@ That left two choices. We built each both ways.
 
 ## In the simulator
 
-The stalls of `crates/simulator/tests/partners.rs`, with 6 gates and the fresh seeds 7000 to 7019: four stalls in a show, of 60, 100, 250 or 600 ms, 80 shows for each row.
+The stalls of `crates/simulator/src/tests/partners.rs`, with 6 gates and the fresh seeds 7000 to 7019: four stalls in a show, of 60, 100, 250 or 600 ms, 80 shows for each row.
 We ran it before and after [the attack on partners](an-attack-on-partners.md) was mended.
 
 | Option | On | Refused, of in-window inputs at a stalled gate | Final ticks skipped | Worst final age |

@@ -51,7 +51,7 @@ At three times the new gate thinned its frames and the old one did not, so it sh
 **At six times both fail, and the new one shows less.** Reading alone then takes most of the core. Acknowledgements wait in the queue, so QUIC's probes add to it from both ends. Its players give it up within a second, which is right
 if there is another gate to go to. We did not try holding QUIC's timers while packets are unread, nor asking players to send fewer.
 
-`cargo test -p quayside-cluster --test gate overload` has the same in simulated time. Three of its tests fail on the old gate.
+`cargo test -p quayside-cluster --lib gate::tests::overload` has the same in simulated time. Three of its tests fail on the old gate.
 
 ## More gates
 

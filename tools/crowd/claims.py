@@ -1,4 +1,4 @@
-"""One plot for each test of crates/world/tests/crowd, from the tables that those tests write."""
+"""One plot for each test of crates/world/src/tests/crowd, from the tables that those tests write."""
 
 import matplotlib.pyplot as plt
 import numpy as np

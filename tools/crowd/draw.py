@@ -33,7 +33,7 @@ def films():
 def figures():
     """The tables that the crowd's tests write."""
     with tempfile.TemporaryDirectory() as folder:
-        command = ["cargo", "test", "-p", "quayside-world", "--test", "crowd"]
+        command = ["cargo", "test", "-p", "quayside-world", "--lib", "tests::crowd"]
         subprocess.run(command, cwd=ROOT, check=True, env=os.environ | {"FIGURES": folder})
         return {path.stem: table(path) for path in Path(folder).iterdir()}
 

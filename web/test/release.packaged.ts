@@ -54,7 +54,7 @@ beforeAll(async () => {
     tar xf "$DIST"/quayside-c-*.tar.gz --strip-components 1
     flags="-Wall -Wextra -Werror $(PKG_CONFIG_PATH=lib/pkgconfig pkg-config --cflags --libs quayside) -Wl,-rpath,$PWD/lib"
     cc examples/walk.c $flags -o walk
-    cc "$SOURCE/crates/c/tests/boundary.c" $flags -o boundary`,
+    cc "$SOURCE/crates/c/src/tests/boundary.c" $flags -o boundary`,
   );
   await run(
     "unity",

@@ -10,6 +10,8 @@
 mod handle;
 #[deny(unsafe_code)]
 mod stage;
+#[cfg(test)]
+mod tests;
 #[deny(unsafe_code)]
 mod types;
 #[deny(unsafe_code)]

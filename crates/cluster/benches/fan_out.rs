@@ -4,9 +4,9 @@
 //! and each player's ten inputs a second with their repeats and answers. The figure is that of the best
 //! half second, so that other work on the machine does not count.
 
-#[path = "../tests/gate/crowd.rs"]
+#[path = "../src/gate/tests/crowd.rs"]
 mod crowd;
-#[path = "../tests/gate/rig.rs"]
+#[path = "../src/gate/tests/rig.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
 mod rig;
 

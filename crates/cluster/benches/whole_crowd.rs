@@ -5,13 +5,13 @@
 //!
 //! With `QUAYSIDE_FULL_HOUSE=FILE` it only records the show's stream, for `web/test/full-house.timed.ts`.
 
-#[path = "../tests/gate/audience.rs"]
+#[path = "../src/gate/tests/audience.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
 mod audience;
-#[path = "../tests/gate/crowd.rs"]
+#[path = "../src/gate/tests/crowd.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
 mod crowd;
-#[path = "../tests/gate/rig.rs"]
+#[path = "../src/gate/tests/rig.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
 mod rig;
 

@@ -2,9 +2,9 @@
 //!
 //!     cargo run --release --example placement -- [SEED] [SHOW ...]
 
-#[path = "../tests/placement/shows.rs"]
+#[path = "../src/placement/tests/shows.rs"]
 mod shows;
-#[path = "../tests/placement/trial.rs"]
+#[path = "../src/placement/tests/trial.rs"]
 mod trial;
 
 use quayside_world::scenes::quantile;

@@ -1,6 +1,10 @@
 //! The logic of every part of the cluster. Nothing here touches a socket, a disk, a clock or a thread:
 //! each part is a [`Part`], which a thin shell drives in production and a seeded simulator in tests.
 
+// Benchmarks share some of the tests' files, which therefore call this crate by its name.
+#[cfg(test)]
+extern crate self as quayside_cluster;
+
 pub mod archive;
 pub mod clock;
 pub mod control_client;

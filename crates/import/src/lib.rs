@@ -19,6 +19,8 @@ mod scene;
 mod slabs;
 mod soup;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod zones;
 
 use std::path::Path;

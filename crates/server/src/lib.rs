@@ -26,6 +26,8 @@ mod run;
 pub mod sabotage;
 pub mod shell;
 mod signals;
+#[cfg(test)]
+mod tests;
 
 pub use config::Config;
 pub use drive::drive;

@@ -10,6 +10,8 @@ mod hub;
 mod lobby;
 mod port;
 mod strangers;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod websocket;
 mod webtransport;

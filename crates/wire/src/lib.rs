@@ -12,6 +12,8 @@ mod frame;
 mod missed;
 mod packet;
 mod profile;
+#[cfg(test)]
+mod tests;
 mod ticket;
 mod time;
 mod up;

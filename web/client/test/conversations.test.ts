@@ -8,9 +8,7 @@ import { decode } from "../src/wire/down.js";
 import { encode, type Input } from "../src/wire/up.js";
 
 const BUILD = process.env.QUAYSIDE_BUILD ?? join(import.meta.dirname, "../../../target/debug");
-const CONVERSATIONS = readFileSync(join(BUILD, "../tmp/conversations.txt"), "utf8")
-  .split("session ")
-  .slice(1);
+const CONVERSATIONS = readFileSync(join(BUILD, "conversations.txt"), "utf8").split("session ").slice(1);
 
 const stamp = (input?: Input) => (input ? `${input.number} ${input.tick}` : "");
 

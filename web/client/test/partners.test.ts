@@ -5,7 +5,10 @@ import { type Admission, Client, type Dial } from "../src/index.js";
 import { dialWebSocket } from "../src/line/websocket.js";
 import { Gates, pass } from "./gates.js";
 
-const CASES = readFileSync(new URL("../../../crates/client/tests/hosts.txt", import.meta.url), "utf8");
+const CASES = readFileSync(
+  new URL("../../../crates/client/src/client/tests/hosts.txt", import.meta.url),
+  "utf8",
+);
 const [, GIVEN = [], ...VERDICTS] = CASES.trim()
   .split("\n")
   .map((line) => line.split(" "));

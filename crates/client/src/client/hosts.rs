@@ -59,7 +59,7 @@ mod tests {
 
     #[test]
     fn a_host_is_allowed_only_by_its_own_name_or_by_a_pattern() {
-        let mut lines = include_str!("../../tests/hosts.txt").lines().skip(1);
+        let mut lines = include_str!("tests/hosts.txt").lines().skip(1);
         let hosts = Hosts::new(&Vec::from_iter(lines.next().unwrap().split(' ')), &Trust::Authorities);
         for (may, address) in lines.map(|line| line.split_once(' ').unwrap()) {
             assert_eq!(hosts.allow(address), may == "yes", "{address}");

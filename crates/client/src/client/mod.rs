@@ -5,6 +5,8 @@ mod driver;
 mod hosts;
 mod mailbox;
 mod renewal;
+#[cfg(test)]
+mod tests;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, mpsc};

@@ -12,6 +12,8 @@ mod partner;
 mod questions;
 mod receive;
 mod standby;
+#[cfg(test)]
+mod tests;
 mod venue;
 mod viewing;
 mod watch;

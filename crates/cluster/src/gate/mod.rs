@@ -22,6 +22,8 @@ mod inline;
 mod lookups;
 mod peers;
 mod sessions;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::convert::Infallible;

@@ -10,6 +10,8 @@ mod placement_units;
 mod planner;
 mod sizing;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 pub use planner::{PlanInput, Planner};
 pub use sizing::Sizing;

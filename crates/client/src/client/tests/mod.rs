@@ -1,0 +1,4 @@
+//! The client on real sockets.
+
+mod joining;
+mod partners;

@@ -1,0 +1,242 @@
+//! Changing gate.
+
+use std::time::Duration;
+
+use quayside_wire::{Purpose, Reason};
+
+use super::stage::{Ailment, BODY, Link, Stage, ms};
+use super::{seconds, usual};
+
+const FAILURES: [Ailment; 3] = [Ailment::Dead, Ailment::CutOff, Ailment::CannotReachTheLog];
+
+fn playing(seed: u64, delay_ms: u64, handshake: u32) -> Stage {
+    let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
+    stage.handshake = handshake;
+    stage.play(seconds(if handshake > 1 { 7 } else { 5 }), 30);
+    stage
+}
+
+/// From the fault until the player is seated at another gate.
+fn time_to_return(stage: &mut Stage, ailment: Ailment) -> Duration {
+    let (failed, gates) = (stage.now, stage.gates_used);
+    stage.afflict(ailment);
+    while stage.gates_used == gates || !stage.session.is_seated() {
+        stage.play(ms(1), 30);
+        assert!(stage.now < failed + seconds(10));
+    }
+    stage.now - failed
+}
+
+#[test]
+fn a_player_is_playing_again_within_2_s_of_their_gate_failing() {
+    for (handshake, delay_ms) in (1..=3).flat_map(|trips| [15, 50, 90, 110, 300].map(|ms| (trips, ms))) {
+        let slowest = FAILURES.map(|ailment| {
+            let each = (0..10).map(|seed| {
+                let mut stage = playing(seed, delay_ms, handshake);
+                let took = time_to_return(&mut stage, ailment);
+                assert_eq!((stage.gates_used, stage.session.body()), (2, Some(BODY)));
+                let back = stage.acted.len();
+                stage.play(seconds(1), 30);
+                stage.play(seconds(2), 0);
+                assert_eq!(stage.late_share(back), 0.0);
+                stage.assert_each_input_was_answered_once_as_logged();
+                took
+            });
+            each.max().unwrap()
+        });
+        println!("{handshake} round trips to connect, {delay_ms} ms: {slowest:?}");
+        assert!(slowest.iter().all(|&took| took <= seconds(2)));
+    }
+}
+
+#[test]
+fn so_is_one_who_has_only_just_joined_or_changed_gate() {
+    let delays = [15, 50, 90, 110, 150, 200, 240, 260, 300];
+    for (handshake, delay_ms) in (1..=3).flat_map(|trips| delays.map(|ms| (trips, ms))) {
+        let (mut joined, mut changed) = (Duration::ZERO, Duration::ZERO);
+        for (seed, after_ms) in (0..40).zip([0, 30, 100, 300, 600, 1_000, 2_000, 4_000].into_iter().cycle()) {
+            let mut stage = Stage::arriving(seed, Link { loss: 0.0, ..usual(delay_ms) });
+            stage.handshake = handshake;
+            while !stage.session.is_seated() {
+                stage.play(ms(1), 0);
+            }
+            for slowest in [&mut joined, &mut changed] {
+                stage.play(ms(after_ms), 30);
+                *slowest = time_to_return(&mut stage, Ailment::Dead).max(*slowest);
+            }
+        }
+        println!("{handshake} round trips to connect, {delay_ms} ms: {joined:?} and {changed:?}");
+        assert!(joined.max(changed) <= seconds(2));
+    }
+}
+
+#[test]
+fn so_is_one_whose_first_choice_is_dead_too() {
+    for (seed, delay_ms) in (0..60).zip([15, 50, 90, 110, 300].into_iter().cycle()) {
+        let mut stage = Stage::joined(seed, Link { loss: 0.0, ..usual(delay_ms) });
+        (stage.handshake, stage.dead_ahead) = (1, 1);
+        stage.play(seconds(12), 30);
+        let took = time_to_return(&mut stage, Ailment::Dead);
+        assert!(stage.dead_ahead == 0 && took <= seconds(2), "{delay_ms} ms: {took:?}");
+    }
+}
+
+#[test]
+fn and_a_far_one_whose_own_line_dropped_and_who_dials_a_dead_gate() {
+    for seed in 0..20 {
+        let mut stage = playing(seed, 300, 1);
+        stage.drop_line();
+        stage.dead_ahead = 1;
+        stage.play(ms(1_500), 30);
+        assert!(stage.session.is_seated() && stage.dead_ahead == 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_player_whose_handshake_is_queued_keeps_their_place() {
+    for queue_ms in (300..=1_500).step_by(100) {
+        let mut stage = playing(queue_ms, 30, 1);
+        stage.queue = ms(queue_ms);
+        let took = time_to_return(&mut stage, Ailment::Dead);
+        assert!(took <= ms(queue_ms + 700), "{queue_ms} ms: {took:?}");
+        assert!(stage.dials() <= 4, "{queue_ms} ms: {}", stage.dials());
+    }
+}
+
+#[test]
+fn a_far_player_whose_handshake_was_slow_waits_for_the_welcome_that_is_on_its_way() {
+    for queue_ms in (0..=600).step_by(50) {
+        let mut stage = playing(queue_ms, 300, 1);
+        let (gates, dials) = (stage.gates_used, stage.dials());
+        stage.drop_line();
+        stage.queue = ms(queue_ms);
+        stage.play(ms(1_260 + queue_ms), 30);
+        assert!(stage.session.is_seated(), "{queue_ms} ms");
+        assert_eq!((stage.gates_used, stage.dials()), (gates + 1, dials + 2));
+    }
+}
+
+#[test]
+fn one_who_comes_back_on_a_line_that_has_turned_slow_does_not_blame_the_gate() {
+    let leaves_a_sound_gate = |&seed: &u64| {
+        let mut stage = playing(seed, 300, 1);
+        stage.held_until = stage.now + ms(500);
+        stage.play(ms(500), 20);
+        stage.drop_line();
+        stage.link = Link { delay_ms: 700, loss: 0.3, ..stage.link };
+        while !stage.session.is_seated() {
+            stage.play(ms(1), 20);
+        }
+        let gates = stage.gates_used;
+        stage.play(seconds(4), 20);
+        stage.gates_used > gates
+    };
+    let leavers = (0..200).filter(leaves_a_sound_gate).count();
+    println!("{leavers} of 200 left");
+    assert!(leavers <= 4);
+}
+
+#[test]
+fn a_player_is_not_put_out_by_a_hello_of_their_own_that_is_read_late_but_is_by_anothers() {
+    let mut stage = Stage::arriving(1, Link { loss: 0.0, ..usual(15) });
+    stage.handshake = 1;
+    stage.play(ms(1), 0);
+    stage.gate_stalled_until = seconds(4);
+    stage.play(seconds(5), 0);
+    assert!(stage.session.is_seated() && stage.gates_used > 1);
+
+    assert!(!stage.close(Reason::Displaced));
+    stage.play(seconds(1), 30);
+    assert!(stage.session.is_seated());
+    stage.play(seconds(10), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
+
+    assert!(stage.close(Reason::Replaced));
+}
+
+#[test]
+fn only_a_session_with_no_body_asks_to_join_and_each_try_is_a_new_session() {
+    let mut stage = playing(1, 15, 1);
+    let joined = std::mem::take(&mut stage.hellos);
+    assert!(joined.iter().all(|&hello| hello == (joined[0].0, Purpose::Join)));
+    stage.session.leave(stage.now);
+    stage.afflict(Ailment::Dead);
+    stage.play(seconds(3), 0);
+    let resumed = std::mem::take(&mut stage.hellos);
+    assert!(stage.left && !resumed.is_empty());
+    assert!(resumed.iter().all(|&(id, purpose)| id == joined[0].0 && purpose != Purpose::Join));
+
+    stage.session.join(stage.now);
+    stage.play(seconds(1), 0);
+    assert!(matches!(stage.hellos[..], [(id, Purpose::Join), ..] if id != joined[0].0));
+}
+
+#[test]
+fn a_session_that_is_replaced_gets_its_answers_and_then_stays_out() {
+    let mut stage = playing(1, 100, 1);
+    (0..3).for_each(|_| stage.act());
+    assert!(!stage.close(Reason::Replaced) && !stage.session.can_act(stage.now));
+    stage.hellos.clear();
+    stage.play(seconds(30), 30);
+    stage.assert_each_input_was_answered_once_as_logged();
+    assert!(stage.ended == Some(Reason::Replaced) && stage.hellos.is_empty());
+}
+
+#[test]
+fn only_a_far_player_keeps_a_standby_and_it_is_sent_less_than_a_packet_a_second() {
+    for (delay_ms, is_far) in [(15, false), (70, false), (120, true), (300, true)] {
+        let mut stage = playing(1, delay_ms, 1);
+        // A hiccup makes anyone dial one.
+        stage.held_until = stage.now + ms(400);
+        stage.play(ms(400), 10);
+        assert!(stage.has_standby());
+        stage.play(seconds(40), 10);
+        let (dials, packets) = (stage.dials(), stage.packets_to_standby);
+        stage.play(seconds(60), 10);
+        assert_eq!((stage.has_standby(), stage.dials(), stage.gates_used), (is_far, dials, 1));
+        assert!(stage.packets_to_standby - packets <= 40);
+    }
+}
+
+#[test]
+fn a_player_who_is_asked_to_move_loses_no_input_and_never_has_two_gates_frames() {
+    for (seed, delay_ms) in (0..30).zip([15, 90, 300].into_iter().cycle()) {
+        let mut stage = playing(seed, delay_ms, 2);
+        let (inputs, frames) = (stage.acted.len(), stage.frames.len());
+        assert!(time_to_return(&mut stage, Ailment::Draining) < seconds(2));
+        stage.play(seconds(2), 30);
+        stage.play(seconds(2), 0);
+        assert_eq!(stage.late_share(inputs), 0.0, "{delay_ms} ms");
+        // Thirty in a second, and one or two for jitter and doubles.
+        assert!(stage.frames[frames..].windows(34).all(|run| run[33] - run[0] > seconds(1)), "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_sound_gate_is_not_left_and_a_venue_that_is_down_is_not_stampeded() {
+    let mut stage = Stage::joined(1, Link { loss: 0.05, ..usual(300) });
+    stage.play(seconds(600), 10);
+    assert_eq!(stage.gates_used, 1);
+
+    stage.link.delay_ms = 20;
+    stage.play(seconds(20), 10);
+    let dials = stage.dials();
+    stage.outage = true;
+    stage.play(seconds(60), 30);
+    assert!((5..24).contains(&(stage.dials() - dials)), "{}", stage.dials() - dials);
+    stage.outage = false;
+    stage.play(seconds(10), 0);
+    stage.assert_each_input_was_answered_once_as_logged();
+}
+
+#[test]
+fn a_player_who_holds_a_key_is_heard_twice_a_second() {
+    let mut stage = playing(1, 15, 1);
+    stage.play(seconds(5), 0);
+    stage.session.act(stage.now, quayside_world::Intent { pace: 65, ..Default::default() }).unwrap();
+    for _ in 0..20 {
+        let before = stage.packets_up;
+        stage.play(ms(510), 0);
+        assert!(stage.packets_up > before);
+    }
+}

@@ -1,0 +1,163 @@
+//! The ceiling on a player's traffic, and lower budgets, while their gate and its partner both send to them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use fastrand::Rng;
+use quayside_wire::{PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
+use quayside_world::Tick;
+
+use super::audience::{OVERHEAD, most_kbit};
+use super::crowd::Crowd;
+use super::frames::assert_consecutive;
+use super::inputs::input;
+use super::rig::{Rig, ms, ticket};
+use crate::gate::{Carrier, ConnectionId};
+use crate::protocol::address::{DirectorId, GateId};
+use crate::protocol::message::Partners;
+use crate::{Address, Message};
+
+/// Of players 1, 2 and so on.
+const BUDGETS_KBIT: [u16; 4] = [300, 190, 140, 100];
+/// A lower budget yields to this while both send.
+const LEAST_FOR_TWO_KBIT: usize = 140;
+
+/// The players' own gate, and their partner.
+struct Pair {
+    gates: [Rig; 2],
+    /// Heartbeats from each of them are lost until then.
+    unheard_until: [Time; 2],
+    is_seated: bool,
+    inputs: u32,
+}
+
+impl Pair {
+    /// The players say that they hold none of the whole crowd, so that keys fill every packet.
+    fn new() -> Pair {
+        let crowd = Crowd::scattered(1, 1, &[(6_000, [2.0, 2.0, 35.0, 30.0])]);
+        let gates = [0, 1].map(|id| Rig::of_gate(GateId(id), crowd.clone(), 2));
+        let mut pair = Pair { gates, unheard_until: Default::default(), is_seated: false, inputs: 0 };
+        for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
+            rig.tell(Address::Director(DirectorId(0)), Partners { gates: vec![GateId(other)] }.into());
+        }
+        pair.run(ms(500));
+        for (rig, purpose) in pair.gates.iter_mut().zip([Purpose::Join, Purpose::Partner { gate: 0 }]) {
+            for player in players() {
+                let (session, ticket) = (SessionId(0), &ticket(player));
+                rig.gate.frontends[0].opened(rig.now, ConnectionId(player.into()), Carrier::Datagrams);
+                rig.say(
+                    player,
+                    Seat(0),
+                    Up::Hello { version: VERSION, attempt: 1, session, purpose, ticket },
+                );
+            }
+        }
+        pair.run(ms(300));
+        for player in players() {
+            pair.gates[0].say(player, Seat(0), Up::Partnered { serial: 1, state: PartnerState::Ready });
+        }
+        pair.is_seated = true;
+        pair.run(ms(2_200));
+        pair.gates.iter_mut().for_each(|rig| rig.packets.clear());
+        pair
+    }
+
+    fn now(&self) -> Time {
+        self.gates[0].now
+    }
+
+    fn run(&mut self, span: Duration) {
+        let end = self.now() + span;
+        while self.now() < end {
+            let next = Time((self.now().0 + 1).next_multiple_of(1_000));
+            for (own, other) in [(0, 1), (1, 0)] {
+                let rig = &mut self.gates[own];
+                rig.run(next.since(rig.now));
+                let mut said: Vec<Message> = std::mem::take(&mut rig.to_gates);
+                said.retain(|_| next >= self.unheard_until[own]);
+                said.into_iter().for_each(|it| self.gates[other].tell(Address::Gate(GateId(own as u16)), it));
+            }
+            if self.is_seated && next.0.is_multiple_of(100_000) {
+                self.watch();
+            }
+            if self.is_seated && next.0.is_multiple_of(33_000) {
+                self.act();
+            }
+        }
+    }
+
+    /// Every input is copied to the partner, as it is while answers are overdue.
+    fn act(&mut self) {
+        self.inputs += 1;
+        for rig in &mut self.gates {
+            players().for_each(|player| rig.say(player, Seat(0), input(player, self.inputs, rig.tick())));
+        }
+    }
+
+    fn watch(&mut self) {
+        for (player, budget_kbit) in players().zip(BUDGETS_KBIT) {
+            let (camera, receipt, holdings) = Default::default();
+            let watch = Watch { attempt: 1, budget_kbit, wants_crowd: false, camera, receipt, holdings };
+            self.gates[1].say(player, Seat(0), Up::Watch(watch));
+            self.gates[0].say(player, Seat(0), Up::Watch(watch));
+            self.gates[0].say(player, Seat(0), Up::Watch(Watch { wants_crowd: true, ..watch }));
+        }
+    }
+
+    /// Nobody has passed their budget, though both gates have sent and packets were full.
+    fn assert_budgets_held(&self, what: &str) {
+        for (player, budget) in players().zip(BUDGETS_KBIT.map(usize::from)) {
+            let packets =
+                self.gates.iter().flat_map(|rig| &rig.packets).filter(|it| it.1.0 == u64::from(player));
+            let mut packets = Vec::from_iter(packets.map(|(at, _, packet)| (*at, packet.len() + OVERHEAD)));
+            packets.sort();
+            let most = most_kbit(&packets, ms(1000));
+            assert!(
+                (budget * 85 / 100..=budget.max(LEAST_FOR_TWO_KBIT)).contains(&most),
+                "{what}: {most} kbit of {budget}"
+            );
+            assert!(self.finals(1, player).len() > 10, "{what}: the partner hardly sent");
+        }
+    }
+
+    fn finals(&self, gate: usize, player: u32) -> BTreeSet<Tick> {
+        self.gates[gate].scenes(player).filter(|it| it.1.is_final()).map(|it| it.1.tick).collect()
+    }
+}
+
+fn players() -> std::ops::RangeInclusive<u32> {
+    1..=BUDGETS_KBIT.len() as u32
+}
+
+/// As on a busy machine: the threads that serve players are not run for a while, again and again.
+#[test]
+fn no_budget_is_passed_while_both_gates_are_starved_by_turns() {
+    for seed in 0..2 {
+        let (mut pair, mut random) = (Pair::new(), Rng::with_seed(seed));
+        for _ in 0..12 {
+            let own = random.u64(90..300);
+            pair.gates[0].starved_until = pair.now() + ms(own);
+            pair.run(ms(random.u64(..own)));
+            pair.gates[1].starved_until = pair.now() + ms(random.u64(..350));
+            pair.run(ms(random.u64(300..1_400)));
+        }
+        pair.assert_budgets_held(&format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn no_budget_is_passed_while_a_partner_wrongly_steps_in_for_a_gate_that_sends_full_packets() {
+    for unheard in [[true, false], [true, true]] {
+        let (mut pair, mut random) = (Pair::new(), Rng::with_seed(1));
+        for span in [70, 110, 150, 600, 90, 90, 90, 90] {
+            pair.run(ms(if span == 90 { random.u64(150..250) } else { random.u64(1_100..1_200) }));
+            pair.unheard_until = unheard.map(|is| if is { pair.now() + ms(span) } else { Time::default() });
+            pair.run(ms(span));
+        }
+        pair.run(ms(1_100));
+        pair.assert_budgets_held(&format!("{unheard:?}"));
+        for player in players() {
+            assert_consecutive(&Vec::from_iter(&pair.finals(0, player) | &pair.finals(1, player)), 200);
+        }
+    }
+}

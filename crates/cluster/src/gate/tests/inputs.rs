@@ -1,0 +1,193 @@
+use std::time::Duration;
+
+use quayside_wire::{Answer, Down, Refusal, Seat, Stamped, Time, Up};
+use quayside_world::{BodyId, InputNumber, Intent, Tick};
+
+use super::rig::{Rig, SCHEDULE, ms};
+use super::small_venue;
+use crate::Address;
+use crate::gate::ConnectionId;
+use crate::protocol::address::{GateId, ReplicaId};
+use crate::protocol::message::ClockDoubt;
+
+pub fn input(body: u32, number: u32, tick: Tick) -> Up<'static> {
+    let input = Stamped { number: InputNumber(number), tick, intent: Intent::default() };
+    Up::Inputs { body: BodyId(body), inputs: vec![input] }
+}
+
+fn answers(rig: &Rig, player: u32, number: u32) -> Vec<(Time, Answer)> {
+    let all = rig.heard(player).flat_map(|(at, message)| match message {
+        Down::Answers(_, answers) => answers.into_iter().map(|answer| (at, answer)).collect(),
+        _ => Vec::new(),
+    });
+    all.filter(|(_, (of, _))| of.0 == number).map(|(at, (_, answer))| (at, answer)).collect()
+}
+
+#[test]
+fn an_input_is_answered_within_the_guard_and_mostly_in_a_frames_packet() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.packets.clear();
+    let mut sent = Vec::new();
+    for number in 1..=100 {
+        sent.push((number, rig.now, rig.tick()));
+        rig.say(1, Seat(0), input(1, number, rig.tick()));
+        rig.run(ms(47));
+    }
+    for (number, at, tick) in sent {
+        let [(answered, answer)] = answers(&rig, 1, number)[..] else { panic!("not one answer to {number}") };
+        assert_eq!(answer, Answer::Accepted(tick));
+        assert!(answered.since(at) <= ms(38));
+    }
+    assert!(rig.packets.len() < 141 + 25, "{}", rig.packets.len());
+}
+
+#[test]
+fn the_window_is_judged_by_arrival_and_not_by_when_the_gate_reads() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick() - 5;
+    let closes = SCHEDULE.window_closes(tick);
+    rig.run(closes.since(rig.now) + ms(2));
+    for (number, arrived) in [(1, closes), (2, Time(closes.0 + 1))] {
+        let mut packet = Vec::new();
+        input(1, number, tick).encode(Seat(0), &mut packet);
+        rig.gate.frontends[0].received(rig.now, arrived, ConnectionId(1), &packet);
+    }
+    rig.run(ms(100));
+    assert_eq!(answers(&rig, 1, 1)[0].1, Answer::Accepted(tick));
+    assert_eq!(answers(&rig, 1, 2)[0].1, Answer::Refused(Refusal::Late));
+}
+
+#[test]
+fn a_gate_calls_an_input_late_only_if_it_is_sure_and_looks_for_inputs_when_it_would_be() {
+    let (mut rig, doubt) = (small_venue(), Duration::from_micros(600));
+    rig.admit([1]);
+    rig.tell(Address::Gate(GateId(0)), ClockDoubt(doubt).into());
+    let tick = rig.tick() - 5;
+    let surely_closed = SCHEDULE.window_closes(tick) + doubt;
+    rig.run(SCHEDULE.window_closes(tick).since(rig.now) - ms(2));
+    let look = rig.gate.frontends[0].next_look(SCHEDULE.window_closes(tick));
+    assert!(look.0.abs_diff(surely_closed.0) <= 1);
+    for (number, arrived) in [(1, surely_closed), (2, Time(surely_closed.0 + 1))] {
+        rig.now = arrived;
+        rig.say(1, Seat(0), input(1, number, tick));
+    }
+    rig.run(ms(100));
+    assert_eq!(answers(&rig, 1, 1)[0].1, Answer::Accepted(tick));
+    assert_eq!(answers(&rig, 1, 2)[0].1, Answer::Refused(Refusal::Late));
+}
+
+#[test]
+fn the_window_is_judged_by_first_arrival_however_long_the_log_takes() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick() - 5;
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(..)));
+    rig.leader = ReplicaId(2);
+    rig.now = SCHEDULE.window_closes(tick);
+    rig.say(1, Seat(0), input(1, 1, tick));
+    rig.now.0 += 1;
+    rig.say(1, Seat(0), input(1, 2, tick));
+    rig.say(1, Seat(0), input(1, 3, rig.tick() + 31));
+    rig.say(1, Seat(0), input(1, 4, Tick(u64::MAX)));
+    rig.run(ms(100));
+    rig.say(1, Seat(0), input(1, 1, tick));
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(100));
+
+    let (late, early) = (Answer::Refused(Refusal::Late), Answer::Refused(Refusal::Early));
+    assert_eq!(
+        [1, 2, 3, 4].map(|number| answers(&rig, 1, number)[0].1),
+        [Answer::Accepted(tick), late, early, early]
+    );
+}
+
+#[test]
+fn a_resend_gets_the_same_answer_and_reaches_the_log_only_if_it_is_old() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick();
+    for _ in 0..5 {
+        rig.say(1, Seat(0), input(1, 1, tick));
+        rig.say(1, Seat(0), input(1, 1, tick + 2));
+        rig.run(ms(200));
+    }
+    assert_eq!(rig.submitted, 1);
+    (2..100).for_each(|number| rig.say(1, Seat(0), input(1, number, rig.tick())));
+    rig.run(ms(100));
+    rig.say(1, Seat(0), input(1, 1, rig.tick()));
+    rig.run(ms(100));
+
+    let all: Vec<_> = answers(&rig, 1, 1).into_iter().map(|(_, answer)| answer).collect();
+    assert_eq!(all, [Answer::Accepted(tick); 6]);
+}
+
+#[test]
+fn an_input_finds_a_new_leader_when_the_old_one_says_nothing() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(_, ReplicaId(0))));
+    rig.leader = ReplicaId(2);
+    let sent = rig.now;
+    rig.say(1, Seat(0), input(1, 1, rig.tick()));
+    rig.run(ms(100));
+    assert!(answers(&rig, 1, 1)[0].0.since(sent) <= ms(38));
+}
+
+#[test]
+fn a_flood_is_told_to_slow_down_and_little_of_it_reaches_the_log() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    for number in 1..=5000 {
+        rig.say(1, Seat(0), input(1, number, rig.tick()));
+        if number % 50 == 0 {
+            rig.say(2, Seat(0), input(2, number / 50, rig.tick()));
+        }
+        rig.run(ms(1));
+    }
+    rig.run(ms(50));
+    assert!(rig.heard(1).any(|(_, message)| matches!(message, Down::SlowDown { .. })));
+    assert!(rig.answered.keys().filter(|(body, _)| body.0 == 1).count() < 700);
+    assert!((1..=100).all(|number| matches!(answers(&rig, 2, number)[..], [(_, Answer::Accepted(_))])));
+}
+
+#[test]
+fn all_that_a_stalled_line_lets_go_of_is_answered() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    (1..=240).for_each(|number| rig.say(1, Seat(0), input(1, number, rig.tick() - u64::from(240 - number))));
+    rig.run(ms(100));
+    assert!((1..=240).all(|number| answers(&rig, 1, number).len() == 1));
+    assert!(matches!(answers(&rig, 1, 235)[0].1, Answer::Accepted(_)));
+}
+
+#[test]
+fn a_backlog_from_an_outage_does_not_keep_new_inputs_waiting() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    for fresh in 1001..1090 {
+        let unanswered =
+            (1..=1000).filter(|&number| !rig.answered.contains_key(&(BodyId(1), InputNumber(number))));
+        let stale =
+            |number| Stamped { number: InputNumber(number), tick: Tick(500), intent: Intent::default() };
+        rig.say(1, Seat(0), Up::Inputs { body: BodyId(1), inputs: unanswered.take(64).map(stale).collect() });
+        rig.say(1, Seat(0), input(1, fresh, rig.tick()));
+        rig.run(ms(33));
+        assert!(matches!(rig.answered.get(&(BodyId(1), InputNumber(fresh))), Some(Answer::Accepted(_))));
+    }
+    assert!(rig.answered.len() > 400, "the backlog is answered too");
+}
+
+#[test]
+fn every_replica_of_a_shard_is_told_when_a_players_last_packet_came_though_they_hang_up() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    rig.heard_reports.clear();
+    rig.say(1, Seat(0), Up::Ping { echo: 0 });
+    let sent = rig.now;
+    rig.gate.frontends[0].closed(ConnectionId(1));
+    rig.run(ms(3000));
+    assert_eq!(rig.heard_reports.len(), 3 * 3);
+    assert!(rig.heard_reports.iter().all(|&(body, when)| body == BodyId(1) && when.since(sent) <= ms(2)));
+}

@@ -1,0 +1,103 @@
+//! What a gate tells its partners, and believes of them. The simulator has them at work.
+
+use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
+use quayside_world::{InputNumber, Tick};
+
+use super::rig::{Rig, ms, ticket};
+use super::small_venue;
+use crate::gate::{Carrier, ConnectionId};
+use crate::protocol::address::GateId;
+use crate::protocol::message::GateHeartbeat;
+use crate::{Address, Part};
+
+/// Partners step in for all of a gate's players at once, which doubles their final frames and thins all else.
+#[test]
+fn a_player_who_wastes_their_own_traffic_does_not_make_the_gate_seem_stalled() {
+    for pings_in_ten_steps in [1, 4, 7, 9] {
+        let mut rig = small_venue();
+        rig.admit([1, 2]);
+        for player in [1, 2] {
+            rig.say(player, Seat(0), Up::Partnered { serial: 0, state: PartnerState::Ready });
+        }
+        let (camera, receipt, holdings) = Default::default();
+        let watch = Watch { attempt: 1, budget_kbit: 100, wants_crowd: false, camera, receipt, holdings };
+        rig.say(2, Seat(0), Up::Watch(watch));
+        for step in 0..800 {
+            if step % 10 < pings_in_ten_steps {
+                rig.say(2, Seat(0), Up::Ping { echo: u64::MAX });
+            }
+            rig.run(ms(5));
+            let unsent = rig.gate.frontends[0].status().sent.next();
+            let age = rig.now.since(rig.cluster_state.schedule.start_of(unsent));
+            assert!(age < ms(430), "{pings_in_ten_steps} in ten, at step {step}: {age:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gate_that_claims_to_have_sent_the_future_does_not_starve_the_players_who_leave_it() {
+    let (mut rig, ticket) = (small_venue(), ticket(1));
+    let hello = |attempt, purpose| Up::Hello {
+        version: VERSION,
+        attempt,
+        session: SessionId(0),
+        purpose,
+        ticket: &ticket,
+    };
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    rig.say(1, Seat(0), hello(1, Purpose::Partner { gate: 1 }));
+    let lie = GateHeartbeat { heard: Tick(u64::MAX), sent: Tick(u64::MAX), ..GateHeartbeat::default() };
+    rig.tell(Address::Gate(GateId(1)), lie.into());
+    rig.run(ms(500));
+    rig.say(1, Seat(0), hello(2, Purpose::Resume { last_input: InputNumber(0) }));
+    rig.run(ms(1000));
+    assert!(rig.scenes(1).filter(|(_, scene)| scene.is_final()).count() >= 29);
+}
+
+#[test]
+fn a_player_is_sent_the_final_ticks_that_they_ask_for_in_the_packets_that_they_get_anyway() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    rig.run(ms(2000));
+    let finals = |rig: &Rig, player| {
+        Vec::from_iter(
+            rig.scenes(player)
+                .map(|(_, it)| it)
+                .filter(|it| it.is_final())
+                .map(|it| (it.tick, Vec::from_iter(it.views()))),
+        )
+    };
+    let before = finals(&rig, 1);
+    let newest = before.last().unwrap().0;
+    rig.packets.clear();
+    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 1 << 60 | 0b1_0110 }));
+    rig.say(2, Seat(0), Up::Missed(Missed { newest: Tick(u64::MAX), lacks: u64::MAX }));
+    rig.run(ms(500));
+
+    let again = Vec::from_iter(finals(&rig, 1).into_iter().filter(|(tick, _)| *tick <= newest));
+    assert_eq!(Vec::from_iter(again.iter().map(|(tick, _)| newest.since(*tick))), [61, 5, 3, 2]);
+    let sorted = |mut views: Vec<quayside_wire::View>| {
+        views.sort_by_key(|view| view.body);
+        views
+    };
+    for (tick, views) in again {
+        assert_eq!(sorted(views), sorted(before.iter().find(|it| it.0 == tick).unwrap().1.clone()));
+    }
+    let packets = |player| rig.packets.iter().filter(|it| it.1 == ConnectionId(player)).count();
+    assert_eq!((packets(1), finals(&rig, 1).len()), (packets(2), finals(&rig, 2).len() + 4));
+}
+
+/// Both gates send during a move, and the old one has to leave room for that.
+#[test]
+fn a_gate_that_has_asked_a_player_to_move_leaves_their_missed_ticks_to_the_next() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let newest = rig.tick() - 15;
+    rig.gate.drain();
+    rig.run(ms(10));
+    rig.packets.clear();
+    rig.say(1, Seat(0), Up::Missed(Missed { newest, lacks: 0xff }));
+    rig.run(ms(500));
+    let finals = rig.scenes(1).filter(|(_, scene)| scene.is_final()).map(|(_, scene)| scene.tick);
+    assert!(finals.min().is_some_and(|oldest| oldest > newest));
+}

@@ -1,0 +1,399 @@
+//! One real gate and real publishers, between a scripted cluster and scripted players, in virtual time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quayside_cluster::gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
+use quayside_cluster::protocol::address::{DirectorId, GateId, Group, MachineId, NodeId, ReplicaId, ShardId};
+use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
+use quayside_cluster::protocol::calls::{LogPosition, PullSanctions};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMap};
+use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
+use quayside_cluster::protocol::message::{
+    Admitted, Answers, ControlUpdate, Lane, NotLeader, People, SessionEnd, SessionReply, SessionRequest,
+    Submit,
+};
+use quayside_cluster::sim::Publisher;
+use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
+use quayside_wire::{
+    Answer, Area, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Ticket, TicketIssuer, Time, Turnaway,
+    Up, VERSION,
+};
+use quayside_world::{Body, BodyId, Bounds, Digest, InputNumber, Place, RULES_VERSION, Tick};
+
+use super::crowd::Crowd;
+
+pub const SCHEDULE: Schedule = Schedule { tick: Tick(1000), starts: Time(1_800_000_000_000_000) };
+const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 1 };
+const COMMIT: Duration = ms(5);
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn digest(tick: Tick) -> Digest {
+    Digest(tick.0 * 77)
+}
+
+pub fn ticket(player: u32) -> String {
+    let ticket = Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER);
+    TicketIssuer::from_secret([7; 32]).issue(&ticket)
+}
+
+/// Its session is the first of its player's.
+pub fn hello(version: u16, attempt: u32, ticket: &str) -> Up<'_> {
+    Up::Hello { version, attempt, session: SessionId(0), purpose: Purpose::Join, ticket }
+}
+
+pub type Loss = Box<dyn FnMut(Address, &Message) -> bool>;
+
+/// Lot `n` is owned by node `n`, and player `n` has body `n`.
+pub struct Rig {
+    pub id: GateId,
+    pub gate: Gate,
+    pub now: Time,
+    pub crowd: Crowd,
+    pub cluster_state: ClusterState,
+    pub leader: ReplicaId,
+    /// Says which of the messages to the gate are lost.
+    pub lose: Loss,
+    /// How long the gate's shell takes over each packet.
+    pub packet_cost: Duration,
+    /// The gate is not woken until then.
+    pub paused_until: Time,
+    /// The same for the thread that serves its players alone.
+    pub starved_until: Time,
+    /// After each tick's start.
+    pub announce_after: fn(Tick) -> Duration,
+    pub predict_after: fn(Tick) -> Duration,
+
+    pub packets: Vec<(Time, ConnectionId, Vec<u8>)>,
+    pub keep_packets: bool,
+    /// To players, and in scenes to the gate.
+    pub bytes: [usize; 2],
+    pub closes: Vec<(ConnectionId, Reason)>,
+    pub events: Vec<Event>,
+    /// What it has said to other gates.
+    pub to_gates: Vec<Message>,
+    pub answered: BTreeMap<(BodyId, InputNumber), Answer>,
+    pub submitted: usize,
+    /// Whom the gate has told a replica that it heard, and when it says that was.
+    pub heard_reports: Vec<(BodyId, Time)>,
+    /// Real time, in the gate and in the publishers.
+    pub spent: [Duration; 2],
+
+    publishers: Vec<Publisher>,
+    committing: VecDeque<(Time, Address, Message)>,
+    next_provisional: Tick,
+    next_stepped: Tick,
+    next_announced: Tick,
+}
+
+impl Rig {
+    pub fn new(crowd: Crowd, lots: u16) -> Rig {
+        Rig::of_gate(GateId(0), crowd, lots)
+    }
+
+    pub fn of_gate(id: GateId, crowd: Crowd, lots: u16) -> Rig {
+        let by_lot =
+            (0..lots).map(|lot| LotAssignment { owner: NodeId(lot), understudies: Vec::new() }).collect();
+        let cluster_state = ClusterState {
+            lineage: Default::default(),
+            head: Default::default(),
+            version: 1,
+            rules: RULES_VERSION,
+            schedule: SCHEDULE,
+            venue: Arc::new(crowd.venue.clone()),
+            assignment: Assignment { id: AssignmentId(1), by_lot },
+            director: DirectorId(0),
+            kept: Arc::new(Checkpoint::opening(crowd.venue.clone())),
+            archived: Tick(0),
+            overloaded: false,
+            closed: false,
+            admission: Default::default(),
+        };
+        let mut rig = Rig {
+            id,
+            gate: Gate::new(
+                LAYOUT,
+                Identity { id, machine: MachineId(id.0), address: "here:1".into() },
+                &TicketIssuer::from_secret([7; 32]).checker(),
+                1,
+            ),
+            now: SCHEDULE.starts,
+            crowd,
+            cluster_state,
+            leader: ReplicaId(0),
+            lose: Box::new(|_, _| false),
+            packet_cost: Duration::ZERO,
+            paused_until: Time::default(),
+            starved_until: Time::default(),
+            announce_after: |_| ms(320),
+            predict_after: |_| ms(20),
+            packets: Vec::new(),
+            keep_packets: true,
+            bytes: [0; 2],
+            closes: Vec::new(),
+            events: Vec::new(),
+            to_gates: Vec::new(),
+            answered: BTreeMap::new(),
+            submitted: 0,
+            heard_reports: Vec::new(),
+            spent: Default::default(),
+            publishers: (0..lots).map(|_| Publisher::default()).collect(),
+            committing: VecDeque::new(),
+            next_provisional: SCHEDULE.tick,
+            next_stepped: SCHEDULE.tick - 9,
+            next_announced: SCHEDULE.tick - 9,
+        };
+        rig.run(ms(200));
+        rig
+    }
+
+    /// Each player gets a connection of their own, with their own number.
+    pub fn admit(&mut self, players: impl IntoIterator<Item = u32>) {
+        for player in players {
+            self.gate.frontends[0].opened(self.now, ConnectionId(player.into()), Carrier::Datagrams);
+            self.hello(player, Seat(0), 1, player);
+        }
+        self.run(ms(1000));
+    }
+
+    pub fn hello(&mut self, connection: u32, seat: Seat, attempt: u32, player: u32) {
+        self.say(connection, seat, hello(VERSION, attempt, &ticket(player)));
+    }
+
+    pub fn say(&mut self, connection: u32, seat: Seat, message: Up) {
+        let mut packet = Vec::new();
+        message.encode(seat, &mut packet);
+        self.say_bytes(connection, &packet);
+    }
+
+    pub fn say_bytes(&mut self, connection: u32, packet: &[u8]) {
+        let started = Instant::now();
+        self.gate.frontends[0].expect(ConnectionId(connection.into()), packet);
+        self.gate.frontends[0].received(self.now, self.now, ConnectionId(connection.into()), packet);
+        self.spent[0] += started.elapsed();
+    }
+
+    pub fn tick(&self) -> Tick {
+        SCHEDULE.tick_at(self.now)
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.play_cluster();
+            if (self.paused_until..self.starved_until).contains(&self.now) {
+                let mut out = Outbox::default();
+                self.gate.backend.wake(self.now, &mut out);
+                out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
+            }
+            if self.now < self.paused_until.max(self.starved_until) {
+                self.now = self.now + ms(1);
+                continue;
+            }
+            self.wake_gate();
+            self.now = self.gate.next_wake().clamp(self.now + Duration::from_micros(1), self.now + ms(1));
+        }
+    }
+
+    pub fn tell(&mut self, from: Address, message: Message) {
+        if let Message::Scene(scene) = &message {
+            self.bytes[1] += scene.delta.len();
+        }
+        if !(self.lose)(from, &message) {
+            let (mut out, started) = (Outbox::default(), Instant::now());
+            self.gate.handle(self.now, from, message, &mut out);
+            self.spent[0] += started.elapsed();
+            self.events.append(&mut out.events);
+            out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
+        }
+    }
+
+    fn wake_gate(&mut self) {
+        let (mut out, started) = (Outbox::default(), Instant::now());
+        self.gate.wake(self.now, &mut out);
+        while let Some(transmit) = self.gate.poll_transmit() {
+            match transmit {
+                Transmit::Packet(to, packet) => {
+                    self.now = self.now + self.packet_cost;
+                    self.bytes[0] += packet.len();
+                    self.packets.extend(self.keep_packets.then(|| (self.now, to, packet.to_vec())));
+                }
+                Transmit::Close(connection, reason, _) => self.closes.push((connection, reason)),
+            }
+        }
+        self.gate.frontends[0].transmitted(self.now);
+        self.spent[0] += started.elapsed();
+        out.messages.into_iter().for_each(|(to, message)| self.serve(to, message));
+    }
+
+    fn play_cluster(&mut self) {
+        while let Some((_, from, message)) = self.committing.pop_front_if(|(due, ..)| *due <= self.now) {
+            self.tell(from, message);
+        }
+        while self.now
+            >= SCHEDULE.start_of(self.next_provisional) + (self.predict_after)(self.next_provisional)
+        {
+            self.show(self.next_provisional, Lane::Provisional);
+            self.next_provisional = self.next_provisional.next();
+        }
+        while self.now >= SCHEDULE.start_of(self.next_stepped) + ms(315) {
+            self.show(self.next_stepped, Lane::Final);
+            self.next_stepped = self.next_stepped.next();
+        }
+        while self.now >= SCHEDULE.start_of(self.next_announced) + (self.announce_after)(self.next_announced)
+        {
+            self.announce(self.next_announced);
+            self.next_announced = self.next_announced.next();
+        }
+    }
+
+    fn announce(&mut self, tick: Tick) {
+        let footprints = self
+            .cluster_state
+            .assignment
+            .lots()
+            .map(|(lot, _)| (lot, Bounds::at(Place::default())))
+            .collect();
+        let announcement =
+            Announcement { tick, digest: digest(tick), footprint_map: FootprintMap { footprints } };
+        self.tell(Address::Director(DirectorId(0)), announcement.into());
+    }
+
+    fn lots_at(&self, tick: Tick) -> Vec<Vec<Body>> {
+        let mut lots = vec![Vec::new(); self.publishers.len()];
+        for (index, body) in self.crowd.at(tick).into_iter().enumerate() {
+            lots[self.crowd.lot_of(index, self.publishers.len())].push(body);
+        }
+        lots
+    }
+
+    fn show(&mut self, tick: Tick, lane: Lane) {
+        for (lot, bodies) in (0..).zip(self.lots_at(tick)) {
+            let (mut out, started) = (Outbox::<()>::default(), Instant::now());
+            self.publishers[usize::from(lot)].show(
+                self.now,
+                LotId(lot),
+                AssignmentId(1),
+                tick,
+                lane,
+                &bodies,
+                &mut out,
+            );
+            self.spent[1] += started.elapsed();
+            out.messages.into_iter().for_each(|(_, message)| self.tell(Address::Sim(NodeId(lot)), message));
+        }
+    }
+
+    fn serve(&mut self, to: Address, message: Message) {
+        match (to, message) {
+            (_, Message::PullControl(pull)) if pull.cluster_state < self.cluster_state.version => {
+                let cluster_state = Some(Arc::new(self.cluster_state.clone()));
+                self.tell(
+                    to,
+                    ControlUpdate {
+                        version: self.cluster_state.version,
+                        cluster_state,
+                        terrain: Some(Default::default()),
+                        ..ControlUpdate::default()
+                    }
+                    .into(),
+                );
+            }
+            (Address::Log(_, replica), Message::Submit(_) | Message::SessionRequest(_))
+                if replica != self.leader =>
+            {
+                self.tell(to, NotLeader { leader: Some(self.leader) }.into());
+            }
+            (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),
+            (_, Message::Heard(heard)) if self.keep_packets => {
+                let when = |(body, millis): (_, u16)| (body, self.now - ms(millis.into()));
+                self.heard_reports.extend(heard.bodies.into_iter().map(when));
+            }
+            (_, Message::AskPeople(ask)) => {
+                let (last, _) = *self.crowd.homes.last().unwrap();
+                let bodies = ask.players.iter().map(|&it| (it, Some(BodyId(it.0 as u32)))).collect();
+                let people = People {
+                    people: ask.bodies.iter().filter(|&&it| it <= last).map(|&it| (it, None)).collect(),
+                    bodies,
+                };
+                self.committing.push_back((self.now + COMMIT, to, people.into()));
+            }
+            (_, Message::PullSanctions(PullSanctions { asked, .. })) => {
+                let sanctions = self.cluster_state.admission.sanctions;
+                let position = LogPosition { asked, last: sanctions, applied: sanctions, sanctions };
+                self.committing.push_back((self.now + COMMIT, to, position.into()));
+            }
+            (Address::Gate(_), message) => self.to_gates.push(message),
+            (_, Message::SessionRequest(session_request)) => self.session_request(to, session_request),
+            (_, Message::Subscribe(subscribe)) => {
+                let first = subscribe.next.unwrap_or(self.next_announced);
+                first.through(self.next_announced - 1).for_each(|tick| self.announce(tick));
+            }
+            (Address::Sim(node), Message::SubscribeScenes(_)) => {
+                if let Some(publisher) = self.publishers.get_mut(node.index()) {
+                    publisher.subscribe(self.now, self.id);
+                }
+            }
+            (_, Message::ResendScene(resend)) => {
+                let (lot, mut out) = (resend.lot.index(), Outbox::<()>::default());
+                let lots = self.lots_at(resend.tick);
+                self.publishers[lot].resend(self.id, resend, |_, _| Some(&lots[lot]), &mut out);
+                out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
+            }
+            (_, Message::ExactQuery(query)) => {
+                let history: BTreeMap<_, _> =
+                    query.wanted.iter().map(|&(tick, _)| (tick, self.lots_at(tick))).collect();
+                let mut out = Outbox::<()>::default();
+                Publisher::answer(self.id, query, |lot, tick| Some(&history[&tick][lot.index()]), &mut out);
+                out.messages.into_iter().for_each(|(_, message)| self.tell(to, message));
+            }
+            _ => {}
+        }
+    }
+
+    fn decide(&mut self, leader: Address, shard: ShardId, submit: Submit) {
+        self.submitted += submit.inputs.len();
+        let answers = submit.inputs.into_iter().map(|submitted| {
+            let (body, number) = (submitted.input.body, submitted.input.number);
+            assert_eq!(LAYOUT.shard_of(body), shard);
+            let answer = submitted.objection.map_or(Answer::Accepted(submitted.tick), Answer::Refused);
+            (body, number, *self.answered.entry((body, number)).or_insert(answer))
+        });
+        self.committing.push_back((self.now + COMMIT, leader, Answers { answers: answers.collect() }.into()));
+    }
+
+    /// Whoever has no body in the crowd finds the venue full. A session's id is its epoch, and the thousands
+    /// of its input numbers.
+    fn session_request(&mut self, leader: Address, session_request: SessionRequest) {
+        let had = |session: SessionKey| (BodyId(session.player.0 as u32), Epoch(session.id.0 as u32));
+        let left = |session| (session, SessionEnd::Left(had(session).0, had(session).1));
+        let mut session_reply = SessionReply {
+            ended: session_request.leaves.into_iter().map(left).collect(),
+            ..SessionReply::default()
+        };
+        for session in session_request.joins.iter().map(|join| join.session).chain(session_request.resumes) {
+            let (body, epoch) = had(session);
+            let why = if session_request.crowded { Turnaway::Overloaded } else { Turnaway::Full };
+            match self.crowd.homes.binary_search_by_key(&body, |&(id, _)| id) {
+                Ok(_) => {
+                    let last_input = InputNumber(1000 * epoch.0);
+                    session_reply.admitted.push(Admitted {
+                        session,
+                        body,
+                        epoch,
+                        since: Tick(4),
+                        last_input,
+                        role: self.crowd.role_of(body),
+                    });
+                }
+                Err(_) => session_reply.ended.push((session, SessionEnd::TurnedAway(why))),
+            }
+        }
+        self.committing.push_back((self.now + COMMIT, leader, session_reply.into()));
+    }
+}

@@ -1,0 +1,95 @@
+//! One ticket, in several sessions and on several connections.
+
+use quayside_wire::{Answer, Down, PlayerId, Purpose, Reason, Refusal, Seat, SessionId, Up, VERSION};
+use quayside_world::{BodyId, InputNumber};
+
+use super::inputs::input;
+use super::rig::{Rig, ms, ticket};
+use super::small_venue;
+use crate::Address;
+use crate::gate::{Carrier, ConnectionId};
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::ids::SessionKey;
+use crate::protocol::message::SessionReply;
+
+impl Rig {
+    /// Player 1 says hello on a new connection.
+    fn connect(&mut self, connection: u32, session: u64, attempt: u32, purpose: Purpose) {
+        self.gate.frontends[0].opened(self.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        let (session, ticket) = (SessionId(session), &ticket(1));
+        self.say(connection, Seat(0), Up::Hello { version: VERSION, attempt, session, purpose, ticket });
+    }
+
+    fn answers_on(&self, connection: u32) -> Vec<(u32, Answer)> {
+        let answers = self.heard(connection).flat_map(|(_, message)| match message {
+            Down::Answers(_, answers) => answers,
+            _ => Vec::new(),
+        });
+        answers.map(|(number, answer)| (number.0, answer)).collect()
+    }
+}
+
+#[test]
+fn of_two_sessions_at_one_gate_the_older_is_told_and_each_gets_only_its_own_answers() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick();
+    rig.lose = Box::new(|_, message| matches!(message, crate::Message::Answers(_)));
+    rig.say(1, Seat(0), input(1, 1, tick));
+    rig.connect(9, 1, 1, Purpose::Join);
+    rig.run(ms(50));
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(200));
+    let later = rig.tick();
+    rig.say(1, Seat(0), input(1, 2, later));
+    rig.run(ms(50));
+    [1, 1001].into_iter().for_each(|number| rig.say(9, Seat(0), input(1, number, later)));
+    rig.run(ms(200));
+
+    assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Replaced)));
+    assert_eq!(rig.answers_on(1), [(1, Answer::Accepted(tick)), (2, Answer::Refused(Refusal::Absent))]);
+    assert_eq!(rig.answers_on(9), [(1, Answer::TooOldToTell), (1001, Answer::Accepted(later))]);
+}
+
+#[test]
+fn a_hello_that_is_read_late_does_not_take_the_seat_of_its_sessions_later_one() {
+    for wait in [0, 100] {
+        let mut rig = small_venue();
+        rig.connect(8, 0, 2, Purpose::Resume { last_input: InputNumber(0) });
+        rig.run(ms(wait));
+        rig.connect(9, 0, 1, Purpose::Join);
+        rig.run(ms(100));
+        assert_eq!((&rig.closes[..], rig.gate.players()), (&[(ConnectionId(9), Reason::Displaced)][..], 1));
+    }
+}
+
+#[test]
+fn a_resend_after_leaving_gets_its_answer() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    let tick = rig.tick();
+    rig.say(1, Seat(0), input(1, 1, tick));
+    rig.say(1, Seat(0), Up::Leave { body: BodyId(1) });
+    rig.run(ms(2000));
+    rig.packets.clear();
+    rig.say(1, Seat(0), input(1, 1, tick));
+    rig.say(1, Seat(0), input(2, 1, tick));
+    rig.run(ms(100));
+    assert_eq!((rig.answers_on(1), rig.answered.len()), (vec![(1, Answer::Accepted(tick))], 1));
+}
+
+#[test]
+fn a_seat_that_the_log_calls_one_too_many_is_closed() {
+    let mut rig = small_venue();
+    rig.admit([1, 2]);
+    let session = SessionKey { player: PlayerId(1), id: SessionId(0) };
+    let surplus = vec![(BodyId(1), session), (BodyId(2), session)];
+    let control = Address::Log(Group::Control, ReplicaId(0));
+    rig.tell(control, SessionReply { surplus, ..SessionReply::default() }.into());
+    rig.run(ms(50));
+    let is_displaced = |connection| {
+        rig.heard(connection)
+            .any(|(_, it)| matches!(it, Down::Close(close) if close.reason == Reason::Displaced))
+    };
+    assert_eq!([1, 2].map(is_displaced), [true, false]);
+}

@@ -1,0 +1,131 @@
+//! Performers, friends and cues.
+
+use quayside_wire::{
+    CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, PlayerId, Seat, Up, View, WhoDown, WhoUp,
+};
+use quayside_world::BodyId;
+
+use super::crowd::Crowd;
+use super::rig::{Rig, ms};
+use super::small_venue;
+use crate::Address;
+use crate::cues::CueBook;
+use crate::protocol::address::{Group, ReplicaId};
+use crate::protocol::message::ControlUpdate;
+
+impl Rig {
+    fn post_cues(&mut self, book: &CueBook) {
+        let cues = Some(book.sheet().clone());
+        let control_update = ControlUpdate { cues, ..ControlUpdate::default() };
+        self.tell(Address::Log(Group::Control, ReplicaId(0)), control_update.into());
+    }
+
+    fn cue_messages(&self, player: u32) -> Vec<CueDown> {
+        self.heard(player)
+            .filter_map(|(_, it)| if let Down::Cue(it) = it { Some(it) } else { None })
+            .collect()
+    }
+}
+
+#[test]
+fn sixteen_performers_and_eight_friends_are_shown_at_ten_hertz_from_kilometres_away() {
+    let mut crowd = Crowd::scattered(1, 1, &[(3000, [2.0, 2.0, 4000.0, 40.0])]);
+    crowd.performers = 20;
+    let (mut rig, friends) = (Rig::new(crowd, 4), 101..=108);
+    rig.admit([500]);
+    rig.say(500, Seat(0), Up::Who(WhoUp::Follow(friends.clone().map(|it| PlayerId(it.into())).collect())));
+    rig.run(ms(200));
+    rig.packets.clear();
+    rig.run(ms(2000));
+
+    let shown = |body| {
+        let scenes = rig.scenes(500).map(|(_, scene)| scene).filter(|scene| !scene.is_final());
+        let view =
+            move |scene: quayside_wire::Scene| Some((scene.tick, scene.views().find(|it| it.body == body)?));
+        Vec::from_iter(scenes.filter_map(view))
+    };
+    for body in (1..=16).chain(friends).map(BodyId) {
+        let views = shown(body);
+        assert!(views.len() >= 20 && views.windows(2).all(|it| it[1].0.since(it[0].0) <= 3), "{body:?}");
+        assert!(views.iter().all(|&(tick, view)| view == View::of(&rig.crowd.at(tick)[body.0 as usize - 1])));
+    }
+    assert!((17..=20).any(|body| shown(BodyId(body)).is_empty()), "they would have been shown anyway");
+}
+
+#[test]
+fn a_latecomer_is_sent_the_cues_that_hold_in_pages_until_they_reply() {
+    let (mut rig, mut book) = (small_venue(), CueBook::default());
+    let long_ago = rig.tick() - 300;
+    for (topic, lasts) in [("jump", 0), ("song", 900), ("song", 900), ("lights", 900), ("news", 900)] {
+        let draft =
+            CueDraft { lasts, topic: topic.into(), data: "x".repeat(400).into(), ..CueDraft::default() };
+        book.give(long_ago, None, &draft).unwrap();
+    }
+    rig.post_cues(&book);
+    rig.admit([1]);
+    let mut pages_after = |heard| {
+        rig.say(1, Seat(0), Up::Cue(CueUp::Heard(CueNumber(heard))));
+        rig.packets.clear();
+        rig.run(ms(500));
+        Vec::from_iter(rig.cue_messages(1).into_iter().map(|message| match message {
+            CueDown::Cues { cues, .. } => Vec::from_iter(cues.iter().map(|cue| cue.number.0)),
+            verdict => panic!("{verdict:?}"),
+        }))
+    };
+    let pages = pages_after(0);
+    assert!(pages.contains(&vec![3, 4]) && pages.contains(&vec![5]), "{pages:?}");
+    assert_eq!(pages_after(4), [[5], [5], [5]]);
+    assert!(pages_after(5).is_empty());
+}
+
+#[test]
+fn a_fans_cue_and_an_oversized_one_are_refused_at_the_gate() {
+    let mut rig = small_venue();
+    rig.crowd.performers = 1;
+    rig.admit([1, 2]);
+    for (player, bytes, refusal) in [(2, 1, CueRefusal::NotAllowed), (1, 401, CueRefusal::WrongSize)] {
+        let draft = CueDraft { topic: "song".into(), data: "x".repeat(bytes).into(), ..CueDraft::default() };
+        rig.say(player, Seat(0), Up::Cue(CueUp::Give { body: BodyId(player), key: 7, draft }));
+        rig.run(ms(50));
+        assert_eq!(rig.cue_messages(player), [CueDown::Verdict { key: 7, verdict: Err(refusal) }]);
+    }
+}
+
+#[test]
+fn players_who_ask_about_bodies_that_never_joined_do_not_keep_others_from_their_names() {
+    let mut rig = small_venue();
+    rig.admit(1..=60);
+    for round in 0..20 {
+        for player in 2..=60 {
+            let nobodies = (0..8).map(|nth| BodyId(1000 + 10_000 * round + 8 * player + nth));
+            rig.say(player, Seat(0), Up::Who(WhoUp::Ask(nobodies.collect())));
+        }
+        rig.packets.clear();
+        rig.say(1, Seat(0), Up::Who(WhoUp::Ask(vec![BodyId(round + 1)])));
+        rig.run(ms(170));
+        assert!(rig.heard(1).any(|(_, it)| matches!(it, Down::Who(WhoDown::People(_)))), "in round {round}");
+    }
+}
+
+/// The schedule will start again from where the ticks stopped, so this cue is still to come.
+#[test]
+fn a_player_who_joins_during_an_outage_is_sent_a_cue_whose_tick_the_clock_has_passed() {
+    let (mut rig, mut book) = (small_venue(), CueBook::default());
+    book.give(rig.tick(), None, &CueDraft { topic: "jump".into(), ..CueDraft::default() }).unwrap();
+    rig.post_cues(&book);
+    rig.announce_after = |_| ms(60_000);
+    rig.run(ms(4000));
+    rig.admit([1]);
+    assert!(matches!(&rig.cue_messages(1)[0], CueDown::Cues { cues, .. } if cues.len() == 1));
+}
+
+/// Were it heard, a fan would be refused, and a performer's cue would be logged a second time.
+#[test]
+fn a_stray_cue_of_a_seats_earlier_body_is_ignored() {
+    let mut rig = small_venue();
+    rig.admit([2]);
+    let draft = CueDraft { topic: "song".into(), ..CueDraft::default() };
+    rig.say(2, Seat(0), Up::Cue(CueUp::Give { body: BodyId(1), key: 7, draft }));
+    rig.run(ms(50));
+    assert!(rig.cue_messages(2).is_empty() && rig.closes.is_empty());
+}

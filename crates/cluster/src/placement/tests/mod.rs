@@ -1,0 +1,92 @@
+//! What placement promises, on crowds that are stepped for real.
+
+mod shows;
+mod trial;
+
+use quayside_world::scenes::{Scene, quantile};
+use quayside_world::{BodyId, Place};
+use trial::{Figures, Trial};
+
+use crate::placement::{PlanInput, Planner};
+use crate::protocol::ids::LotId;
+use crate::protocol::message::{Contact, Sighting, Survey};
+
+/// The named show once everyone has joined, and its cues.
+fn opened(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+    let show = shows::all().into_iter().find(|show| show.name == name).expect("there is such a show");
+    let (mut trial, mut cues) = (Trial::new(show.scene(5), show.nodes), show.cues(5));
+    trial.run(shows::JOINING_S + 2, &mut cues);
+    (trial, cues)
+}
+
+fn played(name: &str, seconds: u64) -> Figures {
+    let (mut trial, cues) = opened(name);
+    trial.run(seconds, cues)
+}
+
+fn peopled(trial: &Trial) -> usize {
+    trial.lots.iter().collect::<std::collections::BTreeSet<_>>().len()
+}
+
+#[test]
+fn islands_stay_whole_through_churn_for_far_fewer_handoffs_than_merges() {
+    let figures = played("churn", 12);
+    assert!(
+        figures.per_second(figures.merges) > 500.0 && figures.wholeness.by_heir.counted / figures.ticks > 500
+    );
+    assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{:?}", figures.wholeness);
+    assert!(figures.handoffs * 2 < figures.merges as usize, "{} handoffs", figures.handoffs);
+    assert!(quantile(figures.imbalances, 0.5) < 1.35);
+}
+
+#[test]
+fn a_giant_island_is_cut_into_compact_pieces_of_about_one_size() {
+    let (mut trial, mut cues) = opened("crush");
+    trial.run(6, &mut cues);
+    let figures = trial.run(2, cues);
+    assert_eq!(figures.wholeness.most_pieces, 8);
+    assert!(quantile(figures.imbalances, 1.0) < 1.5);
+    assert!(quantile(figures.halos, 1.0) < 2.5);
+}
+
+#[test]
+fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
+    let figures = played("standing", 4);
+    assert!(figures.per_second(figures.merges) > 1_000.0);
+    assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} handoffs", figures.handoffs);
+}
+
+#[test]
+fn lots_that_have_lost_their_nodes_are_emptied_and_filled_again() {
+    let (mut trial, mut cues) = opened("pier");
+    for nodes in [3, 1, 16] {
+        trial.nodes = nodes;
+        trial.run(1, &mut cues);
+        assert_eq!(peopled(&trial), nodes.min(8));
+        assert!(trial.lots.iter().all(|lot| lot.index() < nodes));
+    }
+}
+
+#[test]
+fn a_director_that_takes_over_moves_only_part_of_the_crowd() {
+    let (mut trial, cues) = opened("pier");
+    trial.planner = Planner::default();
+    assert!(trial.run(1, cues).handoffs < trial.lots.len() / 3);
+}
+
+#[test]
+fn a_survey_that_makes_no_sense_does_not_stop_the_planner() {
+    let sighting =
+        |id| Sighting { body: BodyId(id), steps: [u16::MAX; 2], island: id, velocity: [i16::MIN; 2] };
+    let survey = Survey {
+        lot: LotId(999),
+        origin: Place { x: i32::MAX - 9, y: i32::MIN },
+        step: u16::MAX,
+        sightings: [1, 1, 77].map(sighting).into_iter().collect(),
+        contacts: vec![Contact { ours: 50, theirs: BodyId(3) }].into(),
+        ..Survey::default()
+    };
+    let plan = Planner::default().plan(PlanInput { surveys: vec![survey], lots: 2, ..PlanInput::default() });
+    assert!(plan.handoffs.iter().all(|handoff| handoff.taker.index() < 2));
+    assert_eq!(Planner::default().plan(PlanInput::default()).handoffs, []);
+}

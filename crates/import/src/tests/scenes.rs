@@ -1,0 +1,334 @@
+//! What people really export is baked, and what cannot be used is named.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use quayside_world::scenes::{Faults, Movement, Scene};
+use quayside_world::{Ground, Place, PlayerRole, VenueFile, metres};
+use serde_json::{Value, json};
+
+use crate::model::{Model, Shape, turned};
+use crate::{Baked, bake};
+
+const YARD: [f64; 4] = [0.0, 0.0, 40.0, 30.0];
+
+/// A baked scene, asked about in the scene's own metres.
+struct Site(Baked);
+
+impl Site {
+    fn of(glb: &[u8]) -> Site {
+        let baked = bake(glb, "".as_ref()).unwrap();
+        assert_eq!(VenueFile::from_toml("", &baked.file.to_toml()).as_ref(), Ok(&baked.file));
+        Site(baked)
+    }
+
+    /// These shapes on a floor that runs on under them.
+    fn yard(shapes: impl IntoIterator<Item = Shape>) -> Site {
+        Site::of(&yard(shapes).glb())
+    }
+
+    fn place(&self, [x, y]: [f64; 2]) -> Place {
+        Place::from_metres(x + self.0.offset[0], y + self.0.offset[1])
+    }
+
+    #[track_caller]
+    fn assert_floors(&self, floors: &[([f64; 2], Option<f64>)]) {
+        let ground = Ground::new(&self.0.file.venue);
+        for &(at, wanted) in floors {
+            let floor = ground.floor_at(self.place(at), PlayerRole::Performer);
+            let floor = floor.map(|floor| metres(floor) - self.0.offset[2]);
+            let is_right = floor.zip(wanted).map_or(floor == wanted, |(a, b)| (a - b).abs() < 0.005);
+            assert!(is_right, "the floor at {at:?} is {floor:?}, not {wanted:?}: {:#?}", self.0.problems);
+        }
+    }
+
+    /// Each problem has one of these words and lies within 3 m of its place, and each word is in some problem.
+    #[track_caller]
+    fn assert_problems(&self, wanted: &[(&str, [f64; 2])]) {
+        let (problems, [east, north, _]) = (&self.0.problems, self.0.offset);
+        let fits = |problem: &crate::Problem, &(word, [x, y]): &(&str, [f64; 2])| {
+            problem.what.contains(word) && (problem.at[0] - x - east).hypot(problem.at[1] - y - north) < 3.0
+        };
+        assert!(problems.iter().all(|it| wanted.iter().any(|one| fits(it, one))), "{problems:#?}");
+        assert!(wanted.iter().all(|one| problems.iter().any(|it| fits(it, one))), "{problems:#?}");
+    }
+
+    /// Where someone is after walking straight at a place for 15 s.
+    fn walk(&self, from: [f64; 2], to: [f64; 2]) -> [f64; 3] {
+        let (mut scene, mut faults) = (Scene::new(self.0.file.venue.clone(), 1), Faults::default());
+        scene.add(self.place(from), Movement::Walk { to: self.place(to) }.into());
+        scene.set_down();
+        (0..450).for_each(|_| scene.step_checked(&mut faults));
+        assert_eq!(faults, Faults::default());
+        let body = scene.bodies[0];
+        let at = [body.place().x, body.place().y, body.elevation()];
+        [0, 1, 2].map(|axis| ((metres(at[axis]) - self.0.offset[axis]) * 2.0).round() / 2.0)
+    }
+}
+
+fn yard(shapes: impl IntoIterator<Item = Shape>) -> Model {
+    let mut model = Model::default();
+    model.solid("floor", &Shape::level(YARD, 0.0));
+    shapes.into_iter().for_each(|shape| _ = model.solid("thing", &shape));
+    model
+}
+
+fn inside_out(shape: Shape) -> Shape {
+    Shape(shape.0.into_iter().map(|[a, b, c]| [a, c, b]).collect())
+}
+
+/// Twenty steps of 17.5 by 28 cm, eastward from x = 10, and a landing.
+fn stairs(step: impl Fn([f64; 4], f64) -> Shape) -> Shape {
+    let west = |nth: u32| 10.0 + 0.28 * f64::from(nth);
+    let east = |nth: u32| if nth == 19 { 20.0 } else { west(nth + 1) };
+    (0..20).map(|nth| step([west(nth), 10.0, east(nth), 14.0], 0.175 * f64::from(nth + 1))).collect()
+}
+
+fn upright([x0, y0]: [f64; 2], [x1, y1]: [f64; 2], bottom: f64, top: f64) -> Shape {
+    Shape::sheet(&[[x0, y0, bottom], [x1, y1, bottom], [x1, y1, top], [x0, y0, top]])
+}
+
+#[test]
+fn stairs_are_climbed_however_they_were_modelled() {
+    let solid = stairs(|rect, top| Shape::cuboid(rect, 0.0, top));
+    let stacked = stairs(|[x0, y0, _, y1], top| Shape::cuboid([x0, y0, 20.0, y1], top - 0.175, top));
+    let gapped = stairs(|[x0, y0, x1, y1], top| Shape::cuboid([x0, y0, x1 - 0.005, y1], 0.0, top));
+    for shape in [solid.clone(), inside_out(solid), stacked, gapped] {
+        let site = Site::yard([shape]);
+        site.assert_floors(&[
+            ([9.9, 12.0], Some(0.0)),
+            ([10.4, 12.0], Some(0.35)),
+            ([18.0, 12.0], Some(3.5)),
+        ]);
+        site.assert_problems(&[]);
+        assert_eq!(site.walk([5.0, 12.0], [18.0, 12.0]), [18.0, 12.0, 3.5]);
+    }
+    let open = stairs(|[x0, y0, x1, y1], top| Shape::cuboid([x0 - 0.03, y0, x1, y1], top - 0.05, top));
+    let leaning = stairs(|[x0, y0, x1, y1], top| {
+        let riser =
+            [[x0, y0, top - 0.175], [x0 + 0.04, y0, top], [x0 + 0.04, y1, top], [x0, y1, top - 0.175]];
+        [Shape::sheet(&riser), Shape::level([x0 + 0.04, y0, x1, y1], top)].into_iter().collect()
+    });
+    for shape in [open, leaning] {
+        let site = Site::yard([shape]);
+        site.assert_problems(&[("overhang", [15.0, 12.0])]);
+        assert_eq!(site.walk([5.0, 12.0], [18.0, 12.0]), [18.0, 12.0, 3.5]);
+    }
+}
+
+#[test]
+fn a_ramp_that_sinks_into_the_floor_is_walked_and_a_steep_one_is_named() {
+    let ramp = |y: f64, top| {
+        Shape::prism(&[[4.0, y, -1.0], [12.0, y, top], [12.0, y + 3.0, top], [4.0, y + 3.0, -1.0]], -2.0)
+    };
+    let site = Site::yard([ramp(5.0, 3.0), ramp(20.0, 9.0), Shape::cuboid([12.0, 5.0, 16.0, 8.0], 0.0, 3.0)]);
+    site.assert_floors(&[([5.0, 6.0], Some(0.0)), ([9.0, 6.0], Some(1.5)), ([9.0, 21.0], None)]);
+    site.assert_problems(&[("steep", [9.0, 21.5])]);
+    assert_eq!(site.walk([1.0, 6.5], [14.0, 6.5]), [14.0, 6.5, 3.0]);
+    assert_eq!(site.walk([1.0, 21.5], [14.0, 21.5]), [4.5, 21.5, 0.0]);
+}
+
+#[test]
+fn floors_stand_at_any_height_up_to_30_m() {
+    let tower = |x: f64, top| Shape::cuboid([x, 5.0, x + 6.0, 11.0], 0.0, top);
+    let site =
+        Site::yard([tower(2.0, 2.0), inside_out(tower(10.0, 12.5)), tower(18.0, 30.0), tower(26.0, 31.0)]);
+    let tops = [Some(2.0), Some(12.5), Some(30.0), None];
+    site.assert_floors(&[0, 1, 2, 3].map(|nth| ([5.0 + 8.0 * nth as f64, 8.0], tops[nth])));
+    site.assert_problems(&[("over 30 m", [29.0, 8.0])]);
+}
+
+#[test]
+fn one_stands_under_a_roof_of_any_make() {
+    let thick_walls =
+        [[-0.3, -0.3, 40.3, 0.0], [-0.3, 30.0, 40.3, 30.3], [-0.3, 0.0, 0.0, 30.0], [40.0, 0.0, 40.3, 30.0]];
+    let thick_walls = Shape::from_iter(thick_walls.map(|rect| Shape::cuboid(rect, 0.0, 6.0)));
+    let corners = [[0.0, 0.0], [40.0, 0.0], [40.0, 30.0], [0.0, 30.0], [0.0, 0.0]];
+    let thin_walls = Shape::from_iter(corners.windows(2).map(|it| upright(it[0], it[1], 0.0, 6.0)));
+    let eaves = [-2.0, -2.0, 42.0, 32.0];
+    let pitch =
+        |y: f64| Shape::sheet(&[[-2.0, y, 6.0], [42.0, y, 6.0], [42.0, 15.0, 9.0], [-2.0, 15.0, 9.0]]);
+    let pitched = Shape::from_iter([pitch(-2.0), inside_out(pitch(32.0))]);
+    let flat = Shape::level(eaves, 6.0);
+    for roof in [Shape::cuboid(eaves, 6.0, 6.3), flat.clone(), inside_out(flat), pitched] {
+        for walls in
+            [thick_walls.clone(), thin_walls.clone(), inside_out(thin_walls.clone()), Shape::default()]
+        {
+            let site = Site::yard([Shape::cuboid([5.0, 5.0, 15.0, 10.0], 0.0, 2.2), roof.clone(), walls]);
+            site.assert_floors(&[([20.0, 20.0], Some(0.0)), ([10.0, 7.0], Some(2.2)), ([41.0, 15.0], None)]);
+            assert!(site.0.problems.iter().all(|it| it.what.contains("roof")) && !site.0.problems.is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_door_is_passed_and_the_wall_beside_it_is_not_even_with_no_thickness() {
+    let spans = [(0.0, 14.0, 0.0), (14.0, 15.0, 2.05), (15.0, 30.0, 0.0)];
+    let wall =
+        |thick: f64| spans.map(|(y0, y1, bottom)| Shape::cuboid([20.0, y0, 20.0 + thick, y1], bottom, 4.0));
+    for wall in
+        [wall(0.3), wall(0.002), spans.map(|(y0, y1, bottom)| upright([20.0, y0], [20.0, y1], bottom, 4.0))]
+    {
+        let site = Site::yard(wall);
+        assert_eq!(site.walk([15.0, 14.5], [25.0, 14.5]), [25.0, 14.5, 0.0]);
+        assert!(site.walk([15.0, 10.0], [25.0, 10.0])[0] <= 20.0);
+    }
+}
+
+#[test]
+fn slanting_and_round_walls_are_where_they_were_drawn() {
+    let mut model = yard([Shape::cylinder([10.0, 10.0], 3.0, 48, 0.0, 3.0)]);
+    let wall = model.mesh(&Shape::cuboid([-8.0, -0.1, 8.0, 0.1], 0.0, 3.0), [0.5; 3]);
+    model.node(json!({ "mesh": wall, "rotation": turned(30.0), "translation": [28, 0, -15] }));
+    let site = Site::of(&model.glb());
+    site.assert_problems(&[]);
+    for nth in 0..100 {
+        let (along, (sine, cosine)) = (f64::from(nth) * 0.15 - 7.5, f64::from(nth).sin_cos());
+        let round = |radius: f64| [10.0 + radius * cosine, 10.0 + radius * sine];
+        let beside = |by: f64| [28.0 + 0.866 * along - 0.5 * by, 15.0 + 0.5 * along + 0.866 * by];
+        site.assert_floors(&[(round(2.98), Some(3.0)), (round(3.01), Some(0.0))]);
+        site.assert_floors(&[(beside(0.09), None), (beside(0.11), Some(0.0))]);
+    }
+    assert!(site.0.file.venue.terrain.slabs().len() < 12, "cells are joined again");
+}
+
+#[test]
+fn nested_and_mirrored_nodes_are_placed_also_far_from_the_origin() {
+    let (east, north) = (500_000.25, 5_400_000.125);
+    let mut model = Model::default();
+    let floor = model.solid("floor", &Shape::cuboid([-20.0, -20.0, 20.0, 20.0], -3.0, 0.0));
+    let stage = model.mesh(&Shape::cuboid([1.0, 0.0, 3.0, 2.0], 0.0, 1.25), [0.5; 3]);
+    let inner = model.node(json!({ "mesh": stage, "scale": [2, 2, 2], "rotation": turned(90.0) }));
+    let mirror = model
+        .node(json!({ "children": [inner], "matrix": [1, 0, 0, 0, 0, 1, 0, 0, 0, 0, -1, 0, 5, 0, 0, 1] }));
+    model.node(json!({ "children": [floor, mirror], "translation": [east, 412.5, -north] }));
+    let site = Site::of(&model.glb());
+    assert_eq!(site.0.offset, [20.0 - east, 20.0 - north, -412.5]);
+    site.assert_floors(&[
+        ([east + 1.01, north - 5.99], Some(415.0)),
+        ([east + 0.99, north - 4.0], Some(412.5)),
+    ]);
+    site.assert_problems(&[]);
+}
+
+#[test]
+fn overhangs_thin_gaps_and_holes_are_named_with_their_places() {
+    let (table, ledge) =
+        (Shape::cuboid([2.0, 2.0, 5.0, 4.0], 1.0, 1.2), Shape::cuboid([30.0, 2.0, 33.0, 5.0], 3.0, 3.2));
+    let posts = [[10.0, 20.0, 12.0, 22.0], [12.3, 20.0, 14.0, 22.0], [14.5, 20.0, 16.0, 22.0]];
+    let site = Site::yard([table, ledge].into_iter().chain(posts.map(|rect| Shape::cuboid(rect, 0.0, 3.0))));
+    site.assert_floors(&[([3.0, 3.0], Some(1.2)), ([31.0, 3.0], Some(0.0))]);
+    site.assert_problems(&[("overhang", [3.5, 3.0]), ("overhang", [31.5, 3.5]), ("too thin", [10.0, 21.0])]);
+
+    let tiles = [
+        [0.0, 0.0, 10.0, 4.0],
+        [0.0, 6.0, 10.0, 10.0],
+        [0.0, 4.0, 4.0, 6.0],
+        [6.0, 4.0, 10.0, 6.0],
+        [10.05, 0.0, 20.0, 10.0],
+    ];
+    let mut model = Model::default();
+    model.solid("tiles", &tiles.map(|rect| Shape::level(rect, 0.0)).into_iter().collect());
+    let site = Site::of(&model.glb());
+    site.assert_floors(&[([5.0, 5.0], None), ([10.02, 5.0], Some(0.0))]);
+    site.assert_problems(&[("hole", [5.0, 5.0]), ("too thin", [10.0, 5.0])]);
+}
+
+#[test]
+fn zones_come_from_named_nodes_and_decor_is_not_solid() {
+    let mut model = yard([]);
+    model.solid("Decor.001", &Shape::cuboid([1.0, 1.0, 5.0, 5.0], 0.0, 3.0));
+    model.solid("zone_stage", &Shape::cylinder([20.0, 10.0], 4.0, 8, 0.0, 3.0));
+    model.node(json!({ "name": "Zone: quiet", "translation": [5, 0, -25], "scale": [4, 1, 2], "extras": { "calm": 1 } }));
+    model.node(json!({ "name": "zone-vip", "translation": [30, 0, -20], "extras": { "admits": "royalty" } }));
+    let site = Site::of(&model.glb());
+    site.assert_floors(&[([3.0, 3.0], Some(0.0)), ([20.0, 10.0], Some(0.0))]);
+    site.assert_problems(&[("royalty", [30.0, 20.0])]);
+    let zones = &site.0.file.venue.zones;
+    assert_eq!(Vec::from_iter(zones.keys()), ["quiet", "stage"]);
+    assert!(
+        zones["quiet"].calm
+            && zones["quiet"].rect == quayside_world::Bounds::from_metres([1.0, 23.0, 9.0, 27.0])
+    );
+    assert_eq!((zones["stage"].outline.len(), zones["stage"].admits.len()), (8, 1));
+}
+
+#[test]
+fn extensions_and_broken_parts_are_named() {
+    let model = yard([Shape::cuboid([1.0, 1.0, 5.0, 5.0], 0.0, 1.0)]);
+    let tells = |word: &str, edit: fn(&mut Value)| {
+        let told = match bake(&model.edited_glb(edit), "".as_ref()) {
+            Ok(baked) => format!("{:?}", baked.problems),
+            Err(why) => why.to_string(),
+        };
+        assert!(told.contains(word), "{told}");
+    };
+    tells("KHR_draco", |json| json["extensionsRequired"] = json!(["KHR_draco_mesh_compression"]));
+    tells("ACME_portals", |json| json["extensionsUsed"] = json!(["ACME_portals"]));
+    tells("lines", |json| json["meshes"][1]["primitives"][0]["mode"] = json!(1));
+    tells("past the end", |json| json["accessors"][1]["count"] = json!(9999));
+    tells("two parents", |json| json["nodes"][1]["children"] = json!([1]));
+    tells("not a number", |json| json["nodes"][1]["rotation"] = json!([0, 0, 0, 0]));
+    tells("gone.bin", |json| json["buffers"][0]["uri"] = json!("gone.bin"));
+    tells("in metres", |json| json["nodes"][0]["scale"] = json!([1000, 1000, 1000]));
+    tells("instances", |json| {
+        let accessors = json["accessors"].as_array_mut().unwrap();
+        accessors.push(json!({ "componentType": 5126, "type": "VEC3", "count": 1 << 21 }));
+        let attributes = json!({ "attributes": { "TRANSLATION": accessors.len() - 1 } });
+        json["nodes"][1]["extensions"] = json!({ "EXT_mesh_gpu_instancing": attributes });
+    });
+    tells("moves", |json| json["animations"] = json!([{ "channels": [{ "target": { "node": 1 } }] }]));
+}
+
+#[test]
+fn no_damage_to_a_file_is_a_panic() {
+    let glb = yard([Shape::cuboid([1.0, 1.0, 5.0, 5.0], 0.0, 1.0)]).glb();
+    for at in 0..glb.len() {
+        assert!(bake(&glb[..at], "".as_ref()).is_err());
+        for byte in [0, b'9', 0xff, glb[at] ^ 1] {
+            _ = bake(&[&glb[..at], &[byte], &glb[at + 1..]].concat(), "".as_ref());
+        }
+    }
+}
+
+#[test]
+fn the_amphitheatre_that_is_shipped_is_what_its_scene_bakes_to() {
+    let site = Site::of(include_bytes!("../../../../venues/amphitheatre.glb"));
+    let shipped = VenueFile::from_toml("", include_str!("../../../../venues/amphitheatre.venue")).unwrap();
+    assert!(site.0.file == shipped, "docs/venues.md says how to bake it again");
+    assert!(
+        site.0.problems.iter().all(|it| it.what.starts_with("\"portico\" is a roof")),
+        "{:#?}",
+        site.0.problems
+    );
+    site.assert_floors(&[([0.0, -8.0], Some(1.6)), ([0.0, 10.0], Some(0.0)), ([-40.0, 45.0], Some(13.5))]);
+}
+
+/// Huge triangles that cross each other at random, from 5 to 8 m above the floor.
+fn tangle(count: u32, [width, depth]: [f64; 2]) -> Shape {
+    let random = |seed: [u32; 3]| {
+        f64::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(seed) as u16) / 65536.0
+    };
+    let corner = |nth, corner| {
+        let [x, y, z] = [0, 1, 2].map(|axis| random([nth, corner, axis]));
+        [width * x, depth * y, 5.0 + 3.0 * z]
+    };
+    Shape((0..count).map(|nth| [0, 1, 2].map(|it| corner(nth, it))).collect())
+}
+
+#[test]
+fn a_tangle_of_400_huge_triangles_is_named_and_all_else_is_exact() {
+    let mut model = yard([Shape::cylinder([30.0, 10.0], 3.0, 48, 0.0, 1.0)]);
+    model.solid("truss", &tangle(400, [20.0, 30.0]));
+    let site = Site::of(&model.glb());
+    site.assert_floors(&[([10.0, 15.0], Some(0.0)), ([32.98, 10.0], Some(1.0)), ([33.01, 10.0], Some(0.0))]);
+    let is_named = |it: &crate::Problem| it.what.starts_with("\"truss\" is a tangle") && it.at[0] < 20.0;
+    assert!(site.0.problems.iter().any(is_named), "{:#?}", site.0.problems);
+}
+
+#[test]
+fn a_tangle_that_is_too_large_to_sample_is_refused_by_name() {
+    let mut model = yard([]);
+    model.solid("truss", &tangle(400, [2000.0, 2000.0]));
+    let why = bake(&model.glb(), "".as_ref()).unwrap_err().to_string();
+    assert!(why.contains("cross each other, as \"truss\" does at x = "), "{why}");
+}

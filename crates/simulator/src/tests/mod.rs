@@ -1,0 +1,10 @@
+//! Tests of the crate as a whole.
+
+mod concerts;
+mod overload;
+mod partners;
+mod players;
+mod seeds;
+mod stalls;
+mod stewards;
+mod stories;

@@ -1,0 +1,91 @@
+//! Stories of a venue that is given more than it can carry (P9).
+
+use std::ops::Range;
+use std::time::Duration;
+
+use quayside_cluster::Layout;
+use quayside_cluster::placement::Sizing;
+use rayon::prelude::*;
+
+use crate::{FaultProfile, Script, SlowLog, Summary, play};
+
+const SHOWS: u64 = 2;
+const TOO_MUCH: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
+
+/// Forty-eight players make about 380 inputs a second. The oracle demands right answers to all, and recovery.
+fn shows(change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
+    let show = |seed| {
+        let calm = Script::with_profile(FaultProfile::Calm, seed);
+        let (layout, length) = (Layout { shards: 1, ..calm.layout }, Duration::from_secs(16));
+        let (profile, faults) = (FaultProfile::Storm, Vec::new());
+        let script = Script { profile, faults, layout, length, players: 48, capacity: u32::MAX, ..calm };
+        play(&change(script)).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
+    };
+    (0..SHOWS).into_par_iter().map(show).collect()
+}
+
+fn with_a_log_that_does(inputs_a_second: u32) -> Vec<Summary> {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_secs(1) / inputs_a_second, flood: 0 };
+    shows(|script| Script { steady: true, slow_log: slow_log.clone(), ..script })
+}
+
+/// The log is given a little more than it can do, and then nearly four times as much.
+#[test]
+fn a_slow_log_is_not_sent_ever_more_goes_on_sealing_drives_nobody_from_their_gate_and_recovers() {
+    for inputs_a_second in [300, 100] {
+        for show in with_a_log_that_does(inputs_a_second) {
+            let (made, seconds) = (show.accepted + show.refused, (TOO_MUCH.end - TOO_MUCH.start).as_secs());
+            // With no overload it is 1.8 times, as half of these players are so far away that they copy every input.
+            assert!(show.submitted < made * 7 / 2, "{show:#?}");
+            assert_eq!((show.resumes, show.lapses, show.received.skipped), (0, 0, 0));
+            assert!(show.received.worst_finality < Duration::from_millis(800), "{show:#?}");
+            // Over half of what the log could do went on inputs that it accepted.
+            assert!(show.refused < (380 - u64::from(inputs_a_second) / 2) * seconds, "{show:#?}");
+            assert!(follows_the_load(&show.overloaded), "{:?}", show.overloaded);
+        }
+    }
+}
+
+/// The flood is twice what the log can do, and five times what all the players need of it.
+#[test]
+fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_closes_no_door() {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(500), flood: 4_000 };
+    for show in shows(|script| Script { steady: true, slow_log: slow_log.clone(), ..script }) {
+        assert!(show.received.worst_finality < quayside_wire::FINAL_WITHIN, "{show:#?}");
+        assert_eq!((show.refused_in_time, show.resumes, show.overloaded.is_empty()), (0, 0, true));
+    }
+}
+
+/// No other gate has anything to send the log, so the thief's is "most" of those that do. Once shut, the doors would stay so.
+#[test]
+fn a_stolen_key_cannot_close_the_doors_of_an_empty_venue_either() {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_micros(500), flood: 8_000 };
+    for show in shows(|script| Script { players: 0, slow_log: slow_log.clone(), ..script }) {
+        assert!(show.overloaded.is_empty(), "{:?}", show.overloaded);
+    }
+}
+
+/// A pass of 28 ms still fits a tick. One of 40 ms misses a frame in six, which once went undeclared.
+#[test]
+fn a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers() {
+    for (pass_ms, most_missed_before) in [(28, 0), (40, 15)] {
+        let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(pass_ms)), Sizing { usual_lot: 1000 });
+        // The oracle then demands that no tick is late, and that nobody loses their body.
+        let profile = FaultProfile::SingleFaults;
+        let shows = shows(|script| Script { profile, sizing, slow_passes: slow_passes.clone(), ..script });
+        for show in &shows {
+            assert!(follows_the_load(&show.overloaded), "{:?}", show.overloaded);
+            // Every second frame, from the declaration until the load falls and ten quick passes have shown it.
+            let half = 15.0 * (TOO_MUCH.end - show.overloaded.start).as_secs_f64();
+            let [undeclared, declared] = show.frames_thinned;
+            assert!(undeclared <= most_missed_before, "{show:#?}");
+            assert!((half - 3.0..half + 15.0).contains(&(declared as f64)), "{show:#?}");
+        }
+        assert!(shows.iter().any(|show| show.turned_away_in_overload > 0));
+    }
+}
+
+fn follows_the_load(declared: &Range<Duration>) -> bool {
+    let soon_after = |edge: Duration| edge..edge + Duration::from_secs(3);
+    soon_after(TOO_MUCH.start).contains(&declared.start) && soon_after(TOO_MUCH.end).contains(&declared.end)
+}

@@ -1,0 +1,145 @@
+//! Stories of slow ticks, hung nodes, long waits and wrong results. The venue must get over each by itself.
+
+use std::time::Duration;
+
+use quayside_cluster::Address;
+use quayside_cluster::placement::Sizing;
+use quayside_cluster::protocol::address::{ArchiveId, DirectorId, NodeId};
+use quayside_world::Tick;
+use rayon::prelude::*;
+
+use crate::{Fault, FaultProfile, Harm, Script, SlowTicks, Summary, Victim, play};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn fault(harm: Harm, victim: Victim, from_s: u64, for_s: u64) -> Fault {
+    Fault::plain(seconds(from_s), harm, victim, seconds(for_s))
+}
+
+fn director(id: u8) -> Victim {
+    Victim::Part(Address::Director(DirectorId(id)))
+}
+
+fn archives() -> impl Iterator<Item = Victim> {
+    (0..3).map(|id| Victim::Part(Address::Archive(ArchiveId(id))))
+}
+
+/// `change` is given a calm show with no fault, of which only right answers and recovery are demanded.
+fn shows(count: u64, change: impl Fn(Script) -> Script + Sync) -> Vec<Summary> {
+    let show = |seed| {
+        let calm = Script::with_profile(FaultProfile::Calm, seed);
+        let script = change(Script { profile: FaultProfile::Storm, faults: Vec::new(), ..calm });
+        play(&script).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))
+    };
+    (0..count).into_par_iter().map(show).collect()
+}
+
+fn stand_still_for_at_most(most: Duration, shows: &[Summary]) {
+    let standstills = Vec::from_iter(shows.iter().map(|show| show.longest_standstill));
+    assert!(standstills.iter().all(|&longest| longest <= most), "{standstills:.2?}");
+}
+
+fn slow_tick(lots: u16, each: Duration) -> SlowTicks {
+    SlowTicks { ticks: Tick(155)..Tick(156), lots, each }
+}
+
+#[test]
+fn a_tick_that_takes_half_a_second_costs_that_and_nobody_steps_it_again() {
+    let usual = shows(8, |calm| Script { nodes: 24, ..calm });
+    for lots in [1, u16::MAX] {
+        let slowed = shows(8, |calm| Script { nodes: 24, slow_ticks: slow_tick(lots, ms(500)), ..calm });
+        stand_still_for_at_most(ms(600), &slowed);
+        let restores = |shows: &[Summary]| Vec::from_iter(shows.iter().map(|show| show.restores));
+        assert_eq!(restores(&slowed), restores(&usual));
+    }
+}
+
+#[test]
+fn a_tick_that_takes_five_seconds_is_not_started_again_and_again() {
+    for nodes in [2, 4, 24] {
+        let slow_ticks = slow_tick(1, seconds(5));
+        let shows =
+            shows(4, |calm| Script { nodes, slow_ticks: slow_ticks.clone(), length: seconds(20), ..calm });
+        stand_still_for_at_most(ms(6500), &shows);
+    }
+}
+
+/// With single faults the oracle demands that finality is back within 2 s.
+#[test]
+fn a_hung_owner_costs_no_late_tick_and_a_lot_whose_every_node_hangs_is_back_within_two_seconds() {
+    let hang = |victim| {
+        shows(8, |calm| Script {
+            profile: FaultProfile::SingleFaults,
+            faults: vec![fault(Harm::Hang, victim, 4, 6)],
+            ..calm
+        })
+    };
+    assert!(hang(Victim::Owner).iter().all(|show| show.late_ticks == 0));
+    assert!(hang(Victim::WholeLot).iter().any(|show| show.late_ticks > 0), "the hang was never felt");
+}
+
+#[test]
+fn spares_take_over_though_the_venue_has_begun_to_wait() {
+    let faults =
+        vec![fault(Harm::Kill, Victim::AllDirectors, 3, 25), fault(Harm::Destroy, Victim::WholeLot, 10, 0)];
+    let shows = shows(4, |calm| Script { length: seconds(35), nodes: 24, faults: faults.clone(), ..calm });
+    stand_still_for_at_most(seconds(30), &shows);
+}
+
+#[test]
+fn a_standby_director_takes_over_though_the_venue_has_begun_to_wait() {
+    let faults =
+        vec![fault(Harm::Kill, Victim::AllDirectors, 3, 25), fault(Harm::Destroy, director(0), 3, 0)];
+    stand_still_for_at_most(
+        seconds(30),
+        &shows(4, |calm| Script { length: seconds(35), faults: faults.clone(), ..calm }),
+    );
+}
+
+#[test]
+fn after_a_long_wait_and_a_power_cut_one_node_and_one_director_go_on_with_slow_archives() {
+    let nodes = (1..9).map(|node| Victim::Part(Address::Sim(NodeId(node))));
+    let mut faults =
+        vec![fault(Harm::Kill, Victim::AllDirectors, 3, 30), fault(Harm::Kill, Victim::All, 30, 3)];
+    faults.extend(nodes.chain([director(0), director(1)]).map(|gone| fault(Harm::Destroy, gone, 28, 0)));
+    // The queue on their lines builds up only once they are back: no process can learn the time through it.
+    for (harm, from_s) in [(Harm::SlowJobs, 3), (Harm::Slow, 3), (Harm::Congest { ms: 1500 }, 34)] {
+        faults.extend(archives().map(|archive| fault(harm, archive, from_s, 60)));
+    }
+    let shows = shows(4, |calm| Script { length: seconds(60), nodes: 9, faults: faults.clone(), ..calm });
+    stand_still_for_at_most(seconds(45), &shows);
+}
+
+/// The standby asks for reports from the old checkpoint, which no archive is there to give.
+#[test]
+fn lanes_do_not_give_up_the_live_world_for_a_standby_that_nobody_is_waiting_for() {
+    let mut faults =
+        vec![fault(Harm::Kill, director(2), 30, 1), fault(Harm::Kill, Victim::Timekeepers, 40, 4)];
+    faults.extend(archives().map(|archive| fault(Harm::Kill, archive, 3, 52)));
+    stand_still_for_at_most(
+        seconds(6),
+        &shows(4, |calm| Script { length: seconds(55), faults: faults.clone(), ..calm }),
+    );
+}
+
+/// The owner's word is the only one when the checkpoint's tick becomes final. Then an operator follows the runbook.
+#[test]
+fn one_nodes_wrong_result_does_not_outlive_the_alarm() {
+    let shows = shows(16, |calm| {
+        let at = ms(4000 + calm.seed * 62);
+        let faults = vec![
+            Fault::plain(at, Harm::Miscompute, Victim::Owner, seconds(1)),
+            Fault::plain(at, Harm::Pause, Victim::Understudies, seconds(1)),
+            fault(Harm::Kill, Victim::AllSims, 8, 0),
+            fault(Harm::Kill, Victim::AllDirectors, 9, 0),
+        ];
+        Script { faults, sizing: Sizing { usual_lot: 1000 }, ..calm }
+    });
+    assert!(shows.iter().all(|show| show.alarms > 0), "a wrong result went unnoticed");
+}

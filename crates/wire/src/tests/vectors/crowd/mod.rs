@@ -1,0 +1,149 @@
+//! A small crowd that does everything which the whole crowd's code can say, and the vectors of one of its slices.
+
+use quayside_world::{BodyId, Tick};
+use serde_json::{Value, json};
+
+use super::{hex, wide};
+use crate::{
+    Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdWriter, Down, Fragment, Held, Level, Record, Seat,
+    Slice, View, envelopes,
+};
+
+const FIRST: u64 = 9_000;
+
+/// Bodies walk, turn, stand, sway in a dense knot, jump, surf and wave. Some come, some go, and one is moved across the venue.
+fn everyone(tick: u64) -> Vec<Record> {
+    let time = (tick + 100 - FIRST) as u32;
+    let view = |nth: u32| {
+        let (body, speed) = (BodyId(30 * nth * (1 + nth / 10 * 7)), nth % 4 * 5);
+        let x = 9_000 + 40 * nth + speed * time + if nth == 3 && time > 200 { 20_000 } else { 0 };
+        let y = 3_000 + 90 * (nth % 5) + speed * time.abs_diff(170) / 2;
+        let (x, y) = if nth < 14 { (x, y) } else { (9_100 + 23 * nth + (time * nth) % 90, 2_700 + 17 * nth) };
+        let (jumps, surfs) = (nth.is_multiple_of(3) && (time + 5 * nth) % 47 < 13, nth == 7 && time > 150);
+        let emote = if nth % 5 == 1 { (time + nth) / 45 % 3 } else { 0 };
+        let pose = (u32::from(surfs) | u32::from(jumps) << 1 | u32::from(nth == 2) << 3 | emote << 4) as u8;
+        View {
+            body,
+            x,
+            y,
+            z: if surfs { 85 } else { 160 * u16::from(nth == 8) },
+            facing: (nth * 37 + time) as u8,
+            pose,
+        }
+    };
+    let is_in = |nth: &u32| !((*nth == 5 && time > 170) || (*nth == 11 && time < 150));
+    (1..27).filter(is_in).map(view).map(Record::new).collect()
+}
+
+/// Slice 0, whose fourth showing is never made, and whose cells grow in the end.
+fn showings() -> Vec<CodedTick> {
+    let mut encoder = CrowdEncoder::within(CrowdLimits { delta_bytes: 14, ..CrowdLimits::default() });
+    let ticks = (FIRST - 20..=FIRST + 300).filter(|&tick| tick != FIRST + 80);
+    let pieces = ticks.filter_map(|tick| encoder.encode(Tick(tick), everyone(tick).iter()));
+    let showings = Vec::from_iter(pieces.filter(|pieces| pieces.tick().0 % 30 == 0));
+    assert!(showings.last().is_some_and(|last| last.district(0).fine.level() > Level::USUAL));
+    showings
+}
+
+pub fn vectors() -> Value {
+    let mut held = None;
+    let vector = |coded: CodedTick| {
+        let (tick, pieces) = (coded.tick(), coded.district(0));
+        let [key, delta] = [Code::Key, Code::Usual].map(|code| pieces.bytes(code));
+        let slice = Slice::decode(tick, if delta.is_empty() { key } else { delta }, held.as_ref()).unwrap();
+        assert_eq!(Slice::decode(tick, key, None).unwrap().checksum(), slice.checksum());
+        let mut packet = Vec::new();
+        let disc = pieces.fine.disc([9_600, 3_200], 4);
+        assert!(CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(tick, &pieces.fine, disc));
+        let fine = Down::crowd(envelopes(&packet).next().unwrap().unwrap())
+            .unwrap()
+            .fragments()
+            .next()
+            .unwrap()
+            .bytes;
+        let (_, disc, bytes) = Fragment::read_fine(fine).unwrap();
+        let fines = disc.decode(&slice, bytes).unwrap();
+        let fines: Value =
+            fines.map(|(at, fine)| json!({ "body": slice.members[at].view.body, "byte": fine.0 })).collect();
+        let members = slice.members.iter().map(|it| {
+            let view = it.view;
+            let corner = slice.level.corner(view.body, view.cell);
+            json!({
+                "body": view.body, "cell": view.cell, "height": view.height, "pose": view.pose, "onset": view.onset,
+                "moves": it.moves, "corner": corner,
+            })
+        });
+        let vector = json!({
+            "tick": wide(tick.0), "key_hex": hex(key), "delta_hex": hex(delta), "fine_hex": hex(fine),
+            "side": slice.level.0, "members": members.collect::<Value>(), "fines": fines,
+        });
+        held = Some(slice);
+        vector
+    };
+    showings().into_iter().map(vector).collect()
+}
+
+#[test]
+fn a_piece_with_any_bit_changed_or_cut_short_is_refused_or_means_the_same() {
+    let (mut held, mut refused) = (None, 0);
+    let views = |slice: Slice| Vec::from_iter(slice.members.iter().map(|member| member.view));
+    for coded in showings() {
+        let (tick, [key, delta]) =
+            (coded.tick(), [Code::Key, Code::Usual].map(|code| coded.district(0).bytes(code)));
+        let truth = Slice::decode(tick, if delta.is_empty() { key } else { delta }, held.as_ref()).unwrap();
+        for piece in [key, delta] {
+            let flipped = |bit: usize| {
+                Vec::from_iter(
+                    piece.iter().zip(0..).map(|(byte, at)| byte ^ u8::from(at == bit / 8) << (bit % 8)),
+                )
+            };
+            for damaged in
+                (0..8 * piece.len()).map(flipped).chain((0..piece.len()).map(|end| piece[..end].to_vec()))
+            {
+                match Slice::decode(tick, &damaged, held.as_ref()) {
+                    Ok(slice) => assert_eq!(views(slice), views(truth.clone())),
+                    Err(_) => refused += 1,
+                }
+            }
+        }
+        held = Some(truth);
+    }
+    assert!(refused > 3_000, "{refused}");
+}
+
+#[test]
+fn whichever_showings_a_player_misses_they_decode_the_rest_and_soon_need_only_the_usual_delta() {
+    let showings = showings();
+    for missed in 0..1u32 << showings.len() {
+        let (mut held, mut slice, mut in_a_row): (Option<Held>, Option<Slice>, _) = (None, None, 0);
+        for (nth, coded) in showings.iter().enumerate() {
+            in_a_row = if missed >> nth & 1 == 1 { 0 } else { in_a_row + 1 };
+            if in_a_row == 0 {
+                continue;
+            }
+            let (code, next) = coded.district(0).code_from(held);
+            assert!(in_a_row < 5 || code == Code::Usual, "{missed:b} at {nth}: {code:?}");
+            let decoded = Slice::decode(coded.tick(), coded.district(0).bytes(code), slice.as_ref());
+            (held, slice) =
+                (Some(next), Some(decoded.unwrap_or_else(|_| panic!("{missed:b} at {nth}: {code:?}"))));
+        }
+    }
+}
+
+#[test]
+fn a_player_from_another_gate_needs_no_key_from_an_encoder_that_has_just_started() {
+    let showings = showings();
+    let next = |held: Option<Slice>, coded: &CodedTick| {
+        let code = if held.is_some() { Code::Usual } else { Code::Key };
+        Slice::decode(coded.tick(), coded.district(0).bytes(code), held.as_ref()).ok()
+    };
+    let held = showings[..7].iter().fold(None, next).unwrap();
+    for first in [0, 30, 60].map(|ago| held.tick.0 - 20 - ago) {
+        let mut encoder = CrowdEncoder::default();
+        let ticks = first..=held.tick.0 + 30;
+        let coded =
+            ticks.filter_map(|tick| encoder.encode(Tick(tick), everyone(tick).iter())).last().unwrap();
+        let (code, _) = coded.district(0).code_from(Some(Held::in_full(held.tick)));
+        Slice::decode(coded.tick(), coded.district(0).bytes(code), Some(&held)).unwrap();
+    }
+}

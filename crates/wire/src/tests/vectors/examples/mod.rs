@@ -1,0 +1,227 @@
+//! A packet of every kind.
+
+pub mod show;
+
+use quayside_world::{BodyId, Digest, InputNumber, Intent, Stance, Tick};
+
+use crate::{
+    Answer, Cell, Close, Down, Finding, FrameWriter, GridShape, Holdings, Partner, PartnerState, PlayerId,
+    Pong, Purpose, Reason, Receipt, Refusal, Schedule, Seat, SessionId, Stamped, Terms, Tier, Time, Turnaway,
+    TurnedAway, Up, VERSION, VenuePart, View, Watch, Welcome,
+};
+
+type Examples = Vec<(&'static str, Vec<u8>)>;
+
+const BODY: BodyId = BodyId(7);
+const TICK: Tick = Tick(9000);
+const DIGEST: Digest = Digest(0xfedc_ba98_7654_3210);
+const NOW: Time = Time(1_800_000_300_000_000);
+const TERMS: Terms = Terms {
+    version: 3,
+    schedule: Schedule { tick: Tick(1), starts: Time(1_800_000_000_000_000) },
+    venue: 0xdead_beef,
+};
+
+pub fn up() -> Examples {
+    let walk = Intent::new(Stance::Walk, 64, 65);
+    let inputs = vec![
+        Stamped { number: InputNumber(41), tick: TICK, intent: walk },
+        Stamped { number: InputNumber(42), tick: TICK + 3, intent: walk.and_jump().and_emote(5) },
+    ];
+    let one = |name, message: Up| {
+        let mut packet = Vec::new();
+        message.encode(Seat(0), &mut packet);
+        (name, packet)
+    };
+    let (session, ticket) = (SessionId(0x8123_4567_89ab_cdef), "header.claims.signature");
+    let hello = |attempt, purpose| Up::Hello { version: VERSION, attempt, session, purpose, ticket };
+    let watch = Watch {
+        attempt: 2,
+        budget_kbit: 150,
+        wants_crowd: false,
+        camera: None,
+        receipt: None,
+        holdings: None,
+    };
+    let mut shared = Vec::new();
+    Up::Ping { echo: 1 }.encode(Seat(2), &mut shared);
+    Up::Leave { body: BODY }.encode(Seat(300), &mut shared);
+    vec![
+        one("a budget", Up::Watch(watch)),
+        one(
+            "the whole crowd is wanted, and some has come",
+            Up::Watch(Watch {
+                wants_crowd: true,
+                camera: Some([12_800, 3_000]),
+                receipt: Some(Receipt { serial: 300, waited_ms: 12, heard: !4 }),
+                holdings: Some(Holdings::of(TICK, [TICK - 1, TICK - 35].into_iter())),
+                ..watch
+            }),
+        ),
+        one("hello, to join", hello(1, Purpose::Join)),
+        one("hello, to resume", hello(2, Purpose::Resume { last_input: InputNumber(40) })),
+        one("hello, to a partner", hello(2, Purpose::Partner { gate: 17 })),
+        one("ping", Up::Ping { echo: u64::MAX - 1 }),
+        one("a walk, then a jump with an emote", Up::Inputs { body: BODY, inputs }),
+        one("leave", Up::Leave { body: BODY }),
+        one("ask for exact state", Up::AskExact { tick: TICK, body: BODY }),
+        one("ask for the venue", Up::AskVenue { offset: 1024 }),
+        one("bye", Up::Bye { attempt: 2 }),
+        one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
+        one("missed", Up::Missed(crate::Missed { newest: TICK, lacks: 1 << 63 | 6 })),
+        one("hush", Up::Hush { attempt: 2 }),
+        one("partnered", Up::Partnered { serial: 3, state: PartnerState::Ready }),
+        ("two seats in one packet", shared),
+    ]
+    .into_iter()
+    .chain(show::up().map(|(name, message)| one(name, message)))
+    .collect()
+}
+
+pub fn down() -> Examples {
+    let one = |name, message: Down| {
+        let mut packet = Vec::new();
+        message.encode(Seat(0), &mut packet);
+        (name, packet)
+    };
+    let (player, last_input) = (PlayerId(1 << 60), InputNumber(40));
+    let answers = [
+        (41, Answer::Accepted(TICK)),
+        (42, Answer::Accepted(TICK + 3)),
+        (39, Answer::Refused(Refusal::Late)),
+        (40, Answer::Accepted(TICK - 1)),
+        (u32::MAX, Answer::Refused(Refusal::Early)),
+        (43, Answer::Refused(Refusal::Absent)),
+        (1, Answer::TooOldToTell),
+    ];
+    let exact = |finding| Down::Exact { tick: TICK, body: BODY, finding };
+    let why = "the ticket has expired";
+    vec![
+        one(
+            "welcome",
+            Down::Welcome(Welcome {
+                attempt: 1,
+                player,
+                body: BODY,
+                since: Tick(120),
+                last_input,
+                terms: TERMS,
+            }),
+        ),
+        one(
+            "turned away",
+            Down::TurnedAway(TurnedAway { attempt: 1, reason: Turnaway::Full, retry_ms: 5000 }),
+        ),
+        one("pong", Down::Pong(Pong { echo: 5, received: NOW, sent: Time(NOW.0 + 40), terms: TERMS })),
+        one(
+            "answers of every kind",
+            Down::Answers(BODY, answers.map(|(n, answer)| (InputNumber(n), answer)).into()),
+        ),
+        one("backlogged", Down::Backlogged { for_ms: 1000 }),
+        one("slow down", Down::SlowDown { retry_ms: 100 }),
+        (
+            "a frame",
+            frame(&[
+                (7, 12_800, 3000),
+                (300, 12_850, 2990),
+                (41, 12_760, 3031),
+                (39_000, 12_811, 2950),
+                (310, 12_700, 3000),
+            ]),
+        ),
+        (
+            "a frame far from the origin",
+            frame(&[(70_000, 65_540, 131_070), (8, 65_500, 131_100), (614, 65_600, 131_000)]),
+        ),
+        ("a frame with high ids", frame(&[(u32::MAX, 5, 5), (1 << 24, 0, 32_000)])),
+        ("a frame with a distant neighbour", frame(&[(7, 5, 5), (9, 4_000_000, 70_000)])),
+        one("left", Down::Left { body: BODY }),
+        one("exact state", exact(Finding::Found(DIGEST, bytemuck::pod_read_unaligned(&state())))),
+        one("absent", exact(Finding::Absent)),
+        one("not final yet", exact(Finding::NotFinalYet)),
+        one("no longer kept", exact(Finding::NoLongerKept)),
+        one("try again", exact(Finding::TryAgain)),
+        one(
+            "part of a venue",
+            Down::VenuePart(VenuePart { tag: 1, total: 1027, offset: 1024, bytes: b"pit" }),
+        ),
+        one("move", Down::Move { address: "gate-2.example.com:4433" }),
+        one(
+            "partner",
+            Down::Partner(Partner { attempt: 2, serial: 3, gate: 17, address: "gate-18.example.com:4433" }),
+        ),
+        (
+            "the whole crowd",
+            vec![
+                141, 0, 0, 21, 0, 2, 44, 1, 0xd0, 0x8c, 1, 3, 0x90, 1, 2, 0xa0, 7, 8, 0, 0, 0, 3, 0, 1, 2, 3,
+            ],
+        ),
+        one("ready", Down::Ready),
+        one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
+        ("an unknown kind is skipped", vec![200, 0, 0, 2, 0, 1, 2, 135, 0, 0, 4, 0, 7, 0, 0, 0]),
+    ]
+    .into_iter()
+    .chain(show::down().map(|(name, message)| one(name, message)))
+    .collect()
+}
+
+pub fn malformed() -> Examples {
+    vec![
+        ("half a header", vec![135, 0, 0]),
+        ("longer than its packet", vec![135, 0, 0, 4, 0, 7]),
+        ("too short for its kind", vec![135, 0, 0, 2, 0, 7, 0]),
+        ("too long for its kind", vec![135, 0, 0, 5, 0, 7, 0, 0, 0, 0]),
+        ("part of an input", vec![3, 0, 0, 5, 0, 7, 0, 0, 0, 1]),
+        ("an unknown answer", vec![132, 0, 0, 6, 0, 7, 0, 0, 0, 2, 9]),
+        ("an unknown section", vec![134, 0, 0, 1, 0, 9]),
+        ("a scene of 64 views", vec![134, 0, 0, 10, 0, 2, 2, 64, 0, 0, 0, 0, 0, 0, 0]),
+        ("a fragment of an unknown kind", vec![141, 0, 0, 9, 0, 2, 44, 1, 2, 0, 0, 0, 0, 0x60]),
+        ("text that is not UTF-8", vec![138, 0, 0, 1, 0, 0xff]),
+    ]
+}
+
+/// The first body is the player's own. In the final tick the last is not near, and the others stand elsewhere.
+fn frame(bodies: &[(u32, u32, u32)]) -> Vec<u8> {
+    let view = |(nth, &(id, x, y)): (u8, _)| {
+        let (z, pose) = [(11, 0x52), (0, 0), (300, 2), (0, 8)][usize::from(nth % 4)];
+        View { body: BodyId(id), x, y, z, facing: 64 + nth, pose }
+    };
+    let views: Vec<_> = (0..).zip(bodies).map(view).collect();
+    let before = |view: &View| View {
+        x: view.x + view.body.0 % 5,
+        facing: view.facing | 1,
+        pose: view.pose & 2,
+        ..*view
+    };
+    let mut earlier: Vec<_> = views[..views.len() - 1].iter().map(before).collect();
+    earlier.push(View { body: BodyId(4321), ..views[0] });
+    let (mut packet, mut frame) = (Vec::new(), FrameWriter::default());
+    frame.scene(TICK + 9, Tier::Own { last_input: InputNumber(42) }, &views);
+    frame.scene(TICK, Tier::Final { digest: DIGEST }, &earlier);
+    frame.scene(TICK + 8, Tier::Others, &views[1..]);
+    frame.scene(TICK + 9, Tier::Farther, &Vec::from_iter(views[1..].iter().map(|view| view.coarse())));
+    let cells = [Cell { bodies: 350, east: -3, north: 20 }, Cell::default()];
+    frame.grid(GridShape { cell_metres: 8, columns: 25, rows: 20 }, 33, &cells);
+    frame.finish(Seat(0), &mut packet);
+    packet
+}
+
+/// Laid out by hand from the table in docs/protocol.md, so that a change to the body cannot pass unnoticed.
+fn state() -> Vec<u8> {
+    let place = [7, 6_553_900, 1_536_255, 14_000].map(i32::to_le_bytes).concat();
+    let velocity_and_squeeze = [100, -2840, 1500, 310].map(i16::to_le_bytes).concat();
+    let (intent, last_input, trail, age) = ([64, 66, 65, 1], [42, 0, 0, 0], [1, 2, 3, 4], [0xb0, 0x22]);
+    let counters_and_build = [3, 0, 0, 5, 42, 0, 0, 200, 100, 150];
+    let in_the_crowd = [0x20, 3, 0, 0xfc, 0x10, 2, 1, 0];
+    [
+        &place[..],
+        &velocity_and_squeeze,
+        &intent,
+        &last_input,
+        &trail,
+        &age,
+        &counters_and_build,
+        &in_the_crowd,
+    ]
+    .concat()
+}

@@ -1,0 +1,109 @@
+//! The messages about cues and who is who, and what each means.
+
+use quayside_world::{BodyId, PlayerRole, Tick};
+use serde_json::{Value, json};
+
+use super::super::wide;
+use super::{BODY, TICK};
+use crate::{
+    Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, Down, Person, PlayerId, Profile, Up, WhoDown, WhoUp,
+};
+
+const KEY: u64 = 1_800_000_300_000_000;
+const FRIEND: PlayerId = PlayerId(1 << 60);
+
+fn song() -> CueDraft {
+    CueDraft { tick: TICK, lasts: 5400, elapsed: 30, topic: "song".into(), data: r#"{"bpm":128}"#.into() }
+}
+
+pub fn up() -> [(&'static str, Up<'static>); 4] {
+    [
+        ("cues heard", Up::Cue(CueUp::Heard(CueNumber(12)))),
+        (
+            "a performer's cue",
+            Up::Cue(CueUp::Give { body: BODY, key: KEY, draft: CueDraft { tick: Tick(0), ..song() } }),
+        ),
+        ("ask who bodies are", Up::Who(WhoUp::Ask(vec![BODY, BodyId(70_000)]))),
+        ("follow friends", Up::Who(WhoUp::Follow(vec![FRIEND, PlayerId(0)]))),
+    ]
+}
+
+pub fn down() -> [(&'static str, Down<'static>); 5] {
+    let jump = CueDraft { tick: TICK + 60, topic: "jump".into(), ..CueDraft::default() };
+    let cues = vec![
+        Cue { number: CueNumber(10), by: None, says: song() },
+        Cue { number: CueNumber(12), by: Some(BODY), says: jump },
+    ];
+    let profile = Profile::new(PlayerRole::Performer, "Zoë", "hat=3").unwrap();
+    let people = vec![(BODY, Some(Person { player: FRIEND, profile })), (BodyId(70_000), None)];
+    [
+        ("cues", Down::Cue(CueDown::Cues { after: CueNumber(9), through: CueNumber(12), cues })),
+        ("a cue taken", Down::Cue(CueDown::Verdict { key: KEY, verdict: Ok(CueNumber(12)) })),
+        ("a cue refused", Down::Cue(CueDown::Verdict { key: KEY, verdict: Err(CueRefusal::TooLate) })),
+        ("people", Down::Who(WhoDown::People(people))),
+        ("following", Down::Who(WhoDown::Following(vec![(FRIEND, Some(BODY)), (PlayerId(0), None)]))),
+    ]
+}
+
+pub fn cue_up(message: CueUp) -> Value {
+    match message {
+        CueUp::Heard(number) => json!({ "kind": "CuesHeard", "through": wide(number.0) }),
+        CueUp::Give { body, key, draft } => {
+            with_draft(json!({ "kind": "GiveCue", "body": body, "key": wide(key) }), &draft)
+        }
+    }
+}
+
+pub fn cue_down(message: CueDown) -> Value {
+    match message {
+        CueDown::Cues { after, through, cues } => {
+            let cue = |cue: &Cue| {
+                with_draft(
+                    json!({ "number": wide(cue.number.0), "by": cue.by.unwrap_or_default() }),
+                    &cue.says,
+                )
+            };
+            let cues = Value::from_iter(cues.iter().map(cue));
+            json!({ "kind": "Cues", "after": wide(after.0), "through": wide(through.0), "cues": cues })
+        }
+        CueDown::Verdict { key, verdict } => match verdict {
+            Ok(number) => json!({ "kind": "CueVerdict", "key": wide(key), "number": wide(number.0) }),
+            Err(refusal) => {
+                json!({ "kind": "CueVerdict", "key": wide(key), "number": "0", "refusal": refusal })
+            }
+        },
+    }
+}
+
+pub fn who_up(message: WhoUp) -> Value {
+    match message {
+        WhoUp::Ask(bodies) => json!({ "kind": "AskWho", "bodies": bodies }),
+        WhoUp::Follow(players) => {
+            json!({ "kind": "Follow", "players": Value::from_iter(players.iter().map(|it| wide(it.0))) })
+        }
+    }
+}
+
+pub fn who_down(message: WhoDown) -> Value {
+    match message {
+        WhoDown::People(people) => {
+            let one = |(body, person)| match person {
+                None => json!({ "body": body }),
+                Some(Person { player, profile: Profile { role, name, look } }) => json!({
+                    "body": body, "person": { "role": role, "player": wide(player.0), "name": name, "look": look },
+                }),
+            };
+            json!({ "kind": "People", "people": Value::from_iter(people.into_iter().map(one)) })
+        }
+        WhoDown::Following(friends) => {
+            let one = |(player, body): (PlayerId, Option<BodyId>)| json!({ "player": wide(player.0), "body": body.unwrap_or_default() });
+            json!({ "kind": "Following", "friends": Value::from_iter(friends.into_iter().map(one)) })
+        }
+    }
+}
+
+fn with_draft(mut value: Value, CueDraft { tick, lasts, elapsed, topic, data }: &CueDraft) -> Value {
+    (value["tick"], value["lasts"], value["elapsed"]) = (wide(tick.0), json!(lasts), json!(elapsed));
+    (value["topic"], value["data"]) = (json!(topic), json!(data));
+    value
+}

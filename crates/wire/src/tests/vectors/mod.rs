@@ -1,0 +1,264 @@
+//! Holds the codec to docs/protocol-vectors.json, which clients in other languages are checked against.
+//! After a change to the protocol, `REWRITE_VECTORS=1 cargo test -p quayside-wire` writes it anew.
+
+mod crowd;
+mod examples;
+
+use quayside_world::{Body, Bounds, Footing, Place, Slab, Terrain, Venue};
+use serde_json::{Value, json};
+
+use crate::{
+    Answer, Down, Finding, Malformed, Section, Terms, Tier, Up, View, describe_venue, envelopes, venue_tag,
+};
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/protocol-vectors.json");
+
+#[test]
+fn the_published_vectors_are_what_the_codec_does() {
+    let each = |packets: Vec<(&str, Vec<u8>)>| -> Vec<Value> {
+        let vector = |(name, packet): (_, Vec<u8>)| match read(&packet) {
+            Ok(messages) => json!({ "name": name, "hex": hex(&packet), "messages": messages }),
+            Err(_) => json!({ "name": name, "hex": hex(&packet), "malformed": true }),
+        };
+        packets.into_iter().map(vector).collect()
+    };
+    let vectors = json!({
+        "version": crate::VERSION,
+        "up": each(examples::up()),
+        "down": each(examples::down()),
+        "malformed": each(examples::malformed()),
+        "venue": venue(&plaza_with_a_ramp()),
+        "crowd": crowd::vectors(),
+    });
+    for (list, malformed) in [("up", false), ("down", false), ("malformed", true)] {
+        assert!(
+            vectors[list].as_array().unwrap().iter().all(|it| it.get("malformed").is_some() == malformed)
+        );
+    }
+    if std::env::var_os("REWRITE_VECTORS").is_some() {
+        std::fs::write(FILE, serde_json::to_string_pretty(&vectors).unwrap() + "\n").unwrap();
+    }
+    let published: Value = serde_json::from_str(&std::fs::read_to_string(FILE).unwrap()).unwrap();
+    assert!(published == vectors, "the protocol has changed: mend docs/protocol.md, and rewrite the vectors");
+}
+
+#[test]
+fn whatever_is_read_is_written_back_to_mean_the_same_and_no_bytes_panic() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let seeds = [examples::up(), examples::down(), examples::malformed()].concat();
+    let mut readable = 0;
+    for _ in 0..200_000 {
+        let mut packet = seeds[random.usize(..seeds.len())].1.clone();
+        for _ in 0..random.u8(..4) {
+            let at = random.usize(..packet.len());
+            packet[at] = [0, 0xff, 0x80, random.u8(..)][random.usize(..4)];
+        }
+        let Ok(meaning) = read(&packet) else { continue };
+        let mut again = Vec::new();
+        for envelope in envelopes(&packet).map(Result::unwrap) {
+            match (Up::decode(envelope), Down::decode(envelope)) {
+                (Ok(up), _) => up.encode(envelope.seat, &mut again),
+                (_, Ok(Some(down))) => down.encode(envelope.seat, &mut again),
+                _ => {}
+            }
+        }
+        assert_eq!(read(&again), Ok(meaning));
+        readable += 1;
+    }
+    assert!(readable > 50_000);
+}
+
+fn read(packet: &[u8]) -> Result<Vec<Value>, Malformed> {
+    let mut messages = Vec::new();
+    for envelope in envelopes(packet) {
+        let envelope = envelope?;
+        let message = if envelope.kind < 128 {
+            Some(up(Up::decode(envelope)?))
+        } else {
+            Down::decode(envelope)?.map(down)
+        };
+        messages.extend(message.map(|mut message| {
+            message["seat"] = envelope.seat.0.into();
+            message
+        }));
+    }
+    Ok(messages)
+}
+
+fn up(message: Up) -> Value {
+    match message {
+        Up::Hello { version, attempt, session, purpose, ticket } => {
+            let mut hello = json!({
+                "kind": "Hello", "version": version, "attempt": attempt, "session": wide(session.0),
+                "purpose": "Join", "ticket": ticket,
+            });
+            if let crate::Purpose::Resume { last_input } = purpose {
+                (hello["purpose"], hello["last_input"]) = (json!("Resume"), json!(last_input));
+            } else if let crate::Purpose::Partner { gate } = purpose {
+                (hello["purpose"], hello["gate"]) = (json!("Partner"), json!(gate));
+            }
+            hello
+        }
+        Up::Ping { echo } => json!({ "kind": "Ping", "echo": wide(echo) }),
+        Up::Inputs { body, inputs } => {
+            let inputs = inputs
+                .iter()
+                .map(|it| json!({ "number": it.number, "tick": wide(it.tick.0), "intent": it.intent }));
+            json!({ "kind": "Inputs", "body": body, "inputs": inputs.collect::<Value>() })
+        }
+        Up::Cue(it) => examples::show::cue_up(it),
+        Up::Who(it) => examples::show::who_up(it),
+        Up::Leave { body } => json!({ "kind": "Leave", "body": body }),
+        Up::AskExact { tick, body } => json!({ "kind": "AskExact", "tick": wide(tick.0), "body": body }),
+        Up::AskVenue { offset } => json!({ "kind": "AskVenue", "offset": offset }),
+        Up::Bye { attempt } => json!({ "kind": "Bye", "attempt": attempt }),
+        Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
+        Up::Watch(it) => json!({
+            "kind": "Watch", "attempt": it.attempt, "budget_kbit": it.budget_kbit, "wants_crowd": it.wants_crowd, "camera": it.camera,
+            "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "heard": wide(it.heard) })),
+            "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages })),
+        }),
+        Up::Missed(it) => json!({ "kind": "Missed", "newest": wide(it.newest.0), "lacks": wide(it.lacks) }),
+        Up::Hush { attempt } => json!({ "kind": "Hush", "attempt": attempt }),
+        Up::Partnered { serial, state } => {
+            json!({ "kind": "Partnered", "serial": serial, "state": format!("{state:?}") })
+        }
+    }
+}
+
+fn down(message: Down) -> Value {
+    match message {
+        Down::Welcome(it) => json!({
+            "kind": "Welcome", "attempt": it.attempt, "player": wide(it.player.0), "body": it.body,
+            "since": wide(it.since.0), "last_input": it.last_input, "terms": terms(it.terms),
+        }),
+        Down::TurnedAway(it) => {
+            json!({ "kind": "TurnedAway", "attempt": it.attempt, "reason": it.reason, "retry_ms": it.retry_ms })
+        }
+        Down::Pong(it) => json!({
+            "kind": "Pong", "echo": wide(it.echo), "received": wide(it.received.0), "sent": wide(it.sent.0),
+            "terms": terms(it.terms),
+        }),
+        Down::Answers(body, answers) => {
+            let answers = answers.into_iter().map(|(number, answer)| match answer {
+                Answer::Accepted(tick) => {
+                    json!({ "number": number, "answer": "Accepted", "tick": wide(tick.0) })
+                }
+                Answer::Refused(refusal) => json!({ "number": number, "answer": refusal }),
+                Answer::TooOldToTell => json!({ "number": number, "answer": "TooOldToTell" }),
+            });
+            json!({ "kind": "Answers", "body": body, "answers": answers.collect::<Value>() })
+        }
+        Down::Backlogged { for_ms } => json!({ "kind": "Backlogged", "for_ms": for_ms }),
+        Down::SlowDown { retry_ms } => json!({ "kind": "SlowDown", "retry_ms": retry_ms }),
+        Down::Frame(frame) => {
+            json!({ "kind": "Frame", "sections": frame.sections().map(section).collect::<Value>() })
+        }
+        Down::Cue(it) => examples::show::cue_down(it),
+        Down::Who(it) => examples::show::who_down(it),
+        Down::Crowd(it) => {
+            let fragments = it.fragments().map(|it| json!({
+                "tick": wide(it.tick.0), "piece": format!("{:?}", it.kind), "offset": it.offset, "is_last": it.is_last, "hex": hex(it.bytes),
+            }));
+            json!({
+                "kind": "Crowd", "attempt": it.attempt, "serial": it.serial, "newest": wide(it.newest.0),
+                "fragments": fragments.collect::<Value>(),
+            })
+        }
+        Down::Left { body } => json!({ "kind": "Left", "body": body }),
+        Down::Exact { tick, body, finding: Finding::Found(digest, found) } => json!({
+            "kind": "Exact", "tick": wide(tick.0), "body": body, "finding": "Found", "digest": wide(digest.0),
+            "state": state(found), "view": view(View::of(&found)),
+        }),
+        Down::Exact { tick, body, finding } => {
+            json!({ "kind": "Exact", "tick": wide(tick.0), "body": body, "finding": format!("{finding:?}") })
+        }
+        Down::VenuePart(it) => {
+            json!({ "kind": "VenuePart", "tag": it.tag, "total": it.total, "offset": it.offset, "hex": hex(it.bytes) })
+        }
+        Down::Move { address } => json!({ "kind": "Move", "address": address }),
+        Down::Partner(it) => json!({
+            "kind": "Partner", "attempt": it.attempt, "serial": it.serial, "gate": it.gate, "address": it.address,
+        }),
+        Down::Ready => json!({ "kind": "Ready" }),
+        Down::Close(it) => {
+            json!({ "kind": "Close", "attempt": it.attempt, "reason": format!("{:?}", it.reason), "why": it.why })
+        }
+    }
+}
+
+fn section(section: Section) -> Value {
+    match section {
+        Section::Scene(scene) => {
+            let mut described = match scene.tier {
+                Tier::Own { last_input } => json!({ "section": "Own", "last_input": last_input }),
+                Tier::Others => json!({ "section": "Others" }),
+                Tier::Farther => json!({ "section": "Farther" }),
+                Tier::Final { digest } => json!({ "section": "Final", "digest": wide(digest.0) }),
+            };
+            (described["tick"], described["views"]) = (wide(scene.tick.0), scene.views().map(view).collect());
+            described
+        }
+        Section::Grid(grid) => json!({
+            "section": "Grid", "cell_metres": grid.shape.cell_metres, "columns": grid.shape.columns,
+            "rows": grid.shape.rows, "first": grid.first,
+            "cells": grid.cells().map(|it| json!({ "bodies": it.bodies, "east": it.east, "north": it.north })).collect::<Value>(),
+        }),
+    }
+}
+
+fn view(View { body, x, y, z, facing, pose }: View) -> Value {
+    json!({ "body": body, "x": x, "y": y, "z": z, "facing": facing, "pose": pose })
+}
+
+fn state(body: Body) -> Value {
+    json!({
+        "id": body.id, "x": body.place().x, "y": body.place().y, "z": body.elevation(), "intent": body.intent(),
+        "squeeze": body.squeeze() as u16, "last_input": body.last_input(),
+        "build": build(Body::grown(body.id, body.place())),
+    })
+}
+
+fn build(grown: Body) -> Value {
+    json!({ "radius": grown.radius(), "height": grown.height() })
+}
+
+fn terms(Terms { version, schedule, venue }: Terms) -> Value {
+    json!({ "version": wide(version), "tick": wide(schedule.tick.0), "starts": wide(schedule.starts.0), "venue": venue })
+}
+
+fn venue(venue: &Venue) -> Value {
+    let rect = |rect: Bounds| json!([rect.min.x, rect.min.y, rect.max.x, rect.max.y]);
+    let corners = |corners: &[Place]| corners.iter().map(|it| json!([it.x, it.y])).collect::<Value>();
+    let description = describe_venue(venue);
+    assert_eq!(crate::read_venue(&description).as_ref(), Ok(venue));
+    json!({
+        "hex": hex(&description), "tag": venue_tag(&description), "size": [venue.size.x, venue.size.y],
+        "blocks": venue.blocks.iter().map(|it| json!({ "rect": rect(it.rect), "height": it.height })).collect::<Value>(),
+        "zones": venue.zones.iter().map(|(name, it)| json!({
+            "name": name, "rect": rect(it.rect), "admits": it.admits, "calm": it.calm, "outline": corners(&it.outline),
+        })).collect::<Value>(),
+        "slabs": venue.terrain.slabs().iter().map(|it| json!({
+            "footing": format!("{:?}", it.footing).to_lowercase(), "height": it.height, "slope": it.slope,
+            "corners": corners(&it.corners),
+        })).collect::<Value>(),
+    })
+}
+
+fn plaza_with_a_ramp() -> Venue {
+    let corners = [(10.0, 80.0), (30.5, 82.25), (12.0, 90.0)].map(|(x, y)| Place::from_metres(x, y)).to_vec();
+    let ramp =
+        Slab { corners: corners.clone(), height: 3 << 16, slope: [-4096, 8192], footing: Footing::Perch };
+    let mut venue = Venue::plaza().on(&Terrain::new(&[ramp], 0xc0ff_ee00).unwrap());
+    venue.zones.entry("plaza".into()).and_modify(|zone| (zone.calm, zone.outline) = (true, corners));
+    venue
+}
+
+/// Many JSON readers cannot hold 64 bits in a number.
+fn wide(number: u64) -> Value {
+    number.to_string().into()
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}

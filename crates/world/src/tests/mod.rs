@@ -1,0 +1,16 @@
+//! Tests of the crate as a whole.
+
+mod allocation;
+mod building_sites;
+mod crowd;
+mod cutter;
+mod islands;
+mod landings;
+mod moves;
+mod newcomers;
+mod pieces;
+mod pinned;
+mod recorded_crowds;
+mod solidity;
+mod venue;
+mod zones;

@@ -21,6 +21,8 @@ pub mod protocol;
 pub mod sim;
 mod source;
 mod stall;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 mod token_bucket;
 

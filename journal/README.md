@@ -2,6 +2,7 @@
 
 One page for each decision: the problem, the options with their numbers, what was chosen, and what failed. Pages tell what was
 true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) describe the system as it is.
+Many pages use [old names](#old-names).
 
 ## The whole
 
@@ -105,3 +106,23 @@ true when they were written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](.
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
 - [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.
 - [What bots cost](what-bots-cost.md): fitting a full house's players into ten cores.
+
+## Old names
+
+Pages that were written before the code took the field's names use the words on the left. They have not been rewritten.
+
+| Then | Now | | Then | Now |
+|---|---|---|---|---|
+| orders | tick events | | pledge, base | hard state, snapshot |
+| notice | cluster state | | testimony | recovery report |
+| bulletin | control update | | favourite | preferred leader |
+| cast, role | assignment, a lot's assignment | | to stand | to campaign |
+| chart | footprint map | | desk | `Uncommitted` |
+| roster | member hash | | ledger | answer window |
+| deposit | checkpoint part | | minutes | control entry |
+| landmark | history checkpoint | | usher | session request |
+| parcel | placement unit; in the archive, upload | | pulse, beat | heartbeat |
+| entourage | approaching bodies | | bench, shun, doze | quarantine, avoid, dormant |
+| keeper | timekeeper | | errand | connection action |
+| weather, squall | fault profile, single fault | | to warm | to prefetch |
+| troupe | a thread or process of bots | | glimpse | view sample |

@@ -10,8 +10,6 @@ use quayside_world::TICKS_PER_SECOND;
 
 // A tick's last inputs: from a gate to the seal.
 
-/// A gate calls an input late only if it is sure, so it allows for what its clock may be ahead by, up to this much.
-pub const MOST_CLOCK_DOUBT: Duration = Duration::from_millis(1);
 /// Busy frontends look for packets at the same moments, so the first one's inputs wait this long for the others'.
 pub const GATHER_FOR: Duration = Duration::from_micros(700);
 /// A batch does not wait for the gap between batches, once a window closes within this long.
@@ -21,7 +19,7 @@ pub const GRACE: Duration = Duration::from_millis(8);
 
 const _: () = {
     assert!(
-        2 * (micros(MOST_CLOCK_DOUBT) + micros(GATHER_FOR)) < micros(GRACE),
+        2 * micros(GATHER_FOR) < micros(GRACE),
         "gathering would use up the time that an input has to reach the log"
     );
     assert!(micros(GATHER_FOR) < micros(LAST_CALL), "a last call would be gathered until after the window");

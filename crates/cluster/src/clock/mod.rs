@@ -23,8 +23,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::protocol::address::Group;
-use crate::protocol::message::{AskTime, ClockDoubt, Setting, TellTime, WallOffset};
-use crate::timeouts::MOST_CLOCK_DOUBT;
+use crate::protocol::message::{AskTime, Setting, TellTime, WallOffset};
 use crate::{Address, Layout, Message, Outbox};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -168,9 +167,6 @@ impl Clock {
         if before.micros != 0 || self.wall_offset.micros != 0 {
             out.send(self.me, self.wall_offset);
         }
-        if let (Address::Gate(_), Some(doubt)) = (self.me, self.doubt(local)) {
-            out.send(self.me, doubt);
-        }
         self.hasty_rounds = self.hasty_rounds.saturating_sub(self.offset.is_some().into());
         self.next_round = local.uptime + if self.hasty_rounds > 0 { ASK_EVERY_AT_FIRST } else { ASK_EVERY };
         let has = self.now(local.uptime).map(|now| (now, self.setting));
@@ -265,13 +261,6 @@ impl Clock {
         let ahead = middle.iter().map(|walls| walls - ours).min_by_key(|ahead| ahead.abs())?;
         let micros = if ahead.abs() > micros(WALLS_APART) { ahead } else { 0 };
         (2 * offsets.len() > self.readings.len()).then_some(WallOffset { micros })
-    }
-
-    /// No answer places the time more closely than its round trip does: half of that is unknown between us and a
-    /// timekeeper, and as much again among the timekeepers.
-    fn doubt(&self, local: Local) -> Option<ClockDoubt> {
-        let quickest = self.recent(local).map(|reading| 2 * reading.transit).min()?;
-        Some(ClockDoubt(quickest.min(MOST_CLOCK_DOUBT)))
     }
 
     fn first_setting(&mut self, local: Local) -> Option<Offset> {

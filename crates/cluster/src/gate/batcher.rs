@@ -9,7 +9,7 @@ use quayside_wire::{Schedule, Time};
 use super::Out;
 use crate::Address;
 use crate::protocol::message::{Submit, Submitted};
-use crate::timeouts::{GATHER_FOR, LAST_CALL, MOST_CLOCK_DOUBT};
+use crate::timeouts::{GATHER_FOR, LAST_CALL};
 
 /// A batch also waits until this long after the last one.
 const BATCH_EVERY: Duration = Duration::from_millis(4);
@@ -45,7 +45,7 @@ impl Batcher {
         {
             batch.due = batch.due.min(closes - LAST_CALL);
             // A backend that comes to them late has had the others' by now, and might be busy again after a wait.
-            batch.gathered = batch.gathered.min(closes + MOST_CLOCK_DOUBT + GATHER_FOR);
+            batch.gathered = batch.gathered.min(closes + GATHER_FOR);
         }
         batch.inputs.extend(submit.inputs);
     }

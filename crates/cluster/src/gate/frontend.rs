@@ -250,7 +250,6 @@ impl Frontend {
                 sessions.hear_session_reply(session_reply, context, connections);
             }
             (_, Message::WallOffset(offset)) => sessions.pending.tickets.set_wall_offset(offset.micros),
-            (_, Message::ClockDoubt(doubt)) => ingress.clock_doubt = doubt.0,
             (_, Message::ControlUpdate(control_update)) => {
                 control_update.leader.into_iter().for_each(|leader| sessions.pending.follow(leader));
             }
@@ -293,7 +292,7 @@ impl Frontend {
         );
 
         let Connections { players, outgoing, .. } = connections;
-        egress.free_for = ingress.next_close(now, cluster_state.schedule).since(now);
+        egress.free_for = Ingress::next_close(now, cluster_state.schedule).since(now);
         egress.wake(
             now,
             cluster_state.schedule,
@@ -329,7 +328,7 @@ impl Frontend {
         let Some(schedule) = self.context.config.as_ref().map(|config| config.terms.schedule) else {
             return last + LOOK_EVERY;
         };
-        let close = self.ingress.next_close(last, schedule);
+        let close = Ingress::next_close(last, schedule);
         let ahead = close.since(last).saturating_sub(LAST_GAP).as_micros().checked_sub(1);
         let look = ahead
             .map_or(close, |ahead| close - LAST_GAP - LOOK_EVERY * (ahead / LOOK_EVERY.as_micros()) as u32);

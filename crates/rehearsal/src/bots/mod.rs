@@ -123,9 +123,9 @@ impl Performance {
         if self.transport_to(gate) == Transport::WebSocket && self.sharing_to(gate) == 1 { 3 } else { 1 }
     }
 
-    /// Whether a gate is known to be on another machine than these bots.
-    fn is_elsewhere(&self, gate: usize) -> bool {
-        self.far_sharing.as_ref().is_some_and(|(near, _)| !near.contains(&gate))
+    /// Whether gates may be on other machines than these bots, with other clocks.
+    fn is_on_a_fleet(&self) -> bool {
+        self.far_sharing.is_some()
     }
 
     /// How many players share a connection to this gate.

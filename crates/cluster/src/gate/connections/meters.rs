@@ -23,12 +23,17 @@ pub struct PlayerMeter {
     pub messages: TokenBucket<200, 400>,
     pub new_inputs: TokenBucket<60, 300>,
     pub queries: TokenBucket<5, 10>,
+    /// Final ticks that are sent again. Each is searched for outside the cache, and costs more than a whole frame.
+    pub missed: TokenBucket<4, 128>,
 }
 
 impl PlayerMeter {
     /// Whether its buckets are full, so that it can be forgotten: a new meter would give its player no more.
     pub fn is_rested(&self, now: Time) -> bool {
-        self.messages.is_full(now) && self.new_inputs.is_full(now) && self.queries.is_full(now)
+        self.messages.is_full(now)
+            && self.new_inputs.is_full(now)
+            && self.queries.is_full(now)
+            && self.missed.is_full(now)
     }
 }
 

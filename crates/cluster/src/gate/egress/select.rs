@@ -218,8 +218,10 @@ impl Visible<'_> {
             .filter_map(|tick| self.snapshots.whole_final(tick))
             .take(MOST_MISSED);
         while frame.affords_more()
+            && player.meter.missed.left(self.now) > 0
             && let Some(view) = views.next()
         {
+            player.meter.missed.spend(self.now, 1);
             add_final_scene(player.body, &mut finals.clone(), view, frame, found);
         }
     }

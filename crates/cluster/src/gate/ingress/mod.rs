@@ -43,8 +43,6 @@ pub struct Ingress {
     /// No player's answers stop waiting for a frame before this.
     answers_due: Time,
     verdicts: Verdicts,
-    /// How far ahead this gate's clock may be.
-    pub clock_doubt: Duration,
 }
 
 impl Ingress {
@@ -55,7 +53,6 @@ impl Ingress {
             heard: HeardReports::default(),
             answers_due: Time::NEVER,
             verdicts: Verdicts::default(),
-            clock_doubt: Duration::ZERO,
         }
     }
 
@@ -69,8 +66,8 @@ impl Ingress {
     }
 
     /// When a window next closes, after `time`. What has come by then has the least time to reach the log.
-    pub fn next_close(&self, time: Time, schedule: Schedule) -> Time {
-        schedule.start_of(schedule.tick_at(time - self.clock_doubt).next()) + self.clock_doubt
+    pub fn next_close(time: Time, schedule: Schedule) -> Time {
+        schedule.start_of(schedule.tick_at(time).next())
     }
 
     pub fn hear_backlogged(&mut self, now: Time, shard: ShardId) {
@@ -112,7 +109,7 @@ impl Ingress {
         }
         for Stamped { number, tick, intent } in inputs {
             // After an outage a client has a backlog of inputs that can only be refused. New ones go first.
-            let objection = || objection(schedule, tick, arrived, self.clock_doubt);
+            let objection = || objection(schedule, tick, arrived);
             let has_tokens = |player: &Player| {
                 objection().is_none() || player.meter.new_inputs.left(now) > KEPT_FOR_NEW_INPUTS
             };
@@ -251,8 +248,8 @@ fn answer_by(now: Time, arrived: Time, player: &Player) -> Time {
 
 /// What is wrong with a stamp, judged by when it first arrived (P3). A tick from before the schedule
 /// restarted began by the old one, before the outage, however recent the new one would make it seem.
-fn objection(schedule: Schedule, tick: Tick, arrived: Time, clock_doubt: Duration) -> Option<Refusal> {
-    if tick < schedule.tick || arrived - clock_doubt > schedule.window_closes(tick) {
+fn objection(schedule: Schedule, tick: Tick, arrived: Time) -> Option<Refusal> {
+    if tick < schedule.tick || arrived > schedule.window_closes(tick) {
         Some(Refusal::Late)
     } else {
         (tick > schedule.tick_at(arrived) + MAX_LEAD_TICKS).then_some(Refusal::Early)
@@ -266,8 +263,7 @@ mod tests {
     #[test]
     fn a_restart_of_the_schedule_opens_no_window_again() {
         let restarted = Schedule { tick: Tick(100), starts: Time(1 << 50) };
-        let objections =
-            [99, 100].map(|tick| objection(restarted, Tick(tick), restarted.starts, Duration::ZERO));
+        let objections = [99, 100].map(|tick| objection(restarted, Tick(tick), restarted.starts));
         assert_eq!(objections, [Some(Refusal::Late), None]);
     }
 }

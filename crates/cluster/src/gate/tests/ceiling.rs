@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_wire::{PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
+use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
 use quayside_world::Tick;
 
 use super::audience::{OVERHEAD, most_kbit};
 use super::crowd::Crowd;
 use super::frames::assert_consecutive;
 use super::inputs::input;
-use super::rig::{Rig, ms, ticket};
+use super::rig::{Rig, SCHEDULE, ms, ticket};
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{DirectorId, GateId};
 use crate::protocol::message::Partners;
@@ -29,6 +29,8 @@ struct Pair {
     unheard_until: [Time; 2],
     is_seated: bool,
     inputs: u32,
+    /// With each input, players ask both gates for every final tick that is kept.
+    is_greedy: bool,
 }
 
 impl Pair {
@@ -36,7 +38,8 @@ impl Pair {
     fn new() -> Pair {
         let crowd = Crowd::scattered(1, 1, &[(6_000, [2.0, 2.0, 35.0, 30.0])]);
         let gates = [0, 1].map(|id| Rig::of_gate(GateId(id), crowd.clone(), 2));
-        let mut pair = Pair { gates, unheard_until: Default::default(), is_seated: false, inputs: 0 };
+        let mut pair =
+            Pair { gates, unheard_until: Default::default(), is_seated: false, inputs: 0, is_greedy: false };
         for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
             rig.tell(Address::Director(DirectorId(0)), Partners { gates: vec![GateId(other)] }.into());
         }
@@ -91,6 +94,8 @@ impl Pair {
         self.inputs += 1;
         for rig in &mut self.gates {
             players().for_each(|player| rig.say(player, Seat(0), input(player, self.inputs, rig.tick())));
+            let all = Missed { newest: rig.tick() - 12, lacks: u64::MAX >> 6 };
+            players().filter(|_| self.is_greedy).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
         }
     }
 
@@ -158,6 +163,31 @@ fn no_budget_is_passed_while_a_partner_wrongly_steps_in_for_a_gate_that_sends_fu
         pair.assert_budgets_held(&format!("{unheard:?}"));
         for player in players() {
             assert_consecutive(&Vec::from_iter(&pair.finals(0, player) | &pair.finals(1, player)), 200);
+        }
+    }
+}
+
+#[test]
+fn asking_for_every_old_tick_passes_no_budget_and_holds_up_no_fresh_tick() {
+    let (mut pair, mut random) = (Pair::new(), Rng::with_seed(2));
+    let first = pair.gates[0].tick();
+    pair.is_greedy = true;
+    for nth in 0..8 {
+        let until = pair.now() + ms(random.u64(90..400));
+        *if nth % 2 == 0 { &mut pair.gates[0].starved_until } else { &mut pair.unheard_until[0] } = until;
+        pair.run(ms(random.u64(500..1_500)));
+    }
+    pair.assert_budgets_held("greedy");
+    for player in players() {
+        let scenes =
+            Vec::from_iter(pair.gates.iter().flat_map(|rig| rig.scenes(player)).filter(|it| it.1.is_final()));
+        for tick in first.through(pair.gates[0].tick() - 15) {
+            let sent = scenes
+                .iter()
+                .filter(|it| it.1.tick == tick)
+                .map(|it| it.0.since(SCHEDULE.start_of(tick)))
+                .min();
+            assert!(sent.is_some_and(|age| age <= ms(500)), "player {player}, tick {tick}: {sent:?}");
         }
     }
 }

@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use quayside_wire::{Answer, Down, Refusal, Seat, Stamped, Time, Up};
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
@@ -7,8 +5,7 @@ use super::rig::{Rig, SCHEDULE, ms};
 use super::small_venue;
 use crate::Address;
 use crate::gate::ConnectionId;
-use crate::protocol::address::{GateId, ReplicaId};
-use crate::protocol::message::ClockDoubt;
+use crate::protocol::address::ReplicaId;
 
 pub fn input(body: u32, number: u32, tick: Tick) -> Up<'static> {
     let input = Stamped { number: InputNumber(number), tick, intent: Intent::default() };
@@ -60,16 +57,15 @@ fn the_window_is_judged_by_arrival_and_not_by_when_the_gate_reads() {
 }
 
 #[test]
-fn a_gate_calls_an_input_late_only_if_it_is_sure_and_looks_for_inputs_when_it_would_be() {
-    let (mut rig, doubt) = (small_venue(), Duration::from_micros(600));
+fn a_window_closes_to_the_microsecond_and_a_gate_looks_for_inputs_just_then() {
+    let mut rig = small_venue();
     rig.admit([1]);
-    rig.tell(Address::Gate(GateId(0)), ClockDoubt(doubt).into());
     let tick = rig.tick() - 5;
-    let surely_closed = SCHEDULE.window_closes(tick) + doubt;
-    rig.run(SCHEDULE.window_closes(tick).since(rig.now) - ms(2));
-    let look = rig.gate.frontends[0].next_look(SCHEDULE.window_closes(tick));
-    assert!(look.0.abs_diff(surely_closed.0) <= 1);
-    for (number, arrived) in [(1, surely_closed), (2, Time(surely_closed.0 + 1))] {
+    let closes = SCHEDULE.window_closes(tick);
+    rig.run(closes.since(rig.now) - ms(2));
+    let look = rig.gate.frontends[0].next_look(closes - ms(1));
+    assert!(look.0.abs_diff(closes.0) <= 1);
+    for (number, arrived) in [(1, closes), (2, Time(closes.0 + 1))] {
         rig.now = arrived;
         rig.say(1, Seat(0), input(1, number, tick));
     }

@@ -1,9 +1,9 @@
 //! What a gate tells its partners, and believes of them. The simulator has them at work.
 
-use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Up, VERSION, Watch};
+use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, TICK, Time, Up, VERSION, Watch};
 use quayside_world::{InputNumber, Tick};
 
-use super::rig::{Rig, ms, ticket};
+use super::rig::{Rig, SCHEDULE, ms, ticket};
 use super::small_venue;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::GateId;
@@ -100,4 +100,23 @@ fn a_gate_that_has_asked_a_player_to_move_leaves_their_missed_ticks_to_the_next(
     rig.run(ms(500));
     let finals = rig.scenes(1).filter(|(_, scene)| scene.is_final()).map(|(_, scene)| scene.tick);
     assert!(finals.min().is_some_and(|oldest| oldest > newest));
+}
+
+/// Unlimited, 600 such players made a gate's work four times as much (P11).
+#[test]
+fn a_player_who_asks_for_every_old_tick_in_every_packet_gets_two_whole_gaps_and_then_four_a_second() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    rig.run(ms(2000));
+    let mut repeats_in = |frames| {
+        rig.packets.clear();
+        for _ in 0..frames {
+            rig.say(1, Seat(0), Up::Missed(Missed { newest: rig.tick() - 20, lacks: u64::MAX }));
+            rig.run(TICK);
+        }
+        let is_old = |at: Time, tick| at.since(SCHEDULE.start_of(tick)) > ms(500);
+        rig.scenes(1).filter(|(at, scene)| is_old(*at, scene.tick)).count()
+    };
+    let repeats = [repeats_in(90), repeats_in(300)];
+    assert!((128..=141).contains(&repeats[0]) && (39..=41).contains(&repeats[1]), "{repeats:?}");
 }

@@ -30,10 +30,6 @@ pub struct TellTime {
     pub setting: Setting,
 }
 
-/// A gate's clock to its gate, in each round: how far ahead of the venue's clock it may be, for all it can tell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ClockDoubt(pub Duration);
-
 /// A process's clock to its own part, while the control replicas' wall clocks are far from the venue's clock, and
 /// once when they no longer are. Tickets are judged by the wall clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -139,5 +139,4 @@ messages! {
     AskTime: Any => Control;
     TellTime: Control => Any;
     WallOffset: Any => Any;
-    ClockDoubt: Gate => Gate;
 }

@@ -144,7 +144,7 @@ impl Player {
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
             (Due::Up(connection_seat), None) => {
-                return self.put_on_socket(now, connection_seat, bytes, board, &thread_state.watch);
+                return self.put_on_socket(now, connection_seat, bytes, board, thread_state);
             }
             (Due::Down(connection_seat), None) => {
                 self.hear((now, due_at), connection_seat, bytes, board, thread_state)

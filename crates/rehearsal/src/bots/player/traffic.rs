@@ -69,9 +69,17 @@ impl Player {
         connection_seat: ConnectionSeat,
         packet: &[u8],
         board: &mut Switchboard,
-        watch: &Watch,
+        ThreadState { watch, performance, .. }: &mut ThreadState,
     ) {
         let has_gone = board.send(connection_seat, packet);
+        if has_gone && performance.is_on_a_fleet() && watch.transits.wants_a_ping(now, connection_seat.gate) {
+            let others = envelopes(packet).flatten().filter(|&it| Up::inputs(it).is_none());
+            for message in others.flat_map(Up::decode) {
+                if let Up::Ping { echo } = message {
+                    watch.transits.note_ping(now, connection_seat, echo);
+                }
+            }
+        }
         let is_held_up = !has_gone && self.is_owed_ticks();
         let Some(witness) = &mut self.witness else { return };
         if has_gone {
@@ -80,7 +88,7 @@ impl Player {
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
             if body == witness.body() && has_gone {
-                let delivered = now + watch.transits.least_to(connection_seat.gate);
+                let delivered = watch.transits.delivered(now, connection_seat.gate);
                 witness.input_tracker.sent(delivered, is_on(self.standby, connection_seat), numbers, watch);
             } else if body == witness.body() && is_held_up {
                 witness.input_tracker.held_up(now, numbers, watch);
@@ -124,10 +132,8 @@ impl Player {
                 Some((body, answers)) => self.witness_answers(now, body, answers, &mut thread_state.watch),
                 None => Down::decode(envelope).map(|message| {
                     can_wait &= message.is_none();
-                    if let Some(Down::Pong(pong)) = &message
-                        && thread_state.performance.is_elsewhere(connection_seat.gate.into())
-                    {
-                        thread_state.watch.transits.note(connection_seat.gate, pong.sent, arrived);
+                    if let Some(Down::Pong(pong)) = &message {
+                        thread_state.watch.transits.note_pong(arrived, connection_seat, pong);
                     }
                     message.into_iter().for_each(|it| self.witness_message(now, it, &mut thread_state.watch));
                 }),

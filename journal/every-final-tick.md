@@ -39,6 +39,9 @@ because the session had ignored the frames that came while it set its clock, whi
 A body's first final tick is due about 600 ms after its welcome, and the partner is reached two round trips after it (three from a browser). So by arithmetic a player within 150 ms is now covered from the
 start. One who is further, or who loses a packet of the handshake, is not, and `touring.toml` still fails by such a player.
 
+That rule of the first frame had a fault, which only a hundred machines showed. A far newcomer reaches their partner before they have read the clock, and the session ignored their gate's frames until then. So when the partner covered
+one slow tick they hung up on a sound gate, and some ticks came 2 s late. Those frames now count.
+
 | Not built | Why |
 |---|---|
 | Hold the join until the partner has been dialled | Every join takes a round trip longer. It does nothing for a player who comes back, whose body is already there. |

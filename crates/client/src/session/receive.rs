@@ -165,16 +165,18 @@ impl Session {
 
     fn on_frame<'a>(&mut self, now: Duration, frame: Frame<'a>, tell: &mut impl FnMut(Event<'a>)) {
         self.finals.on_frame(now, frame);
-        if self.inputs.is_none() {
-            return;
-        }
         let first = match frame.sections().next() {
             Some(Section::Scene(scene)) => Some((scene.tick, scene.tier)),
             _ => None,
         };
+        let provisional = first.filter(|(_, tier)| matches!(tier, Tier::Own { .. })).map(|(tick, _)| tick);
+        if let (Line::Greeting { welcome: Some(_), .. }, Some(tick)) = (&self.line, provisional) {
+            self.watch.on_shown_early(tick);
+        }
+        if self.inputs.is_none() {
+            return;
+        }
         if !matches!(self.line, Line::Greeting { .. }) {
-            let provisional =
-                first.filter(|(_, tier)| matches!(tier, Tier::Own { .. })).map(|(tick, _)| tick);
             self.watch.on_frame(now, provisional, self.unanswered() == 0);
             if frame.scenes().any(|scene| scene.is_final()) {
                 self.watch.on_final(now);

@@ -122,6 +122,11 @@ impl Watch {
         }
     }
 
+    /// Between the welcome and the reading of the clock.
+    pub fn on_shown_early(&mut self, tick: Tick) {
+        self.shown = tick;
+    }
+
     pub fn on_final(&mut self, now: Duration) {
         self.final_at = now;
     }

@@ -372,6 +372,8 @@ export class Session {
     switch (message.kind) {
       case "Frame":
         this.#finals.onFrame(now, message.sections);
+        if (line.is === "greeting" && line.welcome && message.sections[0]?.section === "Own")
+          this.#watch.onShownEarly(message.sections[0].tick);
         return this.#inputs ? this.#onFrame(now, message.sections) : [];
       case "Crowd":
         return this.viewing

@@ -79,6 +79,11 @@ export class Watch {
     if (allAnswered) this.#tried = 0;
   }
 
+  /** Between the welcome and the reading of the clock. */
+  onShownEarly(tick: number): void {
+    this.#shown = tick;
+  }
+
   onFinal(now: number): void {
     this.#finalAt = now;
   }

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Purpose, Reason};
+use quayside_wire::{
+    Down, FrameWriter, Partner, PlayerId, Pong, Purpose, Reason, Seat, SessionId, Tier, Welcome,
+};
+use quayside_world::{InputNumber, Tick};
 
 use super::stage::{Ailment, BODY, Link, Stage, ms};
 use super::{seconds, usual};
+use crate::{ConnectionAction, Session};
 
 const FAILURES: [Ailment; 3] = [Ailment::Dead, Ailment::CutOff, Ailment::CannotReachTheLog];
 
@@ -238,5 +242,32 @@ fn a_player_who_holds_a_key_is_heard_twice_a_second() {
         let before = stage.packets_up;
         stage.play(ms(510), 0);
         assert!(stage.packets_up > before);
+    }
+}
+
+/// A far newcomer may reach their partner before they have read the clock.
+#[test]
+fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothing() {
+    let (terms, last_input) = (Stage::arriving(0, usual(300)).terms, InputNumber(0));
+    let welcome = Welcome { attempt: 1, player: PlayerId(1), body: BODY, since: Tick(1), last_input, terms };
+    for (has_shown, action) in [(true, None), (false, Some(ConnectionAction::Switch))] {
+        let (mut session, mut own, mut partners) = (Session::new("", SessionId(1)), Vec::new(), Vec::new());
+        session.connected(ms(0));
+        let (received, sent) = (terms.schedule.starts, terms.schedule.starts);
+        Down::Pong(Pong { echo: 0, received, sent, terms }).encode(Seat(0), &mut own);
+        Down::Welcome(welcome).encode(Seat(0), &mut own);
+        Down::Partner(Partner { attempt: 1, serial: 1, gate: 0, address: "b" }).encode(Seat(0), &mut own);
+        if has_shown {
+            FrameWriter::write_blank(Seat(0), [(Tick(9), Tier::Own { last_input })], &mut own);
+        }
+        session.receive(ms(600), &own, |_| {}).unwrap();
+        assert!(!session.is_seated());
+        assert_eq!(session.connection_action(ms(600)), Some(ConnectionAction::DialStandby));
+
+        Down::Welcome(welcome).encode(Seat(0), &mut partners);
+        let covered = (Tick(1), Tier::Final { digest: Default::default() });
+        FrameWriter::write_blank(Seat(0), [covered], &mut partners);
+        session.receive_from_standby(ms(620), &partners, |_| {}).unwrap();
+        assert_eq!(session.connection_action(ms(620)), action);
     }
 }

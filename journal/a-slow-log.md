@@ -43,8 +43,24 @@ So that shard could nearly carry the crowd, and it was the copies and resends th
 With three busy loops it really cannot. It then accepted 47% of the inputs, answered all, and left overload 7 s after the load fell. Nobody changed gate. But 256 ticks were late at the last gate, the worst at 1.5 s.
 
 In virtual time (`simulator/tests/overload.rs`), 48 players make 380 inputs a second for a log that can do 300, or 100. In its two shows nobody changes gate, no final tick is skipped, every input is answered,
-and overload is declared and ends within 3 s of the load. At 100, some ticks are still late, and [one is later](../benchmarks/misses.md#operating) than the 800 ms that the test allows. Of six more shows, two had players change gate. At that speed one input is 10 ms of work, and so a much coarser share of a turn than on a real machine.
+and overload is declared and ends within 3 s of the load. At 100, some ticks are still late, and the test allows 800 ms. At that speed one input is 10 ms of work, and so a much coarser share of a turn than on a real machine.
 With the leader made to take all that it is sent, and so to warn nobody, the log that can do 300 was sent each input 31 times, players changed gate 379 times, and a tick took 5.9 s.
+
+## A cascade of elections
+
+That test then failed, at 837 ms. As the load begins, the leader is voted out before it has lasted the 100 ms that a warning takes. Gates send its successor all that is unanswered, and reading that
+loses it the lead too. Twelve shows at 100 inputs a second, with the same seeds for each design:
+
+| | Shows over 800 ms | Worst tick | Changes of gate |
+|---|---|---|---|
+| As it was | 5 | 1,382 ms | 82 |
+| Twice the back-off after each election | 3 | 1,156 ms | 0 |
+| A back-off that grows with the square | 4 | 1,122 ms | 34 |
+| **A gate limits its retries when a leader lasts under 250 ms** | 1 | 822 ms | 1 |
+| The same, and it sends the new leader only the last 150 ms of inputs | 0 | 600 ms | 0 |
+
+The last would give up inputs that can still be accepted, whenever two elections come close together, overload or not. So we took the one before. In 28 shows with a slow, paused or congested machine it had 46 inputs refused
+in their window, against 47. Fewer uncommitted inputs changed nothing.
 
 ## What an input costs
 

@@ -43,6 +43,8 @@ pub const BACKLOGGED_RESEND_AFTER: Duration = Duration::from_millis(400);
 pub const BACKLOG_BELIEVED_FOR: Duration = Duration::from_millis(350);
 /// And for this long it limits its retries.
 pub const RETRIES_LIMITED_FOR: Duration = Duration::from_secs(1);
+/// It does so too if a leader is replaced this soon after the one before.
+pub const SHORT_LIVED_LEADER: Duration = Duration::from_millis(250);
 
 const _: () = {
     assert!(

@@ -127,6 +127,7 @@ impl Relay {
         if self.redirected || !self.batch.is_empty() {
             if std::mem::take(&mut self.redirected) {
                 self.batch.clear();
+                self.backpressure.note_redirect(now);
                 // A backlogged one has dropped far more than its successor could take.
                 let (is_limited, is_recent) =
                     (self.backpressure.limits(now), |it: &Unanswered| now < it.arrived + INPUT_WINDOW);

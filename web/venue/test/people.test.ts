@@ -1,7 +1,8 @@
-import type { Showing, Venue, View } from "quayside-client";
+import { Ground, type Showing, type Venue, type View } from "quayside-client";
 import { expect, test } from "vitest";
 import { Directory } from "../src/play/directory.js";
-import { Column, People, Sighting } from "../src/play/people.js";
+import { standOn } from "../src/play/far-crowd.js";
+import { Column, People, Pose, Sighting } from "../src/play/people.js";
 import { World } from "../src/play/world.js";
 
 const BODY = 60;
@@ -74,6 +75,48 @@ test("surfing and an emote show from afar as they do close by", () => {
       [Column.recline, Column.raise, Column.emoting, Column.gesture].map((it) => Math.round(row[it]!)),
     ).toEqual([1, 1, 1, 2]);
   }
+});
+
+/** As the venue steps one: lifted upright, lying only after a second at head height, and upright again before sinking. */
+function surferAt(tick: number): { z: number; pose: number } {
+  const z = Math.max(0, Math.min(1.8, (tick - 300) / 30, (500 - tick) / 30));
+  return { z, pose: (z > 0 ? Pose.airborne : 0) | (tick > 375 && tick < 440 ? Pose.surfing : 0) };
+}
+
+test.each([
+  ["near", 0],
+  ["far", 0],
+  ["far", 10],
+  ["far", 20],
+])("a %s surfer is never drawn standing on heads, as they climb or as they let go (%d)", (tier, phase) => {
+  const [world, ground] = [new World(new Directory({ who() {}, follow() {} })), new Ground(HALL)];
+  const focus = { x: 50, y: 45, z: 2, yaw: Math.PI / 2, tilt: 0, metres: 1_000 };
+  const [floats, bytes] = [(...all: number[]) => Float32Array.from(all), (it: number) => Uint8Array.of(it)];
+  const showing = (tick: number): Showing => {
+    const [now, before] = [surferAt(tick + phase), surferAt(tick + phase - 30)];
+    const [z, zBefore] = [Math.floor(2 * now.z) / 2, Math.floor(2 * before.z) / 2];
+    return {
+      ...{ tick, body: Uint32Array.of(BODY), at: floats(50, 50, z), way: floats(0, 0, z - zBefore) },
+      ...{ facing: floats(0), turn: floats(0), pose: bytes(now.pose), earlierPose: bytes(before.pose) },
+      ...{ onset: bytes(0), walks: bytes(0) },
+    };
+  };
+  const drawn: [z: number, recline: number][] = [];
+  world.hear({ kind: "venue", venue: HALL }, 0);
+  for (let tick = 150; tick < 650; tick++) {
+    const { z, pose } = surferAt(tick);
+    const views = [{ body: BODY, x: 50 * 128, y: 50 * 128, z: z * 50, facing: 0, pose }];
+    if (tier === "near") world.hear({ kind: "frame", sections: [{ section: "Farther", tick, views }] }, tick);
+    else if (tick % 30 === 15)
+      world.hear({ kind: "crowd", showing: standOn(ground, showing(tick - 15)) }, tick);
+    world.advance(tick, 100, 1 / 30, focus);
+    const row = world.people.rowOf(BODY);
+    if (row) drawn.push([row[Column.z]!, row[Column.recline]!]);
+  }
+  const aloft = drawn.filter(([z]) => z > 1.3).map(([, recline]) => recline);
+  expect(aloft.length).toBeGreaterThan(60);
+  expect(Math.min(...aloft)).toBeGreaterThan(0.7);
+  expect(drawn.at(-1)![1]).toBe(0);
 });
 
 test("10,000 whose numbers are scattered over a long night each keep a row of their own", () => {

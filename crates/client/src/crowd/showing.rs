@@ -3,6 +3,7 @@
 use quayside_wire::{FarView, Fine, Member, SAMPLE_EVERY, SLICES, Slice};
 use quayside_world::{BodyId, Tick};
 
+const SURFING: u8 = 1;
 const AIRBORNE: u8 = 2;
 const JUMP_TICKS: f32 = 13.0;
 const JUMP_METRES: f32 = 0.23;
@@ -142,7 +143,10 @@ impl Track {
         let mut metres = [0, 1, 2].map(|axis| self.at[axis] + (self.at[axis] - self.from[axis]) * periods);
         // Its jump or emote began in the third of the period that its onset names.
         let since_onset = ticks + SLICES as f32 - f32::from(view.onset) * SAMPLE_EVERY as f32;
-        let mut pose = if since_onset >= 0.0 { view.pose } else { self.earlier_pose } & !AIRBORNE;
+        let mut pose = if since_onset >= 0.0 { view.pose } else { self.earlier_pose } & !(AIRBORNE | SURFING);
+        // A surfer lies for the upper three quarters of the way up or down.
+        pose |= if periods > -0.75 { view.pose & SURFING } else { 0 };
+        pose |= if periods < -0.25 { self.earlier_pose & SURFING } else { 0 };
         let jumps_on = view.pose & self.earlier_pose & AIRBORNE != 0;
         let jump =
             if jumps_on { (tick % f64::from(JUMP_TICKS + 1.0)) as f32 } else { since_onset } / JUMP_TICKS;

@@ -332,3 +332,21 @@ fn a_tangle_that_is_too_large_to_sample_is_refused_by_name() {
     let why = bake(&model.glb(), "".as_ref()).unwrap_err().to_string();
     assert!(why.contains("cross each other, as \"truss\" does at x = "), "{why}");
 }
+
+#[test]
+fn a_stadium_of_round_tiers_under_a_trussed_roof_is_baked_exactly() {
+    let mut model = Model::default();
+    model.solid("floor", &Shape::level([-130.0, -130.0, 130.0, 130.0], 0.0));
+    for (row, bay) in (0..40).flat_map(|row| (0..90).map(move |bay| (f64::from(row), f64::from(bay)))) {
+        let (radii, turns) = ([row, row + 1.0].map(|it| 70.0 + it), [bay, bay + 1.0].map(|it| 4.0 * it));
+        model.solid("tier", &Shape::sector(radii, turns, 0.0, 0.25 * (row + 1.0)));
+    }
+    for at in (-20..=20).map(|nth| 6.0 * f64::from(nth)) {
+        model.solid("beam", &Shape::cuboid([at, -120.0, at + 0.3, 120.0], 24.0, 25.0));
+        model.solid("purlin", &Shape::cuboid([-120.0, at, 120.0, at + 0.3], 25.0, 25.4));
+    }
+    model.solid("roof", &Shape::cuboid([-120.0, -120.0, 120.0, 120.0], 25.4, 25.6));
+    let site = Site::of(&model.glb());
+    site.assert_floors(&[([1.0, 1.0], Some(0.0)), ([70.02, 0.1], Some(0.25)), ([0.1, 109.5], Some(10.0))]);
+    assert!(site.0.problems.iter().all(|it| !it.what.contains("tangle")), "{:#?}", site.0.problems);
+}

@@ -63,10 +63,16 @@ impl CodedTick {
         &self.districts.get(usize::from(nth)).unwrap_or(&self.districts[0]).1
     }
 
+    /// Whether the crowd fits, so that every district is all of it.
+    #[inline]
+    pub fn is_whole(&self) -> bool {
+        self.districts.len() == 1
+    }
+
     /// The one whose centre is nearest to a place, unless it is less than `margin` steps nearer than the `present` one's.
     #[inline]
     pub fn district_for(&self, at: [u32; 2], present: Option<u8>, margin: u64) -> u8 {
-        if self.districts.len() == 1 {
+        if self.is_whole() {
             return present.unwrap_or(0);
         }
         let steps = |nth: &u8| districts::square_between(self.districts[usize::from(*nth)].0, at).isqrt();
@@ -76,7 +82,8 @@ impl CodedTick {
 }
 
 /// Its views are a pure function of final state. Its bytes depend on a slice's last three showings as well, so two encoders
-/// that have had the same ticks for four seconds write the same bytes, and a player can go from one to the other.
+/// that have had the same ticks for four seconds at the usual level write the same bytes, and a player can go from one to
+/// the other. While cells are larger, one that started later or missed a tick may settle at another level.
 #[derive(Debug, Default)]
 pub struct CrowdEncoder {
     limits: CrowdLimits,

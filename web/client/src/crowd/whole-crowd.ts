@@ -7,6 +7,7 @@ const KEPT_SHOWINGS = 5;
 const STALE_TICKS = 8 * SLICES;
 /** A slice has been given up once another has had this many showings since its last. */
 const PASSED_OVER = 3;
+const SURFING = 1;
 const AIRBORNE = 2;
 const JUMP_TICKS = 13;
 const JUMP_METRES = 0.23;
@@ -131,7 +132,10 @@ export class WholeCrowd {
       const sinceOnset = ticks + SLICES - 10 * onset[nth]!;
       const jump = (pose[nth]! & earlierPose[nth]! & AIRBORNE ? beat : sinceOnset) / JUMP_TICKS;
       const jumps = jump >= 0 && jump < 1 ? pose[nth]! & AIRBORNE : 0;
-      const drawn = ((sinceOnset >= 0 ? pose[nth]! : earlierPose[nth]!) & ~AIRBORNE) | jumps;
+      // A surfer lies for the upper three quarters of the way up or down.
+      const lies = ((swayed > -0.75 ? pose[nth]! : 0) | (swayed < -0.25 ? earlierPose[nth]! : 0)) & SURFING;
+      const drawn =
+        ((sinceOnset >= 0 ? pose[nth]! : earlierPose[nth]!) & ~(AIRBORNE | SURFING)) | jumps | lies;
       const hop = (drawn & 3) === AIRBORNE ? 4 * JUMP_METRES * jump * (1 - jump) : 0;
       position[3 * to] = at[3 * nth]! + way[3 * nth]! * periods;
       position[3 * to + 1] = at[3 * nth + 1]! + way[3 * nth + 1]! * periods;

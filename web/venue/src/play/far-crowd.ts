@@ -6,6 +6,9 @@ import type { Place } from "./prediction.js";
 const SLICES = 30;
 /** About how far over the floor a surfer lies. */
 const CARRIED_AT = 1.6;
+/** Where a body may really be, from its rounded place: one who jumps at the edge of a stage is not surfing. */
+// prettier-ignore
+const AROUND = [[0, 0], [-0.5, -0.5], [-0.5, 0.5], [0.5, -0.5], [0.5, 0.5]] as const;
 
 /** Whoever is this near the camera is drawn in full, whichever way it looks. Further off, only within 60 degrees of that. */
 const ALL_ROUND_METRES = 6;
@@ -123,19 +126,26 @@ function bearing(east: number, north: number): number {
   return north < 0 ? -fromEast : fromEast;
 }
 
-/** A showing has heights rounded down to half a metre. This gives a copy in which everyone stands on their floor. */
+/**
+ * A showing has heights rounded down to half a metre. This gives a copy in which everyone stands on their floor, and in
+ * which whoever was caught on their way up to the heads, or down from them, is surfing.
+ */
 export function standOn(ground: Ground, showing: Showing): Showing {
   const [at, way] = [showing.at.slice(), showing.way.slice()];
-  const height = (x: number, y: number, rounded: number, pose: number) => {
-    if (pose & Pose.surfing) return rounded + 0.25;
+  const [pose, earlierPose] = [showing.pose.slice(), showing.earlierPose.slice()];
+  const isLifted = (x: number, y: number, rounded: number) =>
+    AROUND.every(([east, north]) => (ground.floorAt(x + east, y + north) ?? 0) + 1 <= rounded);
+  const settle = (x: number, y: number, rounded: number, poses: Uint8Array, nth: number) => {
+    if (poses[nth]! & Pose.airborne && rounded >= 1 && isLifted(x, y, rounded)) poses[nth]! |= Pose.surfing;
+    if (poses[nth]! & Pose.surfing) return rounded + 0.25;
     // The rounded place may be over the edge of the floor that it stands on.
     const floor = ground.floorAt(x, y) ?? rounded;
     return floor > rounded - 0.75 && floor < rounded + 1 ? floor : rounded;
   };
   for (let nth = 0, x = 0, y = 1, z = 2; nth < showing.body.length; nth++, x += 3, y += 3, z += 3) {
-    const before = height(at[x]! - way[x]!, at[y]! - way[y]!, at[z]! - way[z]!, showing.earlierPose[nth]!);
-    at[z] = height(at[x]!, at[y]!, at[z]!, showing.pose[nth]!);
+    const before = settle(at[x]! - way[x]!, at[y]! - way[y]!, at[z]! - way[z]!, earlierPose, nth);
+    at[z] = settle(at[x]!, at[y]!, at[z]!, pose, nth);
     way[z] = at[z]! - before;
   }
-  return { ...showing, at, way };
+  return { ...showing, at, way, pose, earlierPose };
 }

@@ -43,6 +43,8 @@ const STRIDE_METRES = 1.3;
 const HURRY = { speed: 2.5, perMetre: 1.2 };
 /** Further than anyone runs while the far crowd is late. Only a steward moves somebody so far. */
 const TELEPORTED_METRES = 16;
+/** The venue lifts a surfer upright, and lays them down only over the heads. They are drawn leaning back between these heights. */
+const RECLINES = { from: 0.5, to: 1.4 };
 
 /** Where the venue says that a body is. One of these is filled in again and again, so that nothing is allocated. */
 export class Sighting {
@@ -196,6 +198,10 @@ export class People {
     ease(rows, at + RAISE, wanted !== Gesture.none && wanted === rows[at + GESTURE], easy);
     ease(rows, at + EMOTING, emote > 0, easy);
     ease(rows, at + RECLINE, (pose & Pose.surfing) > 0, slow);
+    if (pose & (Pose.airborne | Pose.surfing)) {
+      const lifted = (rows[at + Z]! - rows[at + FLOOR]! - RECLINES.from) / (RECLINES.to - RECLINES.from);
+      rows[at + RECLINE] = Math.max(rows[at + RECLINE]!, Math.min(1, lifted));
+    }
     ease(rows, at + SHOVE, (pose & Pose.shoving) > 0, pose & Pose.shoving ? quick : easy);
   }
 }

@@ -127,6 +127,7 @@ export class World {
     const { facing, shovedAt, emote, emotedAt } = this.#pose;
     const pose =
       (figure.surfing ? Pose.surfing : 0) |
+      (figure.airborne ? Pose.airborne : 0) |
       (now < shovedAt + SHOVE_TICKS ? Pose.shoving : 0) |
       (now < emotedAt + EMOTE_TICKS ? emote << 4 : 0);
     return Object.assign(me, { x, y, z, facing, pose, habit: Gesture.none });

@@ -23,6 +23,8 @@ const LONGEST_HOPELESS_WAIT: u64 = 20;
 const ROOM_OVER_FRAMES: u8 = 90;
 /// Another district costs a key for each slice, so its centre must be this many steps nearer.
 const DISTRICT_MARGIN: u64 = 6 * STEPS_PER_METRE as u64;
+/// A player with no room to spare gives up a slice of their old district this often. That pays for the new one's keys.
+const LEAVE_DISTRICT_EVERY: u64 = 2 * SLICES;
 /// For this many ticks after the end of a key, the player is not expected to say that they hold it.
 const KEY_GRACE: u64 = 3 * SLICES;
 /// A message is taken for lost once the player has one that is this much later.
@@ -51,7 +53,7 @@ struct Span {
 #[derive(Clone, Copy, Debug)]
 struct Shown {
     held: Held,
-    /// Unknown if another gate sent it.
+    /// None if any district may go on from it: it was of the whole crowd, or another gate sent it.
     district: Option<u8>,
 }
 
@@ -68,6 +70,8 @@ pub struct CrowdSender {
     key: Option<Span>,
     /// The slices that have lately been sent a key, and when the last one ended.
     keyed: (u32, Tick),
+    /// From when another slice may be given up for being of the wrong district.
+    next_leaving: Tick,
     repairs: VecDeque<Span>,
     /// Each with the serial of the message that it is due in.
     second_copies: VecDeque<Span>,
@@ -222,9 +226,10 @@ impl CrowdSender {
             if self.follows >> FarView::slice_of_tick(tick) & 1 == 0 || self.shown_tick(tick) >= Some(tick) {
                 continue;
             }
-            // Only a player who has been sent everything can afford to change district.
+            // Only a player who has been sent everything can afford to change district at once.
             let is_up_to_date = tick == pieces.newest() && self.follows == ALL && self.key.is_none();
-            let Some((span, shown)) = self.plan(tick, is_up_to_date, pieces) else { continue };
+            let may_change_district = is_up_to_date || tick >= self.next_leaving;
+            let Some((span, shown)) = self.plan(tick, may_change_district, pieces) else { continue };
             // One who is behind skips to the newest showing, if that is shorter than going through each.
             let periods = pieces.newest().since(tick) / SLICES;
             let leap = (periods > 0).then(|| self.plan(tick + periods * SLICES, false, pieces)).flatten();
@@ -232,6 +237,7 @@ impl CrowdSender {
             let (span, shown) = leap.filter(is_shorter).unwrap_or((span, shown));
             if span.code == Code::Key && !is_up_to_date {
                 self.give_up(tick);
+                self.next_leaving = tick + LEAVE_DISTRICT_EVERY;
                 continue;
             }
             self.follow(shown);
@@ -251,7 +257,7 @@ impl CrowdSender {
             !is_followed && self.shown_tick(tick) < Some(tick) && pieces.get(tick).is_some()
         });
         let tick = lacking.min_by_key(|&tick| self.shown_tick(tick).is_none())?;
-        let (span, shown) = self.plan(tick, false, pieces)?;
+        let (span, shown) = self.plan(tick, true, pieces)?;
         self.follow(shown);
         self.keyed.0 |= 1 << FarView::slice_of_tick(tick);
         Some(span)
@@ -272,7 +278,7 @@ impl CrowdSender {
             (coded.district(district), shown.filter(|_| present.is_none_or(|it| it == district)));
         let (code, held) = made.code_from(base.map(|shown| shown.held));
         let span = Span { tick, district, code, from: 0, to: made.bytes(code).len() as u16, serial: 0 };
-        Some((span, Shown { held, district: Some(district) }))
+        Some((span, Shown { held, district: (!coded.is_whole()).then_some(district) }))
     }
 
     /// Returns what of it did not fit.
@@ -308,7 +314,8 @@ impl CrowdSender {
         self.next_fine = self.next_fine.max(pieces.newest() - 3);
         let shown = |tick: Tick| {
             let shown = self.shown[FarView::slice_of_tick(tick)].filter(|shown| shown.held.tick == tick)?;
-            Some((tick, &pieces.get(tick)?.district(shown.district?).fine))
+            let coded = pieces.get(tick)?;
+            Some((tick, &coded.district(shown.district.or(coded.is_whole().then_some(0))?).fine))
         };
         let Some((at, (tick, fine))) = self.at.zip(self.next_fine.through(pieces.newest()).find_map(shown))
         else {
@@ -317,6 +324,45 @@ impl CrowdSender {
         let mut radii = (1..=WIDEST_FINE.min(self.fine_radius + 1)).rev();
         if let Some(radius) = radii.find(|&radius| writer.fine(tick, fine, fine.disc(at, radius))) {
             (self.fine_radius, self.next_fine) = (radius, tick.next());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::{CrowdEncoder, CrowdLimits, Record, Seat, View};
+    use quayside_world::BodyId;
+
+    use super::*;
+
+    #[test]
+    fn a_player_who_has_room_for_only_some_slices_changes_district_too() {
+        let everyone = |tick: Tick| {
+            let mut random = fastrand::Rng::with_seed(1);
+            let view = |body| {
+                let walked = (tick.0 / 15 * random.u64(..400) % 300) as u32;
+                let [x, y] = [0; 2].map(|_| random.u32(..20_000) + walked);
+                Record::new(View { body: BodyId(body), x, y, z: 0, facing: 0, pose: 0 })
+            };
+            Vec::from_iter((1..6_000).map(view))
+        };
+        let mut encoder = CrowdEncoder::within(CrowdLimits { members: 100, ..CrowdLimits::default() });
+        let (mut pieces, room) = (PieceRing::default(), 60);
+        let mut sender = CrowdSender::new(None, &pieces);
+        let mut ticks = (1..).map(Tick);
+        for at in [[1_000; 2], [19_000; 2]] {
+            for tick in ticks.by_ref().take(60 * SLICES as usize) {
+                encoder.encode(tick, everyone(tick).iter()).into_iter().for_each(|it| pieces.add(it.into()));
+                let mut packet = Vec::new();
+                let mut writer = CrowdWriter::new(Seat(0), 0, 0, pieces.newest(), room, &mut packet);
+                sender.note_room(writer.room());
+                sender.fill(&pieces, Some(at), 0, &mut writer);
+            }
+            let nearest = pieces.get(pieces.newest()).unwrap().district_for(at, None, 0);
+            let followed = (0..).zip(sender.shown).filter(|(slice, _)| sender.follows >> slice & 1 == 1);
+            let districts = Vec::from_iter(followed.map(|(_, shown)| shown.unwrap().district));
+            assert!((5..25).contains(&districts.len()), "{districts:?}");
+            assert!(districts.iter().all(|&it| it == Some(nearest)), "{districts:?} at {at:?}");
         }
     }
 }

@@ -129,20 +129,29 @@ fn a_slice_that_no_longer_fits_is_not_left_frozen() {
     assert!(quantile(&seen.ages_ms, 1.0) <= 4_000.0, "{}", quantile(&seen.ages_ms, 1.0));
 }
 
-/// Everyone is in one slice, so 3,300 bodies are to it what 100,000 are to all thirty.
-#[test]
-fn of_a_crowd_that_is_too_large_a_player_is_sent_the_nearest_wherever_they_go_and_however_it_grows() {
+const SOUTH_WEST: [f64; 2] = [25.0, 20.0];
+const NORTH_EAST: [f64; 2] = [135.0, 110.0];
+
+/// Everyone is in one slice, so 3,300 bodies are to it what 100,000 are to all thirty. The arguments give, for each second,
+/// how many there are and where body 30 is.
+fn venue_of_one_slice(count: fn(u64) -> usize, place: fn(u64) -> [f64; 2]) -> Rig {
     let mut all = Crowd::scattered(1, 1, &[(3_300, [2.0, 2.0, 160.0, 130.0])]);
     all.homes.iter_mut().for_each(|(id, _)| *id = BodyId(30 * id.0));
-    let corners = [Place::from_metres(25.0, 20.0), Place::from_metres(135.0, 110.0)];
-    let (crowd, at) = (all.clone(), |second: u64| SCHEDULE.tick + 30 * second);
-    let motion = move |tick| {
-        let mut bodies = crowd.at(tick);
-        bodies[0] = Body::arrive(BodyId(30), corners[usize::from(tick >= at(11))]);
-        bodies.truncate(if (at(5)..at(17)).contains(&tick) { 3_300 } else { 1_500 });
+    let crowd = all.clone();
+    let motion = move |tick: Tick| {
+        let (mut bodies, second) = (crowd.at(tick), tick.since(SCHEDULE.tick) / 30);
+        bodies[0] = Body::arrive(BodyId(30), Place::from_metres(place(second)[0], place(second)[1]));
+        bodies.truncate(count(second));
         bodies
     };
-    let mut rig = Rig::new(Crowd { motion: Some(Rc::new(motion)), ..all }, 2);
+    Rig::new(Crowd { motion: Some(Rc::new(motion)), ..all }, 2)
+}
+
+/// Both places are near a district's centre. Between centres a player is shown fewer: see `benchmarks/misses.md`.
+#[test]
+fn of_a_crowd_that_is_too_large_a_player_is_sent_the_nearest_as_they_move_and_as_it_grows() {
+    let count = |second| if (5..17).contains(&second) { 3_300 } else { 1_500 };
+    let mut rig = venue_of_one_slice(count, |second| if second < 11 { SOUTH_WEST } else { NORTH_EAST });
     let mut viewers = [Viewer::new(&mut rig, 30, line(60))];
     viewers[0].owed = 40_000 / 30;
     // The whole crowd, a district, another district, and the whole crowd again.
@@ -162,6 +171,15 @@ fn of_a_crowd_that_is_too_large_a_player_is_sent_the_nearest_wherever_they_go_an
         };
         assert!(slice.members.iter().all(|member| is_true(member.view)));
     }
+}
+
+#[test]
+fn a_crowd_that_outgrows_one_district_again_and_again_costs_no_key_even_in_the_last_district() {
+    let count = |second| if [5, 6, 8, 15, 16].contains(&second) { 1_700 } else { 1_500 };
+    let mut rig = venue_of_one_slice(count, |_| NORTH_EAST);
+    let mut viewers = [Viewer::new(&mut rig, 30, line(60))];
+    let [seen] = seen_after(&mut rig, &mut viewers, ms(4_000), ms(14_000));
+    assert_eq!(seen.bytes[1], 0);
 }
 
 /// A newcomer's keys fill every packet.

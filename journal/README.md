@@ -100,6 +100,7 @@ Many pages use [old names](#old-names).
 - [An attack on our own mending](an-attack-on-our-own-mending.md): what someone who had not written it found in the new code for stores, sessions and limits.
 - [Partners](partners.md): a second gate for each player; a last-chance copy against sending twice, and four partners against one.
 - [Every final tick](every-final-tick.md): a player asks for the ticks that they lack; newcomers; and why the standby stays.
+- [An attack on missed ticks and budgets](an-attack-on-missed-ticks.md): a window that had grown, a lost answer that cost a gate, and what asking for old ticks cost.
 - [An attack on partners](an-attack-on-partners.md): the stalls, cuts, moves and restarts that still cost final ticks.
 - [An attack on the venue and the stewards](an-attack-on-the-venue.md): random building sites, a steward's token as a weapon, and what `restore` forgot.
 - [What the audit takes off](what-the-audit-takes-off.md): a check that was changed after it was missed.

@@ -50,9 +50,8 @@ We also tried 12 ms of grace, with provisional state as much later (8711ac7). In
 that run was void. Every tick would pay 4 ms for it, so it was taken out. If `missed_seal` is high on real machines, it is the next thing to try there.
 
 **Clocks.** Between machines 0.13% were refused, with 667 players to a gate and with 167 alike. So that part is not load, and it is what a quarter of a millisecond would cost, while those machines' clocks were up to 0.8 ms from the venue's.
-We had [refused to add slack to the window](the-edge-of-the-window.md), and still add no fixed amount. But a gate knows the time only to within its round trip to the control replicas, and one that is ahead refuses what it must accept.
-So it now calls an input late only if it is late by more than its quickest round trip, or by 1 ms. The price is that an input which is late by that much can be accepted, as it already could at a gate whose clock was behind.
-**This cause is inferred, not shown:** one computer has one clock. The bots still add the least transit to a far gate, as the network is part of the link.
+For a while a gate therefore called an input late only beyond its quickest round trip to the control replicas, or 1 ms (87dcfb3). That accepted late inputs, and
+[was taken out again](an-attack-on-missed-ticks.md#the-window). **The cause is inferred, not shown:** one computer has one clock.
 
 ## Final ticks that waited
 

@@ -9,7 +9,7 @@ stamped it when it read, and a busy gate reads once a millisecond.
 ## What we do
 
 We did not add slack to the window: that would accept late inputs (P3). We took out error instead.
-(A gate has since come to [allow for its own clock's error](guards-missed-for-a-reason.md#the-windows-edge).)
+(We later tried allowing for a gate's own clock, and [took that out](an-attack-on-missed-ticks.md#the-window).)
 
 - **The kernel's stamp** is the arrival, for UDP and TCP. It is on the wall clock, so only the wait is taken from it, and the two
   clocks are read in the order in which a pause can only make an arrival later.

@@ -47,12 +47,12 @@ impl Session {
         let round_trip = self.round_trip();
         // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
         let is_overdue = self.standby.call.is_some_and(|call| call.word_due(now, round_trip) <= now);
-        // A gate that only fails to answer goes on sending final ticks until the partner has taken over.
+        // A gate that only fails to answer goes on sending final ticks until another has taken over.
         let is_heard =
             self.is_seated() && self.watch.heard().is_some_and(|heard| now < heard + STILL_HEARD_FOR);
         let connection_action = match connection_action {
             ConnectionAction::Switch if is_overdue => ConnectionAction::Dial,
-            ConnectionAction::Switch if is_heard && self.standby.takes_copies() => ConnectionAction::Move,
+            ConnectionAction::Switch if is_heard => ConnectionAction::Move,
             other => other,
         };
         match connection_action {

@@ -211,3 +211,23 @@ fn newcomers_whose_gate_dies_are_sent_every_final_tick() {
     let shows = shows(seeds(6), |seed| steady(seed, faults(seed)));
     assert_eq!(Vec::from_iter(shows.iter().map(|show| show.received.skipped)), vec![0; shows.len()]);
 }
+
+/// In the first two a player leaves their gate just as they change partners. In the third, lost answers must be given again.
+#[test]
+fn a_lost_answer_costs_no_final_tick_while_a_partner_takes_all_spare_traffic() {
+    let shows = shows(3, |nth| {
+        let (seed, kbit) = [(713, 150), (720, 190), (902, 200)][nth as usize];
+        let faults = vec![strike(seed, Harm::LosePartners { hears: false, is_heard: false }, 1, 5000, 2000)];
+        Script { budget_kbit: Some(kbit), players: 240, ..crowded(steady(seed, faults)) }
+    });
+    assert_final_state_was_on_time("lost answers", &shows);
+}
+
+/// Their new seat begins some ticks behind, and partners that turn them away are billed all the while.
+#[test]
+fn a_far_player_on_a_lower_budget_catches_up_after_both_of_their_gates_are_drained() {
+    let faults = vec![strike(304, Harm::Drain, 1, 4500, 4000), strike(304, Harm::Drain, 2, 4900, 4000)];
+    let shows = shows(1, |_| crowded(steady(304, faults.clone())));
+    assert_final_state_was_on_time("catching up", &shows);
+    assert!(shows[0].received.most_bits_in_a_second <= 200_000, "{:?}", shows[0].received);
+}

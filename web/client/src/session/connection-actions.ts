@@ -65,8 +65,8 @@ export function dueConnectionAction(
   const { line, standby, heard = -Infinity, roundTrip } = standing;
   // A standby that should have been heard by now may be dead, or queued. It goes on racing a new try.
   if (standby.call!.wordDue(now, roundTrip, handshakeTrips) <= now) return "dial";
-  // A gate that only fails to answer goes on sending final ticks until the partner has taken over.
-  return line.is === "seated" && now < heard + STILL_HEARD_FOR && standby.takesCopies ? "move" : "switch";
+  // A gate that only fails to answer goes on sending final ticks until another has taken over.
+  return line.is === "seated" && now < heard + STILL_HEARD_FOR ? "move" : "switch";
 }
 
 function change(standing: SessionStatus): [number, ConnectionAction] {

@@ -197,8 +197,17 @@ impl FrameBuilder {
 
     /// Whether the player's traffic has room for it and their answers, even with a packet more than they fill.
     pub fn fits(&self, now: Time, player: &mut Player) -> bool {
-        let packets = 2 + self.bytes() / MAX_DATAGRAM;
-        let bytes = self.bytes() + packets * player.outlet.carrier.overhead() + player.most_owed_bytes();
+        self.has_room_for(self.bytes(), now, player)
+    }
+
+    /// The same with one more scene of their nearest.
+    pub fn fits_more(&self, now: Time, player: &mut Player) -> bool {
+        self.has_room_for(self.bytes() + NEAREST_BYTES, now, player)
+    }
+
+    fn has_room_for(&self, bytes: usize, now: Time, player: &mut Player) -> bool {
+        let packets = 2 + bytes / MAX_DATAGRAM;
+        let bytes = bytes + packets * player.outlet.carrier.overhead() + player.most_owed_bytes();
         bytes
             <= if self.is_only_finals {
                 player.traffic.room_for_finals(now)

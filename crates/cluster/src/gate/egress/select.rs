@@ -198,7 +198,10 @@ impl Visible<'_> {
         found: &mut Neighbours,
     ) {
         for (nth, drawn) in (0..).zip(self.snapshots.finals_from(player.sight.next_final).take(most)) {
-            if nth >= usual && !frame.affords_more() {
+            // One that is overdue does not wait for the pace, which a partner's ticks may use up for seconds.
+            let mut is_pressing =
+                || !self.pace.is_thin() && self.is_overdue(drawn.tick) && frame.fits_more(self.now, player);
+            if nth >= usual && !frame.affords_more() && !is_pressing() {
                 break;
             }
             add_final(player, drawn, frame, found);

@@ -31,6 +31,9 @@ const ANSWER_SHARED_WITHIN: Duration = Duration::from_millis(27);
 const SHARED_BEAT_MICROS: u64 = 8_000;
 /// The first answer to a repeated input is most likely on its way, so a second one can wait for any frame.
 const REPEAT_WITHIN: Duration = Duration::from_millis(120);
+/// A player who is over their traffic gets only so many again in a frame, of inputs whose window has closed. A partner's
+/// ticks can keep an honest player over it for seconds, and one who lacks an answer for 700 ms leaves their gate.
+const REPEATS_OVER_PACE: usize = 3;
 /// Of a player's allowance: a second's worth, which only inputs that are in their window may use.
 const KEPT_FOR_NEW_INPUTS: usize = 30;
 
@@ -118,6 +121,8 @@ impl Ingress {
                 if !player.over_pace {
                     player.answers.owe_again(number);
                     player.owed_by = player.owed_by.min(now + REPEAT_WITHIN);
+                } else if player.answers.count_owed() < REPEATS_OVER_PACE && objection().is_some() {
+                    player.answers.owe_again(number);
                 }
             } else if relay.awaits(body, number)
                 || (relay.backpressure.retries_left(now) == 0 && objection().is_some())

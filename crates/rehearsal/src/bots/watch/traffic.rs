@@ -111,6 +111,25 @@ mod tests {
     }
 
     #[test]
+    fn no_second_is_undercounted_by_more_than_came_while_the_bot_was_not_reading() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for unread in [None, Some(0), Some(4)].into_iter().cycle().take(150) {
+            let mut sent = Vec::from_iter((0..150).map(|_| (random.u64(10..6_000), random.u32(1..1_200))));
+            sent.extend([(random.u64(10..6_000), 1_000); 8]);
+            sent.sort();
+            let truth = |span| {
+                let from = |first: u64| {
+                    sent.iter().filter(|it| (first..first + span).contains(&it.0)).map(|it| it.1).sum()
+                };
+                sent.iter().map(|it| from(it.0)).max().unwrap_or(0u32)
+            };
+            let most = most_of(sent.iter().map(|&(ms, bytes)| (ms, unread.map(|for_ms| ms - for_ms), bytes)));
+            let doubt = unread.unwrap_or(0);
+            assert!((truth(1_000 - doubt)..=truth(1_000 + doubt)).contains(&most), "{unread:?}: {most}");
+        }
+    }
+
+    #[test]
     fn the_order_in_which_two_connections_are_read_changes_nothing() {
         let own = steady().map(|ms| (ms, None, 1_000));
         let packets = own.clone().take(50).chain([(2_100, Some(2_099), 100)]).chain(own.skip(50));

@@ -56,9 +56,21 @@ impl CueCursor {
     }
 
     #[inline]
-    fn is_due(&self, now: Time, sheet: &CueSheet) -> bool {
-        self.heard.unwrap_or_default() < sheet.last()
-            && (self.offered < sheet.last() || now >= self.next_repeat)
+    fn is_due(&self, now: Time, sheet: &CueSheet, is_short_of_room: impl FnOnce() -> bool) -> bool {
+        if self.heard.unwrap_or_default() >= sheet.last() {
+            return false;
+        }
+        let is_news = self.offered < sheet.last();
+        if !is_short_of_room() {
+            return is_news || now >= self.next_repeat;
+        }
+        // Full pages from two gates would leave final ticks no room (P4). So news waits to go as the next quick
+        // repeat, and every second repeat is left out.
+        if is_news {
+            self.repeats >= QUICK_REPEATS || now >= self.next_repeat
+        } else {
+            now >= self.next_repeat + REPEAT_EVERY
+        }
     }
 
     /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
@@ -103,7 +115,7 @@ pub fn offer(
     player: &mut Player,
     outgoing: &mut Outgoing,
 ) {
-    if player.cues.is_due(now, sheet) {
+    if player.cues.is_due(now, sheet, || player.traffic.is_short_for_two_gates(now)) {
         let page = player.cues.next_page(now, present(), sheet);
         // A partner hears no reply, so it has no use for a page that only asks for one.
         if !(player.is_covered_only() && matches!(&page, CueDown::Cues { cues, .. } if cues.is_empty())) {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use quayside_wire::{
-    FOLLOWED_EVERY, FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MOST_VIEWS, NEAREST, Record, Seat, Tier, Time,
-    View,
+    FOLLOWED_EVERY, FrameWriter, HEADER_BYTES, MAX_DATAGRAM, MAX_FRIENDS, MOST_VIEWS, NEAREST, Record, Seat,
+    Tier, Time, View,
 };
 use quayside_world::{BodyId, Tick};
 
@@ -206,14 +206,22 @@ impl FrameBuilder {
     }
 
     fn has_room_for(&self, bytes: usize, now: Time, player: &mut Player) -> bool {
-        let packets = 2 + bytes / MAX_DATAGRAM;
-        let bytes = bytes + packets * player.outlet.carrier.overhead() + player.most_owed_bytes();
-        bytes
+        Self::cost(bytes, player)
             <= if self.is_only_finals {
                 player.traffic.room_for_finals(now)
             } else {
                 player.traffic.room(now)
             }
+    }
+
+    /// Whether it has room for a share of so many performers, and of their friends, as well.
+    pub fn has_room_for_followed(&self, now: Time, player: &mut Player, performers: usize) -> bool {
+        let followed = Self::performers_bytes(performers + MAX_FRIENDS);
+        Self::cost(self.bytes() + followed, player) <= player.traffic.room(now)
+    }
+
+    fn cost(bytes: usize, player: &Player) -> usize {
+        bytes + (2 + bytes / MAX_DATAGRAM) * player.outlet.carrier.overhead() + player.most_owed_bytes()
     }
 
     /// Sends the player's answers and frame, if there is anything in it. Returns how many bytes their last packet holds.

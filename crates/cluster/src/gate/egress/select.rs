@@ -8,6 +8,7 @@ use quayside_world::{BodyId, Tick};
 use super::frame::FrameBuilder;
 use super::overload::Pace;
 use crate::gate::connections::Player;
+use crate::gate::sessions::Duty;
 use crate::gate::view::{Edge, FinalView, Neighbours, ProvisionalView, Snapshots, SpatialIndex};
 use crate::protocol::delta::Notes;
 use crate::timeouts::FINAL_SENT_BY;
@@ -229,7 +230,8 @@ impl Visible<'_> {
         }
     }
 
-    /// Nothing but final ticks, up to `last`: as many as fit a packet. A partner adds the performers whose turn it is.
+    /// Nothing but final ticks, up to `last`: as many as fit a packet. The performers whose turn it is go with them:
+    /// from a partner always, and from the player's own gate if they cannot take the final ticks' room.
     pub fn choose_only_finals(
         &self,
         player: &mut Player,
@@ -241,7 +243,12 @@ impl Visible<'_> {
         let sent =
             finals.take(SCENES_IN_A_PACKET).inspect(|view| add_final(player, view, frame, found)).last();
         let view = self.snapshots.provisional(self.round);
-        if player.is_covered_only() && sent.is_some_and(|sent| sent.tick < view.tick) {
+        let shows_followed = match player.duty {
+            Duty::Cover(_) => true,
+            Duty::Serve(_) => frame.has_room_for_followed(self.now, player, view.performers.len()),
+            _ => false,
+        };
+        if shows_followed && sent.is_some_and(|sent| sent.tick < view.tick) {
             frame.add_followed_alone(view.tick, player.friends.next_share(view));
         }
     }

@@ -91,7 +91,7 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
                 .call::<()>("PUT", "venue", "size = [5, 5]")
                 .unwrap_err()
                 .to_string()
-                .contains("walls")
+                .contains("another size or terrain")
         );
 
         operate(&up.config, "add-barrier 1 1 2 2 --height 1").unwrap();

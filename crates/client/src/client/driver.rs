@@ -1,6 +1,6 @@
 //! The thread behind a [`Client`](super::Client). It keeps repeats and pings on time whatever the caller does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 
@@ -20,12 +20,16 @@ use crate::{ConnectionAction, Event, Session};
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// With no connection nothing else would wake the thread for the login service's reply.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+/// A caller need never ask what was made again, so only so many are kept.
+const MOST_MADE_AGAIN: usize = 1_024;
 
 /// What the caller and the thread both touch.
 pub struct Shared {
     pub origin: Instant,
     pub session: Session,
     pub answers: BTreeMap<InputNumber, oneshot::Sender<Answer>>,
+    /// The answers to the latest inputs that the client made by itself, until the caller takes them.
+    pub made_again: VecDeque<oneshot::Receiver<Answer>>,
     pub findings: Vec<((Tick, BodyId), oneshot::Sender<Finding>)>,
     pub verdicts: BTreeMap<u64, oneshot::Sender<CueVerdict>>,
     pub people: Vec<(BodyId, oneshot::Sender<Option<Person>>)>,
@@ -115,7 +119,12 @@ impl Driver {
             }
             self.dialler.run(now, connection_action);
         }
-        session.act_again(now);
+        if let Some(acted) = session.act_again(now) {
+            let (asker, answer) = oneshot::channel();
+            shared.answers.insert(acted.input.number, asker);
+            shared.made_again.drain(..shared.made_again.len().saturating_sub(MOST_MADE_AGAIN - 1));
+            shared.made_again.push_back(answer);
+        }
         self.dialler.wake(now);
         self.transmit(session, now);
         self.see_in(session, now)?;

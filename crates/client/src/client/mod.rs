@@ -113,11 +113,12 @@ impl Client {
         let mut session = Session::new(ticket, SessionId(RandomState::new().hash_one(())));
         session.follow_venue();
         session.set_budget(*Watch::BUDGETS_KBIT.end());
-        let (answers, findings, verdicts, people, login) = Default::default();
+        let (answers, made_again, findings, verdicts, people, login) = Default::default();
         let shared = Arc::new(Mutex::new(Shared {
             origin: Instant::now(),
             session,
             answers,
+            made_again,
             findings,
             verdicts,
             people,
@@ -145,6 +146,13 @@ impl Client {
             Ok(())
         })
         .wait()
+    }
+
+    /// The answers to the inputs that the client has made again since this was last called, or to the latest 1,024. With
+    /// those of [`Client::act`], they account for all that the venue has logged for this player.
+    pub fn take_made_again(&self) -> Vec<impl Future<Output = Result<Answer, Error>> + use<>> {
+        let wait = |reply| Reply { asked: Ok(()), reply, shared: self.shared.clone() }.wait();
+        lock(&self.shared).made_again.drain(..).map(wait).collect()
     }
 
     /// Asks for any body's exact state in a final tick.

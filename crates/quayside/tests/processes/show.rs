@@ -209,18 +209,30 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
             break body;
         }
     };
-    let mut accepted = Vec::new();
-    while !over.load(Ordering::Relaxed) {
+    let (mut accepted, mut is_settled) = (Vec::new(), true);
+    // The client makes a refused input again by itself, so a player stops only after a turn that gave it no cause.
+    while !(is_settled && over.load(Ordering::Relaxed)) {
         // Several at once, so that some are always on their way when a part goes.
-        for answer in [0; 3].map(|_| client.act(Intent::new(Stance::Walk, 0, 65))) {
-            match tokio::time::timeout(PATIENCE, answer).await.expect("an input had no answer").unwrap() {
-                Answer::Accepted(tick) => accepted.push(tick),
-                refused => assert_ne!(refused, Answer::TooOldToTell),
-            }
-        }
-        count.store(accepted.len() as u64, Ordering::Relaxed);
+        let own = accepted_of([0; 3].map(|_| client.act(Intent::new(Stance::Walk, 0, 65)))).await;
+        count.fetch_add(own.len() as u64, Ordering::Relaxed);
         tokio::time::sleep(Duration::from_millis(50)).await;
+        let made_again = client.take_made_again();
+        is_settled = own.len() == 3 && made_again.is_empty();
+        accepted.extend([own, accepted_of(made_again).await].concat());
     }
     accepted.sort();
     Visit { body, accepted, kept_out }
+}
+
+async fn accepted_of(
+    answers: impl IntoIterator<Item = impl Future<Output = Result<Answer, Error>>>,
+) -> Vec<Tick> {
+    let mut accepted = Vec::new();
+    for answer in answers {
+        match tokio::time::timeout(PATIENCE, answer).await.expect("an input had no answer").unwrap() {
+            Answer::Accepted(tick) => accepted.push(tick),
+            refused => assert_ne!(refused, Answer::TooOldToTell),
+        }
+    }
+    accepted
 }

@@ -56,12 +56,12 @@ impl CueCursor {
     }
 
     #[inline]
-    fn is_due(&self, now: Time, sheet: &CueSheet, is_short_of_room: impl FnOnce() -> bool) -> bool {
+    fn is_due(&self, now: Time, sheet: &CueSheet, has_two_gates: bool) -> bool {
         if self.heard.unwrap_or_default() >= sheet.last() {
             return false;
         }
         let is_news = self.offered < sheet.last();
-        if !is_short_of_room() {
+        if !has_two_gates {
             return is_news || now >= self.next_repeat;
         }
         // Full pages from two gates would leave final ticks no room (P4). So news waits to go as the next quick
@@ -115,7 +115,7 @@ pub fn offer(
     player: &mut Player,
     outgoing: &mut Outgoing,
 ) {
-    if player.cues.is_due(now, sheet, || player.traffic.is_short_for_two_gates(now)) {
+    if player.cues.is_due(now, sheet, player.traffic.is_shared(now)) {
         let page = player.cues.next_page(now, present(), sheet);
         // A partner hears no reply, so it has no use for a page that only asks for one.
         if !(player.is_covered_only() && matches!(&page, CueDown::Cues { cues, .. } if cues.is_empty())) {

@@ -48,8 +48,6 @@ const RESERVED_FOR_A_PARTNER: [usize; 2] = [650, 750];
 const KEPT_FREE_FOR_A_PARTNER: u16 = 650;
 /// A starved partner sends all the ticks that it still has at once, and up to 400 ms after they were billed.
 const KEPT_FREE_FOR_A_LATE_PARTNER: usize = 1_200;
-/// What a partner may be billed in the next half second, with full pages of cues.
-const SHORT_FOR_TWO_GATES: usize = 8_000;
 const PARTNER_MAY_BE_LATE_FOR: Duration = Duration::from_millis(1_400);
 /// Together they reach back at least 1.008 s, so packets may bunch a little on their way.
 const SLOTS: u64 = 64;
@@ -165,9 +163,9 @@ impl BandwidthBudget {
         (self.ceiling * (100 - KEPT_FOR_THE_PATH) / 100).saturating_sub(self.sum)
     }
 
-    /// Whether a partner is being billed for, and little of the ceiling is left.
-    pub fn is_short_for_two_gates(&mut self, now: Time) -> bool {
-        now < self.covered_until && self.room(now) < SHORT_FOR_TWO_GATES
+    /// Whether a partner has lately been billed for.
+    pub fn is_shared(&self, now: Time) -> bool {
+        now < self.covered_until
     }
 
     pub fn take_tally(&mut self) -> usize {

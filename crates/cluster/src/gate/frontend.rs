@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Envelope, Pong, Reason, TicketChecker, Time, Up, envelopes};
 use quayside_world::BodyId;
 
-use super::connections::{Carrier, ConnectionId, Connections, Outlet, Player, SeatAttempt, Transmit};
+use super::connections::{Carrier, ConnectionId, Connections, Outlet, SeatAttempt, Transmit};
 use super::context::Context;
 use super::cues::CueRelay;
 use super::egress::{Egress, MAY_BUNCH_BY};
@@ -72,14 +72,6 @@ impl Frontend {
     /// and closes one that has had none after a few seconds.
     pub fn poll_recount(&mut self) -> Option<(ConnectionId, usize)> {
         self.connections.poll_recount()
-    }
-
-    /// Prefetches the players whom a packet is from. It pays to do this for several packets before any of them is
-    /// [`Frontend::received`].
-    pub fn expect(&self, connection: ConnectionId, packet: &[u8]) {
-        let players = &self.connections.players;
-        let slots = envelopes(packet).flatten().filter_map(|it| players.slot_at(connection, it.seat));
-        slots.for_each(|slot| players.prefetch(slot, Player::BYTES_FOR_AN_INPUT));
     }
 
     /// `arrived` is when the packet reached this computer, which decides whether an input was in time.

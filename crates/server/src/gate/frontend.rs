@@ -11,7 +11,7 @@ use quayside_cluster::gate::{self, Frontend, Out, Status, Transmit, Update};
 use quayside_transport::{ConnectionId, Hub, Waker};
 use quayside_wire::Time;
 
-use super::inbox::Inbox;
+use super::inbox;
 use super::pacer::Pacer;
 use super::shared::Shared;
 use crate::process::Priority;
@@ -82,7 +82,7 @@ struct Server {
 
 impl Server {
     fn run(&mut self, updates: &Receiver<Update>) -> io::Result<()> {
-        let (mut pacer, mut inbox, mut said) = (Pacer::new(), Inbox::default(), Out::default());
+        let (mut pacer, mut said) = (Pacer::new(), Out::default());
         loop {
             let began = self.now();
             loop {
@@ -92,7 +92,7 @@ impl Server {
                     Err(TryRecvError::Disconnected) => return Ok(()),
                 }
             }
-            let packets = inbox.hear(began, &self.shared, &mut self.hub, &mut self.frontend);
+            let packets = inbox::hear(began, &self.shared, &mut self.hub, &mut self.frontend);
             pacer.count(packets).into_iter().for_each(|percent| self.frontend.note_busy(percent));
             let now = self.now();
             self.frontend.hurry(now, &mut said);

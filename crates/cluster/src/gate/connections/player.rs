@@ -59,9 +59,6 @@ pub struct Player {
 }
 
 impl Player {
-    pub const BYTES_FOR_AN_INPUT: usize = 2 * 64;
-    pub const BYTES_FOR_AN_ANSWER: usize = 4 * 64;
-
     pub fn new(
         now: Time,
         admitted: Admitted,

@@ -9,10 +9,7 @@ use super::outgoing::ConnectionId;
 use super::player::Player;
 use crate::gate::ingress::LastHeard;
 use crate::gate::sessions::{Duty, Partnership};
-use crate::prefetch::prefetch_first;
 
-/// How many players ahead to prefetch. To send one player's answers takes far less time than a read of main memory.
-const PREFETCH_AHEAD: usize = 4;
 /// Spectators are known by the last so many numbers, which bodies never reach.
 const SPECTATOR_KEYS: u32 = 1 << 24;
 
@@ -115,12 +112,6 @@ impl Players {
         self.by_seat.get(&(connection, seat)).copied()
     }
 
-    /// Starts to bring the first `bytes` of a player into the cache.
-    #[inline]
-    pub fn prefetch(&self, slot: Slot, bytes: usize) {
-        prefetch_first(&self.slots[slot.0 as usize], bytes);
-    }
-
     /// Of frames. Some of its slots may have been given up.
     pub fn order(&self) -> &[Slot] {
         &self.order
@@ -136,8 +127,7 @@ impl Players {
     pub fn take_overdue(&mut self, now: Time, most: usize, mut pay: impl FnMut(&mut Player)) -> Time {
         let due = (0..).map(Slot).zip(&self.owed_by).filter(|&(_, &owed_by)| owed_by <= now);
         let due: Vec<Slot> = due.map(|(slot, _)| slot).take(most).collect();
-        for (nth, &slot) in due.iter().enumerate() {
-            due.get(nth + PREFETCH_AHEAD).inspect(|&&soon| self.prefetch(soon, size_of::<Player>()));
+        for slot in due {
             self.at(slot).into_iter().filter(|player| player.owed_by <= now).for_each(&mut pay);
             let later = self.at(slot).map(|player| player.owed_by).filter(|&later| later > now);
             self.note_owed_by(slot, later.unwrap_or(Time::NEVER));

@@ -45,8 +45,6 @@ const LONGEST_SLICE: Duration = Duration::from_millis(8);
 const LONGEST_SLICE_WITH_A_QUEUE: Duration = Duration::from_millis(2);
 const A_QUEUE: Duration = Duration::from_millis(8);
 const LEAST_SLICE: usize = 8;
-/// How many players ahead to prefetch, while earlier ones get their frames.
-const PREFETCH_AHEAD: usize = 2;
 /// Under a low budget, frames of nothing but final ticks are at least this far apart, and so hold two.
 const PAIRS_APART: Duration = Duration::from_millis(60);
 const SORT_PLAYERS_EVERY: u64 = 30;
@@ -232,10 +230,8 @@ impl SendRound {
     ) {
         let (now, mut frames) = (sender.show.now, 0);
         while frames < most && self.next_slot < self.slots {
-            let (slot, soon) =
-                (players.order()[self.next_slot], players.order().get(self.next_slot + PREFETCH_AHEAD));
+            let slot = players.order()[self.next_slot];
             self.next_slot += 1;
-            soon.inspect(|&&soon| players.prefetch(soon, size_of::<Player>()));
             let Some(player) = players.at(slot).filter(|player| !player.is_covered_only()) else { continue };
             frames += 1;
             if self.missed > 0 {

@@ -176,17 +176,14 @@ impl Ingress {
     ) {
         let Some(relay) = self.relays.get_mut(shard.index()) else { return };
         relay.follow(leader);
-        // The rest are other frontends'.
-        let settle = |(body, number, answer)| {
-            Some((body, number, answer, relay.settle(now, body, number)?, players.slot_of(body)))
-        };
-        let ours: Vec<_> = answers.into_iter().filter_map(settle).collect();
-        let slots = ours.iter().filter_map(|&(.., slot)| slot);
-        slots.for_each(|slot| players.prefetch(slot, Player::BYTES_FOR_AN_ANSWER));
-        for (body, number, answer, (arrived, Submitted { epoch, objection, .. }), slot) in ours {
+        for (body, number, answer) in answers {
+            // The rest are other frontends'.
+            let Some((arrived, Submitted { epoch, objection, .. })) = relay.settle(now, body, number) else {
+                continue;
+            };
             self.verdicts.missed_seal +=
                 u32::from(objection.is_none() && answer == Answer::Refused(Refusal::Late));
-            let seated = slot.and_then(|slot| Some((slot, players.at(slot)?)));
+            let seated = players.slot_of(body).and_then(|slot| Some((slot, players.at(slot)?)));
             let Some((slot, player)) = seated.filter(|(_, player)| player.epoch == epoch) else {
                 self.verdicts.count(answer);
                 retired.owe((body, epoch), number, answer);
@@ -200,7 +197,8 @@ impl Ingress {
             self.verdicts.count(answer);
             player.owed_by = player.owed_by.min(answer_by(now, arrived, player));
             let owed_by = player.owed_by;
-            self.note_owed_by(players, slot, owed_by);
+            players.note_owed_by(slot, owed_by);
+            self.answers_due = self.answers_due.min(owed_by);
         }
         retired.send_answers(outgoing);
     }

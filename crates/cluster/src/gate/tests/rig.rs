@@ -173,7 +173,6 @@ impl Rig {
 
     pub fn say_bytes(&mut self, connection: u32, packet: &[u8]) {
         let started = Instant::now();
-        self.gate.frontends[0].expect(ConnectionId(connection.into()), packet);
         self.gate.frontends[0].received(self.now, self.now, ConnectionId(connection.into()), packet);
         self.spent[0] += started.elapsed();
     }

@@ -95,6 +95,9 @@ fn a_barrier_moved_onto_a_player_is_in_the_log_and_the_replay_still_matches() {
         );
 
         operate(&up.config, "add-barrier 1 1 2 2 --height 1").unwrap();
+        // A tick has one venue, so two changes within it would be logged as their sum.
+        let acted = act(&client).await;
+        final_state(&mut client, body, acted).await;
         operate(&up.config, &format!("move-barrier 1 {}", rect.map(|it| it.to_string()).join(" "))).unwrap();
         let barrier = Block { rect: Bounds::from_metres(rect), height: units(1.0) };
         let later = operator.cluster_state().unwrap().kept.tick + 120;

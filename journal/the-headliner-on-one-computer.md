@@ -23,3 +23,5 @@ We read each thread's time on a core, and its time waiting for one (`/proc/PID/t
 
 A thread of bots now has 700 players on shared connections, not 2,000. And a scenario with a band made every bot unpack every scene to look for performers; unpacking was 15% of the bots' time. They now leave out the farther bodies,
 which can only make that check stricter. Dealing connections to the emptiest thread was not built: a connection's load is not known when it is accepted. Share them by 100 or fewer.
+
+After that, at full size on a quiet computer, [two seeds of three passed](../benchmarks/README.md#the-headliner). The third failed in another way: five ticks at 12 s were never sent to one player.

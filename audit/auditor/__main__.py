@@ -9,13 +9,15 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import record, show, verdict
+from . import add_program, need_program, record, show, verdict
+
+STORIES = "The stories have options of their own: `audit/run players --help`, `audit/run operators --help`, `audit/run quick --help`."
 
 
 def parse():
-    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, epilog=STORIES)
     add = parser.add_argument
-    add("--program", type=Path, default=Path(__file__).parents[2] / "target/release/quayside")
+    add_program(parser)
     add("--safety", action="store_true", help="a short, light run that asserts no deadline")
     add("--outage", action="store_true", help="with --safety: begin with 30 s in which no tick can become final")
     add("--out", type=Path, help="keep the record in this new folder (by default it is kept only on failure)")
@@ -30,15 +32,13 @@ def parse():
     add("--faults", type=Path, metavar="FILE", help="the faults that were caused from outside, as JSON lines")
     add("--history", metavar="DIR", help="the archives' store, gathered in one folder")
     options = parser.parse_args()
-    if not options.program.is_file():
-        parser.error(f"there is no {options.program}: run `cargo build --release`, or give --program")
+    need_program(parser, options)
     if options.outage and (options.attach or not options.safety):
         parser.error("--outage is for a local run with --safety")
     if options.attach and not options.out:
         parser.error("--attach needs --out")
     if options.out and options.out.exists() and any(options.out.iterdir()):
         parser.error(f"{options.out} is not empty")
-    options.program = options.program.resolve()
     options.players = options.players or (20 if options.safety else 240)
     options.switchers = 6 if options.safety else 16
     options.bots = (0 if options.safety else 1000) if options.bots is None else options.bots

@@ -1,0 +1,1 @@
+"""The players' stories: what honest players on far lines are sent, while parts fail."""

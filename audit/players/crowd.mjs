@@ -1,0 +1,144 @@
+// Honest players: the project's own client, on lines of our making. It judges nothing.
+// Every packet goes on a tape in the audit's format, stamped at the gate's end of the line.
+// Orders come on standard input, one JSON object a line, and each gets one line back.
+import fs from "node:fs";
+import { createRequire } from "node:module";
+import readline from "node:readline";
+import { fileURLToPath } from "node:url";
+
+const [tapePath, seedText, ...gates] = process.argv.slice(2);
+const home = fileURLToPath(new URL("../../web/client", import.meta.url));
+const { Client } = await import(`${home}/dist/index.js`);
+const WebSocket = createRequire(`${home}/`)("ws");
+const ONE_ADDRESS = "venue.invalid:1", LOST = 0x8000;
+
+let state = Number(seedText) >>> 0;
+const random = (Math.random = () => {
+  let t = (state = (state + 0x6d2b79f5) >>> 0);
+  t = Math.imul(t ^ (t >>> 15), t | 1);
+  t ^= t + Math.imul(t ^ (t >>> 7), t | 61);
+  return ((t ^ (t >>> 14)) >>> 0) / 2 ** 32;
+});
+
+const edge = Date.now();
+while (Date.now() === edge);
+const origin = Date.now() - performance.now();
+const now = () => Math.round((origin + performance.now()) * 1000);
+
+const tape = fs.createWriteStream(tapePath);
+let chunks = [];
+function write(player, gate, sent, packet) {
+  const header = Buffer.allocUnsafe(23);
+  header.writeBigInt64LE(BigInt(now()), 0);
+  header.writeBigUInt64LE(player.id, 8);
+  header.writeUInt16LE(gate, 16);
+  header[18] = sent;
+  header.writeUInt32LE(packet.length, 19);
+  chunks.push(header, packet);
+}
+const flush = () => (tape.write(Buffer.concat(chunks)), (chunks = []));
+const flushing = setInterval(flush, 100);
+
+const notes = { stalls: [], showings: [], ended: [] };
+let turned = now();
+setInterval(() => {
+  if (now() - turned > 30_000) notes.stalls.push([turned, now()]);
+  turned = now();
+}, 5);
+
+// A datagram line loses and reorders, shakes hands in one round trip, and is not told when a gate dies.
+// A stream line does none of that, and shakes hands in three. Both run over a real WebSocket.
+const dialFor = (player) => (route, listener) => {
+  let socket, gate, hungUp = false, tries = 0;
+  const queues = [[], []];
+  const lost = () => !player.stream && random() < player.loss;
+  function travel(way, arrive) {
+    const ms = player.delay + random() * player.jitter;
+    if (!player.stream) return setTimeout(arrive, ms);
+    queues[way].push(arrive);
+    setTimeout(() => queues[way].shift()(), ms);
+  }
+  const tell = (news) => travel(1, () => hungUp || news());
+  function connect() {
+    if (hungUp) return;
+    const balanced = route.gate === ONE_ADDRESS;
+    gate = balanced ? Math.floor(random() * gates.length) : gates.indexOf(route.gate);
+    const mine = (socket = new WebSocket(`ws://${gates[gate]}/play`, { perMessageDeflate: false }));
+    let opened = false, refused = false;
+    mine.on("error", (error) => (refused = error.code === "ECONNREFUSED"));
+    mine.on("open", () => {
+      opened = true;
+      const more = player.stream ? 4 * player.delay : lost() || lost() ? 300 : 0;
+      setTimeout(() => tell(() => listener.opened(player.stream ? "WebSocket" : "WebTransport")), more);
+    });
+    mine.on("message", (packet) => {
+      if (hungUp) return;
+      const isLost = lost();
+      write(player, gate | (isLost ? LOST : 0), 0, packet);
+      if (!isLost) tell(() => listener.received(packet));
+    });
+    mine.on("close", (code) => {
+      // A balancer passes over a gate that has ended. QUIC repeats its first packet after 300, 600, 1,200 ms.
+      if (refused && balanced) setTimeout(connect, 2);
+      else if (refused && !player.stream) setTimeout(connect, 300 * 2 ** tries++);
+      else if (player.stream || code !== 1006 || !opened) setTimeout(() => tell(() => listener.closed()), player.jitter);
+    });
+  }
+  setTimeout(connect, player.delay);
+  return {
+    send(bytes) {
+      if (hungUp || lost()) return;
+      const packet = Buffer.from(bytes);
+      travel(0, () => {
+        write(player, gate, 1, packet);
+        if (socket?.readyState === WebSocket.OPEN) socket.send(packet);
+      });
+    },
+    close() {
+      hungUp = true;
+      setTimeout(() => socket?.terminate(), player.delay + player.jitter + 2);
+    },
+  };
+};
+
+const players = [];
+let acting = true;
+function arrive(player) {
+  player.id = BigInt(player.number);
+  const admission = { ticket: player.ticket, gates: player.one_address ? [ONE_ADDRESS] : gates, certificates: ["00"] };
+  const client = new Client(admission, { dial: dialFor(player), wholeCrowd: player.whole_crowd, budgetKbit: player.budget });
+  Object.assign(player, { client, waiting: 0, place: [0, 0], made: 0 });
+  client.subscribe((update) => {
+    if (update.kind === "frame")
+      for (const scene of update.sections)
+        if (scene.section === "Final" && scene.views.length) player.place = [scene.views[0].x / 128, scene.views[0].y / 128];
+    if (update.kind === "crowd") notes.showings.push([player.number, update.showing.tick, [...update.showing.body], [...update.showing.at]]);
+    if (update.kind === "ended") notes.ended.push([player.number, JSON.stringify(update, (_, v) => (typeof v === "bigint" ? `${v}` : v))]);
+  });
+  const [x0, y0, x1, y1] = player.area;
+  function act() {
+    setTimeout(act, (1000 / player.rate) * (0.5 + random()));
+    if (!acting || !player.place[0] || player.waiting > 200) return;
+    if (player.made++ % (4 * player.rate) === 0) player.goal = [x0 + random() * (x1 - x0), y0 + random() * (y1 - y0)];
+    const heading = Math.atan2(player.goal[1] - player.place[1], player.goal[0] - player.place[0]);
+    // Each input has a facing of its own, so every final view says which input holds.
+    const facing = (((player.made * 37) % 256) / 256) * 2 * Math.PI;
+    player.waiting++;
+    client.act({ heading, facing, pace: 1 + random(), jump: random() < 0.03, shove: random() < 0.03 }).catch(() => {}).finally(() => player.waiting--);
+  }
+  act();
+}
+
+for await (const line of readline.createInterface({ input: process.stdin })) {
+  const order = JSON.parse(line);
+  for (const player of order.add ?? []) players.push(player), setTimeout(() => arrive(player), player.after_ms);
+  if (order.settle) acting = false;
+  if (order.stop) break;
+  const sum = (of) => players.reduce((total, player) => total + of(player), 0);
+  console.log(JSON.stringify({ outside: sum((p) => !p.place?.[0]), waiting: sum((p) => p.waiting ?? 0) }));
+}
+flush();
+fs.writeFileSync(`${tapePath}.json`, JSON.stringify(notes));
+clearInterval(flushing);
+for (const player of players) player.client?.close();
+tape.end(() => process.exit(0));

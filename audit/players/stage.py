@@ -1,0 +1,334 @@
+"""A cluster with a process for each part, its players, and the faults. Nothing is judged here."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import struct
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP, SIGTERM
+
+import auditor
+from auditor.crowd import Crowd
+from auditor.player import Phase
+from auditor.venue import Venue
+from auditor.watch import Watch, wait_for
+from auditor.wire import now
+
+MACHINES, AREA, STUCK_S = 5, [85, 15, 110, 35], 60
+BOTS = """duration_s = 600
+[[crowd]]
+name = "background"
+count = {count}
+spawn = {area}
+join_s = [0, 1]
+retry_s = 1
+inputs_per_s = {rate}
+link = {{ delay_ms = [15, 250] }}
+cues = [{{ at_s = 1, do = "wander" }}, {{ at_s = 2, do = "mosh", share = 0.3 }}]
+"""
+
+
+class Void(Exception):
+    """The story could not be played as written, so it proves nothing."""
+
+
+class Skipped(Exception):
+    """This computer does not allow the story."""
+
+
+class Stuck(Exception):
+    """The venue did not go on. That is a breach."""
+
+
+class Stage:
+    def __init__(self, options, folder, name):
+        self.options, self.folder, self.program = options, folder, options.program
+        self.random = random.Random(f"{options.seed} {name}")
+        self.processes, self.mounts, self.crowds, self.watch, self.awkward = {}, [], [], None, None
+        self.notes = {"story": name, "seed": options.seed, "faults": [], "deaths": [], "stuck": [], "players": {}, "seen": {}}
+        self.seen, self.numbers = self.notes["seen"], iter(range(2**40, 2**41))
+
+    # The cluster
+
+    def layout(self, replicas):
+        teams = {"control": (replicas, 0), "shard0": (replicas, 2), "shard1": (replicas, 3), "director": (3, 1), "archive": (3, 2)}
+        teams |= {"sim": (5, 0), "gate": (5, 0)}
+        return {f"{team}-{n}": (first + n) % MACHINES for team, (count, first) in teams.items() for n in range(count)}
+
+    def open(self, replicas=3, threads=2, cuts=None, small_disks=(), wrong_clocks=False, bots=300, bots_rate=10, players=72, awkward=8, **lines):
+        """`cuts` maps a name to two lists of prefixes of parts, whose links to each other go through a relay."""
+        self.machines, self.wrong_clocks = self.layout(replicas), wrong_clocks
+        self.network, port = f"127.{random.randrange(2, 255)}.{random.randrange(256)}", self.options.first_port
+        self.config = self.folder / "cluster.toml"
+        text = f'keys = "keys"\nstore = "history"\nbodies_per_node = 300\n[layout]\nshards = 2\nreplicas = {replicas}\ndirectors = 3\narchives = 3\n'
+        for n, (name, machine) in enumerate(self.machines.items()):
+            at = lambda k: f'"{self.network}.{machine + 1}:{port + 3 * n + k}"'
+            text += f"[parts.{name}]\nmachine = {machine}\ninner = {at(0)}\nmonitor = {at(1)}\n"
+            text += f"public = {at(2)}\nthreads = {threads}\n" if name.startswith("gate") else ""
+        self.config.write_text(text)
+        subprocess.run([self.program, "keys", "--config", self.config], check=True, capture_output=True)
+        self.venue = Venue(self.config)
+        self.gates = self.venue.gates
+        (self.folder / "logs").mkdir()
+        configs, self.routes = dict.fromkeys(self.machines, text), {}
+        for n, (cut, (these, those)) in enumerate((cuts or {}).items()):
+            these = self.named(*these)
+            those, routes = [name for name in self.named(*those) if name not in these], set()
+            for a, b in [(a, b) for a in these for b in those] + [(b, a) for a in these for b in those]:
+                inner = self.venue.parts[b]["inner"]
+                relayed = f"{self.network}.{100 + n}:{inner.split(':')[1]}"
+                configs[a] = configs[a].replace(f'"{inner}"', f'"{relayed}"')
+                routes.add(f"{relayed}={inner}")
+            self.routes[cut] = sorted(routes)
+            self.start([cut])
+        for name in self.machines:
+            (self.folder / f"{name}.toml").write_text(configs[name])
+            (self.folder / "disks" / name).mkdir(parents=True)
+            if wrong_clocks:
+                (self.folder / f"{name}.clock").write_bytes(bytes(24))
+        for name in self.named(*small_disks):
+            disk = self.folder / "disks" / name
+            if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", disk], capture_output=True).returncode:
+                raise Skipped("a tmpfs cannot be mounted here")
+            self.mounts.append(disk)
+        self.start(self.machines)
+        self.watch = Watch(self.venue)
+        self.need(lambda: self.watch.advances(1, 1), "the cluster to start")
+        if bots:
+            (self.folder / "bots.toml").write_text(BOTS.format(count=bots, rate=bots_rate, area=AREA))
+            files = [self.folder / "bots.toml", "--config", self.config, "--out", self.folder / "bots"]
+            self.spawn("bots", [self.program, "bots", *files, "--players-per-connection", "25", "--threads", "1"])
+        self.awkward = Crowd(self.venue, self.folder, awkward, 0, 0, AREA, self.options.seed, 2**50)
+        for n in range(6):
+            command = ["node", Path(__file__).with_name("crowd.mjs"), self.folder / f"honest-{n}.tape", str(self.random.getrandbits(32))]
+            log = open(self.folder / "logs" / f"honest-{n}.log", "ab")
+            self.crowds.append(subprocess.Popen(command + self.venue.publics(), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True))
+        self.admit(players, 1.5, **lines)
+        self.need(lambda: not self.count("outside") and self.awkward.decided(), "the players to be let in")
+        self.awkward.phase.value = Phase.PLAY
+        # So that everyone has reached a partner, and the bots are in.
+        time.sleep(5)
+        self.notes["began"] = now()
+
+    def named(self, *prefixes):
+        return [name for name in self.machines if name.startswith(prefixes)]
+
+    def on_machine(self, machine):
+        return self.venue.on_machine(machine)
+
+    def leader(self, group):
+        return self.watch.most(group, "leads")
+
+    def spawn(self, name, command, env=None):
+        with open(self.folder / "logs" / f"{name}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=env, stdin=subprocess.DEVNULL)
+
+    def start(self, names):
+        for name in names:
+            if name in self.routes:
+                self.spawn(name, [sys.executable, Path(auditor.__file__).with_name("relay.py"), *self.routes[name]])
+                continue
+            clock = {"LD_PRELOAD": os.environ["AUDIT_WRONG_CLOCK"], "WRONG_CLOCK": str(self.folder / f"{name}.clock")}
+            command = [self.program, "run", "--config", self.folder / f"{name}.toml", "--data", self.folder / "disks" / name, name]
+            self.spawn(name, command, os.environ | clock if self.wrong_clocks else None)
+
+    def signal(self, names, number):
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def kill(self, names):
+        victims = {name: self.processes.pop(name) for name in list(names)}
+        self.notes["deaths"] += [f"{name} ended with {p.returncode}" for name, p in victims.items() if p.poll() is not None]
+        for process in victims.values():
+            process.kill()
+        for process in victims.values():
+            process.wait()
+
+    def disk(self, name):
+        return self.folder / "disks" / name / "parts" / name
+
+    def operate(self, *words):
+        return subprocess.run([self.program, "operate", "--config", self.config, *map(str, words)], capture_output=True, text=True)
+
+    def status(self):
+        run = subprocess.run([self.program, "status", "--config", self.config], capture_output=True, text=True)
+        lines = (run.stdout + run.stderr).splitlines()
+        # Its table has a line for each part. What is wrong comes after that, or is said in a part's own line.
+        return {"exit": run.returncode, "said": [line for line in lines if not line.startswith(tuple(self.machines)) or "disk" in line or " is " in line]}
+
+    def need(self, condition, what, seconds=STUCK_S):
+        if not wait_for(condition, seconds):
+            raise Void(f"gave up waiting for {what}")
+
+    # The players
+
+    def admit(self, count, seconds, delay=(15, 285), loss=0.005, one_address=False, budgets=(300,) * 5 + (200,) + (300,) * 6):
+        """Delays are spread evenly. With up to 15 ms of jitter they are the brief's 15 to 300. Each fifth line is a stream."""
+        orders = [[] for _ in self.crowds]
+        delays = [delay[0] + (delay[1] - delay[0]) * n / max(count - 1, 1) for n in range(count)]
+        self.random.shuffle(delays)
+        for n, ms in enumerate(delays):
+            number = next(self.numbers)
+            line = {"delay": round(ms), "jitter": 15, "loss": loss, "stream": n % 5 == 4, "budget": budgets[n % 12 % len(budgets)]}
+            line |= {"whole_crowd": n % 3 == 0, "rate": 30 if n % 7 == 0 else 10, "one_address": one_address}
+            self.notes["players"][number] = line
+            more = {"number": number, "ticket": self.venue.ticket(number, AREA), "area": AREA, "after_ms": 1000 * seconds * n / count}
+            orders[n % len(orders)].append(line | more)
+        for crowd, add in zip(self.crowds, orders):
+            self.order(crowd, {"add": add})
+
+    def order(self, crowd, order):
+        with contextlib.suppress(BrokenPipeError):
+            print(json.dumps(order), file=crowd.stdin, flush=True)
+        if not (line := crowd.stdout.readline()):
+            raise Void("a process of honest players has ended: see logs/honest-*.log")
+        return json.loads(line)
+
+    def count(self, what):
+        return sum(self.order(crowd, {})[what] for crowd in self.crowds)
+
+    # The faults
+
+    @contextlib.contextmanager
+    def fault(self, do, parts, waives):
+        """`waives` is what docs/promises.md allows: "nothing" (one gate, its machine, a drain), "2 s", or "all" (no majority)."""
+        fault = {"do": do, "parts": list(parts), "struck": now(), "undone": None, "waives": waives}
+        self.notes["faults"].append(fault)
+        try:
+            yield fault
+        finally:
+            fault["undone"] = now()
+
+    def rest(self, seconds):
+        """Waits until every part is ready again and ticks are final at every gate."""
+        until = time.monotonic() + seconds
+        time.sleep(0.7)
+        if not self.watch.advances(15, STUCK_S):
+            idle = [name for name in self.machines if not self.watch.says(name, "ready")]
+            raise Stuck(f"the venue did not go on in {STUCK_S} s after {self.notes['faults'][-1:]}; not ready: {idle}; {self.status()}")
+        time.sleep(max(0, until - time.monotonic()))
+
+    def down(self, parts, seconds, waives, meanwhile=lambda: None, do="kill"):
+        with self.fault(do, parts, waives):
+            self.kill(parts)
+            meanwhile()
+            time.sleep(seconds)
+            self.start(parts)
+
+    def pause(self, parts, seconds, waives, processes=None, do="pause"):
+        with self.fault(do, parts, waives):
+            self.signal(processes or parts, SIGSTOP)
+            time.sleep(seconds)
+            self.signal(processes or parts, SIGCONT)
+
+    def cut(self, cut, parts, seconds, waives):
+        self.pause(parts, seconds, waives, [cut], "cut")
+
+    def drain(self, parts, waives="nothing"):
+        with self.fault("drain", parts, waives):
+            self.signal(parts, SIGTERM)
+            ending = {name: self.processes[name] for name in parts}
+            if not wait_for(lambda: all(p.poll() is not None for p in ending.values()), STUCK_S):
+                raise Stuck(f"{parts} did not end when asked to")
+            self.notes["deaths"] += [f"{name} was drained and ended with {p.returncode}" for name, p in ending.items() if p.returncode]
+            self.start(parts)
+
+    @contextlib.contextmanager
+    def slow(self, parts, waives, runs=0.005, of=0.05):
+        done = threading.Event()
+
+        def throttle():
+            while not done.is_set():
+                self.signal(parts, SIGSTOP)
+                time.sleep(of - runs)
+                self.signal(parts, SIGCONT)
+                time.sleep(runs)
+
+        thread = threading.Thread(target=throttle)
+        with self.fault("slow", parts, waives):
+            thread.start()
+            try:
+                yield
+            finally:
+                done.set()
+                thread.join()
+
+    def set_clocks(self, parts, seconds):
+        for name in parts:
+            with open(self.folder / f"{name}.clock", "r+b", buffering=0) as file:
+                before = struct.unpack("<qqq", file.read())[1]
+                file.seek(0)
+                file.write(struct.pack("<qqq", before, int(seconds * 1e9), time.time_ns()))
+
+    def backup(self, names):
+        """Copies folders while their parts are paused. Returns what puts the copies back."""
+        with self.fault("pause", names, "2 s"):
+            self.signal(names, SIGSTOP)
+            time.sleep(0.05)
+            for name in names:
+                shutil.copytree(self.disk(name), self.disk(name).with_name("old"))
+            self.signal(names, SIGCONT)
+
+        def put_back():
+            for name in names:
+                self.wipe([name])
+                self.disk(name).with_name("old").rename(self.disk(name))
+
+        return put_back
+
+    def wipe(self, names):
+        for name in names:
+            shutil.rmtree(self.disk(name), ignore_errors=True)
+
+    # The end
+
+    def settle(self):
+        self.notes["ended"] = now()
+        self.awkward.phase.value = Phase.STAY
+        time.sleep(0.3)
+        wait_for(self.awkward.nobody_leaving, 30)
+        wait_for(self.awkward.decided, 30)
+        self.awkward.phase.value = Phase.SETTLE
+        for crowd in self.crowds:
+            self.order(crowd, {"settle": True})
+        wait_for(lambda: not self.count("waiting") and not any(self.awkward.waiting), 30)
+        time.sleep(2.2)
+
+    def stop_players(self):
+        if self.awkward:
+            self.awkward.phase.value = Phase.STOP
+        for crowd in self.crowds:
+            with contextlib.suppress(BrokenPipeError):
+                crowd.stdin.close()
+        for crowd in self.crowds:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                crowd.wait(20)
+            crowd.kill()
+            crowd.wait()
+        well = (not self.awkward or self.awkward.stop()) and all(crowd.returncode == 0 for crowd in self.crowds)
+        self.crowds, self.awkward = [], None
+        return well
+
+    def wait_for_the_archive(self):
+        last = max(self.watch.says(gate, "tick") for gate in self.gates)
+        wait_for(lambda: any(int(f.stem) >= last + 45 for f in self.folder.glob("history/segments/*.bin")), 20)
+
+    def close(self):
+        self.stop_players()
+        if self.watch:
+            self.watch.stopped.set()
+            self.notes |= {"polls": dict(self.watch.polls), "gates": self.gates}
+        self.kill(self.processes)
+        if self.watch:
+            self.watch.stop()
+        for disk in self.mounts:
+            subprocess.run(["umount", disk])
+        shutil.rmtree(self.folder / "disks", ignore_errors=True)
+        self.notes.setdefault("ended", now())
+        (self.folder / "notes.json").write_text(json.dumps(self.notes))

@@ -1,0 +1,94 @@
+"""Plays the stories of quick.txt, as `./test` does. Exits 1 if one that should pass does not."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from auditor import add_program, need_program
+from operators import checks as operators_checks
+from operators.stories import STORIES as OPERATORS
+from players import checks as players_checks
+from players.stories import STORIES as PLAYERS
+
+Entry = namedtuple("Entry", "whose story bug check")
+STORIES = {"operators": OPERATORS, "players": PLAYERS}
+PLAYERS_CHECKS = {check.run.__name__: check for check in players_checks.CHECKS}
+
+
+def has_check(entry):
+    if entry.whose == "players":
+        return entry.check in PLAYERS_CHECKS
+    # An operators' story also names checks of its own, as it goes.
+    sources = "".join(path.read_text() for path in Path(operators_checks.__file__).parent.glob("*.py"))
+    return entry.check in operators_checks.CHECKS or f'"{entry.check}"' in sources
+
+
+def read_list():
+    for line in Path(__file__).with_suffix(".txt").read_text().splitlines():
+        match line.partition("#")[0].split():
+            case []:
+                continue
+            case [whose, story]:
+                entry = Entry(whose, story, None, None)
+            case [whose, story, "fails", check, "bug", bug] if bug.isdigit():
+                entry = Entry(whose, story, int(bug), check)
+            case _:
+                sys.exit(f"quick.txt: cannot read: {line}")
+        if story not in STORIES.get(whose, ()) or (entry.check and not has_check(entry)):
+            sys.exit(f"quick.txt: there is no such story or check: {line}")
+        yield entry
+
+
+def play(entry, program, out):
+    """Whether the story went as the list says, and what to say of it."""
+    command = [Path(__file__).with_name("run"), entry.whose, "--program", program, "--only", entry.story, "--out", out]
+    if entry.whose == "players" and not (entry.check and PLAYERS_CHECKS[entry.check].timed):
+        command.append("--safety")
+    ran = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    said, file = ran.stdout.rstrip(), out / entry.story / "breaches.json"
+    if not entry.check:
+        return ran.returncode == 0, said if ran.returncode else said.splitlines()[0]
+    breaches = json.loads(file.read_text()) if file.exists() else {}
+    if entry.check not in breaches:
+        return False, f"NOT SHOWN: {entry.story} should fail {entry.check}, for bug {entry.bug}\n{said}"
+    others = ", ".join(sorted(set(breaches) - {entry.check}))
+    first = breaches[entry.check][0].replace("\n", " ")[:200]
+    return True, f"known  {entry.story} fails {entry.check}, for bug {entry.bug}: {first}" + f"\n       It also fails {others}" * bool(others)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="audit/run quick", description=__doc__)
+    add_program(parser)
+    parser.add_argument("--only", type=lambda names: names.split(","), metavar="STORY,...")
+    parser.add_argument("--jobs", type=int, default=min(8, max(2, len(os.sched_getaffinity(0)) // 2)), help="stories at once")
+    parser.add_argument("--strict", action="store_true", help="also exit 1 if an expected failure does not show")
+    options = parser.parse_args()
+    need_program(parser, options)
+    entries = [entry for entry in read_list() if not options.only or entry.story in options.only]
+    if unlisted := set(options.only or ()) - {entry.story for entry in entries}:
+        parser.error(f"not in quick.txt: {', '.join(unlisted)}")
+
+    def passes(entry):
+        out = Path(tempfile.mkdtemp(prefix=f"{entry.whose}-"))
+        as_listed, said = play(entry, options.program, out)
+        print(said + f"\nIts record is in {out}" * (not as_listed), flush=True)
+        if as_listed:
+            shutil.rmtree(out, ignore_errors=True)
+        return as_listed or (entry.check and not options.strict)
+
+    # A players' story wants the computer to itself, and so does whatever would run beside it.
+    with ThreadPoolExecutor(options.jobs) as pool:
+        results = list(pool.map(passes, [entry for entry in entries if entry.whose == "operators"]))
+    results += [passes(entry) for entry in entries if entry.whose == "players"]
+    return int(not all(results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -2,6 +2,7 @@
 //!
 //! Every part depends on this module, and it depends on none of them. A test holds the crate to that.
 
+pub mod added;
 pub mod address;
 pub mod assignment;
 pub mod calls;

@@ -7,9 +7,13 @@ use std::time::{Duration, Instant};
 
 use quayside_rehearsal::replay;
 use quayside_server::archive::{History, Kind};
+use quayside_server::keys;
 use quayside_server::launcher::Signal;
+use quayside_wire::{Reason, TicketIssuer};
 use quayside_world::{Body, BodyId, Place, Tick, metres};
 
+use crate::operator::operate;
+use crate::stewards::{join, reason};
 use crate::up::{Up, act, final_state};
 use crate::worlds::{archived, contents, copy, refusal};
 use crate::{PATIENCE, PROGRAM, quayside, take_turn, wait_until};
@@ -36,10 +40,19 @@ const WALKING: [(u64, u32, f64, f64); 6] = [
     (12, 15, 93.535, 22.299),
 ];
 
+/// Written by build e83258b, whose `up` was stopped after 90 s while 200 bots pressed towards the stage. Both logs have
+/// been cut, and calls of most kinds were made before the cut and after it. They end at tick 2710, ten after the last
+/// checkpoint. `places.csv` has that tick from that build's own replay, and `ada.token` is its one steward's.
+const PIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-e83258b.tar.zst");
+
 fn unpack_old_world(folder: &Path) {
+    unpack(OLD_WORLD, folder);
+}
+
+fn unpack(world: &str, folder: &Path) {
     fs::create_dir_all(folder).unwrap();
     let mut tar = Command::new("tar").args(["-x", "-C"]).arg(folder).stdin(Stdio::piped()).spawn().unwrap();
-    zstd::stream::copy_decode(File::open(OLD_WORLD).unwrap(), tar.stdin.take().unwrap()).unwrap();
+    zstd::stream::copy_decode(File::open(world).unwrap(), tar.stdin.take().unwrap()).unwrap();
     assert!(tar.wait().unwrap().success());
 }
 
@@ -119,6 +132,40 @@ fn a_world_of_0b08bf4_goes_on_with_every_body_where_it_stood_and_with_other_shar
     wait_until("it is archived", || archived(&up.config) > acted + 60);
     up.stop(Signal::INT);
     assert!(succeed(folder, "replay show").contains("Ticks 1 to 2481 were made by version 3"));
+}
+
+#[test]
+fn a_world_of_e83258b_goes_on_with_its_history_bans_and_keys_and_no_final_tick_changed() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, store) = (top.path(), top.path().join("show/history"));
+    unpack(PIT, folder);
+    let old = contents(&store);
+    assert!(refusal(folder).contains("quayside upgrade"));
+
+    assert!(succeed(folder, "upgrade --data show --shards 2").contains("with 208 bodies"));
+    let new = contents(&store);
+    assert!(old.iter().all(|(path, bytes)| new[path] == *bytes));
+    let lots = History::in_folder(&store).unwrap().checkpoint(last_opening(folder)).unwrap().lots;
+    let mut bodies = Vec::from_iter(lots.iter().flat_map(|(_, bodies)| bodies.iter().copied()));
+    bodies.sort_by_key(|body| body.id);
+    for (body, was) in bodies.iter().zip(fs::read_to_string(folder.join("places.csv")).unwrap().lines()) {
+        let [x, y, z] = [body.place().x, body.place().y, body.elevation()].map(metres);
+        assert_eq!(format!("2710,{},{x:.4},{y:.4},{z:.4},0", body.id.0), was);
+    }
+
+    let up = Up::start(folder, 3);
+    let ask = |call: &str| operate(&up.config, call).unwrap();
+    let bans = ask("--token ../ada.token bans");
+    assert_eq!(bans.lines().count(), 3, "{bans}");
+    assert!(["7 (late)", "9001 (shoving)", "9003 (again)"].iter().all(|it| bans.contains(it)), "{bans}");
+    assert_eq!(ask("stewards").trim(), "ada");
+    assert!(ask("barriers").contains("35.50") && ask("find band").contains("band"));
+    assert!(["Opening night", "lights", "encore"].iter().all(|it| ask("cues").contains(it)));
+    let ending = |issuer: &TicketIssuer, player| run(join(&up, issuer, player, "")).err().and_then(reason);
+    let rotated = TicketIssuer::from_secret([9; 32]);
+    assert_eq!(ending(&keys::ticket_issuer(&up.config).unwrap(), 5), Some(Reason::BadTicket));
+    assert_eq!([5, 7].map(|player| ending(&rotated, player)), [None, Some(Reason::Banned)]);
+    up.stop(Signal::INT);
 }
 
 #[test]

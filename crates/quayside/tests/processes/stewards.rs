@@ -29,7 +29,7 @@ fn appoint(up: &Up, folder: &Path) -> Config {
     theirs
 }
 
-async fn join(up: &Up, issuer: &TicketIssuer, player: u64, name: &str) -> Result<Client, Error> {
+pub async fn join(up: &Up, issuer: &TicketIssuer, player: u64, name: &str) -> Result<Client, Error> {
     let profile = Profile::new(PlayerRole::Fan, name, "").unwrap();
     let ticket =
         issuer.issue(&Ticket { profile, ..Ticket::new(PlayerId(player), Area::Anywhere, Time::NEVER) });
@@ -45,7 +45,7 @@ async fn ending(mut client: Client) -> Option<Reason> {
     }
 }
 
-fn reason(error: Error) -> Option<Reason> {
+pub fn reason(error: Error) -> Option<Reason> {
     if let Error::Ended { reason, .. } = error { Some(reason) } else { None }
 }
 

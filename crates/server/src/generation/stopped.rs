@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use quayside_cluster::archive::Replayer;
 use quayside_cluster::log::{Disk, Remains};
+use quayside_cluster::protocol::added;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
@@ -32,6 +33,7 @@ pub struct Stopped {
     pub layout: Layout,
     /// None in the first format.
     pub lineage: Option<Lineage>,
+    is_of_second_format: bool,
 }
 
 /// One replica's.
@@ -46,9 +48,9 @@ impl Stopped {
         let folders = Files::real().list(&parts).unwrap_or_default();
         let stamped = Vec::from_iter(folders.iter().filter_map(|it| Some((it, Stamp::lineage_in(it)?))));
         let Some(&(newest, lineage)) = stamped.iter().max_by_key(|(_, lineage)| lineage.starts) else {
-            return Ok(Stopped { parts, layout, lineage: None });
+            return Ok(Stopped { parts, layout, lineage: None, is_of_second_format: false });
         };
-        let newest = newest.display();
+        let (is_of_second_format, newest) = (Stamp::is_of_second_format(newest), newest.display());
         for folder in &folders {
             let (name, theirs) = (folder.display(), Stamp::lineage_in(folder));
             if let Some((why, theirs)) = theirs.and_then(|it| Some((lineage.reconcile(&it).err()?, it))) {
@@ -59,7 +61,7 @@ impl Stopped {
                 return Err(misuse!("{name} is of another format than {newest}; move one away").into());
             }
         }
-        Ok(Stopped { parts, layout, lineage: Some(lineage) })
+        Ok(Stopped { parts, layout, lineage: Some(lineage), is_of_second_format })
     }
 
     /// With the segments that the store lacks, and the last tick that it had been given. Logs are opened in `scratch`, as opening one may mend it.
@@ -69,7 +71,8 @@ impl Stopped {
             let log = self.longest_log(group, scratch)?;
             let read = match self.lineage {
                 Some(_) => {
-                    remains.read(group, log.snapshot.as_ref(), &log.entries).map_err(anyhow::Error::from)
+                    let mut read = || Ok(remains.read(group, log.snapshot.as_ref(), &log.entries)?);
+                    if self.is_of_second_format { added::left_out(read) } else { read() }
                 }
                 None => old.read(group, &log, &mut remains),
             };

@@ -17,7 +17,7 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Of logs and checkpoints. Raise it when a released program could no longer read them, and teach `upgrade` the
 /// one before. The first had no stamp.
-pub const FOLDER_FORMAT: u32 = 2;
+pub const FOLDER_FORMAT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stamp {
@@ -66,9 +66,13 @@ impl Stamp {
         })
     }
 
-    /// The lineage in a folder of this format, whatever its rules are.
+    /// The lineage in a folder of this format or the second, whatever its rules are.
     pub fn lineage_in(folder: &Path) -> Option<Lineage> {
         Stamp::under_any_rules(folder).map(|stamp| stamp.lineage).filter(Lineage::is_named)
+    }
+
+    pub fn is_of_second_format(folder: &Path) -> bool {
+        Stamp::under_any_rules(folder).is_some_and(|stamp| stamp.format == 2)
     }
 
     /// Whether a folder has been copied or moved since it was stamped.
@@ -80,7 +84,7 @@ impl Stamp {
     fn under_any_rules(folder: &Path) -> Option<Stamp> {
         let stamp: Stamp =
             serde_json::from_str(verified(&std::fs::read_to_string(folder.join(FILE)).ok()?)?).ok()?;
-        (stamp.format == FOLDER_FORMAT).then_some(stamp)
+        (2..=FOLDER_FORMAT).contains(&stamp.format).then_some(stamp)
     }
 
     pub fn write(&self, files: &Files, folder: &Path) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quayside_client::{Client, Error, Update};
 use quayside_cluster::{Address, Event};
@@ -27,6 +27,8 @@ use crate::{PATIENCE, PROGRAM, take_turn, wait_until};
 /// Each sends up to 50 inputs a second, so that every batch, seal and handover has some in it.
 const CROWD: usize = 120;
 const EVENTS: &str = "events";
+/// After so long with no answer, a client may think that its intent has lapsed.
+const MAY_LAPSE_AFTER: Duration = Duration::from_millis(1_500);
 
 pub struct Show {
     pub launcher: Launcher,
@@ -210,13 +212,22 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
         }
     };
     let (mut accepted, mut is_settled) = (Vec::new(), true);
+    let (mut last_turn_began, mut had_cause) = (Instant::now(), false);
     // The client makes a refused input again by itself, so a player stops only after a turn that gave it no cause.
     while !(is_settled && over.load(Ordering::Relaxed)) {
         // Several at once, so that some are always on their way when a part goes.
-        let own = accepted_of([0; 3].map(|_| client.act(Intent::new(Stance::Walk, 0, 65)))).await;
+        let began = Instant::now();
+        let [first, second, latest] = [0; 3].map(|_| client.act(Intent::new(Stance::Walk, 0, 65)));
+        let (earlier, latest) = (accepted_of([first, second]).await, accepted_of([latest]).await);
+        let is_refused = latest.is_empty();
+        let own = [earlier, latest].concat();
         count.fetch_add(own.len() as u64, Ordering::Relaxed);
         tokio::time::sleep(Duration::from_millis(50)).await;
         let made_again = client.take_made_again();
+        // Each turn has answers, so no silence was longer than this turn and the last, however busy the computer is.
+        let has_cause = is_refused || last_turn_began.elapsed() > MAY_LAPSE_AFTER;
+        assert!(made_again.is_empty() || has_cause || had_cause, "an input was made again for no reason");
+        (last_turn_began, had_cause) = (began, has_cause);
         is_settled = own.len() == 3 && made_again.is_empty();
         accepted.extend([own, accepted_of(made_again).await].concat());
     }

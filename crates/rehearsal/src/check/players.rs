@@ -54,6 +54,10 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
         sent: counts.sent,
         in_window: counts.in_window,
         in_window_accepted_share: share(counts.in_window_accepted, counts.in_window),
+        delivered_in_window_accepted_share: share(
+            counts.delivered_in_window_accepted,
+            counts.delivered_in_window,
+        ),
         stamped_ahead: counts.stamped_ahead,
         stamped_ahead_after_lag: counts.stamped_ahead_after_lag,
     };
@@ -64,6 +68,7 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
         refused: all.refused,
         unanswered: all.unanswered,
         in_window_accepted_share: share(all.in_window_accepted, all.in_window),
+        delivered_in_window_accepted_share: share(all.delivered_in_window_accepted, all.delivered_in_window),
         too_old_to_tell: all.too_old_to_tell,
         by_delay: Band::all().zip(total.inputs).map(band).collect(),
         refused_with_ms_to_spare: (&total.refused_with_ms_to_spare).into(),

@@ -84,6 +84,9 @@ pub struct InputCounts {
     /// Went onto the socket before their tick's window closed, or would have if their gate had been running.
     pub in_window: u64,
     pub in_window_accepted: u64,
+    /// The same, with the real network's transit and the error of the bots' clock allowed for.
+    pub delivered_in_window: u64,
+    pub delivered_in_window_accepted: u64,
     /// Stamped with a later tick than the one in which the player acted, by its own clock.
     pub stamped_ahead: u64,
     /// The same, but just after a `lag` cue had made the player far, and so not counted above. It cannot know
@@ -100,6 +103,8 @@ impl AddAssign for InputCounts {
         self.unanswered += other.unanswered;
         self.in_window += other.in_window;
         self.in_window_accepted += other.in_window_accepted;
+        self.delivered_in_window += other.delivered_in_window;
+        self.delivered_in_window_accepted += other.delivered_in_window_accepted;
         self.stamped_ahead += other.stamped_ahead;
         self.stamped_ahead_after_lag += other.stamped_ahead_after_lag;
     }

@@ -187,6 +187,8 @@ pub struct Inputs {
     pub refused: u64,
     pub unanswered: u64,
     pub in_window_accepted_share: Option<f64>,
+    /// The same, with the real network's transit and the error of the bots' clock allowed for. No guard uses it.
+    pub delivered_in_window_accepted_share: Option<f64>,
     pub too_old_to_tell: u64,
     pub by_delay: Vec<DelayBand>,
     /// Of those that were in their window and refused as late. A millisecond or less points to clocks or the network.
@@ -202,6 +204,7 @@ pub struct DelayBand {
     pub sent: u64,
     pub in_window: u64,
     pub in_window_accepted_share: Option<f64>,
+    pub delivered_in_window_accepted_share: Option<f64>,
     pub stamped_ahead: u64,
     /// Just after a `lag` cue, before the player could know. The guard allows these.
     pub stamped_ahead_after_lag: u64,

@@ -88,8 +88,11 @@ impl Player {
         for (body, inputs) in envelopes(packet).flatten().filter_map(Up::inputs) {
             let numbers = inputs.map(|input| input.number);
             if body == witness.body() && has_gone {
-                let delivered = watch.transits.delivered(now, connection_seat.gate);
-                witness.input_tracker.sent(delivered, is_on(self.standby, connection_seat), numbers, watch);
+                let to_partner = is_on(self.standby, connection_seat);
+                if !to_partner {
+                    witness.input_tracker.gate = connection_seat.gate;
+                }
+                witness.input_tracker.sent(now, to_partner, numbers, watch);
             } else if body == witness.body() && is_held_up {
                 witness.input_tracker.held_up(now, numbers, watch);
             }

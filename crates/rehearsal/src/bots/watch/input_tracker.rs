@@ -119,6 +119,8 @@ pub struct InputTracker {
     body: BodyId,
     pub honest: bool,
     pub is_owed_answers: bool,
+    /// The player's own, when it was last sent an input.
+    pub gate: u16,
     /// The number of the first entry. The others follow without a gap.
     first: u32,
     entries: VecDeque<Entry>,
@@ -140,6 +142,7 @@ impl InputTracker {
             body,
             honest,
             is_owed_answers: true,
+            gate: 0,
             first: last_input.0 + 1,
             entries: VecDeque::with_capacity(USUALLY_KEPT),
             arrived: last_input.0,
@@ -297,7 +300,7 @@ impl InputTracker {
             let link_ms = if entry.own_gate_after == NOT_YET { 0 } else { entry.own_gate_after };
             watch.samplers.ack_extra_ms.record(millis_between(entry.at, now) - f64::from(link_ms));
         }
-        watch.count(&entry, self.honest);
+        watch.count(&entry, self.honest, self.gate);
     }
 
     /// Provisional state for `tick` has come, in which the body has had its inputs up to `last`.
@@ -359,7 +362,7 @@ impl InputTracker {
             self.unsettled.insert(number.0);
         }
         if entry.outcome.is_none() && self.is_owed_answers {
-            watch.count(&entry, self.honest);
+            watch.count(&entry, self.honest, self.gate);
         }
         if self.honest && (unsettled || watch.lists_every_input) {
             watch.inputs.push(SentInput {
@@ -375,17 +378,19 @@ impl InputTracker {
 
 impl Watch {
     /// Once for each input: at its first answer, or when it is given up.
-    fn count(&mut self, entry: &Entry, honest: bool) {
+    fn count(&mut self, entry: &Entry, honest: bool, gate: u16) {
         let closes = self.start_of(entry.stamp) + INPUT_WINDOW;
         let accepted = entry.outcome == Some(Outcome::Accepted);
         let in_window = entry.was_held_up || entry.arrived && entry.at <= closes;
+        let delivered = self.transits.delivered(entry.at, gate);
+        let delivered_in_window = entry.was_held_up || entry.arrived && delivered <= closes;
         if honest && entry.at <= closes && entry.outcome == Some(Outcome::Refused(Refusal::Late)) {
             self.samplers.refused_with_ms_to_spare.record(millis_between(entry.at, closes));
         }
         let (bands, accepted_late) =
             self.inputs_at(if entry.was_held_up { entry.at.min(closes) } else { entry.at });
         *accepted_late +=
-            u64::from(accepted && entry.at > closes + Duration::from_millis(Second::CLOCK_SLACK_MS));
+            u64::from(accepted && delivered > closes + Duration::from_millis(Second::CLOCK_SLACK_MS));
         if honest {
             bands[usize::from(entry.band.0)] += InputCounts {
                 sent: 1,
@@ -395,6 +400,8 @@ impl Watch {
                 unanswered: entry.outcome.is_none().into(),
                 in_window: in_window.into(),
                 in_window_accepted: (in_window && accepted).into(),
+                delivered_in_window: delivered_in_window.into(),
+                delivered_in_window_accepted: (delivered_in_window && accepted).into(),
                 stamped_ahead: (entry.lead == Lead::Ahead).into(),
                 stamped_ahead_after_lag: (entry.lead == Lead::AheadAfterLag).into(),
             };

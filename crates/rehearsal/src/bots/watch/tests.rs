@@ -76,6 +76,24 @@ fn breaches(record: &Record) -> Vec<BreachKind> {
 }
 
 #[test]
+fn the_networks_transit_is_reported_but_takes_no_input_out_of_its_window() {
+    let record = watched(|[one, _]| {
+        // The gate is 2 ms away.
+        for pinged in [0, 1000] {
+            one.1.transits.measure(0, [0, 2, 2, 4].map(|millis| at(pinged + millis)));
+        }
+        let [accepted, refused] = [100, 299].map(|millis| send(one, millis));
+        one.0.input_tracker.answer(at(110), accepted, Answer::Accepted(Tick(100)), &mut one.1);
+        one.0.input_tracker.answer(at(310), refused, Answer::Refused(Refusal::Late), &mut one.1);
+    });
+    let total = record.total(|_, _| true);
+    let counts = total.inputs[1];
+    assert_eq!([counts.in_window, counts.in_window_accepted], [2, 1]);
+    assert_eq!([counts.delivered_in_window, counts.delivered_in_window_accepted], [1, 1]);
+    assert_eq!(total.ack_extra_ms.max(), Some(11.0));
+}
+
+#[test]
 fn an_input_is_counted_once_and_timed_from_its_arrival() {
     let record = watched(|[one, _]| {
         let [accepted, refused, _] = [60, 301, 70].map(|millis| send(one, millis));

@@ -3,7 +3,7 @@
 //! A player's link is the delay that the bots emulate and then the real network. An input that goes onto the socket in the last
 //! instant of its window has not been delivered in it, if the gate is a millisecond away or the bots' clock is that much behind.
 //! Both are measured as NTP does, from players' pings. The venue's clock is taken from the median gate, so that one gate whose
-//! clock is wrong is not excused by it.
+//! clock is wrong is not excused by it. The guards allow for none of this: it is only reported beside them.
 
 use std::time::Duration;
 
@@ -56,7 +56,8 @@ impl Transits {
         }
     }
 
-    fn measure(&mut self, gate: u16, [pinged, received, sent, arrived]: [Time; 4]) {
+    pub(super) fn measure(&mut self, gate: u16, [pinged, received, sent, arrived]: [Time; 4]) {
+        self.paths.resize(self.paths.len().max(usize::from(gate) + 1), Path::default());
         if arrived >= self.period_ends {
             self.end_period();
             self.period_ends = arrived + MEASURED_OVER;
@@ -91,7 +92,7 @@ mod tests {
 
     /// Each gate is 500 µs away at best. Clocks are so many microseconds ahead of the venue's.
     fn added_micros(bots: i64, gates: [i64; 3]) -> [i64; 3] {
-        let mut transits = Transits { paths: vec![Path::default(); 3], ..Transits::default() };
+        let mut transits = Transits::default();
         for (nth, queued) in (0..40).zip([[0, 900], [4_000, 0], [70, 30]].into_iter().cycle()) {
             let pinged = 1_000_000 + nth * 50_000;
             let (received, arrived) = (pinged + 500 + queued[0], pinged + 3_000 + queued[0] + queued[1]);

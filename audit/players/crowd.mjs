@@ -20,9 +20,13 @@ const random = (Math.random = () => {
   return ((t ^ (t >>> 14)) >>> 0) / 2 ** 32;
 });
 
-const edge = Date.now();
-while (Date.now() === edge);
-const origin = Date.now() - performance.now();
+// Each reading is too early, by the part of a millisecond that the date lacks and by any stall between the two clocks. So take the latest.
+let origin = -Infinity;
+for (let edges = 0, last = 0; edges < 50; ) {
+  const date = Date.now();
+  origin = Math.max(origin, date - performance.now());
+  if (date !== last) [edges, last] = [edges + 1, date];
+}
 const now = () => Math.round((origin + performance.now()) * 1000);
 
 const tape = fs.createWriteStream(tapePath);

@@ -17,26 +17,38 @@ pub struct Holding {
     held: Option<Intent>,
     /// The answers up to this one say nothing more about that.
     settled: InputNumber,
+    /// The latest input that asked the body to move.
+    last_active: InputNumber,
     last_reply: Duration,
 }
 
 impl Holding {
-    /// For a player who has given no intent yet, and so is owed none.
+    /// Nothing is known at first: an earlier session may have left the body walking.
     pub fn new(last: InputNumber) -> Holding {
-        Holding { held: Some(Intent::default()), settled: last, last_reply: Duration::MAX }
+        Holding { held: None, settled: last, last_active: last, last_reply: Duration::MAX }
     }
 
-    /// A gate has shown that it hears the player, whose latest input is `last`.
-    pub fn on_reply(&mut self, now: Duration, last: &Stamped) {
+    /// A gate has shown that it hears the player.
+    pub fn on_reply(&mut self, now: Duration) {
         let silence = now.saturating_sub(std::mem::replace(&mut self.last_reply, now));
-        if silence > MAY_LAPSE_AFTER && last.intent.is_active() {
-            (self.held, self.settled) = (None, last.number);
+        if silence > MAY_LAPSE_AFTER && self.may_lapse() {
+            (self.held, self.settled) = (None, self.settled.max(self.last_active));
         }
     }
 
-    /// An intent at rest cannot lapse, so the silence until `now` does not count.
-    pub fn on_rest(&mut self, now: Duration) {
-        self.last_reply = now;
+    pub fn on_act(&mut self, now: Duration, input: &Stamped) {
+        if !self.may_lapse() {
+            // So the silence until now does not count.
+            self.last_reply = now;
+        }
+        if input.intent.is_active() {
+            self.last_active = input.number;
+        }
+    }
+
+    /// Whether an active intent is believed to hold, or may yet be.
+    fn may_lapse(&self) -> bool {
+        self.held.is_some_and(|held| held.is_active()) || self.last_active > self.settled
     }
 
     pub fn on_answer(&mut self, input: &Stamped, answer: Answer) {

@@ -67,6 +67,17 @@ struct Unanswered {
     copies: u8,
 }
 
+/// The player's latest intent.
+#[derive(Clone, Copy, Debug)]
+enum Wanted {
+    /// They have given none, and so are owed none.
+    Nothing,
+    /// No input could be made of it then.
+    Unsent(Intent),
+    /// That of the last input.
+    Sent,
+}
+
 #[derive(Debug)]
 pub struct Inputs {
     pub body: BodyId,
@@ -77,6 +88,7 @@ pub struct Inputs {
     present: Tick,
     last: Stamped,
     last_acted: Duration,
+    wanted: Wanted,
     holding: Holding,
     highest_answered: InputNumber,
     /// By number.
@@ -104,6 +116,7 @@ impl Inputs {
             present: Tick(0),
             last: Stamped { number: welcome.last_input, tick: Tick(0), intent: Intent::default() },
             last_acted: Duration::ZERO,
+            wanted: Wanted::Nothing,
             holding: Holding::new(welcome.last_input),
             highest_answered: welcome.last_input,
             unanswered: VecDeque::new(),
@@ -144,6 +157,11 @@ impl Inputs {
         if self.unanswered.is_empty() { NEVER } else { self.due }
     }
 
+    /// It is made as soon as it can be, unless an input is made before then.
+    pub fn want(&mut self, intent: Intent) {
+        self.wanted = Wanted::Unsent(intent);
+    }
+
     /// `time` is `now` on the venue's clock.
     pub fn act(
         &mut self,
@@ -164,12 +182,10 @@ impl Inputs {
         let number = InputNumber(number.ok_or(CannotAct::Backlogged)?);
 
         self.present = present;
-        if !self.is_active() {
-            self.holding.on_rest(now);
-        }
         // A newer intent must not apply before an older one.
         let tick = not_before(self.last.tick, present.max(first_tick_in_reach(time, schedule, path)));
-        (self.last, self.last_acted) = (Stamped { number, tick, intent }, now);
+        (self.last, self.last_acted, self.wanted) = (Stamped { number, tick, intent }, now, Wanted::Sent);
+        self.holding.on_act(now, &self.last);
         let spare = schedule.window_closes(tick).since(time + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
         self.unanswered.push_back(Unanswered {
@@ -185,15 +201,21 @@ impl Inputs {
         Ok(Acted { input: self.last, lead: tick.0 - present.0 })
     }
 
-    /// The player's latest intent, if it has its answer and the venue may not hold it.
+    /// The player's latest intent, if it has not been sent, or has its answer and the venue may not hold it.
     pub fn unheld(&self, now: Duration) -> Option<Intent> {
-        let is_answered = self.unanswered.back().is_none_or(|it| it.input.number != self.last.number);
-        let is_due = is_answered && now >= self.last_acted + REMAKE_GAP;
-        (is_due && !self.holding.holds(self.last.intent)).then_some(self.last.intent.held())
+        match self.wanted {
+            Wanted::Nothing => None,
+            Wanted::Unsent(intent) => Some(intent.held()),
+            Wanted::Sent => {
+                let is_answered = self.unanswered.back().is_none_or(|it| it.input.number != self.last.number);
+                let is_due = is_answered && now >= self.last_acted + REMAKE_GAP;
+                (is_due && !self.holding.holds(self.last.intent)).then_some(self.last.intent.held())
+            }
+        }
     }
 
     pub fn on_pong(&mut self, now: Duration) {
-        self.holding.on_reply(now, &self.last);
+        self.holding.on_reply(now);
     }
 
     /// Gives the input and when the player acted, unless it has been answered before.
@@ -209,7 +231,7 @@ impl Inputs {
         if now >= acted.saturating_add(self.patience) {
             self.wary_until = now + WARY_FOR;
         }
-        self.holding.on_reply(now, &self.last);
+        self.holding.on_reply(now);
         self.holding.on_answer(&input, answer);
         Some((input, acted))
     }

@@ -195,11 +195,13 @@ impl Session {
         }
     }
 
-    /// Stamps and numbers an input. The next [`Session::transmit`] sends it.
+    /// Stamps and numbers an input. The next [`Session::transmit`] sends it. If a player who has a body cannot act
+    /// just now, the intent is kept for [`Session::act_again`].
     pub fn act(&mut self, now: Duration, intent: Intent) -> Result<Acted, CannotAct> {
         if self.is_spectator() {
             return Err(CannotAct::Spectator);
         }
+        self.inputs.iter_mut().for_each(|inputs| inputs.want(intent));
         let known = (self.wish, self.venue_time(now), self.terms, self.clock.path_at(now), &mut self.inputs);
         let (Wish::Play, Some(time), Some(terms), Some(path), Some(inputs)) = known else {
             return Err(CannotAct::Outside);
@@ -207,8 +209,8 @@ impl Session {
         inputs.act((now, time), terms.schedule, &path, intent)
     }
 
-    /// Makes the latest input again, less any jump, shove or emote, if it was refused or may have lapsed while the
-    /// player was not heard. Call it after receiving, unless the player acts many times a second anyway.
+    /// Makes the latest input again, less any jump, shove or emote, if it could not be made, was refused, or may have lapsed
+    /// while the player was not heard. Call it after receiving, unless the player acts many times a second anyway.
     pub fn act_again(&mut self, now: Duration) -> Option<Acted> {
         let intent = self.inputs.as_ref()?.unheld(now).filter(|_| self.is_seated())?;
         self.act(now, intent).ok()

@@ -13,23 +13,31 @@ export const AT_REST: Intent = { heading: 0, facing: 0, pace: 0, deeds: 0 };
  * the player went unheard for so long that their intent lapsed.
  */
 export class Holding {
-  /** Undefined if it is not known. A player who has given no intent yet is owed none. */
-  #held: Intent | undefined = AT_REST;
+  /** Undefined if it is not known, as at first: an earlier session may have left the body walking. */
+  #held: Intent | undefined;
+  /** The latest input that asked the body to move. */
+  #lastActive = 0;
   #lastReply = NEVER;
 
   /** The answers up to the `settled` one say nothing more about what is held. */
   constructor(private settled: number) {}
 
-  /** A gate has shown that it hears the player, whose latest input is `last`. */
-  onReply(now: number, last: Input): void {
-    if (now - this.#lastReply > MAY_LAPSE_AFTER && isActive(last.intent))
-      [this.#held, this.settled] = [undefined, last.number];
+  /** Whether an active intent is believed to hold, or may yet be. */
+  get #mayLapse(): boolean {
+    return isActive(this.#held ?? AT_REST) || this.#lastActive > this.settled;
+  }
+
+  /** A gate has shown that it hears the player. */
+  onReply(now: number): void {
+    if (now - this.#lastReply > MAY_LAPSE_AFTER && this.#mayLapse)
+      [this.#held, this.settled] = [undefined, Math.max(this.settled, this.#lastActive)];
     this.#lastReply = now;
   }
 
-  /** An intent at rest cannot lapse, so the silence until `now` does not count. */
-  onRest(now: number): void {
-    this.#lastReply = now;
+  /** If nothing could lapse, the silence until `now` does not count. */
+  onAct(now: number, { number, intent }: Input): void {
+    if (!this.#mayLapse) this.#lastReply = now;
+    if (isActive(intent)) this.#lastActive = number;
   }
 
   onAnswer({ number, intent }: Input, { answer }: Answer): void {

@@ -50,6 +50,8 @@ export class Inputs {
   #present = 0;
   #last: Input;
   #lastActed = 0;
+  /** The player's latest intent: that of the last input, or one of which no input could be made then. */
+  #wanted: "nothing" | "sent" | Intent = "nothing";
   readonly #holding: Holding;
   /** Oldest first. */
   readonly #unanswered: Unanswered[] = [];
@@ -118,6 +120,11 @@ export class Inputs {
     this.#due = now;
   }
 
+  /** It is made as soon as it can be, unless an input is made before then. */
+  want(intent: Intent): void {
+    this.#wanted = intent;
+  }
+
   /** Stamps and numbers an input, unless the player is leaving or far behind. */
   act(now: number, terms: Terms, path: Path, intent: Intent): Input | undefined {
     const number = this.#last.number + 1;
@@ -126,27 +133,28 @@ export class Inputs {
     const arrives = time + this.pumpEvery + LOOP_DELAY + path.longestWayUp;
     // A new reading may set the clock back a little, and the player's ticks then stand still.
     this.#present = Math.max(notBefore(this.#present, Math.floor(tickAt(terms, time))), this.#since);
-    if (!this.isActive) this.#holding.onRest(now);
     // The first tick whose window a far player can reach, with one repeat in case the input is lost.
     const inReach = path.isFar ? Math.floor(tickAt(terms, arrives + REPEAT_GAP - INPUT_WINDOW)) + 1 : 0;
     // A newer intent must not apply before an older one.
     const input = { number, tick: notBefore(this.#last.tick, Math.max(this.#present, inReach)), intent };
     const lastChance = now + Math.max(0, startOf(terms, input.tick) + INPUT_WINDOW - arrives);
     this.#unanswered.push({ input, acted: now, again: 0, lastChance, copies: 0 });
-    [this.#last, this.#lastActed, this.#due] = [input, now, now];
+    [this.#last, this.#lastActed, this.#due, this.#wanted] = [input, now, now, "sent"];
+    this.#holding.onAct(now, input);
     this.#lastChance = Math.min(this.#lastChance, lastChance);
     this.#patience = path.roundTrip + OVERDUE_AFTER;
     return input;
   }
 
-  /** The player's latest intent, if it has its answer and the venue may not hold it. */
+  /** The player's latest intent, if it has not been sent, or has its answer and the venue may not hold it. */
   unheld(now: number): Intent | undefined {
+    if (this.#wanted !== "sent") return this.#wanted === "nothing" ? undefined : held(this.#wanted);
     const isDue = this.#unanswered.at(-1)?.input !== this.#last && now >= this.#lastActed + REMAKE_GAP;
     return isDue && !this.#holding.holds(this.#last.intent) ? held(this.#last.intent) : undefined;
   }
 
   onPong(now: number): void {
-    this.#holding.onReply(now, this.#last);
+    this.#holding.onReply(now);
   }
 
   /** Gives when the player acted, unless the input has been answered before. */
@@ -159,7 +167,7 @@ export class Inputs {
       this.#due = Math.max(this.#due, Math.min(this.#overdue, this.#repeatAt));
     this.#highestAnswered = Math.max(this.#highestAnswered, input.number);
     if (now >= acted + this.#patience) this.#waryUntil = now + WARY_FOR;
-    this.#holding.onReply(now, this.#last);
+    this.#holding.onReply(now);
     this.#holding.onAnswer(input, answer);
     return acted;
   }

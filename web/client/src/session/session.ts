@@ -137,13 +137,14 @@ export class Session {
     if (this.#wish.to === "play") this.#wish = { to: "leave", since: now, due: now };
   }
 
-  /** Stamps and numbers an input, unless the player has no body, is leaving, or is far behind. */
+  /** Stamps and numbers an input, unless the player has no body, is leaving, or is far behind. `actAgain` then makes it. */
   act(now: number, intent: Intent): Input | undefined {
+    this.#inputs?.want(intent);
     if (this.#wish.to === "play")
       return this.#inputs?.act(now, this.terms!, this.#clock.pathAt(now)!, intent);
   }
 
-  /** Makes the latest input again, less any jump, shove or emote, if it was refused or may have lapsed. */
+  /** Makes the latest input again, less any jump, shove or emote, if it could not be made, was refused or may have lapsed. */
   actAgain(now: number): Input | undefined {
     const intent = this.isSeated ? this.#inputs!.unheld(now) : undefined;
     return intent && this.act(now, intent);

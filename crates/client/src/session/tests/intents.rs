@@ -1,0 +1,85 @@
+//! The latest intent holds, whatever became of the input that carried it.
+
+use quayside_wire::{Answer, Reason};
+use quayside_world::{InputNumber, Intent, Tick};
+
+use super::stage::{Link, Stage, ms};
+use super::{seconds, usual};
+use crate::Session;
+
+const WALK: Intent = Intent { heading: 0, facing: 0, pace: 80, deeds: 0 };
+
+fn act(stage: &mut Stage, intent: Intent) {
+    stage.intent = intent;
+    stage.act();
+}
+
+fn walking() -> Stage {
+    let mut stage = Stage::with_partner(1, Link { loss: 0.0, ..usual(20) }, 1);
+    act(&mut stage, WALK);
+    stage.play(seconds(1), 0);
+    stage
+}
+
+/// The latest input that the venue has accepted.
+fn holds(stage: &Stage) -> Option<(Intent, Tick)> {
+    let is_accepted = |number| matches!(stage.logged.get(&number), Some(Answer::Accepted(_)));
+    stage.acted.iter().rfind(|it| is_accepted(it.input.number)).map(|it| (it.input.intent, it.input.tick))
+}
+
+#[test]
+fn a_stop_that_is_made_while_the_ticket_is_being_renewed_is_not_lost() {
+    let mut stage = walking();
+    assert!(stage.close(Reason::BadTicket));
+    act(&mut stage, Intent::default());
+    stage.play(ms(500), 0);
+    stage.session.call(stage.now, "join", Session::join);
+    stage.play(seconds(5), 0);
+    assert_eq!(holds(&stage).unwrap().0, Intent::default());
+}
+
+/// The player runs and steers 30 times a second while their line is down, and lets go 5 s before it is back.
+#[test]
+fn a_stop_at_the_end_of_an_outage_is_not_lost_however_many_inputs_are_waiting() {
+    for outage_s in [30, 40] {
+        let mut stage = walking();
+        stage.line_down_until = stage.now + seconds(outage_s);
+        for _ in 0..30 * (outage_s - 5) {
+            act(&mut stage, WALK);
+            stage.play(ms(33), 0);
+        }
+        act(&mut stage, Intent::default());
+        stage.play(seconds(30), 0);
+        assert_eq!(holds(&stage).unwrap().0, Intent::default(), "after {outage_s} s");
+    }
+}
+
+/// The line is down for long enough that the venue ends the intent.
+#[test]
+fn a_key_that_is_pressed_again_during_an_outage_walks_on_after_it() {
+    for (outage_ms, let_go_at_ms) in [(3_000, 2_400), (2_100, 1_300), (2_100, 300)] {
+        let mut stage = walking();
+        let went_down = stage.terms.schedule.tick_at(stage.venue_time());
+        stage.line_down_until = stage.now + ms(outage_ms);
+        stage.play(ms(let_go_at_ms), 0);
+        act(&mut stage, Intent::default());
+        stage.play(ms(100), 0);
+        act(&mut stage, WALK);
+        stage.play(seconds(20), 0);
+        let (intent, tick) = holds(&stage).unwrap();
+        assert!(intent == WALK && tick > went_down, "let go after {let_go_at_ms} ms of {outage_ms}");
+    }
+}
+
+/// An earlier session may have left the body walking.
+#[test]
+fn a_refused_stop_is_made_again_after_a_takeover() {
+    let mut stage = Stage::arriving(1, Link { delay_ms: 20, ..Link::default() });
+    stage.logged.insert(InputNumber(5), Answer::Accepted(Tick(90)));
+    stage.play(seconds(1), 0);
+    assert_eq!(stage.acted, [], "a player who has given no intent is owed none");
+    stage.held_until = stage.now + ms(400);
+    act(&mut stage, Intent::default());
+    stage.play(seconds(10), 0);
+    assert!(holds(&stage).is_some());
+}

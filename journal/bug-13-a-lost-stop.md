@@ -1,0 +1,15 @@
+# Bug 13: a stop was lost, and the body ran on
+
+**How it showed.** In both clients, a stop had no effect if it was made while a refused ticket was being renewed, with 1,024 inputs
+unanswered, or late after a takeover. And a key that was let go and pressed again during an outage did nothing after it.
+
+**Cause.** The client knew only its last *input*. A call that could make none was forgotten, and the older input was made again. A new
+session took the body to be at rest. And a stop wiped out the silence that would have shown a lapse.
+
+**Fix.** `Inputs` keeps the player's latest intent apart from the last input, and `act_again` makes it as soon as it can. `Holding` begins
+as unknown. Silence counts for as long as an active intent is believed to hold, or an active input may yet be accepted.
+
+**Tests.** `session::tests::intents` in `crates/client`, and `web/client/test/intents.test.ts`.
+
+**Cost.** Now and then one more input, of an intent that already held. A call that fails for one of those reasons now has a later effect,
+without its jump, shove or emote.

@@ -3,14 +3,30 @@ import type { Cue } from "./wire/show.js";
 /** For as long as the protocol can say: over four years. */
 export const UNTIL_REPLACED = 0xffff_ffff;
 
+/**
+ * A cue that has ended is kept for five minutes, far longer than a player can be away. Until then one with a higher
+ * number and an earlier tick may still come, which it has replaced.
+ */
+const ENDED_KEPT_FOR_TICKS = 9_000;
+/** Many times what a venue has at once. Beyond this the oldest are forgotten, so that no gate can fill the memory. */
+const MOST_CUES = 4_096;
+/** What no longer matters is forgotten once in so many cues. */
+const SWEEP_EVERY = 64;
+
 /** The cues that a client has been told: those still to come, and the latest to have begun on each topic. */
 export class Programme {
-  /** In order of number. */
-  #cues: Cue[] = [];
+  /** Each in order of number, with the tick in which it was told. */
+  #topics = new Map<string, { cue: Cue; told: number }[]>();
+  #added = 0;
 
   add(cue: Cue, present: number): void {
-    this.#cues.push(cue);
-    this.#cues = this.#cues.filter((it) => it.tick > present || this.#latest(it.topic, present) === it);
+    this.#keep({ cue, told: present });
+    if (++this.#added % SWEEP_EVERY !== 0) return;
+    const kept = this.#live(present).filter(
+      ({ cue, told }) => present < Math.max(told, cue.tick + cue.lasts) + ENDED_KEPT_FOR_TICKS,
+    );
+    this.#topics.clear();
+    kept.slice(-MOST_CUES).forEach((it) => this.#keep(it));
   }
 
   holding(topic: string, tick: number): Cue | undefined {
@@ -18,8 +34,24 @@ export class Programme {
     return latest && tick < latest.tick + latest.lasts ? latest : undefined;
   }
 
+  #keep(entry: { cue: Cue; told: number }): void {
+    this.#topics.get(entry.cue.topic)?.push(entry) ?? this.#topics.set(entry.cue.topic, [entry]);
+  }
+
+  /** Those that no later one has replaced, in order of number. */
+  #live(present: number) {
+    const live = [...this.#topics].flatMap(([topic, entries]) => {
+      const latest = this.#latest(topic, present);
+      return entries.filter(({ cue }) => cue.tick > present || cue === latest);
+    });
+    return live.sort((one, other) => one.cue.number - other.cue.number);
+  }
+
   #latest(topic: string, tick: number): Cue | undefined {
-    const begun = this.#cues.filter((it) => it.topic === topic && it.tick <= tick);
-    return begun.reduce<Cue | undefined>((last, it) => (last && last.tick > it.tick ? last : it), undefined);
+    let latest: Cue | undefined;
+    for (const { cue } of this.#topics.get(topic) ?? []) {
+      if (cue.tick <= tick && cue.tick >= (latest?.tick ?? 0)) latest = cue;
+    }
+    return latest;
   }
 }

@@ -78,7 +78,7 @@ namespace Quayside
             fixed (ulong* first = players) return Native.quayside_follow(handle, first, (uint)players.Length);
         }
 
-        /// <summary>Gives a cue, as a performer. With tick 0 it starts two seconds after the venue takes it.</summary>
+        /// <summary>Gives a cue, as a performer. With tick 0 it starts two seconds after the venue takes it. Its text may hold no NUL.</summary>
         public Status GiveCue(string topic, string data, ulong tick = 0, uint lasts = 0, uint elapsed = 0, ulong request = 0)
         {
             fixed (byte* t = Utf8(topic), d = Utf8(data))
@@ -114,7 +114,9 @@ namespace Quayside
             return index;
         }
 
-        static byte[] Utf8(string text) => Encoding.UTF8.GetBytes(text + "\0");
+        // The library would read only up to a NUL. So text that has one becomes what is not UTF-8, and is refused as a bad argument.
+        static byte[] Utf8(string text) =>
+            text != null && text.IndexOf('\0') >= 0 ? new byte[] { 0xff, 0 } : Encoding.UTF8.GetBytes(text + "\0");
 
         static byte[] Utf8(string[] list) => Utf8(list == null ? "" : string.Join(",", list));
     }

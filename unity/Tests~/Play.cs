@@ -58,6 +58,7 @@ static class Play
         Console.WriteLine($"person {person.Request} {person.Number} {person.GetName()} {person.GetText()}");
         client.Follow(new[] { person.Number + 1 });
         Console.WriteLine($"friend {Await(EventKind.Friend).Number}");
+        Console.WriteLine($"a cue with a NUL: {client.GiveCue("solo", "cut\0short")}");
         client.GiveCue("solo", "é", lasts: 30);
         Event cue;
         do cue = Await(EventKind.Cue); while (cue.Body != body);

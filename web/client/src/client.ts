@@ -73,6 +73,8 @@ export class Client {
   #catchesUpUntil: number | undefined;
   /** When a player who was turned away tries again. */
   #rejoinsAt = Infinity;
+  /** Cues come with the first packets, so they wait until the program has asked for updates of them. */
+  #tellsCues = false;
   #hasReachedGate = false;
   #closedBy: Setback | undefined;
 
@@ -103,7 +105,7 @@ export class Client {
   /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in, or no gate can be reached. */
   static async join(admission: Admission, options: Options = {}): Promise<Client> {
     const client = new Client(admission, options);
-    const unsubscribe = client.subscribe((it) => it.kind === "turnedAway" && client.#end(it.reason));
+    const unsubscribe = client.#listen((it) => it.kind === "turnedAway" && client.#end(it.reason));
     const patience = setTimeout(() => client.#hasReachedGate || client.#end("Unreachable"), GIVE_UP_AFTER_MS);
     await client.next("connected").finally(() => (unsubscribe(), clearTimeout(patience)));
     return client;
@@ -163,10 +165,10 @@ export class Client {
     );
   }
 
-  /** Returns the way to unsubscribe. */
+  /** Returns the way to unsubscribe. The first to subscribe are also told the cues that hold, or are still to come. */
   subscribe(subscriber: (update: Update) => void): () => void {
-    this.#subscribers.add(subscriber);
-    return () => void this.#subscribers.delete(subscriber);
+    this.#beginToTellCues();
+    return this.#listen(subscriber);
   }
 
   /** The next update of a kind. Rejects if the client closes first. */
@@ -178,7 +180,8 @@ export class Client {
         needsBody: kind === "answer" || kind === "cueJudged",
         fail: (error: Error) => (forget(), reject(error)),
       };
-      const unsubscribe = this.subscribe((update) => {
+      if (kind === "cue") this.#beginToTellCues();
+      const unsubscribe = this.#listen((update) => {
         const found = update as UpdateOf<Kind>;
         if (update.kind === kind && matches(found)) (forget(), resolve(found));
       });
@@ -323,6 +326,7 @@ export class Client {
       return this.#publish({ ...event, kind: "connected", gate, transport: transport! });
     }
     if (event.kind === "cue") this.#programme.add(event.cue, this.tick() ?? 0);
+    if (event.kind === "cue" && !this.#tellsCues) return;
     const isRefused = event.kind === "ended" && event.reason === "BadTicket";
     if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
       return this.#stepOut(Infinity);
@@ -349,6 +353,20 @@ export class Client {
     send("present", () => session.transmit(now));
     send("standby", () => session.transmitToStandby(now));
     send("old", () => session.transmitToOldGate(now));
+  }
+
+  #listen(subscriber: (update: Update) => void): () => void {
+    this.#subscribers.add(subscriber);
+    return () => void this.#subscribers.delete(subscriber);
+  }
+
+  /** A moment later, so that all who subscribe together are told. */
+  #beginToTellCues(): void {
+    void Promise.resolve().then(() => {
+      if (this.#tellsCues || this.#closedBy) return;
+      this.#tellsCues = true;
+      for (const cue of this.#programme.current(this.tick() ?? 0)) this.#publish({ kind: "cue", cue });
+    });
   }
 
   #publish(update: Update): void {

@@ -34,6 +34,11 @@ export class Programme {
     return latest && tick < latest.tick + latest.lasts ? latest : undefined;
   }
 
+  /** What a latecomer is told: those that hold or are still to come, in order of number. */
+  current(present: number): Cue[] {
+    return this.#live(present).flatMap(({ cue }) => (present < cue.tick + cue.lasts ? [cue] : []));
+  }
+
   #keep(entry: { cue: Cue; told: number }): void {
     this.#topics.get(entry.cue.topic)?.push(entry) ?? this.#topics.set(entry.cue.topic, [entry]);
   }

@@ -1,5 +1,10 @@
-import { expect, test } from "vitest";
-import { type Cue, Programme, UNTIL_REPLACED } from "../src/index.js";
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { Client, type Cue, Programme, UNTIL_REPLACED } from "../src/index.js";
+import { unsigned } from "../src/wire/bytes.js";
+import { ADMISSION, Gates, message, pass } from "./gates.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
 
 function cueOf(number: number, tick: number, topic: string, lasts: number): Cue {
   return { number, by: 0, tick, lasts, elapsed: 0, topic, data: "" };
@@ -24,4 +29,21 @@ test("a cue that has ended still replaces one for an earlier tick that is told a
   for (let number = 2; number < 200; number++) programme.add(cueOf(number, 300, "lights", 0), 2_000);
   programme.add(cueOf(200, 190, "song", UNTIL_REPLACED), 2_000);
   expect(programme.holding("song", 2_000)).toBeUndefined();
+});
+
+test.each([0, 3_000])("one who subscribes %d ms after joining is told the cue that holds, once", async (waitMs) => {
+  const song = message(160, [
+    ...[0, 1, 1].flatMap((it) => unsigned(8, it)),
+    ...[...unsigned(4, 0), ...unsigned(8, 1), ...unsigned(4, UNTIL_REPLACED), ...unsigned(4, 0)],
+    ...[...unsigned(2, 4), ...new TextEncoder().encode("song"), ...unsigned(2, 0)],
+  ]);
+  // It shares a packet with the pong that lets the player in.
+  const gates = Object.assign(new Gates(20), { after: (kind: number) => (kind === 131 ? song : []) });
+  const told: number[] = [];
+  void Client.join(ADMISSION, gates).then(async (client) => {
+    if (waitMs) await new Promise((done) => setTimeout(done, waitMs));
+    for (const _ of ["lights", "sound"]) client.subscribe((it) => it.kind === "cue" && told.push(it.cue.number));
+  });
+  await pass(10_000);
+  expect(told).toEqual([1, 1]);
 });

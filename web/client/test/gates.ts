@@ -13,6 +13,9 @@ const VENUE = new Uint8Array(26).with(4, 2);
 const TAG = unsigned(4, venueTag(VENUE));
 const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...TAG];
 
+/** One message from a gate. */
+export const message = (kind: number, contents: number[]) => [kind, 0, 0, ...unsigned(2, contents.length), ...contents];
+
 export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
 
 /** Gates that keep the protocol's window, behind a link with delay and loss, in simulated time. */
@@ -33,6 +36,8 @@ export class Gates {
   handshakeTrips = 1;
   /** A reply leaves this long after it was written, and what it replies to lay unread for as long. */
   turnMs = 0;
+  /** What shares a packet with a reply of some kind. */
+  after = (_kind: number): number[] => [];
   readonly heard = { packets: 0, inputs: 0 };
   readonly #verdicts = new Map<number, number[]>();
   #packets = 0;
@@ -56,7 +61,7 @@ export class Gates {
     };
     const reply = (kind: number, contents: number[]) =>
       carry(
-        () => listener.received(Uint8Array.of(kind, 0, 0, ...unsigned(2, contents.length), ...contents)),
+        () => listener.received(Uint8Array.of(...message(kind, contents), ...this.after(kind))),
         2 * this.turnMs + this.downQueueMs,
       );
     const frames = setInterval(() => {

@@ -67,7 +67,7 @@ export class Client {
   readonly #people = new Map<number, Promise<Person | undefined>>();
   readonly #subscribers = new Set<(update: Update) => void>();
   readonly #waiters = new Set<{ needsBody: boolean; fail(error: QuaysideError): void }>();
-  readonly #timer = setInterval(() => this.#turn(), PUMP_EVERY_MS);
+  readonly #timer: ReturnType<typeof setInterval>;
   #lastTurn = performance.now();
   /** Until then no gate is blamed for its silence, as the program's own pause may be the reason. */
   #catchesUpUntil: number | undefined;
@@ -100,6 +100,8 @@ export class Client {
       },
       unreachable: () => this.#renewal.onUnreachable(performance.now()),
     });
+    // Last, so that a client that could not be made leaves nothing running.
+    this.#timer = setInterval(() => this.#turn(), PUMP_EVERY_MS);
   }
 
   /** Resolves once the player has a body. Rejects with a {@link QuaysideError} if they are not let in, or no gate can be reached. */
@@ -160,9 +162,8 @@ export class Client {
 
   /** Has the whole crowd be finest around this place, in metres, and not around the player's body. */
   setCamera(place?: { x: number; y: number }): void {
-    this.#session.viewing.setCamera(
-      place ? [place.x, place.y].map((it) => Math.round(Math.max(0, it) * 128)) : null,
-    );
+    const steps = (metres: number) => whole("A camera's place", Math.round(Math.max(0, metres) * 128), 32);
+    this.#session.viewing.setCamera(place ? [place.x, place.y].map(steps) : null);
   }
 
   /** Returns the way to unsubscribe. The first to subscribe are also told the cues that hold, or are still to come. */
@@ -203,8 +204,9 @@ export class Client {
     return answer;
   }
 
-  /** Any body's exact state in one of the last 120 final ticks. */
-  exact(tick: number, body: number): Promise<Finding> {
+  /** Any body's exact state in one of the last 120 final ticks. The tick's fraction is dropped. */
+  async exact(tick: number, body: number): Promise<Finding> {
+    [tick, body] = [whole("A tick", Math.floor(tick), 53), whole("A body", body, 32)];
     this.#session.questions.askExact(tick, body);
     return this.next("exact", (it) => it.tick === tick && it.body === body);
   }
@@ -219,13 +221,15 @@ export class Client {
    * number once it is in the log, or rejects with a {@link CueRefused}.
    */
   async cue(draft: Partial<CueDraft> & { topic: string }): Promise<number> {
+    const { tick = 0, lasts = UNTIL_REPLACED, elapsed = 0, topic, data = "" } = draft;
+    if (typeof topic !== "string" || typeof data !== "string")
+      throw new TypeError("A cue's topic and data are text.");
     const key = this.#session.giveCue(micros(), {
-      tick: 0,
-      lasts: UNTIL_REPLACED,
-      elapsed: 0,
-      data: "",
-      ...draft,
-      ...(draft.tick && { tick: Math.ceil(draft.tick) }),
+      tick: whole("A cue's tick", Math.ceil(tick), 53),
+      lasts: whole("A cue's `lasts`", Math.min(Math.round(lasts), UNTIL_REPLACED), 32),
+      elapsed: whole("A cue's `elapsed`", Math.round(elapsed), 32),
+      topic,
+      data,
     });
     if (typeof key === "string") throw new CueRefused(key);
     const { number, refusal } = await this.next("cueJudged", (it) => it.key === key);
@@ -234,11 +238,11 @@ export class Client {
   }
 
   /** Whose a body is, unless it has left. About 40 are looked up in a second, and the answers are kept. */
-  who(body: number): Promise<Person | undefined> {
-    const known = this.#people.get(body);
+  async who(body: number): Promise<Person | undefined> {
+    const known = this.#people.get(whole("A body", body, 32));
     if (known) return known;
     if (!this.#session.who.ask(body))
-      return Promise.reject(new RangeError("256 look-ups are open. Wait for some."));
+      throw new RangeError("256 look-ups are open. Wait for some.");
     const person = this.next("person", (it) => it.body === body).then(
       (it) => (it.person || this.#people.delete(body), it.person),
     );
@@ -249,7 +253,9 @@ export class Client {
 
   /** Has these players shown ten times a second wherever they are, in place of any before. `following` tells their bodies. */
   follow(players: (bigint | number | string)[]): void {
-    if (!this.#session.who.follow(players.map(BigInt))) throw new RangeError("Follow at most eight friends.");
+    const numbers = players.map(BigInt);
+    if (numbers.some((it) => it !== BigInt.asUintN(64, it))) throw new RangeError("A player's number has 64 bits.");
+    if (!this.#session.who.follow(numbers)) throw new RangeError("Follow at most eight friends.");
   }
 
   /** Waits for every answer, takes the body out of the venue, and closes. */
@@ -300,11 +306,15 @@ export class Client {
     }
   }
 
-  /** One that fails, or never replies, is asked again. */
+  /** One that fails, never replies, or gives what is no admission, is asked again. */
   async #askForAdmission(): Promise<void> {
-    const admission = await this.#renew!().catch(() => undefined);
-    if (!admission || gatesToDial(admission).length === 0) return;
-    this.admission = admission;
+    try {
+      const admission = await this.#renew!();
+      if (typeof admission.ticket !== "string" || gatesToDial(admission).length === 0) return;
+      this.admission = admission;
+    } catch {
+      return;
+    }
     if (this.#renewal.onReply()) this.#rejoinsAt = 0;
   }
 
@@ -388,6 +398,12 @@ export class Client {
 /** The session's clock. */
 function micros(): number {
   return Math.round(performance.now() * MS);
+}
+
+/** Refuses, in the caller's own call, a number that could not be sent later. */
+function whole(what: string, value: number, bits: number): number {
+  if (Number.isInteger(value) && value >= 0 && value < 2 ** bits) return value;
+  throw new RangeError(`${what} cannot be ${value}.`);
 }
 
 /** A packet that cannot be read counts as lost. A gate that sends only such is left for being silent. */

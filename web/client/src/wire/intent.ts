@@ -37,6 +37,7 @@ export const isActive = ({ pace, deeds }: Intent): boolean => pace !== 0 || stan
 
 export function intentOf(wish: Wish): Intent {
   const { stance = "walk", heading = 0, facing = heading, pace = 0, jump, shove, emote = 0 } = wish;
+  if (!STANCES.includes(stance)) throw new RangeError(`A stance is one of ${STANCES.join(", ")}.`);
   return {
     heading: Math.round(heading * STEPS_PER_RADIAN) & 0xff,
     facing: Math.round(facing * STEPS_PER_RADIAN) & 0xff,

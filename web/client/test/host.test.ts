@@ -1,0 +1,45 @@
+// The client never takes its host down. Whatever is thrown from its timer, or from a packet's handler, fails `pass`.
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { type Admission, Client } from "../src/index.js";
+import { ADMISSION, DISPLACED, Gates, joined, pass } from "./gates.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+test.each<[string, (client: Client) => unknown, boolean]>([
+  ["a tick with its fraction", (it) => it.exact(it.tick()! - 20.5, 7), false],
+  ["four beats at 128 bpm", (it) => it.cue({ topic: "a", lasts: 56.25, elapsed: 0.5 }), false],
+  ["a cue that lasts for ever", (it) => it.cue({ topic: "a", lasts: Infinity }), false],
+  ["an undefined tick", (it) => it.cue({ topic: "a", tick: undefined }), false],
+  ["a tick that is no number", (it) => it.exact(NaN, 7), true],
+  ["half a body", (it) => it.exact(100, 7.5), true],
+  ["half a body's name", (it) => it.who(7.5), true],
+  ["a cue that lasts less than no time", (it) => it.cue({ topic: "a", lasts: -1 }), true],
+  ["a cue whose data is no text", (it) => it.cue({ topic: "a", data: {} as string }), true],
+  ["a camera that is nowhere", (it) => it.setCamera({ x: NaN, y: 0 }), true],
+  ["a friend with no number", (it) => it.follow([-1]), true],
+  ["an unknown stance", (it) => it.act({ stance: "fly" as "walk" }), true],
+])("%s is rounded or refused in its own call", async (_, call, isRefused) => {
+  const client = await joined(new Gates(20));
+  let refusal: unknown;
+  void (async () => call(client))().catch((why) => (refusal = why));
+  await pass(3_000);
+  expect(refusal instanceof RangeError || refusal instanceof TypeError).toBe(isRefused);
+});
+
+test("a client that could not be made leaves nothing running", () => {
+  expect(() => new Client({ ...ADMISSION, gates: [] })).toThrow(RangeError);
+  expect(() => new Client(ADMISSION, { budgetKbit: 1 })).toThrow(RangeError);
+  expect(vi.getTimerCount()).toBe(0);
+});
+
+test("a login service that throws, or gives what is no admission, is asked again", async () => {
+  const gates = new Gates(20);
+  const replies = [() => JSON.parse("<html>"), () => ({ error: "busy" }), () => ({ ...ADMISSION, ticket: "new" })];
+  const client = new Client(ADMISSION, { dial: gates.dial, renew: () => replies.shift()!() as Promise<Admission> });
+  await pass(4_000);
+  gates.refusesTicket = (ticket) => ticket !== "new";
+  gates.close(DISPLACED);
+  await pass(20_000);
+  expect(client.admission.ticket).toBe("new");
+});

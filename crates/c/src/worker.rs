@@ -100,8 +100,7 @@ impl Worker {
         }
         match outcome {
             Ok(()) => Event::new(EventKind::Left),
-            // Nobody asked to leave, so the client's own thread has died.
-            Err(Error::Gone) => Event::new(EventKind::Panicked).saying("the network thread panicked"),
+            Err(error @ Error::Panicked) => Event::new(EventKind::Panicked).saying(error),
             Err(error @ Error::TurnedAway { retry_after, .. }) => {
                 let number = retry_after.as_secs_f64().ceil() as u64;
                 Event { number, ..Event::new(EventKind::TurnedAway) }.saying(error)

@@ -1,7 +1,8 @@
 //! The thread behind a [`Client`](super::Client). It keeps repeats and pings on time whatever the caller does.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
 use quayside_transport::{self as transport, ConnectionId, Ending, Route};
@@ -43,8 +44,9 @@ pub struct Login {
     pub replies: mpsc::Receiver<(Vec<Route>, Admission)>,
 }
 
+/// A panic ends only the session. The caller must still be able to read why, and to drop the client.
 pub fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
-    shared.lock().expect("nothing panics while it holds the session")
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub struct Driver {
@@ -62,27 +64,22 @@ enum Heard {
     Closed(Ending),
 }
 
-/// Also after a panic, when the caller would otherwise wait for ever.
-impl Drop for Driver {
-    fn drop(&mut self) {
-        self.updates.close();
-    }
-}
-
 impl Driver {
     pub fn run(mut self, shared: Arc<Mutex<Shared>>) {
-        let ending = loop {
+        let play = || loop {
             let outcome = self.turn(&mut lock(&shared));
             if let Err(ending) = outcome.and_then(|patience| Ok(self.dialler.hub.wait(patience)?)) {
                 break ending;
             }
         };
+        let ending = catch_unwind(AssertUnwindSafe(play)).unwrap_or(Error::Panicked);
         let mut shared = lock(&shared);
         shared.ending = Some(ending);
         shared.answers.clear();
         shared.findings.clear();
         shared.verdicts.clear();
         shared.people.clear();
+        self.updates.close();
     }
 
     /// Returns how long to wait for the next.
@@ -221,7 +218,8 @@ impl Driver {
             Event::Joined(_) | Event::Resumed => {
                 self.dialler.hang_up(ConnectionRole::Old);
                 self.renewal.on_seated();
-                let body = shared.session.body().expect("a seated player has a body");
+                // A later message of the same packet may have ended the session.
+                let Some(body) = shared.session.body() else { return };
                 self.publish(Update::Connected { body, transport: id.transport() });
             }
             Event::Answered { input, answer } => reply(shared.answers.remove(&input.number), answer),

@@ -73,6 +73,8 @@ pub enum Error {
     TooMany,
     #[error("the player has left")]
     Gone,
+    #[error("the client's network thread met a bug of its own; the same ticket finds the body again")]
+    Panicked,
 }
 
 impl From<io::Error> for Error {

@@ -1,4 +1,6 @@
 //! The client on real sockets.
 
+mod endings;
+mod gate;
 mod joining;
 mod partners;

@@ -6,18 +6,15 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use quayside_transport::{Event, Hub, Identity, Trust};
-use quayside_wire::{
-    Down, Partner, PartnerState, PlayerId, Pong, Schedule, Terms, Time, Up, Welcome, envelopes,
-};
-use quayside_world::{BodyId, InputNumber, Tick};
+use quayside_wire::{Down, Partner, PartnerState, Up, envelopes};
 
+use super::gate::{pong, welcome};
 use crate::Client;
 
 /// It names the file of authorities that this process trusts.
 const AUTHORITIES: &str = "SSL_CERT_FILE";
 const KEY: &str = "QUAYSIDE_TEST_KEY";
 const TICKET: &str = "a ticket";
-const TERMS: Terms = Terms { version: 1, schedule: Schedule { tick: Tick(0), starts: Time(0) }, venue: 0 };
 
 /// A player is given a gate at 127.0.0.1, which names a partner at `host`. Both have a good certificate.
 fn is_shown_the_ticket(identity: &Identity, trust: Trust, host: &str) -> bool {
@@ -52,9 +49,7 @@ fn is_shown_the_ticket(identity: &Identity, trust: Trust, host: &str) -> bool {
                         reply(welcome(attempt));
                         reply(Down::Partner(Partner { attempt, serial: 1, gate: 0, address }));
                     }
-                    Up::Ping { echo } => {
-                        reply(Down::Pong(Pong { echo, received: Time(echo), sent: Time(echo), terms: TERMS }))
-                    }
+                    Up::Ping { echo } => reply(pong(echo)),
                     Up::Partnered { state: PartnerState::Unreachable, .. } => {
                         gave_up.get_or_insert_with(Instant::now);
                     }
@@ -73,11 +68,6 @@ fn is_shown_the_ticket(identity: &Identity, trust: Trust, host: &str) -> bool {
         }
     }
     is_shown
-}
-
-fn welcome(attempt: u32) -> Down<'static> {
-    let (player, body, since, last_input) = (PlayerId(1), BodyId(1), Tick(0), InputNumber(0));
-    Down::Welcome(Welcome { attempt, player, body, since, last_input, terms: TERMS })
 }
 
 /// It runs itself again, in a process whose only authority is the gates' own certificate.

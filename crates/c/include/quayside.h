@@ -18,7 +18,7 @@ enum QuaysideStatus
   QUAYSIDE_STATUS_BUSY,
   // A null pointer, text that is not UTF-8, or a number out of range.
   QUAYSIDE_STATUS_BAD_ARGUMENT,
-  // The session is over. Its last event says why.
+  // The session is over, or the player is leaving. Its last event says why.
   QUAYSIDE_STATUS_ENDED,
   // The library met a bug of its own. Free the client; a new one can be made.
   QUAYSIDE_STATUS_PANICKED,

@@ -1,5 +1,6 @@
 //! The game's side of a client. It talks to the worker only through queues and a swap that it never waits for.
 
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -23,7 +24,11 @@ pub struct Handle {
     shared: Arc<Shared>,
     freed: Arc<Notify>,
     shown: Buffer,
-    open_requests: usize,
+    /// The caller's names for those that have had no event, oldest first.
+    open_requests: VecDeque<u64>,
+    is_leaving: bool,
+    /// It waits until each open request has had its event.
+    last_event: Option<Event>,
     has_ended: bool,
 }
 
@@ -55,14 +60,32 @@ impl Handle {
         if let Err(why) = started {
             let _ = teller.send(Event::new(EventKind::Ended).saying(why));
         }
-        let shown = Buffer::default();
-        Handle { commands, renewals, events, shared, freed, shown, open_requests: 0, has_ended: false }
+        let (shown, open_requests, is_leaving, last_event, has_ended) = Default::default();
+        Handle {
+            commands,
+            renewals,
+            events,
+            shared,
+            freed,
+            shown,
+            open_requests,
+            is_leaving,
+            last_event,
+            has_ended,
+        }
     }
 
     /// It may be given before the player has joined.
     pub(crate) fn command(&mut self, command: Command) -> Status {
+        if self.is_leaving {
+            return Status::Ended;
+        }
+        let is_leave = matches!(command, Command::Leave);
         match self.commands.try_send(command) {
-            Ok(()) => Status::Ok,
+            Ok(()) => {
+                self.is_leaving = is_leave;
+                Status::Ok
+            }
             Err(TrySendError::Full(_)) => Status::Busy,
             Err(TrySendError::Closed(_)) => Status::Ended,
         }
@@ -70,13 +93,14 @@ impl Handle {
 
     /// A command that gets a reply. None is kept for after the join, when it would be stale.
     pub(crate) fn request(&mut self, command: Command) -> Status {
+        let request = command.request();
         let status = match () {
-            () if self.commands.is_closed() => Status::Ended,
+            () if self.commands.is_closed() || self.is_leaving => Status::Ended,
             () if !self.shared.has_joined.load(Ordering::Acquire) => Status::NotYet,
-            () if self.open_requests == MOST_WAITING => Status::Busy,
+            () if self.open_requests.len() == MOST_WAITING => Status::Busy,
             () => self.command(command),
         };
-        self.open_requests += usize::from(status == Status::Ok);
+        self.open_requests.extend(request.filter(|_| status == Status::Ok));
         status
     }
 
@@ -93,9 +117,19 @@ impl Handle {
         if self.has_ended {
             return Err(Status::Ended);
         }
-        let event = self.events.try_recv().map_err(|_| Status::NotYet)?;
-        self.open_requests -= usize::from(event.is_reply());
-        self.has_ended = matches!(event.kind, Left | TurnedAway | Ended | Panicked);
+        let event = self.last_event.take().or_else(|| self.events.try_recv().ok()).ok_or(Status::NotYet)?;
+        if event.is_reply() {
+            let open = self.open_requests.iter().position(|&request| request == event.request);
+            open.and_then(|at| self.open_requests.remove(at));
+        } else if matches!(event.kind, Left | TurnedAway | Ended | Panicked) {
+            if let Some(request) = self.open_requests.pop_front() {
+                self.last_event = Some(event);
+                return Ok(
+                    Event { request, ..Event::new(EventKind::Unknown) }.saying("the session ended first")
+                );
+            }
+            self.has_ended = true;
+        }
         Ok(event)
     }
 
@@ -123,5 +157,44 @@ impl Handle {
 impl Drop for Handle {
     fn drop(&mut self) {
         self.freed.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_client::transport::Trust;
+    use quayside_world::Intent;
+
+    use super::*;
+
+    /// The test takes the worker's place.
+    fn joined() -> (Handle, tokio::sync::mpsc::Receiver<Command>, mpsc::Sender<Event>) {
+        let admission = Admission { gates: Vec::new(), trust: Trust::Authorities, ticket: String::new() };
+        let mut handle = Handle::connect(admission, false);
+        let ((commands, commanded), (teller, events)) = (channel(MOST_WAITING), mpsc::channel());
+        (handle.commands, handle.events) = (commands, events);
+        handle.shared.has_joined.store(true, Ordering::Release);
+        (handle, commanded, teller)
+    }
+
+    #[test]
+    fn no_request_is_taken_after_a_leave() {
+        let (mut handle, _commanded, _) = joined();
+        assert_eq!(handle.command(Command::Leave), Status::Ok);
+        assert_eq!(handle.request(Command::Act(1, Intent::default())), Status::Ended);
+    }
+
+    #[test]
+    fn each_request_gets_one_event_before_the_last_though_the_worker_never_came_to_it() {
+        let (mut handle, _commanded, teller) = joined();
+        for request in [7, 8, 8] {
+            assert_eq!(handle.request(Command::Act(request, Intent::default())), Status::Ok);
+        }
+        teller.send(Event { request: 8, ..Event::new(EventKind::Accepted) }).unwrap();
+        teller.send(Event::new(EventKind::Panicked)).unwrap();
+        let events =
+            Vec::from_iter(std::iter::from_fn(|| handle.poll().ok()).map(|it| (it.kind, it.request)));
+        use EventKind::{Accepted, Panicked, Unknown};
+        assert_eq!(events, [(Accepted, 8), (Unknown, 7), (Unknown, 8), (Panicked, 0)]);
     }
 }

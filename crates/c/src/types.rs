@@ -18,7 +18,7 @@ pub enum Status {
     Busy,
     /// A null pointer, text that is not UTF-8, or a number out of range.
     BadArgument,
-    /// The session is over. Its last event says why.
+    /// The session is over, or the player is leaving. Its last event says why.
     Ended,
     /// The library met a bug of its own. Free the client; a new one can be made.
     Panicked,

@@ -32,6 +32,15 @@ pub enum Command {
     Panic,
 }
 
+impl Command {
+    pub fn request(&self) -> Option<u64> {
+        match *self {
+            Command::Act(request, _) | Command::Cue(request, _) | Command::Who(request, _) => Some(request),
+            Command::Follow(_) | Command::View(_) | Command::Leave | Command::Panic => None,
+        }
+    }
+}
+
 /// When one tick starts, and so when all do.
 #[derive(Clone, Copy)]
 pub struct Clock(Tick, Instant);

@@ -75,6 +75,8 @@ export class Client {
   #rejoinsAt = Infinity;
   /** Cues come with the first packets, so they wait until the program has asked for updates of them. */
   #tellsCues = false;
+  /** The session forgets that when its ticket is refused. */
+  #isLeaving = false;
   #hasReachedGate = false;
   #closedBy: Setback | undefined;
 
@@ -184,7 +186,11 @@ export class Client {
       if (kind === "cue") this.#beginToTellCues();
       const unsubscribe = this.#listen((update) => {
         const found = update as UpdateOf<Kind>;
-        if (update.kind === kind && matches(found)) (forget(), resolve(found));
+        try {
+          if (update.kind === kind && matches(found)) (forget(), resolve(found));
+        } catch (error) {
+          waiter.fail(error as Error);
+        }
       });
       this.#waiters.add(waiter);
     });
@@ -241,8 +247,7 @@ export class Client {
   async who(body: number): Promise<Person | undefined> {
     const known = this.#people.get(whole("A body", body, 32));
     if (known) return known;
-    if (!this.#session.who.ask(body))
-      throw new RangeError("256 look-ups are open. Wait for some.");
+    if (!this.#session.who.ask(body)) throw new RangeError("256 look-ups are open. Wait for some.");
     const person = this.next("person", (it) => it.body === body).then(
       (it) => (it.person || this.#people.delete(body), it.person),
     );
@@ -254,13 +259,15 @@ export class Client {
   /** Has these players shown ten times a second wherever they are, in place of any before. `following` tells their bodies. */
   follow(players: (bigint | number | string)[]): void {
     const numbers = players.map(BigInt);
-    if (numbers.some((it) => it !== BigInt.asUintN(64, it))) throw new RangeError("A player's number has 64 bits.");
+    if (numbers.some((it) => it !== BigInt.asUintN(64, it)))
+      throw new RangeError("A player's number has 64 bits.");
     if (!this.#session.who.follow(numbers)) throw new RangeError("Follow at most eight friends.");
   }
 
   /** Waits for every answer, takes the body out of the venue, and closes. */
   async leave(): Promise<void> {
     if (this.body === undefined) return this.close();
+    this.#isLeaving = true;
     this.#session.leave(micros());
     await this.next("left");
   }
@@ -276,6 +283,7 @@ export class Client {
     const [now, session] = [performance.now(), this.#session];
     session.ticket = this.admission.ticket;
     if (now >= this.#rejoinsAt) (session.join(micros()), (this.#rejoinsAt = Infinity));
+    if (this.#isLeaving) session.leave(micros());
     if (this.#renew && this.#renewal.ask(now, session.ticket, this.venueTime(now)))
       void this.#askForAdmission();
     // One pause is excused, and not the next as well, or slow timers would excuse everything.
@@ -341,6 +349,7 @@ export class Client {
     if (isRefused && this.#renew && this.#renewal.onRefused(performance.now()))
       return this.#stepOut(Infinity);
     this.#publish(event);
+    if (event.kind === "turnedAway" && this.#isLeaving) this.#end(event.reason);
     if (event.kind === "turnedAway")
       (this.#stepOut(performance.now() + event.retryMs), this.#abandonInputs());
     if (event.kind === "left") this.#end("Gone");
@@ -379,8 +388,15 @@ export class Client {
     });
   }
 
+  /** A subscriber that throws is reported, and costs the others nothing. */
   #publish(update: Update): void {
-    [...this.#subscribers].forEach((subscriber) => subscriber(update));
+    for (const subscriber of [...this.#subscribers]) {
+      try {
+        subscriber(update);
+      } catch (error) {
+        (globalThis.reportError ?? console.error)(error);
+      }
+    }
   }
 
   #abandonInputs(): void {

@@ -31,19 +31,23 @@ test("a cue that has ended still replaces one for an earlier tick that is told a
   expect(programme.holding("song", 2_000)).toBeUndefined();
 });
 
-test.each([0, 3_000])("one who subscribes %d ms after joining is told the cue that holds, once", async (waitMs) => {
-  const song = message(160, [
-    ...[0, 1, 1].flatMap((it) => unsigned(8, it)),
-    ...[...unsigned(4, 0), ...unsigned(8, 1), ...unsigned(4, UNTIL_REPLACED), ...unsigned(4, 0)],
-    ...[...unsigned(2, 4), ...new TextEncoder().encode("song"), ...unsigned(2, 0)],
-  ]);
-  // It shares a packet with the pong that lets the player in.
-  const gates = Object.assign(new Gates(20), { after: (kind: number) => (kind === 131 ? song : []) });
-  const told: number[] = [];
-  void Client.join(ADMISSION, gates).then(async (client) => {
-    if (waitMs) await new Promise((done) => setTimeout(done, waitMs));
-    for (const _ of ["lights", "sound"]) client.subscribe((it) => it.kind === "cue" && told.push(it.cue.number));
-  });
-  await pass(10_000);
-  expect(told).toEqual([1, 1]);
-});
+test.each([0, 3_000])(
+  "one who subscribes %d ms after joining is told the cue that holds, once",
+  async (waitMs) => {
+    const song = message(160, [
+      ...[0, 1, 1].flatMap((it) => unsigned(8, it)),
+      ...[...unsigned(4, 0), ...unsigned(8, 1), ...unsigned(4, UNTIL_REPLACED), ...unsigned(4, 0)],
+      ...[...unsigned(2, 4), ...new TextEncoder().encode("song"), ...unsigned(2, 0)],
+    ]);
+    // It shares a packet with the pong that lets the player in.
+    const gates = Object.assign(new Gates(20), { after: (kind: number) => (kind === 131 ? song : []) });
+    const told: number[] = [];
+    void Client.join(ADMISSION, gates).then(async (client) => {
+      if (waitMs) await new Promise((done) => setTimeout(done, waitMs));
+      for (const _ of ["lights", "sound"])
+        client.subscribe((it) => it.kind === "cue" && told.push(it.cue.number));
+    });
+    await pass(10_000);
+    expect(told).toEqual([1, 1]);
+  },
+);

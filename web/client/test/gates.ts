@@ -14,7 +14,13 @@ const TAG = unsigned(4, venueTag(VENUE));
 const TERMS = [...unsigned(8, 1), ...unsigned(8, 0), ...unsigned(8, 0), ...TAG];
 
 /** One message from a gate. */
-export const message = (kind: number, contents: number[]) => [kind, 0, 0, ...unsigned(2, contents.length), ...contents];
+export const message = (kind: number, contents: number[]) => [
+  kind,
+  0,
+  0,
+  ...unsigned(2, contents.length),
+  ...contents,
+];
 
 export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
 
@@ -102,6 +108,7 @@ export class Gates {
       if (kind === 1) this.hellos.add(`${contents.subarray(6, 14)} ${contents[14]}`);
       if (kind === 2)
         reply(131, [...contents, ...micros, ...unsigned(8, (now + this.turnMs) * 1000), ...TERMS]);
+      if (kind === 4) reply(135, BODY);
       if (kind === 6) reply(137, [...TAG, ...unsigned(4, VENUE.length), ...unsigned(4, 0), ...VENUE]);
       if (kind === 8) reply(139, []);
       if (kind === 9) this.hushed.add(gate);

@@ -35,11 +35,51 @@ test("a client that could not be made leaves nothing running", () => {
 
 test("a login service that throws, or gives what is no admission, is asked again", async () => {
   const gates = new Gates(20);
-  const replies = [() => JSON.parse("<html>"), () => ({ error: "busy" }), () => ({ ...ADMISSION, ticket: "new" })];
-  const client = new Client(ADMISSION, { dial: gates.dial, renew: () => replies.shift()!() as Promise<Admission> });
+  const replies = [
+    () => JSON.parse("<html>"),
+    () => ({ error: "busy" }),
+    () => ({ ...ADMISSION, ticket: "new" }),
+  ];
+  const client = new Client(ADMISSION, {
+    dial: gates.dial,
+    renew: () => replies.shift()!() as Promise<Admission>,
+  });
   await pass(4_000);
   gates.refusesTicket = (ticket) => ticket !== "new";
   gates.close(DISPLACED);
   await pass(20_000);
   expect(client.admission.ticket).toBe("new");
+});
+
+test("a leave that meets an expired ticket is still carried out", async () => {
+  const gates = new Gates(20);
+  const client = new Client(ADMISSION, {
+    dial: gates.dial,
+    renew: async () => ({ ...ADMISSION, ticket: "new" }),
+  });
+  await pass(4_000);
+  gates.refusesTicket = (ticket) => ticket !== "new";
+  gates.dead.add("a:1").add("b:1");
+  await pass(2_000);
+  let hasLeft = false;
+  void client.leave().then(() => (hasLeft = true));
+  await pass(1_000);
+  gates.dead.clear();
+  await pass(30_000);
+  expect(hasLeft).toBe(true);
+});
+
+test("a subscriber that throws is reported, and costs no call its answer", async () => {
+  const [client, report] = [
+    await joined(new Gates(20)),
+    vi.spyOn(console, "error").mockImplementation(() => {}),
+  ];
+  client.subscribe((it) => {
+    if (it.kind === "answer") throw new Error("a bug in the game");
+  });
+  const answer = client.act({});
+  await pass(1_000);
+  expect(await answer).toMatchObject({ answer: "Accepted" });
+  expect(report).toHaveBeenCalledOnce();
+  report.mockRestore();
 });

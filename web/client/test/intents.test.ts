@@ -21,7 +21,10 @@ const wish = (client: Client, it: Wish) => void client.act(it).catch(() => {});
 
 test("a stop that is made while the ticket is being renewed is not lost", async () => {
   const gates = new Gates(20);
-  const renew = async () => (await new Promise((done) => setTimeout(done, 2_000)), { ...ADMISSION, ticket: "new" });
+  const renew = async () => (
+    await new Promise((done) => setTimeout(done, 2_000)),
+    { ...ADMISSION, ticket: "new" }
+  );
   const client = new Client(ADMISSION, { dial: gates.dial, renew });
   await pass(4_000);
   const held = watchPace(client);

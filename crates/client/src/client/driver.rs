@@ -34,6 +34,8 @@ pub struct Shared {
     pub findings: Vec<((Tick, BodyId), oneshot::Sender<Finding>)>,
     pub verdicts: BTreeMap<u64, oneshot::Sender<CueVerdict>>,
     pub people: Vec<(BodyId, oneshot::Sender<Option<Person>>)>,
+    /// The session forgets that when its ticket is refused.
+    pub is_leaving: bool,
     pub ending: Option<Error>,
     pub login: Option<Login>,
 }
@@ -97,6 +99,9 @@ impl Driver {
         let session = &mut shared.session;
         if let Some(login) = &shared.login {
             self.renew(login, session, now)?;
+        }
+        if shared.is_leaving {
+            session.leave(now);
         }
         while now >= self.dialler.rests_until()
             && let Some(connection_action) = session.connection_action(now)

@@ -124,6 +124,7 @@ impl Client {
             findings,
             verdicts,
             people,
+            is_leaving: false,
             ending: None,
             login,
         }));
@@ -250,7 +251,7 @@ impl Client {
 
     /// Takes the body out of the venue, once every input has its answer.
     pub async fn leave(mut self) -> Result<(), Error> {
-        self.change(|shared| shared.session.leave(shared.origin.elapsed()));
+        self.change(|shared| shared.is_leaving = true);
         loop {
             match self.next().await {
                 Ok(_) => {}

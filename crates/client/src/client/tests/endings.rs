@@ -1,10 +1,15 @@
 //! However a session ends, the program goes on, and every call is told why.
 
-use quayside_wire::{Close, Down, Reason, Up};
-use quayside_world::Intent;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Wake};
+
+use quayside_wire::{Answer, Close, Down, Reason, Stamped, Up};
+use quayside_world::{BodyId, Intent, Tick};
 
 use super::gate::{pong, serve, welcome};
-use crate::{Client, Error};
+use crate::{Admission, Client, Error};
 
 #[test]
 fn a_welcome_and_a_close_in_one_packet_end_only_the_session() {
@@ -26,20 +31,69 @@ fn a_welcome_and_a_close_in_one_packet_end_only_the_session() {
     assert!(matches!(joined, Some(Error::Ended { reason: Reason::Replaced, .. })), "{joined:?}");
 }
 
+/// The network thread runs it, as it hands over an answer.
+struct Bug;
+
+impl Wake for Bug {
+    fn wake(self: Arc<Self>) {
+        panic!("a bug");
+    }
+}
+
 #[test]
 fn a_panic_of_the_network_thread_ends_only_the_session_and_is_no_leave() {
+    static IS_AWAITED: AtomicBool = AtomicBool::new(false);
     let outcomes = serve(
         async |gates, trust| {
             let client = Client::join(&gates, &trust, "ticket").await.unwrap();
-            let answer = client.act(Intent::default());
-            client.change(|shared| shared.session.break_down());
-            (answer.await.err(), client.leave().await.err())
+            let (finding, answer) = (client.exact(Tick(1), BodyId(1)), pin!(client.act(Intent::default())));
+            assert!(answer.poll(&mut Context::from_waker(&Arc::new(Bug).into())).is_pending());
+            IS_AWAITED.store(true, Ordering::SeqCst);
+            (finding.await.err(), client.leave().await.err())
         },
         |message| match message {
             Up::Hello { attempt, .. } => vec![welcome(attempt)],
             Up::Ping { echo } => vec![pong(echo)],
+            Up::Inputs { body, inputs } if IS_AWAITED.load(Ordering::SeqCst) => vec![accept(body, &inputs)],
             _ => Vec::new(),
         },
     );
     assert_eq!(outcomes, (Some(Error::Panicked), Some(Error::Panicked)));
+}
+
+fn accept(body: BodyId, inputs: &[Stamped]) -> Down<'static> {
+    Down::Answers(body, inputs.iter().map(|it| (it.number, Answer::Accepted(it.tick))).collect())
+}
+
+#[test]
+fn a_leave_that_meets_an_expired_ticket_is_still_carried_out() {
+    let (mut has_expired, mut is_renewed, mut seated) = (false, false, 0);
+    let left = serve(
+        async |gates, trust| {
+            let client = Client::join(&gates, &trust, "old").await?;
+            let admission = Admission { gates, trust, ticket: "new".into() };
+            client.renew_with(move || Some(admission.clone()))?;
+            // Its answer keeps the leave from being sent until the player is back.
+            drop(client.act(Intent::default()));
+            client.leave().await
+        },
+        |message| match message {
+            Up::Hello { attempt, ticket: "old", .. } if has_expired => {
+                vec![Down::Close(Close { attempt, reason: Reason::BadTicket, why: "" })]
+            }
+            Up::Hello { attempt, ticket, .. } => {
+                (seated, is_renewed) = (attempt, ticket == "new");
+                vec![welcome(attempt)]
+            }
+            Up::Ping { echo } => vec![pong(echo)],
+            Up::Inputs { body, inputs } if is_renewed => vec![accept(body, &inputs)],
+            Up::Inputs { .. } => {
+                has_expired = true;
+                vec![Down::Close(Close { attempt: seated, reason: Reason::Displaced, why: "" })]
+            }
+            Up::Leave { body } => vec![Down::Left { body }],
+            _ => Vec::new(),
+        },
+    );
+    assert_eq!(left, Ok(()));
 }

@@ -38,7 +38,9 @@ pub fn serve<Play: Future<Output: Send + 'static>>(
             let Event::Message(packet, _) = event else { return };
             for envelope in envelopes(packet).flatten() {
                 let mut packet = Vec::new();
-                reply(Up::decode(envelope).unwrap()).iter().for_each(|it| it.encode(envelope.seat, &mut packet));
+                reply(Up::decode(envelope).unwrap())
+                    .iter()
+                    .for_each(|it| it.encode(envelope.seat, &mut packet));
                 packets.extend((!packet.is_empty()).then_some((id, packet)));
             }
         });

@@ -8,6 +8,7 @@ use quayside_wire::Turnaway;
 
 use super::Error;
 use super::hosts::Hosts;
+use super::names::{Found, Names};
 use crate::ConnectionAction;
 
 /// If WebTransport has not opened by now, a WebSocket races it. Some networks drop UDP without a word.
@@ -23,6 +24,8 @@ const CUTS_BEFORE_WEBSOCKET: u32 = 3;
 const PREFER_WEBSOCKET_FOR: Duration = Duration::from_secs(600);
 /// The least time between two tries, for when they fail at once.
 const REST: Duration = Duration::from_millis(100);
+/// While a name is being looked up.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A gate that refuses a handshake can name no time. This is the one that it names to others, and up to as much
 /// again, so that those who were refused together do not come back together.
 const RETRY_AFTER_MS: usize = 2_000;
@@ -46,7 +49,8 @@ pub struct Dialler {
     hosts: Hosts,
     next_gate: usize,
     /// The gate to dial next, if the present one has named it.
-    named: Option<Route>,
+    named: Option<String>,
+    names: Names,
     /// By role.
     calls: [Option<Call>; 3],
     rests_until: Duration,
@@ -62,7 +66,9 @@ pub struct Dialler {
 
 /// One try at one gate.
 struct Call {
-    route: Route,
+    /// None while the name in `awaits` is looked up.
+    route: Option<Route>,
+    awaits: Option<String>,
     /// Where its packets go.
     line: Option<ConnectionId>,
     /// A connection over the other transport that is racing that, and before then when one will.
@@ -75,15 +81,25 @@ struct Call {
     heard: Duration,
 }
 
+impl Call {
+    fn new(now: Duration) -> Call {
+        let (route, awaits, line, rival, falls_back_at, is_open) = Default::default();
+        let fallback = Transport::WebSocket;
+        Call { route, awaits, line, rival, fallback, falls_back_at, is_open, since: now, heard: now }
+    }
+}
+
 impl Dialler {
     /// Starts with the gate that `seed` picks, so that players who share a list spread over it.
-    pub fn new(hub: Hub, gates: Vec<Route>, hosts: Hosts, seed: usize) -> Dialler {
+    pub fn new(hub: Hub, gates: Vec<Route>, hosts: Hosts, mut names: Names, seed: usize) -> Dialler {
+        gates.iter().for_each(|gate| names.learn(gate.to_string(), gate.clone()));
         Dialler {
             hub,
             next_gate: seed % gates.len(),
             gates,
             hosts,
             named: None,
+            names,
             calls: Default::default(),
             rests_until: Duration::ZERO,
             last_failure: "nothing came back".into(),
@@ -96,6 +112,7 @@ impl Dialler {
     }
 
     pub fn renew(&mut self, gates: Vec<Route>, hosts: Hosts, trust: &Trust) -> io::Result<()> {
+        gates.iter().for_each(|gate| self.names.learn(gate.to_string(), gate.clone()));
         (self.gates, self.hosts) = (gates, hosts);
         self.hub.trust(trust)
     }
@@ -113,8 +130,9 @@ impl Dialler {
         self.rests_until
     }
 
-    pub fn next_wake(&self) -> Duration {
-        self.calls.iter().flatten().filter_map(|call| call.falls_back_at).min().unwrap_or(Duration::MAX)
+    pub fn next_wake(&self, now: Duration) -> Duration {
+        let due = |call: &Call| call.awaits.as_ref().map(|_| now + LOOK_EVERY).or(call.falls_back_at);
+        self.calls.iter().flatten().filter_map(due).min().unwrap_or(Duration::MAX)
     }
 
     pub fn run(&mut self, now: Duration, connection_action: ConnectionAction) {
@@ -135,13 +153,13 @@ impl Dialler {
         }
     }
 
-    /// Returns whether this address, which a gate has named, may be dialled and has been found.
+    /// Returns whether this address, which a gate has named, may be dialled.
     pub fn name_next(&mut self, address: &str) -> bool {
         let is_allowed = self.hosts.allow(address);
         // It may be a new gate, which the login service knows by now.
         self.has_missed_a_gate |= !is_allowed;
-        self.named = is_allowed.then(|| Route::resolve(address).ok()).flatten();
-        self.named.is_some()
+        self.named = is_allowed.then(|| address.into());
+        is_allowed
     }
 
     pub fn send(&mut self, role: ConnectionRole, packet: &[u8]) {
@@ -159,13 +177,27 @@ impl Dialler {
         ConnectionRole::ALL.into_iter().find(|&role| self.calls[role as usize].as_ref().is_some_and(has))
     }
 
-    pub fn wake(&mut self, now: Duration) {
-        for call in self.calls.iter_mut().flatten() {
-            if call.falls_back_at.take_if(|at| now >= *at).is_some() {
-                let dialled = self.hub.dial(&call.route, call.fallback);
+    /// Returns the roles whose gate's name has not been found, which leaves no way to it.
+    pub fn wake(&mut self, now: Duration) -> Vec<ConnectionRole> {
+        let mut lost = Vec::new();
+        for role in ConnectionRole::ALL {
+            let Some(call) = &mut self.calls[role as usize] else { continue };
+            if let Some(route) = &call.route
+                && call.falls_back_at.take_if(|at| now >= *at).is_some()
+            {
+                let dialled = self.hub.dial(route, call.fallback);
                 call.rival = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
             }
+            match call.awaits.as_ref().map(|address| self.names.find(address)) {
+                Some(Found::At(route)) => self.dial(now, role, route),
+                Some(Found::Nowhere) => {
+                    self.hang_up(role);
+                    lost.push(role);
+                }
+                Some(Found::NotYet) | None => {}
+            }
         }
+        lost
     }
 
     /// Returns whether the fallback has won the race.
@@ -219,7 +251,17 @@ impl Dialler {
     }
 
     fn call(&mut self, now: Duration, role: ConnectionRole) {
-        let route = self.named.take().unwrap_or_else(|| self.pick());
+        self.rests_until = now + REST;
+        let Some(address) = self.named.take() else {
+            let route = self.pick();
+            return self.dial(now, role, route);
+        };
+        self.names.ask(&address);
+        self.hang_up(role);
+        self.calls[role as usize] = Some(Call { awaits: Some(address), ..Call::new(now) });
+    }
+
+    fn dial(&mut self, now: Duration, role: ConnectionRole, route: Route) {
         self.hang_up(role);
         let (first, fallback, head_start) = match now < self.prefers_websocket_until {
             true => (Transport::WebSocket, Transport::WebTransport, FALL_BACK_FROM_WEBSOCKET_AFTER),
@@ -227,16 +269,14 @@ impl Dialler {
         };
         let dialled = self.hub.dial(&route, first);
         let line = dialled.inspect_err(|error| self.last_failure = error.to_string()).ok();
-        let (falls_back_at, since, heard) = (Some(now + head_start), now, now);
-        self.calls[role as usize] =
-            Some(Call { route, line, rival: None, fallback, falls_back_at, is_open: false, since, heard });
-        self.rests_until = now + REST;
+        let (route, falls_back_at) = (Some(route), Some(now + head_start));
+        self.calls[role as usize] = Some(Call { route, line, fallback, falls_back_at, ..Call::new(now) });
     }
 
     /// The next of the list that is not in use. If all are, one address may still be many gates'.
     fn pick(&mut self) -> Route {
-        let is_used =
-            |gate: &Route| self.calls.iter().flatten().any(|call| call.route.address == gate.address);
+        let used = || self.calls.iter().flatten().filter_map(|call| call.route.as_ref());
+        let is_used = |gate: &Route| used().any(|route| route.address == gate.address);
         let mut turns = (1..=self.gates.len()).map(|turn| (self.next_gate + turn) % self.gates.len());
         let next = (self.next_gate + 1) % self.gates.len();
         self.next_gate = turns.find(|&gate| !is_used(&self.gates[gate])).unwrap_or(next);
@@ -248,5 +288,41 @@ impl Drop for Dialler {
     fn drop(&mut self) {
         ConnectionRole::ALL.into_iter().for_each(|role| self.hang_up(role));
         self.hub.flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::sync::Mutex;
+
+    use super::*;
+
+    /// The name server answers only once the test has let go of this.
+    static SLOW: Mutex<()> = Mutex::new(());
+
+    fn look_up(address: &str) -> io::Result<Route> {
+        let _slow = SLOW.lock();
+        Route::resolve(&address.replace("partner", "127.0.0.1").replace("nowhere:", ""))
+    }
+
+    #[test]
+    fn a_partner_whose_name_is_slow_to_look_up_holds_nothing_up_and_is_dialled_once_it_is_found() {
+        let partner = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (hub, gates) = (Hub::dialling(&Trust::Pinned(Vec::new())).unwrap(), vec![partner.into()]);
+        let mut dialler = Dialler::new(hub, gates, Hosts::Any, Names::new(look_up), 0);
+        for (host, route) in [("partner", Some(partner.into())), ("nowhere", None)] {
+            let slow = SLOW.lock();
+            assert!(dialler.name_next(&format!("{host}:{}", partner.port())));
+            dialler.run(Duration::ZERO, ConnectionAction::DialStandby);
+            let mut lost = dialler.wake(Duration::ZERO);
+            drop(slow);
+            while dialler.calls[1].as_ref().is_some_and(|call| call.awaits.is_some()) {
+                std::thread::sleep(dialler.next_wake(Duration::ZERO));
+                lost = dialler.wake(Duration::ZERO);
+            }
+            assert_eq!(lost.is_empty(), route.is_some());
+            assert_eq!(dialler.calls[1].as_ref().and_then(|call| call.route.clone()), route);
+        }
     }
 }

@@ -127,13 +127,13 @@ impl Driver {
             shared.made_again.drain(..shared.made_again.len().saturating_sub(MOST_MADE_AGAIN - 1));
             shared.made_again.push_back(answer);
         }
-        self.dialler.wake(now);
+        self.dialler.wake(now).into_iter().for_each(|role| on_lost(session, role));
         self.transmit(session, now);
         self.see_in(session, now)?;
 
         // What is still due is a connection action, which waits for the dialler.
         let due = Some(session.next_wake()).filter(|&due| due > now).unwrap_or(self.dialler.rests_until());
-        Ok(due.min(self.dialler.next_wake()).saturating_sub(now).min(LONGEST_SLEEP))
+        Ok(due.min(self.dialler.next_wake(now)).saturating_sub(now).min(LONGEST_SLEEP))
     }
 
     fn renew(&mut self, login: &Login, session: &mut Session, now: Duration) -> Result<(), Error> {
@@ -195,11 +195,11 @@ impl Driver {
                     shared.session.opened(now);
                 }
             },
-            Heard::Closed(ending) => match (self.dialler.on_closed(role, id, ending), role) {
-                (true, ConnectionRole::Present) => shared.session.disconnected(),
-                (true, ConnectionRole::Standby) => shared.session.standby_disconnected(),
-                _ => {}
-            },
+            Heard::Closed(ending) => {
+                if self.dialler.on_closed(role, id, ending) {
+                    on_lost(&mut shared.session, role);
+                }
+            }
             Heard::Packet(packet, arrived) => {
                 let now = arrived.saturating_duration_since(shared.origin);
                 let mut events = Vec::new();
@@ -262,6 +262,14 @@ impl Driver {
 
     fn publish(&self, update: Update) {
         self.updates.post(update);
+    }
+}
+
+fn on_lost(session: &mut Session, role: ConnectionRole) {
+    match role {
+        ConnectionRole::Present => session.disconnected(),
+        ConnectionRole::Standby => session.standby_disconnected(),
+        ConnectionRole::Old => {}
     }
 }
 

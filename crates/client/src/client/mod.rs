@@ -4,6 +4,7 @@ mod dialler;
 mod driver;
 mod hosts;
 mod mailbox;
+mod names;
 mod renewal;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use self::dialler::Dialler;
 use self::driver::{Driver, Login, Shared, lock};
 use self::hosts::{Hosts, is_pattern};
 use self::mailbox::Mailbox;
+use self::names::Names;
 pub use self::renewal::Admission;
 use self::renewal::Renewal;
 use crate::{CannotAct, CrowdWish, Figure, Session};
@@ -106,7 +108,11 @@ impl Client {
     /// Joins through any of `gates`, each `host:port`, and returns once the player can act. With
     /// [`Trust::Authorities`] the ticket is shown to no other host, but an entry `*.domain` allows all under that domain.
     pub async fn join(gates: &[impl AsRef<str>], trust: &Trust, ticket: &str) -> Result<Client, Error> {
-        let routes = resolve(gates);
+        // A name server may take seconds, and the caller's executor has other work.
+        let (names, (found, routes)) =
+            (Vec::from_iter(gates.iter().map(|gate| gate.as_ref().to_owned())), oneshot::channel());
+        thread::Builder::new().name("quayside-names".into()).spawn(move || found.send(resolve(&names)))?;
+        let routes = routes.await.unwrap_or_default();
         if routes.is_empty() {
             return Err(Error::Unreachable("none is a known host:port".into()));
         }
@@ -131,8 +137,10 @@ impl Client {
 
         let (updates, seed) = (Arc::<Mailbox>::default(), RandomState::new().hash_one(()));
         let (entered, has_entered) = oneshot::channel();
-        let (dialler, renewal) =
-            (Dialler::new(hub, routes, Hosts::new(gates, trust), seed as usize), Renewal::new(seed));
+        let (dialler, renewal) = (
+            Dialler::new(hub, routes, Hosts::new(gates, trust), Names::new(Route::resolve), seed as usize),
+            Renewal::new(seed),
+        );
         let driver = Driver { dialler, renewal, updates: updates.clone(), entered: Some(entered) };
         let client = Client { shared: shared.clone(), waker, updates };
         thread::Builder::new().name("quayside-client".into()).spawn(move || driver.run(shared))?;

@@ -8,7 +8,7 @@ import { Programme, UNTIL_REPLACED } from "./programme.js";
 import { type Event, Session } from "./session/session.js";
 import { MS } from "./session/units.js";
 import { type ConnectionRole, Switchboard } from "./switchboard.js";
-import { Malformed } from "./wire/bytes.js";
+import { attempt } from "./wire/bytes.js";
 import { type Answer, decode, type Finding } from "./wire/down.js";
 import { intentOf, type Wish } from "./wire/intent.js";
 import type { Cue, CueDraft, Person } from "./wire/show.js";
@@ -327,6 +327,7 @@ export class Client {
   }
 
   #receive(from: ConnectionRole, packet: Uint8Array): void {
+    // A packet that cannot be read counts as lost. A gate that sends only such is left for being silent.
     const [session, messages] = [this.#session, attempt(() => decode(packet)) ?? []];
     const events = session[from === "standby" ? "receiveFromStandby" : "receive"](micros(), messages);
     events.forEach((it) => this.#handle(it));
@@ -420,13 +421,4 @@ function micros(): number {
 function whole(what: string, value: number, bits: number): number {
   if (Number.isInteger(value) && value >= 0 && value < 2 ** bits) return value;
   throw new RangeError(`${what} cannot be ${value}.`);
-}
-
-/** A packet that cannot be read counts as lost. A gate that sends only such is left for being silent. */
-function attempt<Value>(read: () => Value): Value | undefined {
-  try {
-    return read();
-  } catch (error) {
-    if (!(error instanceof Malformed)) throw error;
-  }
 }

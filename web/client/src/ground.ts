@@ -3,10 +3,14 @@ import type { Rect, Venue, Zone } from "./wire/venue.js";
 
 /** A body steps up onto anything this low, in metres. */
 export const STEP = 0.28;
+/** Squares are this wide, or as much wider as lists no more solids than this over all of them, whatever a gate has sent. */
 const SQUARE = 2;
+const MOST_LISTED = 1 << 21;
 /** Further than any body's radius. */
 const MARGIN = 0.3;
 const SEAM = 0.002;
+/** No venue reaches further, in metres. */
+const FURTHEST = 2 ** 15;
 
 type Solid = Slab & { admits?: Zone["admits"] };
 type Role = Zone["admits"][number];
@@ -18,15 +22,22 @@ export class Ground {
   readonly #squares = new Map<number, Solid[]>();
 
   constructor({ size, blocks, zones, terrain }: Venue) {
-    [this.#size, this.#side] = [size, Math.max(SQUARE, Math.sqrt(size[0] * size[1]) / 256)];
     const level = { slope: [0, 0] as Point, height: 0 };
-    terrain.slabs.forEach((slab) => this.#add(slab));
-    blocks.forEach(({ rect, height }) =>
-      this.#add({ ...level, footing: "perch", height, corners: cornersOf(rect) }),
-    );
+    const solids: Solid[] = [...terrain.slabs];
+    for (const { rect, height } of blocks)
+      solids.push({ ...level, footing: "perch", height, corners: cornersOf(rect) });
     for (const { rect, outline, admits } of zones.filter((zone) => zone.admits.length < 3)) {
-      this.#add({ ...level, footing: "wall", corners: outline.length ? outline : cornersOf(rect), admits });
+      solids.push({ ...level, footing: "wall", corners: outline.length ? outline : cornersOf(rect), admits });
     }
+    const listed = (side: number) =>
+      solids.reduce((sum, solid) => {
+        const [[west, east], [south, north]] = [span(solid, 0, side), span(solid, 1, side)];
+        return sum + (east - west + 1) * (north - south + 1);
+      }, 0);
+    let side = Math.max(SQUARE, Math.sqrt(Math.abs(size[0] * size[1])) / 256);
+    while (listed(side) > MOST_LISTED + 4 * solids.length) side *= 2;
+    [this.#size, this.#side] = [size, side];
+    solids.forEach((solid) => this.#add(solid));
   }
 
   /** The height at which one stands at a place, if anyone can. With a role, if someone of that role can. */
@@ -63,13 +74,7 @@ export class Ground {
   }
 
   #add(solid: Solid): void {
-    const span = (axis: 0 | 1) => {
-      const along = solid.corners.map((corner) => corner[axis]);
-      return [Math.min(...along) - MARGIN, Math.max(...along) + MARGIN].map((at) =>
-        Math.floor(at / this.#side),
-      );
-    };
-    const [[west, east], [south, north]] = [span(0), span(1)] as [Point, Point];
+    const [[west, east], [south, north]] = [span(solid, 0, this.#side), span(solid, 1, this.#side)];
     for (let row = south; row <= north; row++) {
       for (let column = west; column <= east; column++) {
         const key = row * 65_536 + column;
@@ -82,6 +87,14 @@ export class Ground {
     const solids = this.#squares.get(Math.floor(y / this.#side) * 65_536 + Math.floor(x / this.#side)) ?? [];
     return solids.filter(({ admits }) => !admits || (role && !admits.includes(role)));
   }
+}
+
+/** The first and last square that a solid is near, along one axis. */
+function span({ corners }: Solid, axis: 0 | 1, side: number): Point {
+  let [least, most] = [Infinity, -Infinity];
+  for (const corner of corners) [least, most] = [Math.min(least, corner[axis]), Math.max(most, corner[axis])];
+  const square = (at: number) => Math.floor(Math.max(-FURTHEST, Math.min(FURTHEST, at)) / side);
+  return [square(least - MARGIN), square(most + MARGIN)];
 }
 
 function cornersOf([x0, y0, x1, y1]: Rect): Point[] {

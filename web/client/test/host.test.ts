@@ -1,7 +1,9 @@
 // The client never takes its host down. Whatever is thrown from its timer, or from a packet's handler, fails `pass`.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { type Admission, Client } from "../src/index.js";
-import { ADMISSION, DISPLACED, Gates, joined, pass } from "./gates.js";
+import { type Admission, Client, dial, Ground, type Slab } from "../src/index.js";
+import { unsigned } from "../src/wire/bytes.js";
+import { venueTag } from "../src/wire/venue.js";
+import { ADMISSION, DISPLACED, Gates, joined, message, pass } from "./gates.js";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -82,4 +84,44 @@ test("a subscriber that throws is reported, and costs no call its answer", async
   expect(await answer).toMatchObject({ answer: "Accepted" });
   expect(report).toHaveBeenCalledOnce();
   report.mockRestore();
+});
+
+test("a venue that cannot be read is not believed, and throws nothing", async () => {
+  const venue = Uint8Array.of(1, 2, 3);
+  const part = message(137, [
+    ...unsigned(4, venueTag(venue)),
+    ...unsigned(4, venue.length),
+    ...unsigned(4, 0),
+    ...venue,
+  ]);
+  const client = await joined(
+    Object.assign(new Gates(20), { after: (kind: number) => (kind === 129 ? part : []) }),
+  );
+  expect(client.body).toBe(7);
+});
+
+test("a partner whose port is out of range is one that cannot be reached", async () => {
+  const gates = Object.assign(new Gates(20), { partner: "a:99999" });
+  const client = new Client(ADMISSION, {
+    dial: (route, listener) => (route.gate === "a:99999" ? dial : gates.dial)(route, listener),
+  });
+  await pass(4_000);
+  expect(client.body).toBe(7);
+});
+
+test("slabs that are far larger than their venue fill no memory", () => {
+  const corners: Slab["corners"] = [
+    [0, 0],
+    [30_000, 0],
+    [30_000, 30_000],
+    [0, 30_000],
+  ];
+  const slabs = Array<Slab>(500).fill({ footing: "floor", height: 1, slope: [0, 0], corners });
+  const ground = new Ground({
+    size: [10, 10],
+    blocks: [],
+    zones: [],
+    terrain: { tag: 0, scenery: undefined, slabs },
+  });
+  expect(ground.floorAt(5, 5)).toBe(1);
 });

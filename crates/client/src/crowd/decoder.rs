@@ -7,6 +7,8 @@ use quayside_world::Tick;
 
 /// No gate sends any of a piece that is older.
 const KEPT_TICKS: u64 = 255;
+/// Of all unfinished pieces: many times what a sound gate leaves.
+const MOST_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Decoded<'a> {
@@ -59,6 +61,9 @@ impl CrowdDecoder {
             self.advance(index, &mut tell);
         }
         self.partials.retain(|&(_, tick, _), _| tick.0.abs_diff(packet.newest.0) <= KEPT_TICKS);
+        if self.partials.values().map(|partial| partial.bytes.len()).sum::<usize>() > MOST_BYTES {
+            self.partials.clear();
+        }
     }
 
     pub fn holdings(&self) -> Holdings {

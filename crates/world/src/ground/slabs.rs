@@ -7,6 +7,8 @@ use crate::{Bounds, Place, Slab};
 
 /// Squares are a metre wide, or as much wider as leaves no more than this.
 const MOST_SQUARES: usize = 1 << 17;
+/// And as much wider again as lists no more slabs than this, over all squares. A client indexes whatever a gate sends.
+const MOST_LISTED: usize = 1 << 22;
 const METRE_SHIFT: u32 = 16;
 
 #[derive(Debug, Default)]
@@ -27,7 +29,15 @@ impl SlabIndex {
             return SlabIndex::default();
         };
         let shape = |shift: u32| [all.max.x, all.max.y].map(|most| (most >> shift) as usize + 1);
-        let fits = |&shift: &u32| shape(shift).iter().product::<usize>() <= MOST_SQUARES;
+        let covered = |solid: &Solid, shift: u32| {
+            let Bounds { min, max } = solid.bounds.grown(MARGIN);
+            let across = |from: i32, to: i32| ((to >> shift) - (from.max(0) >> shift)) as usize + 1;
+            across(min.x, max.x) * across(min.y, max.y)
+        };
+        let fits = |&shift: &u32| {
+            shape(shift).iter().product::<usize>() <= MOST_SQUARES
+                && solids.iter().map(|solid| covered(solid, shift)).sum::<usize>() <= MOST_LISTED
+        };
         let shift = (METRE_SHIFT..31).find(fits).expect("four squares span all");
         let ([columns, rows], half) = (shape(shift), 1 << (shift - 1));
         let mut lists = vec![Vec::new(); columns * rows];
@@ -69,5 +79,21 @@ impl SlabIndex {
 
     pub(super) fn all(&self) -> &[Solid] {
         &self.solids
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Footing;
+
+    #[test]
+    fn many_wide_slabs_make_a_small_index_that_still_finds_them_all() {
+        let corners = [[0.0, 0.0], [360.0, 0.0], [360.0, 360.0], [0.0, 360.0]];
+        let corners = corners.map(|[x, y]| Place::from_metres(x, y)).to_vec();
+        let index =
+            SlabIndex::new(&vec![Slab { corners, height: 0, slope: [0; 2], footing: Footing::Floor }; 500]);
+        assert!(index.listed.len() <= MOST_LISTED, "{} for 10 kB of terrain", index.listed.len());
+        assert_eq!(index.near(Place::from_metres(360.9, 7.0)).count(), 500);
     }
 }

@@ -4,6 +4,8 @@ import { decodeFine, decodeSlice, type Slice, SLICES } from "./slice.js";
 
 /** No gate sends any of a piece that is older. */
 const KEPT_TICKS = 255;
+/** Of one slice's unfinished pieces: many times what a sound gate leaves. */
+const MOST_FRAGMENTS = 512;
 const HELD_PERIODS = 4;
 const ORDER = ["Key", "Delta", "Fine"];
 
@@ -16,12 +18,17 @@ class Partial {
     readonly piece: Fragment["piece"],
   ) {}
 
+  get size(): number {
+    return this.#fragments.length;
+  }
+
   add(fragment: Fragment): void {
     this.#fragments = [
       ...this.#fragments.filter(
         (it) => it.offset !== fragment.offset || it.bytes.length > fragment.bytes.length,
       ),
-      fragment,
+      // A copy, so as not to keep its whole packet.
+      { ...fragment, bytes: new Uint8Array(fragment.bytes) },
     ];
   }
 
@@ -79,6 +86,7 @@ export class CrowdDecoder {
       chain.partials = [...new Set([...partials, partial])]
         .sort((one, other) => one.tick - other.tick || ORDER.indexOf(one.piece) - ORDER.indexOf(other.piece))
         .filter((it) => !use(chain, it, news));
+      if (chain.partials.reduce((sum, it) => sum + it.size, 0) > MOST_FRAGMENTS) chain.partials = [];
     }
     return [...news];
   }

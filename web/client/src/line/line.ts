@@ -28,6 +28,22 @@ export interface Line {
 
 export type Dial = (route: Route, listener: Listener) => Line;
 
+/** An address may come from a gate, and be none. Such a connection ends like any other that cannot be made. */
+export function failingQuietly(dial: Dial): Dial {
+  return (route, listener) => {
+    try {
+      return dial(route, listener);
+    } catch {
+      return refused(listener);
+    }
+  };
+}
+
+export function refused(listener: Listener): Line {
+  const refusal = setTimeout(() => listener.closed());
+  return { send() {}, close: () => clearTimeout(refusal) };
+}
+
 /** Beyond this much that is waiting to leave, a packet would only be late. */
 const MOST_BUFFERED_BYTES = 16 << 10;
 

@@ -1,13 +1,17 @@
 import type { TLSSocket } from "node:tls";
 import WebSocket from "ws";
-import { type Dial, sendOrDrop, webSocketUrl } from "./line.js";
+import { type Dial, failingQuietly, sendOrDrop, webSocketUrl } from "./line.js";
+
+/** Far more than a gate sends in one. */
+const MOST_MESSAGE_BYTES = 1 << 20;
 
 /** Node's. A pinned certificate is checked before the socket opens, and so before a ticket is shown. */
-export const dialWebSocket: Dial = (route, listener) => {
+export const dialWebSocket: Dial = failingQuietly((route, listener) => {
   const isPinned = route.certificates.length > 0 && !route.plainWebSocket;
   const socket = new WebSocket(webSocketUrl(route), {
     rejectUnauthorized: !isPinned,
     perMessageDeflate: false,
+    maxPayload: MOST_MESSAGE_BYTES,
   });
   socket.on("upgrade", (response) => {
     if (isPinned && !route.certificates.includes(hashAt(response.socket as TLSSocket))) socket.terminate();
@@ -24,7 +28,7 @@ export const dialWebSocket: Dial = (route, listener) => {
       socket.terminate();
     },
   };
-};
+});
 
 function hashAt(socket: TLSSocket): string {
   return socket.getPeerCertificate().fingerprint256.replaceAll(":", "").toLowerCase();

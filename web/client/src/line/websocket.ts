@@ -1,11 +1,8 @@
-import { type Dial, sendOrDrop, webSocketUrl } from "./line.js";
+import { type Dial, failingQuietly, refused, sendOrDrop, webSocketUrl } from "./line.js";
 
 /** A browser's. It cannot pin a certificate. */
-export const dialWebSocket: Dial = (route, listener) => {
-  if (route.mustPin) {
-    const refusal = setTimeout(() => listener.closed());
-    return { send() {}, close: () => clearTimeout(refusal) };
-  }
+export const dialWebSocket: Dial = failingQuietly((route, listener) => {
+  if (route.mustPin) return refused(listener);
   const socket = new WebSocket(webSocketUrl(route));
   socket.binaryType = "arraybuffer";
   socket.onopen = () => listener.opened("WebSocket");
@@ -18,4 +15,4 @@ export const dialWebSocket: Dial = (route, listener) => {
       socket.close();
     },
   };
-};
+});

@@ -1,3 +1,4 @@
+import { attempt } from "../wire/bytes.js";
 import type { VenuePart } from "../wire/down.js";
 import { readVenue, type Venue, venueTag } from "../wire/venue.js";
 import { NEVER } from "./units.js";
@@ -47,9 +48,9 @@ export class VenueFetch {
     );
     if (held.length <= total) description.set(held, total - held.length);
     this.#parts.clear();
-    if (venueTag(description) !== tag) return;
-    [this.#last, this.due] = [description, NEVER];
-    return readVenue(description);
+    const venue = venueTag(description) === tag ? attempt(() => readVenue(description)) : undefined;
+    if (venue) [this.#last, this.due] = [description, NEVER];
+    return venue;
   }
 
   /** Only the first, until that has told how long the rest is. */

@@ -3,6 +3,15 @@ export class Malformed extends Error {
   override name = "Malformed";
 }
 
+/** Gives nothing if the bytes are malformed. */
+export function attempt<Value>(read: () => Value): Value | undefined {
+  try {
+    return read();
+  } catch (error) {
+    if (!(error instanceof Malformed)) throw error;
+  }
+}
+
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
 /** Reads little-endian numbers, and throws {@link Malformed} where it would run past the end. */

@@ -45,5 +45,6 @@ export function readTerrain(tag: number, bytes: Uint8Array): Terrain {
   });
   const [hash, slabs] = [whole(), from.times(whole(), slab)];
   from.end();
+  if (slabs.some((it) => it.corners.length < 3)) throw new Malformed("a slab has under three corners");
   return { tag, scenery: hash ? `${hash.toString(16).padStart(8, "0")}.glb` : undefined, slabs };
 }

@@ -121,7 +121,7 @@ impl Options {
 
 fn list_blocks(operator: &Operator) -> anyhow::Result<String> {
     let mut table = "block        x0        y0        x1        y1    height".to_owned();
-    for (number, block) in operator.cluster_state()?.venue.blocks.iter().enumerate() {
+    for (number, block) in operator.venue()?.0.blocks.iter().enumerate() {
         let (min, max) = (block.rect.min, block.rect.max);
         let cells = [min.x, min.y, max.x, max.y, block.height].map(|at| format!("{:10.2}", metres(at)));
         table += &format!("\n{number:5}{}", cells.concat());

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use quayside_cluster::Address;
+use quayside_cluster::protocol::calls::venue_version;
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::message::{CheckpointPart, Survey};
 use quayside_wire::Time;
@@ -18,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::api::ApiClient;
-use crate::api::replies::Record;
+use crate::api::replies::{CurrentVenue, Record};
 use crate::monitor::access::viewer_token;
 use crate::monitor::{Monitors, Refused, Status, StatusReport};
 use crate::{Config, Misuse, keys};
@@ -99,13 +100,30 @@ impl Operator {
         self.api.call::<Record>("PUT", "doors", &json!({ "closed": closed }).to_string()).map(drop)
     }
 
-    /// Returns once the log holds it.
+    /// As the log has it now, without its terrain, and its version.
+    pub fn venue(&self) -> anyhow::Result<(Venue, String)> {
+        let CurrentVenue { version, toml } = self.api.call("GET", "venue", "")?;
+        Ok((Venue::from_toml("the venue", &toml)?, version))
+    }
+
+    /// Returns once the log holds it. If somebody else changes the venue meanwhile, a new block is added to theirs. Any
+    /// other change is then refused, as the blocks' numbers may have moved.
     pub fn rebuild(&self, change: &Rebuild) -> anyhow::Result<()> {
-        let venue = change.applied_to(&self.cluster_state()?.venue).map_err(Misuse)?;
-        self.api.call::<Record>("PUT", "venue", &venue.to_toml())?;
-        // The next change starts from a director's cluster state.
+        let began = Instant::now();
+        loop {
+            let (old, version) = self.venue()?;
+            let venue = change.applied_to(&old).map_err(Misuse)?;
+            let outcome =
+                self.api.call::<Record>("PUT", &format!("venue?version={version}"), &venue.to_toml());
+            let Err(error) = outcome else { break };
+            let was_beaten = error.downcast_ref().is_some_and(|it: &Refused| it.status == 412);
+            if !was_beaten || !matches!(change, Rebuild::Add { .. }) || began.elapsed() > SETTLES_WITHIN {
+                return Err(error);
+            }
+        }
+        // The console shows a director's cluster state.
         settle("the log has the change, but no director has heard", || {
-            Ok(self.cluster_state()?.venue.without_terrain() == venue)
+            Ok(venue_version(&self.cluster_state()?.venue).to_string() == self.venue()?.1)
         })
     }
 

@@ -1,14 +1,16 @@
 //! What operators and stewards ask of a running show, and what the log records of it. See `docs/stewards.md`.
 //!
-//! A call reaches the control group's leader through a director. An action or a search for a player is answered once it is
-//! committed, and any other query at once, from the leader's state. The log itself decides who may do what, so dismissing a steward takes effect at once.
+//! A call reaches the control group's leader through a director. It is answered once an entry has been committed that was
+//! proposed after it came, so a leader that has been deposed answers nothing. The log itself decides who may do what, so
+//! dismissing a steward takes effect at once.
 
 use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, PlayerId, TicketKey, Time};
-use quayside_world::{BodyId, Tick, Venue, metres};
+use quayside_world::{BodyId, Tick, Venue, fnv1a, metres};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::cue_sheet::CueSheet;
@@ -35,7 +37,7 @@ pub enum Caller {
     Steward(TokenHash),
 }
 
-/// A director to every control replica, again and again until the leader sends a [`CallReply`].
+/// As it is logged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub id: CallId,
@@ -47,6 +49,46 @@ impl Call {
     pub fn by_operator(id: u64, action: Action) -> Call {
         Call { id: CallId(id), caller: Caller::Operator, request: Request::Act(action) }
     }
+}
+
+/// A director to every control replica, again and again until the leader sends a [`CallReply`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CallAttempt {
+    pub call: Call,
+    pub conditions: Conditions,
+}
+
+/// When an action may be logged. A message can be held up for any time, so the leader checks them as it makes the entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// Only the leader of this term may log it, and only before this time. None for a caller who never gives up.
+    pub deadline: Option<LeaderTime>,
+    /// When the caller made it, by the venue's clock. It must not undo a call that was logged well after that.
+    pub made: Option<Time>,
+    /// For a change to the venue: the [`venue_version`] of the one that was changed.
+    pub venue: Option<u64>,
+}
+
+/// A reading of one leader's clock. A deadline is such a reading plus a span, so no two clocks are ever compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderTime {
+    pub term: u64,
+    pub time: Time,
+}
+
+impl LeaderTime {
+    pub fn after(self, span: Duration) -> LeaderTime {
+        LeaderTime { time: self.time + span, ..self }
+    }
+
+    pub fn is_before(self, deadline: LeaderTime) -> bool {
+        self.term == deadline.term && self.time < deadline.time
+    }
+}
+
+/// Tells one venue's blocks and zones from another's.
+pub fn venue_version(venue: &Venue) -> u64 {
+    fnv1a(&postcard::to_stdvec(&venue.without_terrain()).expect("plain data always encodes")).into()
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,7 +150,33 @@ pub enum Action {
     Find(Search),
 }
 
+/// How the record has a change to the venue, and how it begins that of a set list.
+pub const CHANGE_THE_VENUE: &str = "change the venue";
+pub const RUN_A_SET_LIST: &str = "run a set list";
+
 impl Action {
+    /// Whether this would take back or replace what a call on record has done.
+    pub fn would_undo(&self, recorded: &Action) -> bool {
+        match (self, recorded) {
+            (Action::Ban { player, .. }, Action::Unban { player: theirs })
+            | (Action::Unban { player }, Action::Ban { player: theirs, .. }) => player == theirs,
+            (Action::Move { player, .. }, Action::Move { player: theirs, .. }) => {
+                player == theirs && self != recorded
+            }
+            (
+                Action::Appoint { name, .. } | Action::Dismiss { name },
+                Action::Appoint { name: theirs, .. } | Action::Dismiss { name: theirs },
+            ) => name == theirs && self != recorded,
+            (Action::Doors { .. }, Action::Doors { .. })
+            | (Action::TicketKeys(_), Action::TicketKeys(_))
+            | (Action::Set(_), Action::Set(_)) => self != recorded,
+            (Action::Cue(cue), Action::Cue(theirs)) => cue.topic == theirs.topic && self != recorded,
+            (Action::Venue(_), Action::Note(text)) => text == CHANGE_THE_VENUE,
+            (Action::Set(_), Action::Note(text)) => text.starts_with(RUN_A_SET_LIST),
+            _ => false,
+        }
+    }
+
     pub fn is_open_to_stewards(&self) -> bool {
         self.player().is_some() || matches!(self, Action::Find(_))
     }
@@ -185,9 +253,9 @@ impl fmt::Display for Action {
             Action::Dismiss { name } => write!(f, "dismiss the steward {name}"),
             Action::Doors { closed: true } => write!(f, "close the doors"),
             Action::Doors { closed: false } => write!(f, "open the doors"),
-            Action::Venue(_) => write!(f, "change the venue"),
+            Action::Venue(_) => write!(f, "{CHANGE_THE_VENUE}"),
             Action::Cue(draft) => write!(f, "give a cue on {:?}", draft.topic),
-            Action::Set(SetCommand::Run(list)) => write!(f, "run a set list of {} items", list.items.len()),
+            Action::Set(SetCommand::Run(list)) => write!(f, "{RUN_A_SET_LIST} of {} items", list.items.len()),
             Action::Set(SetCommand::Pause) => write!(f, "pause the set list"),
             Action::Set(SetCommand::Resume) => write!(f, "resume the set list"),
             Action::Set(SetCommand::Skip) => write!(f, "skip to the next item of the set list"),
@@ -213,6 +281,7 @@ pub enum Query {
     Calls,
     Stewards,
     Cues,
+    Venue,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -227,6 +296,8 @@ pub enum Search {
 pub struct CallReply {
     pub id: CallId,
     pub result: Result<Reply, CallError>,
+    /// No later than when this was sent.
+    pub at: LeaderTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -239,6 +310,8 @@ pub enum Reply {
     Stewards(Vec<String>),
     /// With the last tick that is sealed.
     Cues(Tick, Arc<CueSheet>),
+    /// Without its terrain.
+    Venue(Venue),
 }
 
 /// A player who is in the venue.
@@ -304,6 +377,14 @@ pub enum CallError {
     Cue(#[from] CueRefusal),
     #[error(transparent)]
     Set(#[from] BadSetList),
+    #[error("the call came too late, or to another leader")]
+    Expired,
+    #[error(
+        "this call was held up, and would now undo one that has been confirmed meanwhile; see `operate calls`"
+    )]
+    Overtaken,
+    #[error("somebody else has changed the venue meanwhile; look at it again")]
+    VenueChanged,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

@@ -58,6 +58,7 @@ impl ApiClient {
             }
             outcome => Some(outcome),
         };
+        let mut first = None;
         for director in self.monitors.config.layout.directors() {
             let (request, answer) = (request.clone(), answer.clone());
             thread::Builder::new().spawn(move || {
@@ -65,12 +66,19 @@ impl ApiClient {
                 let patience = relay::LONGEST_WAIT + Duration::from_secs(1);
                 answer.send(monitors.exchange(director, &Outgoing { line, headers, body, patience })).ok()
             })?;
-            if let Some(outcome) = answers.recv_timeout(TRY_THE_NEXT_AFTER).ok().and_then(&mut is_final) {
-                return outcome;
+            first = answers.recv_timeout(TRY_THE_NEXT_AFTER).ok().and_then(&mut is_final);
+            if first.is_some() {
+                break;
             }
         }
         drop(answer);
-        let outcome = answers.into_iter().find_map(is_final);
-        outcome.unwrap_or_else(|| Err(failure.context("no director took the call; is the cluster running?")))
+        match first.or_else(|| answers.iter().find_map(is_final)) {
+            // One director's copy has been overtaken, but that which another got later may not have been.
+            Some(Err(error)) if error.downcast_ref().is_some_and(|it: &Refused| it.status == 409) => {
+                answers.iter().find(Result::is_ok).unwrap_or(Err(error))
+            }
+            Some(outcome) => outcome,
+            None => Err(failure.context("no director took the call; is the cluster running?")),
+        }
     }
 }

@@ -8,7 +8,8 @@ info:
     (keys/authority.pem). Any of them will do. A console serves it too. See docs/stewards.md.
 
     An action is answered once the log has committed it, and is recorded with who asked for it, even if they may not.
-    After a 503 or a lost connection it may or may not have happened: send it again, to any director, with the same
+    A call that was held up never undoes one that was confirmed meanwhile, and a read is never older than a confirmed call.
+    After a 503 or a lost connection an action may or may not have happened: send it again, to any director, with the same
     `Idempotency-Key`. For at least 30 seconds that gets the first answer, and has no second effect.
 
     Stewards may make every GET, and the calls that are tagged `stewards`. The rest is the operator's.
@@ -164,11 +165,27 @@ paths:
               properties: { closed: { type: boolean } }
       responses: *acted
   /venue:
-    parameters: [$ref: "#/components/parameters/Key"]
+    get:
+      tags: [stewards]
+      operationId: getVenue
+      summary: The venue's size, blocks and zones
+      responses:
+        "200":
+          description: A venue file without [baked], and the version to give with a change to it
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, toml]
+                properties: { version: { type: string }, toml: { type: string } }
+        default: { $ref: "#/components/responses/Refusal" }
     put:
       tags: [operator]
       operationId: setVenue
       summary: Replace the venue with one of the same size
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - { name: version, in: query, description: "Refuse it, with 412, unless the venue still has this version", schema: { type: string } }
       requestBody:
         required: true
         content: { application/toml: { schema: { type: string, description: A venue file } } }
@@ -293,8 +310,8 @@ components:
     Refusal:
       description: |
         Nothing has changed, unless it is a 503. 400: the request is wrong. 401: the token is unknown. 403: it is not
-        the operator's, or was sent without TLS. 404: no such call, player or steward. 409: a list is full, or a token or
-        key is in use. 413: the body is too large. 503: the log did not answer in 3 s, or stewards are making too many calls.
+        the operator's, or was sent without TLS. 404: no such call, player or steward. 409: a list is full, a token or
+        key is in use, or the call was held up and would undo a later one. 412: the venue has changed. 413: the body is too large. 503: the log did not answer in 3 s, or stewards are making too many calls.
       content: { text/plain: { schema: { type: string, description: A sentence that says what to do } } }
   schemas:
     PlayerNumber: { type: string, pattern: "^[0-9]{1,20}$", description: The `sub` of the player's ticket }

@@ -1,11 +1,20 @@
 //! Carries calls from the threads that serve HTTP to a director's loop, and the log's answers back.
+//!
+//! Every call begins with a question: who is its caller? Nothing of theirs is read before the log has said. The answer also
+//! shows the leader's clock, and an action gets a deadline on that clock which ends before the director gives up. So after
+//! a 503 the action is in the log already, ahead of every later call, or it never will be.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
-use quayside_cluster::protocol::calls::{Call, CallError, CallId, CallReply, Caller, Reply};
+use quayside_cluster::protocol::calls::{
+    self, Call, CallAttempt, CallError, CallId, CallReply, Caller, Conditions, LeaderTime, Query, Reply,
+};
+use quayside_wire::Time;
+
+use crate::http::Request;
 
 /// Fewer than the server answers at once, so that a silent log does not hold up `/healthz`.
 const MOST_WAITING: usize = 40;
@@ -13,47 +22,136 @@ const MOST_WAITING: usize = 40;
 const MOST_STEWARDS_WAITING: usize = 32;
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Enough for an election or two.
-const TRIES: u32 = 30;
-pub(super) const LONGEST_WAIT: Duration = SEND_AGAIN_AFTER.saturating_mul(TRIES);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// A deadline ends this long before the wait does, in case the leader's clock runs slow.
+const MARGIN: Duration = Duration::from_millis(300);
 
-type Waiting = BTreeMap<CallId, SyncSender<Result<Reply, CallError>>>;
+type Waiting = BTreeMap<CallId, SyncSender<CallReply>>;
 
 pub(crate) struct Relay {
-    send: Box<dyn Fn(Call) + Send + Sync>,
+    send: Box<dyn Fn(CallAttempt) + Send + Sync>,
     waiting: Mutex<Waiting>,
+    has_room: Condvar,
+    /// A recent reading of the venue's clock.
+    clock: Mutex<Option<(Instant, Time)>>,
+}
+
+/// There is no answer: the log is silent, too many wait for it, this very call already does, or its caller has gone.
+#[derive(Debug)]
+pub struct Silence;
+
+/// A caller whom the log has just vouched for, until their request has been answered.
+pub struct Visit<'a> {
+    pub name: String,
+    caller: Caller,
+    relay: &'a Relay,
+    request: &'a Request,
+    gives_up: Instant,
+    /// The leader's clock, and a moment by which it had shown that.
+    heard: (Instant, LeaderTime),
 }
 
 impl Relay {
-    pub fn new(send: impl Fn(Call) + Send + Sync + 'static) -> Relay {
-        Relay { send: Box::new(send), waiting: Mutex::default() }
+    pub fn new(send: impl Fn(CallAttempt) + Send + Sync + 'static) -> Relay {
+        Relay {
+            send: Box::new(send),
+            waiting: Mutex::default(),
+            has_room: Condvar::new(),
+            clock: Mutex::default(),
+        }
     }
 
-    /// Blocks until the log answers. None if it does not, or too many are waiting, or this one already is.
-    pub fn call(&self, call: Call) -> Option<Result<Reply, CallError>> {
-        let (answer, answered) = mpsc::sync_channel(1);
-        let mut waiting = self.waiting();
+    pub fn set_clock(&self, now: Option<Time>) {
+        *lock(&self.clock) = now.map(|now| (Instant::now(), now));
+    }
+
+    /// Blocks until the log has said who the caller is.
+    pub fn visit<'a>(
+        &'a self,
+        caller: Caller,
+        request: &'a Request,
+    ) -> Result<Result<Visit<'a>, CallError>, Silence> {
+        let (gives_up, heard) = (Instant::now() + LONGEST_WAIT, (Instant::now(), LeaderTime::default()));
+        let mut visit = Visit { name: String::new(), caller, relay: self, request, gives_up, heard };
+        Ok(match visit.ask(Query::Me)? {
+            Ok(Reply::Me(name)) => Ok(Visit { name, ..visit }),
+            other => Err(other.err().ok_or(Silence)?),
+        })
+    }
+
+    /// Strangers, who are answered in a moment, may have all the places just now.
+    fn wait_for(&self, call: &Call) -> Result<Receiver<CallReply>, Silence> {
         let most = if call.caller == Caller::Operator { MOST_WAITING } else { MOST_STEWARDS_WAITING };
-        if waiting.len() >= most || waiting.contains_key(&call.id) {
-            return None;
+        let is_full = |waiting: &mut Waiting| waiting.len() >= most || waiting.contains_key(&call.id);
+        let waited = self.has_room.wait_timeout_while(lock(&self.waiting), SEND_AGAIN_AFTER, is_full);
+        let (mut waiting, wait) = waited.expect("no holder panics");
+        if wait.timed_out() {
+            return Err(Silence);
         }
+        let (answer, answered) = mpsc::sync_channel(1);
         waiting.insert(call.id, answer);
-        drop(waiting);
-        let result = (0..TRIES).find_map(|_| {
-            (self.send)(call.clone());
-            answered.recv_timeout(SEND_AGAIN_AFTER).ok()
-        });
-        self.waiting().remove(&call.id);
-        result
+        Ok(answered)
     }
 
     pub fn hear(&self, reply: &CallReply) {
-        if let Some(answer) = self.waiting().get(&reply.id) {
+        if let Some(answer) = lock(&self.waiting).get(&reply.id) {
             // Only the first of its copies fits.
-            let _ = answer.try_send(reply.result.clone());
+            let _ = answer.try_send(reply.clone());
         }
     }
+}
 
-    fn waiting(&self) -> MutexGuard<'_, Waiting> {
-        self.waiting.lock().expect("no holder panics")
+impl Visit<'_> {
+    /// Under an id of its own, so that no answer to an earlier question is taken for this one's.
+    pub fn ask(&mut self, query: Query) -> Result<Result<Reply, CallError>, Silence> {
+        self.call(CallId(fastrand::u64(..)), calls::Request::Ask(query), None)
     }
+
+    /// `venue` is as in [`Conditions`].
+    pub fn call(
+        &mut self,
+        id: CallId,
+        request: calls::Request,
+        venue: Option<u64>,
+    ) -> Result<Result<Reply, CallError>, Silence> {
+        let (call, made) = (Call { id, caller: self.caller, request }, Some(self.made()));
+        let answered = self.relay.wait_for(&call)?;
+        let mut result = Err(Silence);
+        while result.is_err() && self.request.is_wanted() && Instant::now() < self.gives_up {
+            let conditions = Conditions { deadline: Some(self.deadline()), made, venue };
+            (self.relay.send)(CallAttempt { call: call.clone(), conditions });
+            if let Ok(reply) = answered.recv_timeout(SEND_AGAIN_AFTER) {
+                let has_new_leader = reply.at.term != self.heard.1.term;
+                self.heard = (Instant::now(), reply.at);
+                match reply.result {
+                    Err(CallError::Expired) if has_new_leader => {}
+                    Err(CallError::Expired) => std::thread::sleep(SEND_AGAIN_AFTER),
+                    answer => result = Ok(answer),
+                }
+            }
+        }
+        lock(&self.relay.waiting).remove(&id);
+        self.relay.has_room.notify_all();
+        result
+    }
+
+    fn deadline(&self) -> LeaderTime {
+        let (heard, leaders) = self.heard;
+        leaders.after(self.gives_up.saturating_duration_since(heard).saturating_sub(MARGIN))
+    }
+
+    /// When the request came, by the venue's clock. The leader read its own after that, and before we heard of it, which
+    /// bounds the error if ours is wrong.
+    fn made(&self) -> Time {
+        let ((heard, leaders), arrived) = (self.heard, self.request.arrived());
+        let at_arrival = |(read, time): (Instant, Time)| {
+            time + arrived.saturating_duration_since(read) - read.saturating_duration_since(arrived)
+        };
+        let ours = lock(&self.relay.clock).map_or(leaders.time, at_arrival);
+        ours.max(at_arrival((heard, leaders.time))).min(leaders.time)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }

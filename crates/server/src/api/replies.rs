@@ -37,6 +37,13 @@ pub struct GivenCue {
     pub tick: u64,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CurrentVenue {
+    pub version: String,
+    /// Without its terrain.
+    pub toml: String,
+}
+
 impl From<&CallRecord> for Record {
     fn from(call: &CallRecord) -> Record {
         Record {
@@ -64,6 +71,10 @@ pub(super) fn write(reply: calls::Reply) -> Reply {
         calls::Reply::Players(found) => Reply::json(&Vec::from_iter(found.into_iter().map(player))),
         calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(Record::from))),
         calls::Reply::Cues(tick, sheet) => Reply::json(&Programme::of(tick, &sheet)),
+        calls::Reply::Venue(venue) => Reply::json(&CurrentVenue {
+            version: calls::venue_version(&venue).to_string(),
+            toml: venue.to_toml(),
+        }),
         calls::Reply::Stewards(names) => Reply::json(&names),
     }
 }
@@ -73,7 +84,8 @@ pub(super) fn refusal(error: CallError) -> Reply {
         CallError::UnknownCaller => 401,
         CallError::NotAllowed => 403,
         CallError::NoSuchSteward | CallError::NotInside => 404,
-        CallError::TokenTaken | CallError::ListFull | CallError::IdTaken => 409,
+        CallError::TokenTaken | CallError::ListFull | CallError::IdTaken | CallError::Overtaken => 409,
+        CallError::VenueChanged => 412,
         _ => 400,
     };
     Reply::text(status, &error.to_string())

@@ -1,8 +1,12 @@
 //! From an HTTP request to what it asks of the log. To add a call, add a row here and a path to `openapi.yaml`.
 
 use std::fmt::Display;
+use std::sync::Mutex;
+use std::thread;
 
-use quayside_cluster::protocol::calls::{self, Action, Query, Search, TokenHash};
+use quayside_cluster::protocol::calls::{
+    self, Action, CHANGE_THE_VENUE, Caller, Query, RUN_A_SET_LIST, Search, TokenHash,
+};
 use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_wire::{Area, PlayerId, TicketKey};
 use quayside_world::{BodyId, Bounds, Venue};
@@ -11,6 +15,9 @@ use serde::de::DeserializeOwned;
 
 use super::cues::{NewCue, read_set_list};
 use crate::http::{Reply, Request};
+
+/// TOML may nest 80 tables, each under a key of 80 parts, and reading that recurses. Only what is used of it takes memory.
+const TOML_STACK_BYTES: usize = 256 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,7 +75,7 @@ impl From<Destination> for Area {
 }
 
 /// `path` follows the API's prefix.
-pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
+pub fn read(path: &str, request: &Request, caller: Caller) -> Result<calls::Request, Reply> {
     let ask = |query| Ok(calls::Request::Ask(query));
     let action = match (request.method.as_str(), &Vec::from_iter(path.split('/'))[..]) {
         ("GET", ["me"]) => return ask(Query::Me),
@@ -79,6 +86,7 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         ("GET", ["cues"]) => return ask(Query::Cues),
         ("GET", ["calls"]) => return ask(Query::Calls),
         ("GET", ["stewards"]) => return ask(Query::Stewards),
+        ("GET", ["venue"]) => return ask(Query::Venue),
 
         ("POST", ["players", id, "remove"]) => {
             Action::Remove { player: player(id)?, reason: json::<Why>(request)?.reason }
@@ -94,25 +102,15 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         }
         ("DELETE", ["stewards", name]) => Action::Dismiss { name: (*name).into() },
         ("PUT", ["doors"]) => Action::Doors { closed: json::<Doors>(request)?.closed },
-        ("PUT", ["venue"]) => {
-            let venue =
-                Venue::from_toml("the venue", &String::from_utf8_lossy(&request.body)).map_err(bad)?;
-            if venue != venue.without_terrain() {
-                return Err(Reply::text(
-                    400,
-                    "a world's terrain cannot change; leave out [baked] to change its blocks and zones",
-                ));
-            }
-            Action::Venue(venue)
-        }
+        ("PUT", ["venue"]) => toml(request, caller, CHANGE_THE_VENUE, read_venue)?,
         ("PUT", ["ticket-keys"]) => {
             let keys = json::<Keys>(request)?.keys.into_iter().map(|pem| TicketKey::from_pem(&pem));
             Action::TicketKeys(keys.collect::<Result<_, _>>().map_err(bad)?)
         }
         ("POST", ["cues"]) => Action::Cue(json::<NewCue>(request)?.draft().map_err(bad)?),
-        ("PUT", ["set-list"]) => Action::Set(SetCommand::Run(
-            read_set_list(&String::from_utf8_lossy(&request.body)).map_err(bad)?.into(),
-        )),
+        ("PUT", ["set-list"]) => toml(request, caller, RUN_A_SET_LIST, |text| {
+            Ok(Action::Set(SetCommand::Run(read_set_list(text)?.into())))
+        })?,
         ("POST", ["set-list", "pause"]) => Action::Set(SetCommand::Pause),
         ("POST", ["set-list", "resume"]) => Action::Set(SetCommand::Resume),
         ("POST", ["set-list", "skip"]) => Action::Set(SetCommand::Skip),
@@ -121,6 +119,44 @@ pub fn read(path: &str, request: &Request) -> Result<calls::Request, Reply> {
         _ => return Err(Reply::text(404, "there is no such call; see /api/v1/openapi.yaml")),
     };
     Ok(calls::Request::Act(action))
+}
+
+/// That of the venue which a new one was made from, if the caller says so.
+pub fn venue_version(path: &str, request: &Request) -> Result<Option<u64>, Reply> {
+    let version = request.parameter("version").filter(|_| path == "venue");
+    version.map(|it| it.parse().map_err(|_| bad("`version` is what GET /venue gave"))).transpose()
+}
+
+/// Only the operator's is read. The log will refuse anyone else, and needs only a `note` for its record.
+fn toml(
+    request: &Request,
+    caller: Caller,
+    note: &str,
+    read: fn(&str) -> Result<Action, String>,
+) -> Result<Action, Reply> {
+    /// The parser keeps every flaw that it finds, which can take 250 times the memory of the text.
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    if caller != Caller::Operator {
+        return Ok(Action::Note(note.into()));
+    }
+    let _turn = ONE_AT_A_TIME.lock();
+    thread::scope(|scope| {
+        let reader = thread::Builder::new().stack_size(TOML_STACK_BYTES);
+        match reader.spawn_scoped(scope, || read(&String::from_utf8_lossy(&request.body))) {
+            Ok(reader) => reader.join().expect("reading does not panic").map_err(bad),
+            Err(_) => Err(Reply::text(503, "this director is short of memory; try another")),
+        }
+    })
+}
+
+fn read_venue(text: &str) -> Result<Action, String> {
+    let venue = Venue::from_toml("the venue", text).map_err(|error| error.to_string())?;
+    if venue != venue.without_terrain() {
+        return Err(
+            "a world's terrain cannot change; leave out [baked] to change its blocks and zones".into()
+        );
+    }
+    Ok(Action::Venue(venue))
 }
 
 fn search(request: &Request) -> Result<Search, Reply> {
@@ -160,7 +196,10 @@ mod tests {
             {
                 let request =
                     Request { method: method.to_uppercase().parse().unwrap(), ..Request::default() };
-                assert!(!read(&path, &request).is_err_and(|it| it.status == 404), "{method} {path}");
+                assert!(
+                    !read(&path, &request, Caller::Operator).is_err_and(|it| it.status == 404),
+                    "{method} {path}"
+                );
                 documented += 1;
             }
         }

@@ -5,6 +5,9 @@
 
 mod server;
 
+use std::sync::Weak;
+use std::time::Instant;
+
 pub use hyper::{HeaderMap, Method};
 pub use rustls::ServerConfig as TlsConfig;
 use serde::Serialize;
@@ -26,9 +29,26 @@ pub struct Request {
     pub body: Vec<u8>,
     /// It came over TLS.
     pub is_secure: bool,
+    /// None for one that has come over no connection.
+    pub line: Option<Line>,
+}
+
+/// The connection on which a request waits for its answer.
+pub struct Line {
+    arrived: Instant,
+    open: Weak<()>,
 }
 
 impl Request {
+    pub fn arrived(&self) -> Instant {
+        self.line.as_ref().map_or_else(Instant::now, |line| line.arrived)
+    }
+
+    /// False once its caller has hung up. They may have gone on to do the opposite, so nothing more is to be done for it.
+    pub fn is_wanted(&self) -> bool {
+        self.line.as_ref().is_none_or(|line| line.open.strong_count() > 0)
+    }
+
     pub fn is_post(&self) -> bool {
         self.method == Method::POST
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::membership::Provenance;
 
 /// Changes whenever a message does.
-const PROTOCOL_VERSION: u32 = 5;
+const PROTOCOL_VERSION: u32 = 6;
 /// Room for a snapshot of a full house's shard, several times over.
 pub const MAX_FRAME: usize = 256 << 20;
 const HEADER: usize = 4;

@@ -46,7 +46,7 @@ pub(crate) enum Call {
     /// Hand the work over, and end.
     Leave,
     /// For a director to send to the log.
-    Relay(calls::Call),
+    Relay(calls::CallAttempt),
 }
 
 /// The way from the monitor's threads to the part's loop.
@@ -159,6 +159,7 @@ impl Monitor {
 
     /// The part's loop has turned, and this is what it told.
     pub fn turn(&self, now: Option<Time>, draining: bool, events: &[Event]) {
+        self.relay.iter().for_each(|relay| relay.set_clock(now));
         let mut vitals = self.vitals();
         vitals.turned = Some((Instant::now(), now));
         vitals.status.ready = now.is_some() && !draining;

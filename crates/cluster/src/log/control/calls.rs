@@ -127,6 +127,7 @@ impl ControlState {
             ),
             Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
             Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
+            Query::Venue => Reply::Venue(self.open_cluster_state().venue.without_terrain()),
             Query::Stewards => Reply::Stewards(self.staff.stewards.keys().cloned().collect()),
         }
     }

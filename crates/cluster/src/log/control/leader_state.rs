@@ -10,6 +10,7 @@ use super::pace::Due;
 use super::session_manager::SessionManager;
 use super::state::{ControlEntry, ControlState};
 use crate::log::{Job, Settings};
+use crate::protocol::calls::LeaderTime;
 use crate::protocol::control::Proposal;
 use crate::protocol::ids::LotId;
 use crate::protocol::tick_events::{Handoff, Join, TickEvents};
@@ -49,6 +50,7 @@ impl LeaderState {
     /// The next entry, if there is anything to log. It must then be proposed.
     pub fn next_entry(
         &mut self,
+        now: LeaderTime,
         due: Option<Due>,
         state: &ControlState,
         settings: &Settings,
@@ -56,7 +58,6 @@ impl LeaderState {
         self.proposals.retain(|(from, proposal)| state.would_apply(*from, proposal));
         let mut control_entry =
             ControlEntry { proposals: std::mem::take(&mut self.proposals), ..ControlEntry::default() };
-        control_entry.calls = self.calls.for_the_next_entry();
         if let Some(due) = due {
             let first = match state.cluster_state {
                 None => opening(settings),
@@ -71,9 +72,10 @@ impl LeaderState {
                 first.tick.next().through(due.through).map(|tick| TickEvents { tick, ..unchanged.clone() });
             let first = TickEvents { schedule: due.schedule, ..first };
             control_entry.tick_events = std::iter::once(first).chain(later).map(Arc::new).collect();
-        } else if control_entry.proposals.is_empty() && control_entry.calls.is_empty() {
+        } else if control_entry.proposals.is_empty() && now.time < self.calls.due() {
             return None;
         }
+        control_entry.calls = self.calls.for_the_next_entry(now, state);
         self.in_flight = true;
         Some(control_entry)
     }

@@ -7,17 +7,18 @@ use super::call_queue::CallQueue;
 use super::state::{ControlEntry, ControlState};
 use crate::protocol::address::DirectorId;
 use crate::protocol::calls::{
-    Action, Call, CallError, CallId, Caller, Query, Reply, Request, Search, TokenHash,
+    Action, Call, CallAttempt, CallError, CallId, Caller, Conditions, LeaderTime, Query, Reply, Request,
+    Search, TokenHash,
 };
 use crate::protocol::ids::{LotId, SessionKey};
 use crate::protocol::tick_events::{Join, TickEvents};
 use crate::{Address, Outbox};
 
-const TOKEN: TokenHash = TokenHash([7; 32]);
+pub const TOKEN: TokenHash = TokenHash([7; 32]);
 const FANS: u32 = 20;
 
 /// Fan `n` has body `n`.
-fn with_a_steward(venue: Venue) -> ControlState {
+pub fn with_a_steward(venue: Venue) -> ControlState {
     let join = |body| {
         let (place, role) = Default::default();
         Join { body: BodyId(body), place, elevation: 0, lot: LotId(0), role }
@@ -71,8 +72,11 @@ fn a_flood_of_stewards_calls_is_metered_and_leaves_room_for_the_operator() {
     for (request, most) in [(unban, 200), (Request::Ask(Query::Find(Search::Name("e".into()))), 5)] {
         let (mut queue, mut logged) = (CallQueue::default(), 0);
         let mut offer = |call| {
-            queue.take(Time(1 << 50), from, call, &state, &mut Outbox::default());
-            queue.for_the_next_entry().len()
+            let (now, out) = (LeaderTime { term: 1, time: Time(1 << 50) }, &mut Outbox::default());
+            queue.take(now, from, CallAttempt { call, conditions: Conditions::default() }, &state, out);
+            let logged = queue.for_the_next_entry(now, &state).len();
+            queue.committed(&state, out);
+            logged
         };
         (1..1000).for_each(|id| logged += offer(call(id, request.clone())));
         assert!((most..=most + 1).contains(&logged), "{logged}");

@@ -21,7 +21,9 @@ pub(crate) use self::route::{Kind, Route};
 pub use self::scene::*;
 pub use self::sim::*;
 pub use self::survey::*;
-use crate::protocol::calls::{Call, CallReply, LogPosition, PullSanctions, Sanctions};
+use crate::protocol::calls::{
+    Call, CallAttempt, CallReply, Conditions, LogPosition, PullSanctions, Sanctions,
+};
 use crate::protocol::control::Proposal;
 use crate::protocol::finality::Announcement;
 
@@ -58,6 +60,12 @@ macro_rules! messages {
     };
 }
 
+impl From<Call> for Message {
+    fn from(call: Call) -> Message {
+        CallAttempt { call, conditions: Conditions::default() }.into()
+    }
+}
+
 impl Message {
     /// A follower rejects an append that has overtaken another, and is then sent them one round trip at a time.
     pub fn must_keep_its_place(&self) -> bool {
@@ -87,7 +95,7 @@ messages! {
     ControlUpdate: Control => Any;
 
     // For operators and stewards.
-    Call: Director => Control;
+    CallAttempt: Director => Control;
     CallReply: Control => Director;
     PullSanctions: Gate => Control;
     Sanctions: Control => Gate;

@@ -15,7 +15,7 @@ use quayside_server::operator::Rebuild;
 use quayside_server::{Config, Misuse, Operator, api, misuse};
 use serde::Deserialize;
 
-use self::callers::{Stewards, forward, is_operator};
+use self::callers::{check_steward, forward, is_operator};
 use self::crowd::Crowd;
 use self::watch::Watch;
 use super::{BOARD, CALL, OVERVIEW, bytes, failure};
@@ -31,7 +31,6 @@ pub struct Live {
     kills: Option<SyncSender<Address>>,
     watch: Mutex<Watch>,
     crowd: Mutex<Crowd>,
-    stewards: Stewards,
 }
 
 #[derive(Deserialize)]
@@ -65,7 +64,6 @@ impl Live {
             kills,
             watch: Mutex::default(),
             crowd: Mutex::default(),
-            stewards: Stewards::default(),
         }
     }
 
@@ -119,7 +117,7 @@ impl Route for Live {
     fn answer(&self, request: &Request) -> Option<Reply> {
         let operator = self.operator();
         let is_operator = is_operator(&operator, request);
-        let may_look = || if is_operator { Ok(()) } else { self.stewards.check(&operator, request.bearer()) };
+        let may_look = || if is_operator { Ok(()) } else { check_steward(&operator, request.bearer()) };
         let reply = match request.path.as_str() {
             BOARD => may_look().and_then(|()| self.board()),
             OVERVIEW => may_look().map(|()| self.overview(request.query == "pressure")),

@@ -1,0 +1,150 @@
+//! Calls, from their arrival at the control leader until they are answered. One that is dropped is sent again.
+//!
+//! Each waits for an entry that is proposed after it has come, even if it only reads. That entry's commit shows that
+//! this replica still led, and so that it knew of every call that had been confirmed.
+
+use std::time::Duration;
+
+use quayside_wire::Time;
+
+use super::state::ControlState;
+use crate::log::Job;
+use crate::protocol::calls::{
+    Action, Call, CallAttempt, CallError, CallReply, Caller, Conditions, LeaderTime, Query, Request,
+    venue_version,
+};
+use crate::token_bucket::TokenBucket;
+use crate::{Address, Outbox};
+
+/// More than all directors have waiting for one kind of caller.
+const MOST_WAITING: usize = 256;
+const MOST_IN_AN_ENTRY: usize = 64;
+/// Reads alone cause no more entries than one in this long.
+const READS_EVERY: Duration = Duration::from_millis(4);
+/// For this long after it has proposed an entry that was committed, a leader refuses an unknown token at once. So
+/// strangers cost the log next to nothing. It is far too short for a successor to be elected and to appoint anyone.
+const REFUSES_STRANGERS_FOR: Duration = Duration::from_millis(40);
+/// Calls that are made this close together may be logged in either order.
+const SIMULTANEOUS_WITHIN: Duration = Duration::from_millis(150);
+
+#[derive(Debug)]
+struct Waiter {
+    director: Address,
+    call: Call,
+    conditions: Conditions,
+    /// Why it was left out of the entry on its way.
+    refusal: Option<CallError>,
+}
+
+#[derive(Debug, Default)]
+pub struct CallQueue {
+    /// For the next entry, and for the one on its way.
+    waiting: Vec<Waiter>,
+    in_flight: Vec<Waiter>,
+    /// When the last entry was proposed, and when the last was that has been committed.
+    proposed: LeaderTime,
+    confirmed: Time,
+    /// For all stewards together, so that none can make a tick late. An action sends every part a new cluster
+    /// state, and a search reads every name on the thread that seals.
+    actions: TokenBucket<50, 200>,
+    searches: TokenBucket<30, 5>,
+}
+
+impl CallQueue {
+    pub fn take(
+        &mut self,
+        now: LeaderTime,
+        director: Address,
+        CallAttempt { call, conditions }: CallAttempt,
+        state: &ControlState,
+        out: &mut Outbox<Job>,
+    ) {
+        let is_known = |other: &Waiter| (other.director, other.call.id) == (director, call.id);
+        if state.cluster_state.is_none() || self.waiting.iter().chain(&self.in_flight).any(is_known) {
+            return;
+        }
+        let is_stranger = state.staff.name_of(call.caller).is_err();
+        if is_stranger && (self.confirmed..self.confirmed + REFUSES_STRANGERS_FOR).contains(&now.time) {
+            return out
+                .send(director, CallReply { id: call.id, result: Err(CallError::UnknownCaller), at: now });
+        }
+        let is_paid = match call.request {
+            _ if is_stranger || call.caller == Caller::Operator => true,
+            Request::Ask(Query::Me) => true,
+            Request::Ask(_) => self.searches.take(now.time),
+            Request::Act(_) => self.actions.take(now.time),
+        };
+        if is_paid && self.waiting.len() < MOST_WAITING {
+            self.waiting.push(Waiter { director, call, conditions, refusal: None });
+        }
+    }
+
+    /// When those who wait need an entry, if none has been proposed for another reason by then.
+    pub fn due(&self) -> Time {
+        let due = |waiter: &Waiter| match waiter.call.request {
+            Request::Act(_) => Time::default(),
+            Request::Ask(_) => self.proposed.time + READS_EVERY,
+        };
+        self.waiting.iter().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Call it for every entry. `state` has applied all that come before it.
+    pub fn for_the_next_entry(&mut self, now: LeaderTime, state: &ControlState) -> Vec<Call> {
+        let is_rebuilding = |call: &Call| matches!(call.request, Request::Act(Action::Venue(_)));
+        let mut calls = Vec::new();
+        self.proposed = now;
+        // So that within an entry, too, no call undoes a newer one.
+        self.waiting.sort_by_key(|waiter| waiter.conditions.made);
+        for mut waiter in std::mem::take(&mut self.waiting) {
+            let call = &waiter.call;
+            if call.request.to_log().is_some() && state.reply_to(call).is_none() {
+                // The conditions of a second change to the venue can be checked only once the first has been applied.
+                if calls.len() == MOST_IN_AN_ENTRY || (is_rebuilding(call) && calls.iter().any(is_rebuilding))
+                {
+                    self.waiting.push(waiter);
+                    continue;
+                }
+                waiter.refusal = waiter.check(now, state).err();
+                calls.extend(waiter.refusal.is_none().then(|| waiter.call.clone()));
+            }
+            self.in_flight.push(waiter);
+        }
+        calls
+    }
+
+    /// `state` has applied the entry that was on its way.
+    pub fn committed(&mut self, state: &ControlState, out: &mut Outbox<Job>) {
+        self.confirmed = self.proposed.time;
+        for Waiter { director, call, refusal, .. } in self.in_flight.drain(..) {
+            // A copy through another director may have been logged, though this one was refused.
+            if let Some(result) = state.reply_to(&call).or(refusal.map(Err)) {
+                out.send(director, CallReply { id: call.id, result, at: self.proposed });
+            }
+        }
+    }
+}
+
+impl Waiter {
+    fn check(&self, now: LeaderTime, state: &ControlState) -> Result<(), CallError> {
+        let (Conditions { deadline, made, venue }, cluster_state) =
+            (self.conditions, state.open_cluster_state());
+        if deadline.is_some_and(|deadline| !now.is_before(deadline)) {
+            return Err(CallError::Expired);
+        }
+        let Request::Act(action) = &self.call.request else { return Ok(()) };
+        if venue.is_some_and(|version| version != venue_version(&cluster_state.venue)) {
+            return Err(CallError::VenueChanged);
+        }
+        let (Some(made), schedule) = (made, cluster_state.schedule) else { return Ok(()) };
+        // A call is recorded in a tick that has begun, or in the one from which the schedule holds.
+        let its_own = schedule.tick_at(made + SIMULTANEOUS_WITHIN).max(schedule.tick);
+        let mut later = state.staff.latest().take_while(|record| record.tick > its_own);
+        match later.any(|record| record.refused.is_none() && action.would_undo(&record.action)) {
+            true => Err(CallError::Overtaken),
+            false => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,143 @@
+use quayside_wire::{PlayerId, TICK};
+use quayside_world::{Block, Bounds, Venue};
+
+use super::*;
+use crate::Message;
+use crate::log::control::state::ControlEntry;
+use crate::log::control::stewards::{TOKEN, with_a_steward};
+use crate::protocol::address::DirectorId;
+use crate::protocol::calls::{CallId, Reply, TokenHash};
+use crate::protocol::tick_events::TickEvents;
+
+const SEVEN: PlayerId = PlayerId(7);
+const UNBAN: Action = Action::Unban { player: SEVEN };
+const BAN: Action = Action::Ban { player: SEVEN, reason: String::new() };
+
+struct Leader {
+    state: ControlState,
+    queue: CallQueue,
+    now: LeaderTime,
+    calls: u64,
+    out: Outbox<Job>,
+}
+
+impl Leader {
+    fn new() -> Leader {
+        let (state, now) = (with_a_steward(Venue::plaza()), LeaderTime { term: 1, time: Time(0) });
+        let mut leader = Leader { state, queue: CallQueue::default(), now, calls: 0, out: Outbox::default() };
+        leader.seal(30);
+        leader
+    }
+
+    fn seal(&mut self, ticks: u32) {
+        for _ in 0..ticks {
+            let tick_events =
+                vec![TickEvents { tick: self.state.sealed.next(), ..TickEvents::default() }.into()];
+            self.state.apply(&ControlEntry { tick_events, ..ControlEntry::default() });
+            self.now = self.now.after(TICK);
+        }
+    }
+
+    fn hear(&mut self, caller: Caller, request: Request, conditions: Conditions) {
+        self.calls += 1;
+        let attempt = CallAttempt { call: Call { id: CallId(self.calls), caller, request }, conditions };
+        self.queue.take(self.now, Address::Director(DirectorId(0)), attempt, &self.state, &mut self.out);
+    }
+
+    fn act(&mut self, action: Action, conditions: Conditions) -> Vec<Result<Reply, CallError>> {
+        self.hear(Caller::Operator, Request::Act(action), conditions);
+        self.commit()
+    }
+
+    fn commit(&mut self) -> Vec<Result<Reply, CallError>> {
+        let calls = self.queue.for_the_next_entry(self.now, &self.state);
+        self.state.apply(&ControlEntry { calls, ..ControlEntry::default() });
+        self.queue.committed(&self.state, &mut self.out);
+        self.replies()
+    }
+
+    fn replies(&mut self) -> Vec<Result<Reply, CallError>> {
+        let result = |(_, message)| match message {
+            Message::CallReply(reply) => reply.result,
+            other => panic!("{other:?}"),
+        };
+        self.out.messages.drain(..).map(result).collect()
+    }
+}
+
+#[test]
+fn a_call_that_its_director_has_given_up_is_never_logged() {
+    let mut leader = Leader::new();
+    let deadline = Some(leader.now.after(Duration::from_secs(3)));
+    let held_up = Conditions { deadline, ..Conditions::default() };
+    assert!(leader.act(BAN, held_up)[0].is_ok());
+
+    // It has come in time, but the log was slow to take it.
+    leader.hear(Caller::Operator, Request::Act(UNBAN), held_up);
+    leader.seal(91);
+    assert_eq!(leader.commit(), [Err(CallError::Expired)]);
+    // Another leader's clock says nothing about it, however far behind that is.
+    leader.now = LeaderTime { term: 2, time: Time(0) };
+    assert_eq!(leader.act(UNBAN, held_up), [Err(CallError::Expired)]);
+    assert!(leader.state.bans.has(SEVEN));
+}
+
+#[test]
+fn a_call_that_was_held_up_does_not_undo_one_that_was_confirmed_meanwhile() {
+    let appoint = Action::Appoint { name: "ada".into(), token: TokenHash([9; 32]) };
+    let venue = |blocks| Action::Venue(Venue { blocks, ..Venue::plaza() });
+    for (older, newer) in [
+        (UNBAN, BAN),
+        (appoint, Action::Dismiss { name: "ada".into() }),
+        (Action::Doors { closed: false }, Action::Doors { closed: true }),
+        (venue(Venue::plaza().blocks), venue(Vec::new())),
+    ] {
+        let mut leader = Leader::new();
+        let made_now = |leader: &Leader| Conditions { made: Some(leader.now.time), ..Conditions::default() };
+        let held_up = made_now(&leader);
+        leader.seal(10);
+        assert!(leader.act(newer, made_now(&leader))[0].is_ok());
+        assert_eq!(leader.act(older.clone(), held_up), [Err(CallError::Overtaken)]);
+        assert!(leader.act(Action::Unban { player: PlayerId(8) }, held_up)[0].is_ok(), "it undoes nothing");
+        assert!(leader.act(older, made_now(&leader))[0].is_ok(), "it is made anew");
+    }
+}
+
+#[test]
+fn of_two_changes_to_one_venue_the_second_is_refused() {
+    let mut leader = Leader::new();
+    let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
+    let venues = [10.0, 20.0].map(|x| {
+        let mut venue = Venue::plaza();
+        venue.blocks.push(Block { rect: Bounds::from_metres([x, 100.0, x + 1.0, 101.0]), ..venue.blocks[0] });
+        leader.hear(Caller::Operator, Request::Act(Action::Venue(venue.clone())), conditions);
+        venue
+    });
+    assert!(matches!(leader.commit()[..], [Ok(_)]));
+    assert_eq!(leader.commit(), [Err(CallError::VenueChanged)]);
+    assert_eq!(*leader.state.open_cluster_state().venue, venues[0]);
+}
+
+#[test]
+fn a_leader_answers_no_read_until_it_has_shown_that_it_still_leads() {
+    let mut leader = Leader::new();
+    // This entry was on its way before the reads came, so its commit shows nothing about them.
+    leader.queue.for_the_next_entry(leader.now, &leader.state);
+    leader.seal(30);
+    for caller in [Caller::Operator, Caller::Steward(TOKEN), Caller::Steward(TokenHash([9; 32]))] {
+        leader.hear(caller, Request::Ask(Query::Bans { from: SEVEN }), Conditions::default());
+    }
+    leader.queue.committed(&leader.state, &mut leader.out);
+    assert_eq!(leader.replies(), []);
+    assert!(leader.queue.due() <= leader.now.time);
+    assert!(matches!(leader.commit()[..], [Ok(_), Ok(_), Err(CallError::UnknownCaller)]));
+}
+
+#[test]
+fn strangers_cost_a_log_that_is_sealing_no_entry() {
+    let mut leader = Leader::new();
+    leader.commit();
+    leader.seal(1);
+    leader.hear(Caller::Steward(TokenHash([9; 32])), Request::Ask(Query::Me), Conditions::default());
+    assert_eq!((leader.replies(), leader.queue.due()), (vec![Err(CallError::UnknownCaller)], Time::NEVER));
+}

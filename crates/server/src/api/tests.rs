@@ -1,0 +1,94 @@
+use std::sync::{Mutex, Weak};
+use std::time::Duration;
+
+use quayside_cluster::protocol::calls::{CallAttempt, CallReply, LeaderTime};
+use quayside_wire::Time;
+
+use super::*;
+
+const OPERATOR: &str = "the operator's token";
+/// No clock of the director's says anything like it.
+const LEADERS_CLOCK: LeaderTime = LeaderTime { term: 5, time: Time(1 << 60) };
+
+/// Makes a call on a log that knows the stewards ada and eve, and refuses all actions. Returns the status, and the
+/// action if the log was sent one.
+fn make(token: &str, method: &str, path: &str, body: &[u8]) -> (u16, Option<CallAttempt>) {
+    let sent = Arc::new(Mutex::new(None));
+    let relay = Arc::new_cyclic(|relay: &Weak<Relay>| {
+        let (relay, sent) = (relay.clone(), sent.clone());
+        Relay::new(move |attempt| {
+            let known =
+                [Caller::Operator, Caller::Steward(token_hash("ada")), Caller::Steward(token_hash("eve"))];
+            let (id, at) = (attempt.call.id, LEADERS_CLOCK);
+            let result = match attempt.call.request {
+                _ if !known.contains(&attempt.call.caller) => Err(CallError::UnknownCaller),
+                calls::Request::Ask(Query::Me) => Ok(calls::Reply::Me(String::new())),
+                _ => Err(CallError::NotAllowed),
+            };
+            if attempt.call.request.to_log().is_some() {
+                *sent.lock().unwrap() = Some(attempt);
+            }
+            relay.upgrade().unwrap().hear(&CallReply { id, result, at });
+        })
+    });
+    let (method, path) = (method.parse().unwrap(), format!("{PREFIX}{path}"));
+    let mut request = Request { method, path, body: body.into(), ..Request::default() };
+    request.headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
+    request.headers.insert("idempotency-key", "1".parse().unwrap());
+    let status = Api { verifier: Verifier::of(OPERATOR), relay }.answer(&request).unwrap().status;
+    (status, sent.lock().unwrap().take())
+}
+
+fn put(token: &str, path: &str, body: &str) -> CallAttempt {
+    make(token, "PUT", path, body.as_bytes()).1.expect("it reaches the log")
+}
+
+#[test]
+fn only_the_operator_can_put_anything_large_before_the_log() {
+    let zones = String::from_iter((0..12_000).map(|nth| format!("z{nth}=[0,0,9,9]\n")));
+    let cue = format!("[[item.cues]]\ntopic='t'\ndata='{}'\n", "x".repeat(400));
+    let items = format!("[[item]]\ntitle=''\nlength_s=9\n{cue}").repeat(100);
+    for (path, body) in [("venue", format!("[zones]\n{zones}")), ("set-list", items)] {
+        let bytes = |token| postcard::to_stdvec(&put(token, path, &body).call).unwrap().len();
+        assert!(bytes(OPERATOR) > 40_000 && bytes("ada") < 100, "{}", bytes("ada"));
+    }
+}
+
+#[test]
+fn a_call_with_no_token_never_reaches_the_log() {
+    let api = Api { verifier: Verifier::of(OPERATOR), relay: Relay::new(|_| panic!("it was sent")).into() };
+    let (method, body) = ("PUT".parse().unwrap(), br#"{"closed": true}"#.into());
+    let request = Request { method, path: format!("{PREFIX}doors"), body, ..Request::default() };
+    assert_eq!(api.answer(&request).map(|reply| reply.status), Some(401));
+}
+
+#[test]
+fn callers_cannot_use_up_each_others_idempotency_keys() {
+    let id = |token| put(token, "bans/7", "").call.id;
+    assert!(id("ada") == id("ada") && id("ada") != id("eve") && id("ada") != id(OPERATOR));
+}
+
+#[test]
+fn nothing_is_parsed_for_a_stranger_and_no_toml_for_a_steward() {
+    let statuses = |token| ["venue", "set-list", "bans/7"].map(|path| make(token, "PUT", path, b"[[[").0);
+    assert_eq!([OPERATOR, "ada", "anyone"].map(statuses), [[400; 3], [403, 403, 400], [401; 3]]);
+}
+
+/// The parser allows 80 tables in each other, each under a key of 80 parts.
+#[test]
+fn the_deepest_toml_does_not_end_the_process() {
+    let nested = format!("{}1{}", format!("{{{}a=", "a.".repeat(78)).repeat(78), "}".repeat(78));
+    let cue = "[[item]]\ntitle='a'\nlength_s=9\n[[item.cues]]\ntopic='t'";
+    for (path, body) in
+        [("venue", format!("[zones]\na={nested}")), ("set-list", format!("{cue}\ndata={nested}"))]
+    {
+        assert_eq!(make(OPERATOR, "PUT", path, body.as_bytes()).0, 400);
+    }
+}
+
+#[test]
+fn an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_gives_up() {
+    let deadline = put(OPERATOR, "bans/7", "").conditions.deadline.unwrap();
+    assert!(LEADERS_CLOCK.is_before(deadline));
+    assert!(deadline.is_before(LEADERS_CLOCK.after(relay::LONGEST_WAIT - Duration::from_millis(250))));
+}

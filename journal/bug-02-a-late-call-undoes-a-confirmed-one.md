@@ -1,0 +1,20 @@
+# Bug 2: a call that had failed landed later, and undid a confirmed one
+
+**How it showed.** A director's link stalled, and an unban got 503. A ban was confirmed through another director. The link came back, up to 53 s later, and the unban was logged.
+
+**Cause.** A call did not say how old it was.
+
+**Fix.** A director sends `Conditions` with each call, which the leader checks as it makes the entry.
+
+- A deadline, which is a reading of that leader's own clock plus the time that the director will still wait, less 300 ms. It names the leader's term. So no two clocks are compared, and
+  after a 503 the call is in the log already, ahead of all later calls, or it never will be. Under a new leader a director that is still waiting gets a new deadline.
+- When it was made. A call that would undo one which was recorded over 150 ms after that is refused with 409, though its deadline has not passed.
+
+A director or a console also drops a request whose caller has hung up, as when it wakes from a pause.
+
+**Tests.** `a_call_that_its_director_has_given_up_is_never_logged`, `a_call_that_was_held_up_does_not_undo_one_that_was_confirmed_meanwhile` and
+`an_actions_deadline_is_on_the_leaders_clock_and_ends_before_the_director_gives_up`.
+
+**Cost.** The inner protocol is now 6. Nothing that is stored has changed. A call takes two commits in place of one. Of two contrary calls that both wait out an election, one may be refused.
+
+**What was rejected.** A deadline by the venue's clock or by ticks: the first can be wrong or be set back, and the second stands still while the venue waits.

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{TicketKey, Time};
 use quayside_world::Tick;
 
 use super::Out;
@@ -35,7 +35,8 @@ pub enum Update {
     Snapshot(Snapshot),
     Peers(PeerTable),
     Sanctions(Arc<Sanctions>),
-    /// With the sanctions so far, the gate may serve until then.
+    TicketKeys(Arc<[TicketKey]>),
+    /// With the sanctions and keys so far, the gate may serve until then.
     BanLease(Time),
     Drain,
 }
@@ -59,6 +60,8 @@ pub struct Status {
     pub overloaded: bool,
     /// It has no players, and nothing that still needs the log.
     pub idle: bool,
+    /// A ticket waits for a lease that was asked for no sooner than this.
+    pub doubted: Time,
 }
 
 /// Which gate this is.
@@ -115,6 +118,7 @@ impl Backend {
     pub fn hear_frontend(&mut self, now: Time, nth: usize, status: Status, said: &mut Out, out: &mut Out) {
         let was_overloaded = self.is_overloaded();
         self.frontends[nth] = status;
+        self.sanctions.ask_since(now, status.doubted);
         if self.is_overloaded() != was_overloaded {
             out.note(Event::Strained(!was_overloaded));
         }
@@ -207,6 +211,9 @@ impl Part for Backend {
                 let news =
                     self.control.cluster_state().filter(|cluster_state| Some(cluster_state.version) != known);
                 news.inspect(|cluster_state| self.sanctions.expect(cluster_state.admission.sanctions));
+                let keys =
+                    news.and_then(|it| self.sanctions.hear_keys(it.version, &it.admission.ticket_keys));
+                self.updates.extend(keys.map(Update::TicketKeys));
                 self.updates.extend(news.cloned().map(Update::ClusterState));
                 self.updates.push(Update::Message(from, control_update.into()));
             }
@@ -216,8 +223,10 @@ impl Part for Backend {
             (_, Message::Sanctions(news)) => {
                 self.updates.extend(self.sanctions.hear(news).map(Update::Sanctions))
             }
-            (Address::Log(_, replica), Message::LogPosition(position)) => {
-                let lease = self.sanctions.hear_position(replica, position, self.layout);
+            (_, Message::LogPosition(position)) => {
+                let keys = self.sanctions.hear_keys(position.version, &position.ticket_keys);
+                self.updates.extend(keys.map(Update::TicketKeys));
+                let lease = self.sanctions.hear_position(&position, self.layout);
                 self.updates.extend(lease.map(Update::BanLease));
             }
             (_, Message::Partners(partners)) => self.peers.set_regulars(partners.gates),

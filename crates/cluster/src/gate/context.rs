@@ -14,7 +14,7 @@ pub struct Context {
     /// None until the control group has been heard.
     pub config: Option<Config>,
     pub announcements: Announcements,
-    /// Until then no ban that the gate lacks can be a second old. See `sessions::ban_lease`.
+    /// Until then no ban or change of ticket keys that the gate lacks can be a second old. See `sessions::ban_lease`.
     pub ban_lease: Time,
 }
 

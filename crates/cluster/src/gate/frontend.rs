@@ -191,8 +191,15 @@ impl Frontend {
                 self.sessions.partners.peers = peers;
             }
             Update::Sanctions(news) => self.sessions.impose(&news, &self.context, &mut self.connections),
+            Update::TicketKeys(keys) => self.sessions.pending.rotate_to(&keys),
             Update::BanLease(until) => {
                 self.context.ban_lease = until;
+                self.sessions.settle_doubts(
+                    now,
+                    self.egress.is_overloaded(),
+                    &self.context,
+                    &mut self.connections,
+                );
                 self.connections.send_waiting_welcomes(&self.context);
             }
             Update::Drain => self.sessions.start_drain(),
@@ -201,7 +208,6 @@ impl Frontend {
 
     fn hear_cluster_state(&mut self, cluster_state: Arc<ClusterState>) {
         let Frontend { context, connections, .. } = self;
-        self.sessions.pending.tickets.rotate_to(&cluster_state.admission.ticket_keys);
         if let Some(old) = context
             .config
             .as_ref()
@@ -375,6 +381,7 @@ impl Frontend {
             busy_percent: self.busy_percent,
             overloaded: self.egress.is_overloaded(),
             idle,
+            doubted: self.sessions.pending.doubts.latest(),
         }
     }
 

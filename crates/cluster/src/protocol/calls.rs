@@ -13,6 +13,7 @@ use quayside_wire::{Area, CueDraft, CueNumber, CueRefusal, MAX_TICKET_KEYS, Play
 use quayside_world::{BodyId, Tick, Venue, fnv1a, metres};
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::address::{GateId, ReplicaId};
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::set_list::{BadSetList, SetCommand};
 
@@ -401,17 +402,33 @@ pub struct PullSanctions {
     pub heard: u64,
     /// By the gate's clock.
     pub asked: Time,
+    /// Too few replicas have answered the gate itself, so each is to ask the others on its behalf.
+    pub pass_on: bool,
+}
+
+/// A control replica to the others: tell me your [`LogPosition`], for a gate that may not reach you.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AskPosition {
+    pub gate: GateId,
+    pub asked: Time,
 }
 
 /// How far a replica's log had got when it read a gate's question.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LogPosition {
+    /// Whose log it is. Another replica may have passed this on.
+    pub replica: ReplicaId,
+    /// Who asked, and when.
+    pub gate: GateId,
     pub asked: Time,
     /// The index of its last entry, committed or not.
     pub last: u64,
     /// The entries up to this one are committed, and hold no more than so many `sanctions`.
     pub applied: u64,
     pub sanctions: u64,
+    /// The version of a cluster state that has all of those entries, and its ticket keys.
+    pub version: u64,
+    pub ticket_keys: Vec<TicketKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -152,6 +152,13 @@ impl Connections {
         self.waiting_since(caller).is_some()
     }
 
+    /// Stops keeping a seat for a caller, as if their hello had been lost.
+    pub fn forget(&mut self, caller: SeatAttempt) {
+        if self.is_waiting(caller) {
+            self.by_id.entry(caller.outlet.connection).and_modify(|open| _ = open.seats.remove(&caller.seat));
+        }
+    }
+
     /// Puts a player in their seat, unless that has gone.
     pub fn seat(&mut self, mut player: Player) -> Option<&mut Player> {
         let seats = &mut self.by_id.get_mut(&player.outlet.connection)?.seats;
@@ -260,11 +267,18 @@ impl Connections {
         if reason != Reason::BadTicket && open.meter.holders <= 1 {
             self.close_seat(connection, seat, reason, why);
             self.hang_up(connection, reason, why);
-        } else if open.meter.charge_fault(now) {
+        } else if self.charge_fault(now, connection) {
             self.close_seat(connection, seat, reason, why);
-        } else {
+        }
+    }
+
+    /// Counts a seat's fault against its connection, and returns whether that has been left open.
+    pub fn charge_fault(&mut self, now: Time, connection: ConnectionId) -> bool {
+        let may_stay = self.by_id.get_mut(&connection).is_some_and(|open| open.meter.charge_fault(now));
+        if !may_stay {
             self.hang_up(connection, Reason::Flood, "too many of this connection's seats were at fault");
         }
+        may_stay
     }
 
     pub fn hang_up(&mut self, connection: ConnectionId, reason: Reason, why: &str) {

@@ -1,32 +1,41 @@
-//! How a gate knows that its ban list is current. It serves players only while it does (P11).
+//! How a gate knows that its ban list and its ticket keys are current. It serves players, and judges their tickets, only
+//! while it does (P11). All else that decides who gets in is decided by the log itself.
 //!
 //! This is a *quorum read*. The gate asks every control replica where its log ends. A ban that was confirmed before
 //! the question is in a majority of those logs, so any majority's answers name an entry at or after it. Once the gate
 //! has every sanction up to that entry, it holds a lease. The lease counts from when the gate *asked*, by its own
 //! clock, so an answer that waited in a queue, or for a pause to end, proves nothing. No leader is needed, and no
 //! replica's clock.
+//!
+//! The way by which an answer comes does not matter either. So a gate that hears too few replicas has those whom it does
+//! hear ask the others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use quayside_wire::Time;
+use quayside_wire::{TicketKey, Time};
 
 use crate::Layout;
 use crate::gate::Out;
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::calls::{LogPosition, PullSanctions, Sanctions};
 use crate::timeouts::{BAN_LEASE, RENEW_BAN_LEASE_EVERY};
+use crate::token_bucket::TokenBucket;
 
 /// The backend's half of the ban list: it fetches sanctions, and keeps the lease.
 #[derive(Debug, Default)]
 pub struct SanctionFeed {
     heard: u64,
     announced: u64,
-    /// The gate has every sanction in the entries up to this one.
+    /// The latest that any replica has told of, with the version of their cluster state.
+    ticket_keys: (u64, Vec<TicketKey>),
+    /// The gate has every sanction and every change of keys in the entries up to this one.
     known_through: u64,
     /// Those that could still lengthen the lease, oldest first.
     questions: VecDeque<Question>,
     last_asked: Time,
+    /// For questions out of turn, which any stranger can cause.
+    extra: TokenBucket<10, 3>,
     lease: Time,
 }
 
@@ -45,6 +54,13 @@ impl SanctionFeed {
         self.announced = count;
     }
 
+    /// Asks at once, if it has not since then.
+    pub fn ask_since(&mut self, now: Time, since: Time) {
+        if since > self.last_asked && self.extra.take(now) {
+            self.last_asked = Time::default();
+        }
+    }
+
     /// Returns them if they are the next that the frontends need.
     pub fn hear(&mut self, news: Sanctions) -> Option<Arc<Sanctions>> {
         (news.count > self.heard && news.after.is_none_or(|after| after == self.heard)).then(|| {
@@ -53,13 +69,24 @@ impl SanctionFeed {
         })
     }
 
-    /// Returns when the lease now ends, if that is later than before.
-    pub fn hear_position(&mut self, from: ReplicaId, position: LogPosition, layout: Layout) -> Option<Time> {
+    /// Returns them if the frontends need them.
+    pub fn hear_keys(&mut self, version: u64, keys: &[TicketKey]) -> Option<Arc<[TicketKey]>> {
+        let (known_version, known) = &mut self.ticket_keys;
+        let is_news = version > *known_version && keys != known;
+        *known_version = version.max(*known_version);
+        is_news.then(|| {
+            *known = keys.to_vec();
+            keys.into()
+        })
+    }
+
+    /// Returns when the lease now ends, if that is later than before. Its keys must have been heard first.
+    pub fn hear_position(&mut self, position: &LogPosition, layout: Layout) -> Option<Time> {
         if position.sanctions <= self.heard {
             self.known_through = self.known_through.max(position.applied);
         }
         if let Some(question) = self.questions.iter_mut().find(|it| it.asked == position.asked) {
-            question.log_ends.entry(from).or_insert(position.last);
+            question.log_ends.entry(position.replica).or_insert(position.last);
         }
         let is_settled = |question: &Question| {
             let covered = question.log_ends.values().filter(|&&last| last <= self.known_through);
@@ -74,8 +101,9 @@ impl SanctionFeed {
         if now >= self.next_wake() {
             self.last_asked = now;
             self.questions.retain(|question| now < question.asked + BAN_LEASE);
+            let pass_on = self.questions.iter().any(|it| 2 * it.log_ends.len() <= layout.replicas.into());
             self.questions.push_back(Question { asked: now, log_ends: BTreeMap::new() });
-            let pull = PullSanctions { heard: self.heard, asked: now };
+            let pull = PullSanctions { heard: self.heard, asked: now, pass_on };
             layout.replicas_of(Group::Control).for_each(|replica| out.send(replica, pull));
         }
     }
@@ -98,7 +126,10 @@ mod tests {
         let mut feed = SanctionFeed::default();
         feed.wake(asked, layout, &mut Out::default());
         let mut hear = |replica, last, applied| {
-            feed.hear_position(ReplicaId(replica), LogPosition { asked, last, applied, sanctions: 0 }, layout)
+            let (replica, (gate, sanctions, version, ticket_keys)) = (ReplicaId(replica), Default::default());
+            let position =
+                LogPosition { replica, gate, asked, last, applied, sanctions, version, ticket_keys };
+            feed.hear_position(&position, layout)
         };
         assert_eq!([hear(0, 7, 7), hear(0, 7, 7), hear(1, 8, 7)], [None; 3]);
         assert_eq!(hear(1, 9, 8), Some(asked + BAN_LEASE));

@@ -2,6 +2,7 @@
 
 mod ban_lease;
 mod bans;
+mod doubts;
 mod drain;
 mod fair_queue;
 mod partnership;
@@ -128,6 +129,19 @@ impl Sessions {
         }
     }
 
+    /// The lease has been renewed, so the tickets that waited for that can be judged.
+    pub fn settle_doubts(
+        &mut self,
+        now: Time,
+        is_overloaded: bool,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        for arrival in self.pending.doubts.settle(context, connections) {
+            self.admit(now, arrival, is_overloaded, context, connections);
+        }
+    }
+
     pub fn hear_session_reply(
         &mut self,
         session_reply: SessionReply,
@@ -202,6 +216,7 @@ impl Sessions {
         }
         self.retired.sweep(context.now);
         self.standbys.sweep(connections);
+        self.pending.doubts.sweep(connections);
     }
 
     /// How many have been turned away since this was last asked.

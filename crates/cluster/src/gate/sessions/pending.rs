@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quayside_wire::{MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, Time};
+use quayside_wire::{
+    BadTicket, MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, TicketKey, Time,
+};
 
+use super::doubts::Doubts;
 use super::fair_queue::FairQueue;
 use crate::gate::Out;
 use crate::gate::connections::{ConnectionId, Connections, SeatAttempt};
@@ -37,6 +40,9 @@ pub struct Hello {
     pub purpose: Purpose,
 }
 
+/// A caller, with the hello that they said, if any, and their ticket.
+pub type Shown = (SeatAttempt, Option<Hello>, Arc<str>);
+
 /// A caller whose ticket has been checked, and is good.
 #[derive(Debug)]
 pub struct Arrival {
@@ -44,7 +50,7 @@ pub struct Arrival {
     /// One with none only stands by.
     pub hello: Option<Hello>,
     pub ticket: Ticket,
-    token: Arc<str>,
+    pub token: Arc<str>,
 }
 
 #[derive(Debug)]
@@ -63,8 +69,9 @@ pub struct PendingSessions {
     layout: Layout,
     pub tickets: TicketChecker,
     /// Tickets that wait to be checked. One that came with no hello is for a standby connection.
-    unchecked: FairQueue<(SeatAttempt, Option<Hello>, Arc<str>)>,
+    unchecked: FairQueue<Shown>,
     checks: Checks,
+    pub doubts: Doubts,
     /// One for each player, or a ticket would be good for any amount of memory (P11).
     joining: BTreeMap<PlayerId, Joining>,
     /// With when the control group was last asked.
@@ -81,6 +88,7 @@ impl PendingSessions {
             tickets,
             unchecked: FairQueue::new(),
             checks: Checks::default(),
+            doubts: Doubts::default(),
             joining: BTreeMap::new(),
             leaving: BTreeMap::new(),
             leader: ReplicaId(0),
@@ -116,6 +124,14 @@ impl PendingSessions {
         self.unchecked.push(caller.outlet.connection, (caller, hello, ticket.into()));
     }
 
+    /// Whoever has yet to be told what the old keys made of their ticket has it checked again.
+    pub fn rotate_to(&mut self, keys: &[TicketKey]) {
+        self.tickets.rotate_to(keys);
+        for shown @ (SeatAttempt { outlet, .. }, ..) in self.doubts.take_all() {
+            self.unchecked.push(outlet.connection, shown);
+        }
+    }
+
     /// Whether it is time for a round of [`PendingSessions::next_arrival`].
     pub fn start_checks(&mut self, now: Time) -> bool {
         let is_due = now >= self.next_check;
@@ -141,7 +157,16 @@ impl PendingSessions {
             self.checks.spend(now, 1);
             let (reason, why) = match self.tickets.check(&token, now) {
                 Ok(ticket) if connections.credit(now, ticket.player, caller.outlet.connection) => {
-                    return Some(Arrival { caller, hello, ticket, token });
+                    let arrival = Arrival { caller, hello, ticket, token };
+                    if context.may_serve() {
+                        return Some(arrival);
+                    }
+                    self.doubts.hold_good(arrival, connections);
+                    continue;
+                }
+                Err(BadTicket::Forged) => {
+                    self.doubts.hold_forged(context.now, (caller, hello, token), connections);
+                    continue;
                 }
                 Ok(_) => (Reason::Flood, "this ticket is shown far too often".to_owned()),
                 Err(bad) => (Reason::BadTicket, bad.to_string()),

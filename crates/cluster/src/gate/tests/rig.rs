@@ -322,9 +322,18 @@ impl Rig {
                 };
                 self.committing.push_back((self.now + COMMIT, to, people.into()));
             }
-            (_, Message::PullSanctions(PullSanctions { asked, .. })) => {
+            (Address::Log(_, replica), Message::PullSanctions(PullSanctions { asked, .. })) => {
                 let sanctions = self.cluster_state.admission.sanctions;
-                let position = LogPosition { asked, last: sanctions, applied: sanctions, sanctions };
+                let position = LogPosition {
+                    replica,
+                    gate: self.id,
+                    asked,
+                    last: sanctions,
+                    applied: sanctions,
+                    sanctions,
+                    version: self.cluster_state.version,
+                    ticket_keys: self.cluster_state.admission.ticket_keys.clone(),
+                };
                 self.committing.push_back((self.now + COMMIT, to, position.into()));
             }
             (Address::Gate(_), message) => self.to_gates.push(message),

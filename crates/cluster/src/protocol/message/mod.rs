@@ -22,7 +22,7 @@ pub use self::scene::*;
 pub use self::sim::*;
 pub use self::survey::*;
 use crate::protocol::calls::{
-    Call, CallAttempt, CallReply, Conditions, LogPosition, PullSanctions, Sanctions,
+    AskPosition, Call, CallAttempt, CallReply, Conditions, LogPosition, PullSanctions, Sanctions,
 };
 use crate::protocol::control::Proposal;
 use crate::protocol::finality::Announcement;
@@ -99,7 +99,8 @@ messages! {
     CallReply: Control => Director;
     PullSanctions: Gate => Control;
     Sanctions: Control => Gate;
-    LogPosition: Control => Gate;
+    LogPosition: Control => Gate | Control;
+    AskPosition: Control => Control;
 
     // Within the log.
     PeerEnvelope: Control | Shard => Control | Shard;

@@ -1,0 +1,66 @@
+//! A rotation of the ticket key holds at every gate, whatever has happened to that gate (P11).
+
+use quayside_wire::{
+    Area, Down, PlayerId, Purpose, Reason, Seat, SessionId, Ticket, TicketIssuer, TicketKey, Time, Up,
+    VERSION,
+};
+use quayside_world::InputNumber;
+
+use super::rig::{Rig, ms};
+use super::small_venue;
+use crate::gate::{Carrier, ConnectionId};
+use crate::protocol::address::Group;
+use crate::{Address, Message};
+
+const OLD: u8 = 7;
+const NEW: u8 = 9;
+
+/// The player resumes on the connection of their own number, and stands by on the next.
+fn come(rig: &mut Rig, player: u32, key: u8) {
+    let ticket = Ticket::new(PlayerId(player.into()), Area::Anywhere, Time::NEVER);
+    let ticket = &TicketIssuer::from_secret([key; 32]).issue(&ticket);
+    let purpose = Purpose::Resume { last_input: InputNumber(0) };
+    let hello = Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket };
+    for (connection, message) in [(player, hello), (player + 1, Up::StandBy { ticket })] {
+        rig.gate.frontends[0].opened(rig.now, ConnectionId(connection.into()), Carrier::Datagrams);
+        rig.say(connection, Seat(0), message);
+    }
+}
+
+fn is_let_in(rig: &Rig, player: u32) -> [bool; 2] {
+    [player, player + 1].map(|it| rig.heard(it).any(|(_, it)| matches!(it, Down::Welcome(_) | Down::Ready)))
+}
+
+fn cut_off_and_rotate(rig: &mut Rig) {
+    rig.lose = Box::new(|from, _| matches!(from, Address::Log(Group::Control, _)));
+    let key = TicketKey::from_pem(&TicketIssuer::from_secret([NEW; 32]).checker().to_pem()).unwrap();
+    rig.cluster_state.admission.ticket_keys = vec![key];
+    rig.cluster_state.version += 1;
+}
+
+/// The lease comes back before the cluster state does.
+#[test]
+fn a_gate_that_missed_a_rotation_refuses_the_old_key_and_takes_the_new() {
+    let mut rig = small_venue();
+    cut_off_and_rotate(&mut rig);
+    rig.run(ms(1000));
+    come(&mut rig, 2, OLD);
+    come(&mut rig, 4, NEW);
+    rig.run(ms(500));
+    rig.lose = Box::new(|_, message| matches!(message, Message::ControlUpdate(_)));
+    rig.run(ms(500));
+    assert_eq!([2, 4].map(|player| is_let_in(&rig, player)), [[false; 2], [true; 2]]);
+    rig.closes.sort_by_key(|&(connection, _)| connection);
+    assert_eq!(rig.closes, [2, 3].map(|connection| (ConnectionId(connection), Reason::BadTicket)));
+}
+
+#[test]
+fn a_gate_does_not_refuse_a_new_key_while_its_lease_runs_out() {
+    let mut rig = small_venue();
+    cut_off_and_rotate(&mut rig);
+    come(&mut rig, 4, NEW);
+    rig.run(ms(500));
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(500));
+    assert_eq!((is_let_in(&rig, 4), &rig.closes[..]), ([true; 2], &[][..]));
+}

@@ -1,0 +1,23 @@
+//! Shows in which gates can reach only some of the log's replicas, or only one way.
+
+use super::gates::{assert_none_late, control, groups_of_three, shows, story};
+use crate::{Harm, Script};
+
+/// The log has a majority throughout, and every tick is final in time.
+#[test]
+fn gates_send_frames_with_one_control_replica_down_and_another_cut_from_them() {
+    let blows = [(Harm::Kill, control(1), 4000, 5000), (Harm::LoseGates, control(2), 4500, 4000)];
+    assert_none_late("one is down, one cut", &shows(0..4, |seed| groups_of_three(story(seed, &blows))));
+}
+
+/// The oracle times each ban. The one replica that the gates reach is the leader, a follower, or cut off with them.
+#[test]
+fn a_ban_holds_while_gates_reach_only_one_control_replica() {
+    let cut = |replica| (Harm::LoseGates, control(replica), 4000, 5000);
+    let lost = (Harm::LoseLog, control(2), 5000, 4000);
+    for blows in [&[cut(1), cut(2)][..], &[cut(0), cut(1)], &[cut(0), cut(1), lost]] {
+        for show in shows(0..2, |seed| Script { steward: true, ..groups_of_three(story(seed, blows)) }) {
+            assert!(show.bans > 5 && show.gatecrasher_served > 0, "the danger did not arise");
+        }
+    }
+}

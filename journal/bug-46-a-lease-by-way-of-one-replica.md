@@ -1,0 +1,13 @@
+# Bug 46: one control replica down, and another cut off from the gates
+
+**How it showed.** The log had its majority and every tick was final, but no gate sent anything to anyone.
+
+**Cause.** A gate's lease needed answers from a majority of the control replicas, and each had to come straight to the gate.
+
+**Fix.** When a question has had too few answers, the gate sets `pass_on` in the next. Each replica that it reaches then asks the others, and passes their answers back.
+The proof is the same as before: each answer was read from its replica's log after the gate had asked, and the lease counts from the asking. So no banned player gets in by it.
+A read index from the leader was not chosen, as the lease would then need a leader and a commit.
+
+**Test.** The simulator's `gates_send_frames_with_one_control_replica_down_and_another_cut_from_them`, and the players' story `ban-lease`, which makes bans meanwhile.
+
+**Cost.** While a gate hears too few replicas, six more small messages for each, five times a second. The inner protocol changes.

@@ -189,6 +189,23 @@ const _: () = {
     );
 };
 
+// A leader that gates cannot hear (`gate::hails`).
+
+/// A gate hails a replica that has said nothing for this long after a call, then so often, and until so long after its last call.
+pub const HAIL_AFTER: Duration = Duration::from_millis(100);
+pub const HAIL_EVERY: Duration = Duration::from_millis(50);
+pub const HAILED_FOR: Duration = Duration::from_secs(1);
+/// A replica forgets a gate's hails this long after the last.
+pub const HAIL_BELIEVED_FOR: Duration = Duration::from_millis(170);
+/// A gate that has gone on hailing for this long, though every hail was answered, cannot hear the replica.
+pub const DEAF_AFTER: Duration = Duration::from_millis(190);
+
+const _: () = {
+    assert!(outlasts(HAIL_BELIEVED_FOR, HAIL_EVERY, 2), "two lost hails would make a cut link seem sound");
+    assert!(outlasts(DEAF_AFTER, HAIL_EVERY, 2), "two lost answers would make a sound link seem cut");
+    assert!(micros(HAIL_AFTER) + micros(DEAF_AFTER) < micros(HAILED_FOR), "a cut would never be found");
+};
+
 // Bans (`gate::sessions::ban_lease`).
 
 /// A gate serves players for this long after it last asked about bans and had a majority's answer.

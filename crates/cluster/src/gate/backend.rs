@@ -9,6 +9,7 @@ use quayside_world::Tick;
 
 use super::Out;
 use super::batcher::Batcher;
+use super::hails::Hails;
 use super::peers::{Own, PeerTable, Peers};
 use super::sessions::SanctionFeed;
 use super::view::{CrowdView, Snapshot};
@@ -82,6 +83,7 @@ pub struct Backend {
     crowd: CrowdView,
     batcher: Batcher,
     peers: Peers,
+    hails: Hails,
     sanctions: SanctionFeed,
     frontends: Vec<Status>,
     updates: Vec<Update>,
@@ -98,6 +100,7 @@ impl Backend {
             control: ControlClient::new(layout, me.id.index()).with_cues(),
             me,
             peers: Peers::default(),
+            hails: Hails::default(),
             sanctions: SanctionFeed::default(),
             crowd: CrowdView::default(),
             batcher: Batcher::default(),
@@ -124,6 +127,9 @@ impl Backend {
         }
         let schedule = self.control.cluster_state().map(|cluster_state| cluster_state.schedule);
         for (to, message) in said.messages.drain(..) {
+            if matches!(message, Message::Submit(_) | Message::SessionRequest(_)) {
+                self.hails.call(now, to);
+            }
             match (message, schedule) {
                 (Message::Submit(submit), Some(schedule)) => self.batcher.add(now, to, submit, schedule),
                 (Message::SessionRequest(session_request), _) => {
@@ -189,7 +195,9 @@ impl Part for Backend {
     type Done = Infallible;
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Out) {
+        self.hails.hear(from);
         match (from, message) {
+            (_, Message::HailReply(_)) => {}
             (Address::Sim(node), Message::Scene(scene)) => {
                 if let Some(cluster_state) = self.control.cluster_state() {
                     self.crowd.hear_scene(now, node, scene, &cluster_state.assignment, out);
@@ -246,6 +254,7 @@ impl Part for Backend {
     fn wake(&mut self, now: Time, out: &mut Out) {
         self.hurry(now, out);
         self.control.wake(now, out);
+        self.hails.wake(now, out);
         self.sanctions.wake(now, self.layout, out);
         if now >= self.next_subscribe() {
             self.subscribed = now;
@@ -278,6 +287,7 @@ impl Part for Backend {
         let own = [
             self.batcher.next_wake(),
             self.control.next_wake(),
+            self.hails.next_wake(),
             self.sanctions.next_wake(),
             self.next_subscribe(),
             self.served.1,

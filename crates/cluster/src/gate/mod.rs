@@ -17,6 +17,7 @@ mod context;
 mod cues;
 mod egress;
 mod frontend;
+mod hails;
 mod ingress;
 mod inline;
 mod lookups;

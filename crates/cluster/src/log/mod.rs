@@ -23,6 +23,7 @@ use quayside_world::{TICKS_PER_SECOND, Venue};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::lineage::ClusterId;
+use crate::protocol::message::HailReply;
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
@@ -182,6 +183,10 @@ impl Part for Replica {
         }
         match message {
             Message::PeerEnvelope(envelope) => self.log.hear(now, from, envelope),
+            Message::Hail(hail) => {
+                self.log.hailed_by(now, from, hail);
+                out.send(from, HailReply);
+            }
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             message => self.machine.handle(now, from, message, &self.log, out),

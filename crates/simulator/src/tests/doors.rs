@@ -1,6 +1,6 @@
 //! Shows in which gates can reach only some of the log's replicas, or only one way.
 
-use super::gates::{assert_none_late, control, groups_of_three, shows, story};
+use super::gates::{assert_none_late, control, groups_of_three, ms, shard, shows, story, sum};
 use crate::{Harm, Script};
 
 /// The log has a majority throughout, and every tick is final in time.
@@ -20,4 +20,22 @@ fn a_ban_holds_while_gates_reach_only_one_control_replica() {
             assert!(show.bans > 5 && show.gatecrasher_served > 0, "the danger did not arise");
         }
     }
+}
+
+#[test]
+fn inputs_are_answered_within_2_s_when_no_gate_hears_a_shards_leader() {
+    let blows = [(Harm::MuteToGates, shard(0), 4000, 6000)];
+    let shows = shows(0..4, |seed| groups_of_three(story(seed, &blows)));
+    let (slowest, moves) =
+        (shows.iter().map(|it| it.slowest_answer).max().unwrap(), sum(&shows, |it| it.resumes));
+    assert!(slowest <= ms(2000), "an answer took {slowest:?}, and players changed gate {moves} times");
+}
+
+/// A body is made for each join, so its player must be told in time for its first ticks.
+#[test]
+fn newcomers_are_let_in_within_2_s_when_no_gate_hears_the_control_leader() {
+    let blows = [(Harm::MuteToGates, control(0), 1000, 6000)];
+    let shows = shows(0..4, |seed| groups_of_three(story(seed, &blows)));
+    let never = shows.iter().flat_map(|show| &show.received.late).filter(|it| it.2.is_none()).count();
+    assert!(never == 0, "{never} final ticks of players who had a body were never sent");
 }

@@ -57,6 +57,16 @@ pub struct NotLeader {
     pub leader: Option<ReplicaId>,
 }
 
+/// A gate to a replica that it has called, and has not heard since. See `gate::hails`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hail {
+    /// By the gate's clock. It tells one silence from another.
+    pub silent_since: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HailReply;
+
 /// A gate to the control group's leader, about who comes and goes. Sent again until it is answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionRequest {

@@ -148,4 +148,8 @@ messages! {
     AskTime: Any => Control;
     TellTime: Control => Any;
     WallOffset: Any => Any;
+
+    // About links that work only one way.
+    Hail: Gate => Control | Shard;
+    HailReply: Control | Shard => Gate;
 }

@@ -2,7 +2,7 @@
 //!
 //! A *caller* is a gate or a director that has sent this replica something meant for the leader. One that gets no
 //! answer tries every replica. Followers pass their callers on to the leader, which so learns of those that it cannot
-//! hear.
+//! hear. A gate that cannot hear a replica keeps hailing it (`gate::hails`), and counts as one that the replica misses.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use quayside_wire::Time;
 
 use crate::Address;
+use crate::timeouts::{DEAF_AFTER, HAIL_BELIEVED_FOR};
 
 /// A caller counts for this long after its last message: a little longer than the slowest takes to ask again.
 const CALLING_FOR: Duration = Duration::from_millis(250);
@@ -22,7 +23,17 @@ const ASSUMED_CUT_OFF_FOR: Duration = Duration::from_secs(60);
 #[derive(Debug, Default)]
 pub struct Callers {
     heard: BTreeMap<Address, Time>,
+    hails: BTreeMap<Address, Hails>,
     cut_off_until: Time,
+}
+
+/// A gate's hails over one silence. Each was answered.
+#[derive(Debug)]
+struct Hails {
+    silent_since: Time,
+    /// By this replica's clock, so that those which piled up while it stalled show nothing.
+    first: Time,
+    last: Time,
 }
 
 impl Callers {
@@ -30,16 +41,30 @@ impl Callers {
         self.heard.insert(caller, now);
     }
 
+    pub fn hear_hail(&mut self, now: Time, caller: Address, silent_since: Time) {
+        let first =
+            self.hails.get(&caller).filter(|it| it.silent_since == silent_since).map_or(now, |it| it.first);
+        self.hails.insert(caller, Hails { silent_since, first, last: now });
+    }
+
+    /// For how long a caller has had none of this replica's answers.
+    fn deaf_for(&self, caller: &Address) -> Duration {
+        self.hails.get(caller).map_or(Duration::ZERO, |hails| hails.last.since(hails.first))
+    }
+
     pub fn forget_old(&mut self, now: Time) {
+        self.hails.retain(|_, hails| now.since(hails.last) < HAIL_BELIEVED_FOR);
         self.heard.retain(|_, heard| now.since(*heard) < UNHEARD_AFTER);
     }
 
+    /// Without those who may not hear this replica either, as they would gain nothing if it led.
     pub fn calling(&self, now: Time) -> Vec<Address> {
-        self.heard.iter().filter(|&(_, &heard)| now.since(heard) < CALLING_FOR).map(|(&it, _)| it).collect()
+        let calling = self.heard.iter().filter(|&(_, &heard)| now.since(heard) < CALLING_FOR);
+        calling.map(|(&it, _)| it).filter(|caller| self.deaf_for(caller).is_zero()).collect()
     }
 
     pub fn misses_any(&self, theirs: &[Address]) -> bool {
-        theirs.iter().any(|caller| !self.heard.contains_key(caller))
+        theirs.iter().any(|caller| !self.heard.contains_key(caller) || self.deaf_for(caller) >= DEAF_AFTER)
     }
 
     pub fn note_cut_off(&mut self, now: Time) {

@@ -10,7 +10,7 @@ use crate::log::consensus::Consensus;
 use crate::log::consensus::safety::RaftRole;
 use crate::protocol::address::ReplicaId;
 use crate::protocol::message::{
-    Fitness, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
+    Fitness, Hail, LogEnd, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
 };
 
 /// A follower whose one write has taken this long takes no more entries.
@@ -50,6 +50,10 @@ impl Consensus {
     /// Notes that a gate or a director has sent this replica something that is meant for the leader.
     pub fn called_by(&mut self, now: Time, caller: Address) {
         self.callers.hear(now, caller);
+    }
+
+    pub fn hailed_by(&mut self, now: Time, caller: Address, hail: Hail) {
+        self.callers.hear_hail(now, caller, hail.silent_since);
     }
 
     /// Processes the messages that were delayed, unless their sender or this replica has restarted meanwhile.

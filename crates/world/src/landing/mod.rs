@@ -2,13 +2,17 @@
 //!
 //! A join's place is written in the log, so nothing here has to repeat, and it may go by a headcount that is
 //! half a second old. It need only keep piles from forming: the solver eases in whoever lands on somebody.
+//!
+//! It runs just before a tick is sealed, so every search spends from that tick's budget. Whoever comes when that is
+//! spent waits for the next tick.
 
 mod headcount;
 mod overflow;
 
 use std::sync::Arc;
 
-use crate::{Bounds, Ground, Lattice, Place, PlayerRole, Tick, Venue};
+use crate::venue::lattice::{self, SAMPLES};
+use crate::{Bounds, Ground, Lattice, Place, PlayerRole, TICKS_PER_SECOND, Tick, Venue, units};
 pub use headcount::Headcount;
 use headcount::{Cell, Occupancy};
 use overflow::Overflow;
@@ -17,10 +21,18 @@ use overflow::Overflow;
 const FULL: f64 = 6.0;
 /// An area counts as full if so many evenly spread places in a row have no room.
 const MOST_TRIES: usize = 32;
+/// How many places are looked at in one tick, for all areas together. A search that has begun is finished, which may
+/// take half as many again. Together that is a few milliseconds' work.
+const TRIES_A_TICK: usize = 1 << 15;
+/// How near to a friend one lands, along each axis: within the first of these in which a short search finds room.
+const BESIDE: [i32; 3] = [units(1.5), units(6.0), units(24.0)];
+const TRIES_BESIDE: u32 = 256;
 /// How many tiles are searched in one tick, for all areas together: about a millisecond's work.
 const TILES_A_TICK: usize = 2048;
 /// Tickets may name any rectangle. Past this many that are full, the search of the least used starts again.
 const MOST_OVERFLOWS: usize = 64;
+/// But one that is under way is kept for this long after it was last asked, or many would keep each other from ending.
+const SEARCH_KEPT_TICKS: u64 = 10 * TICKS_PER_SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
@@ -42,19 +54,33 @@ pub struct Landings {
     /// The most recently used is last.
     overflows: Vec<((Bounds, PlayerRole), Overflow)>,
     tiles_left: usize,
+    tries_left: usize,
+    /// For all the areas around friends.
+    cursor_beside: u64,
 }
 
 impl Landings {
     /// Starts on the joins of `tick`.
     pub fn begin(&mut self, tick: Tick, venue: &Arc<Venue>) {
-        (self.tick, self.tiles_left) = (tick, TILES_A_TICK);
+        (self.tick, self.tiles_left, self.tries_left) = (tick, TILES_A_TICK, TRIES_A_TICK);
         if !self.venue.as_ref().is_some_and(|known| Arc::ptr_eq(known, venue)) {
             (self.venue, self.ground) = (Some(venue.clone()), Some(Ground::new(venue).into()));
             self.overflows.clear();
         }
     }
 
-    pub fn lattice(&self, area: Bounds, role: PlayerRole) -> Lattice {
+    /// Whether any place can still be looked for in this tick.
+    pub fn has_tries(&self) -> bool {
+        self.tries_left > 0
+    }
+
+    /// Whether a joiner may find no room only because earlier ones have used up this tick's budget.
+    pub fn has_run_short(&self) -> bool {
+        self.tries_left == 0 || self.tiles_left == 0
+    }
+
+    pub fn lattice(&mut self, area: Bounds, role: PlayerRole) -> Lattice {
+        self.spend(SAMPLES as usize);
         Lattice::on(self.ground.clone().expect("a tick has begun"), area, role)
     }
 
@@ -68,8 +94,12 @@ impl Landings {
     /// A place on the lattice if its area has room, and else the nearest free ground that one could walk to.
     /// `cursor` is as for [`Lattice::deal`].
     pub fn land(&mut self, lattice: &Lattice, cursor: &mut u64) -> Landing {
+        if !self.has_tries() {
+            return Landing::NoRoom;
+        }
         let overflows = self.overflows.iter().any(|(area, it)| *area == key(lattice) && it.is_in_use());
-        let mut landing = if overflows { Landing::NoRoom } else { self.inside(lattice, cursor) };
+        let mut landing =
+            if overflows { Landing::NoRoom } else { self.inside(lattice, cursor, lattice::MOST_TRIES) };
         if landing == Landing::NoRoom {
             landing = self.outside(lattice).map_or(Landing::NoRoom, |(place, z)| Landing::At(place, z));
         }
@@ -79,30 +109,123 @@ impl Landings {
         landing
     }
 
-    fn inside(&self, lattice: &Lattice, cursor: &mut u64) -> Landing {
-        for _ in 0..MOST_TRIES {
-            let Some(place) = lattice.deal(cursor) else { return Landing::NoGround };
-            let (cell, present) = (Cell::of(place), self.occupancy.count(Cell::of(place)));
-            if present == 0 || f64::from(present) < FULL * lattice.ground_in(cell.bounds()) {
-                return Landing::At(place, lattice.elevation(place).expect("it was dealt"));
+    /// A place in `area` that is near to a friend, and the height of its floor, if one is easily found.
+    pub fn land_beside(&mut self, friend: Place, area: Bounds, role: PlayerRole) -> Option<(Place, i32)> {
+        let nearest = Place {
+            x: friend.x.min(area.max.x).max(area.min.x),
+            y: friend.y.min(area.max.y).max(area.min.y),
+        };
+        for reach in BESIDE {
+            let near = Bounds::at(nearest).grown(reach).overlap(area)?;
+            let (lattice, mut cursor) = (self.lattice(near, role), self.cursor_beside);
+            let landing = self.inside(&lattice, &mut cursor, TRIES_BESIDE);
+            // Far into a lattice's laps, its places take longer to work out.
+            self.cursor_beside = cursor % u64::from(lattice::MOST_TRIES);
+            if let Landing::At(place, z) = landing {
+                self.occupancy.add(self.tick, place);
+                return Some((place, z));
             }
         }
-        Landing::NoRoom
+        None
+    }
+
+    /// Looks at about `tries` places at most.
+    fn inside(&mut self, lattice: &Lattice, cursor: &mut u64, tries: u32) -> Landing {
+        let (mut landing, mut tried) = (Landing::NoGround, 0);
+        for _ in 0..MOST_TRIES {
+            let from = *cursor;
+            let place = lattice.deal_within(tries.saturating_sub(tried), cursor);
+            tried += cursor.wrapping_sub(from) as u32;
+            let Some(place) = place else { break };
+            let (cell, present) = (Cell::of(place), self.occupancy.count(Cell::of(place)));
+            tried += if present == 0 { 0 } else { SAMPLES as u32 };
+            if present == 0 || f64::from(present) < FULL * lattice.ground_in(cell.bounds()) {
+                landing = Landing::At(place, lattice.elevation(place).expect("it was dealt"));
+                break;
+            }
+            landing = Landing::NoRoom;
+        }
+        self.spend(tried as usize);
+        landing
     }
 
     fn outside(&mut self, lattice: &Lattice) -> Option<(Place, i32)> {
         match self.overflows.iter().rposition(|(area, _)| *area == key(lattice)) {
             Some(at) => self.overflows[at..].rotate_left(1),
+            None if self.tiles_left == 0 => return None,
             None => {
-                self.overflows.drain(..self.overflows.len().saturating_sub(MOST_OVERFLOWS - 1));
+                if self.overflows.len() == MOST_OVERFLOWS {
+                    let may_go = |(_, it): &(_, Overflow)| {
+                        it.broken_off.is_none_or(|tick| self.tick > tick + SEARCH_KEPT_TICKS)
+                    };
+                    let least_used = self.overflows.iter().position(may_go)?;
+                    self.overflows.remove(least_used);
+                }
                 self.overflows.push((key(lattice), Overflow::default()));
             }
         }
         let (_, overflow) = self.overflows.last_mut()?;
-        overflow.next_free(lattice, &self.occupancy, &mut self.tiles_left)
+        let passed = overflow.passed();
+        let free = overflow.next_free(lattice, &self.occupancy, &mut self.tiles_left);
+        overflow.broken_off = (free.is_none() && self.tiles_left == 0).then_some(self.tick);
+        // To pass over a spot that is taken is a fraction of the work of a try.
+        let tried = (overflow.passed() - passed) / 8;
+        self.spend(tried);
+        free
+    }
+
+    fn spend(&mut self, tries: usize) {
+        self.tries_left = self.tries_left.saturating_sub(tries);
     }
 }
 
 fn key(lattice: &Lattice) -> (Bounds, PlayerRole) {
     (lattice.area(), lattice.ground().1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Zone;
+    use crate::venue::lattice::TRIED;
+
+    /// The most places that were tried in any of so many ticks.
+    fn most_tried(venue: Venue, ticks: u64, mut land: impl FnMut(&mut Landings)) -> u64 {
+        let (venue, mut landings) = (Arc::new(venue), Landings::default());
+        let tried = (1..=ticks).map(|tick| {
+            TRIED.set(0);
+            landings.begin(Tick(tick), &venue);
+            land(&mut landings);
+            TRIED.get()
+        });
+        tried.max().unwrap()
+    }
+
+    #[test]
+    fn joiners_who_fill_a_small_part_of_a_large_area_cost_little_in_any_tick() {
+        let (mut venue, whole) = (Venue::plaza(), Venue::plaza().bounds());
+        for (name, rect) in [("south", [0.0, 0.0, 200.0, 155.0]), ("north", [5.0, 155.0, 200.0, 160.0])] {
+            venue.zones.insert(name.into(), Zone::stage(Bounds::from_metres(rect)));
+        }
+        let (mut cursor, mut landed) = (0, 0);
+        let tried = most_tried(venue, 40, |landings| {
+            let lattice = landings.lattice(whole, PlayerRole::Fan);
+            while let Landing::At(..) = landings.land(&lattice, &mut cursor) {
+                landed += 1;
+            }
+        });
+        assert!(landed > 100 && tried < 100_000, "{landed} landed, and one tick tried {tried} places");
+    }
+
+    #[test]
+    fn joiners_whose_friends_are_on_the_stage_land_near_it_and_cost_little() {
+        let (whole, friend) = (Venue::plaza().bounds(), Place::from_metres(100.0, 5.0));
+        let tried = most_tried(Venue::plaza(), 1, |landings| {
+            for _ in 0..20 {
+                let (place, _) = landings.land_beside(friend, whole, PlayerRole::Fan).unwrap();
+                assert!(Bounds::at(friend).grown(units(24.0)).contains(place));
+            }
+        });
+        assert!(tried < 20 * 1000, "{tried}");
+    }
 }

@@ -9,11 +9,13 @@ use std::collections::BinaryHeap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Cell, Occupancy};
-use crate::{Lattice, Place};
+use crate::{Lattice, Place, Tick};
 
 const TILE_SHIFT: u32 = 15;
 /// The search starts from no more of an area's places than this. They are spread evenly.
 const MOST_SEEDS: u64 = 1 << 15;
+/// So that an area with little ground costs no more in a tick than any other.
+const TRIES_FOR_A_SEED: u32 = 16;
 /// East, north, and the length in tenths of a tile.
 const STEPS: [(i32, i32, u32); 8] =
     [(1, 0, 10), (0, 1, 10), (-1, 0, 10), (0, -1, 10), (1, 1, 14), (-1, 1, 14), (-1, -1, 14), (1, -1, 14)];
@@ -32,6 +34,8 @@ struct Spot {
 
 #[derive(Debug, Default)]
 pub struct Overflow {
+    /// The tick in which it last ran out of tiles, unless it has found a spot or ended since.
+    pub broken_off: Option<Tick>,
     /// The nearest first.
     spots: Vec<Spot>,
     /// Those before this have been found taken since the last headcount.
@@ -49,6 +53,11 @@ pub struct Overflow {
 impl Overflow {
     pub fn is_in_use(&self) -> bool {
         self.in_use
+    }
+
+    /// How many spots have been looked at since the last headcount.
+    pub fn passed(&self) -> usize {
+        self.next
     }
 
     /// People have moved, so any spot may be free.
@@ -84,8 +93,8 @@ impl Overflow {
             return false;
         }
         self.seeds.0 += 1;
-        if let Some(place) = lattice.deal(&mut self.seeds.1).filter(|&place| self.reached.insert(tile(place)))
-        {
+        let place = lattice.deal_within(TRIES_FOR_A_SEED, &mut self.seeds.1);
+        if let Some(place) = place.filter(|&place| self.reached.insert(tile(place))) {
             self.frontier.push(Reverse((0, place, lattice.elevation(place).expect("it was dealt"))));
         }
         true

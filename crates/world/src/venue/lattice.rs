@@ -11,9 +11,15 @@ pub const JOINS_PER_SQUARE_METRE: f64 = 5.6;
 /// Between the rows of a hexagonal lattice of that density.
 const ROW_PITCH_M: f64 = 0.393;
 /// An area counts as solid if this many evenly spread places in a row are.
-const MOST_TRIES: u32 = 1 << 14;
+pub(crate) const MOST_TRIES: u32 = 1 << 14;
 /// So many evenly spread places tell what share of a rectangle is ground.
-const SAMPLES: u64 = 32;
+pub(crate) const SAMPLES: u64 = 32;
+
+#[cfg(test)]
+thread_local! {
+    /// How many places this thread has tried, so that tests can bound a search without a clock.
+    pub(crate) static TRIED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
 
 /// The places of one area. It is cheap to make and holds no state: the caller keeps a cursor for the area.
 #[derive(Clone, Debug)]
@@ -106,6 +112,8 @@ impl Lattice {
 
     /// The lattice is padded to powers of two, so that Sobol's sequence visits each place once in a lap.
     fn place(&self, n: u64) -> Option<Place> {
+        #[cfg(test)]
+        TRIED.set(TRIED.get() + 1);
         let [x_bits, y_bits] = [self.columns, self.rows].map(|count| count.next_power_of_two().ilog2());
         let [u, v] = sobol(n & ((1 << (x_bits + y_bits)) - 1));
         let [column, row] = [u.unbounded_shr(64 - x_bits), v.unbounded_shr(64 - y_bits)];

@@ -1,6 +1,6 @@
 //! The place where the show is held. It is data: the log records it, and every change to it.
 
-mod lattice;
+pub(crate) mod lattice;
 mod spec;
 mod terrain;
 mod write;

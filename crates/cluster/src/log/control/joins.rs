@@ -119,6 +119,12 @@ impl JoinQueue {
             .retain(|session| !decide(&self.joiners[session]) || self.joiners.remove(session).is_none());
     }
 
+    /// Next time this one is offered first, and those who are now before it last.
+    pub fn go_on_from(&mut self, session: SessionKey) {
+        let before = self.checked.iter().position(|&it| it == session);
+        self.checked.rotate_left(before.unwrap_or(0));
+    }
+
     fn expire(&mut self, now: Time) {
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRE_EVERY;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quayside_wire::{Area, Profile, TicketChecker, Time, Turnaway};
 use quayside_world::{
-    BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Place, PlayerRole, Tick, Venue, units,
+    BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Place, PlayerRole, Tick, Venue,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -32,9 +32,6 @@ const MOST_IN_AN_INQUIRY: usize = 4096;
 /// A session whose input numbers would begin above this gets a new body. So each session has a year's worth of
 /// numbers.
 const LAST_START: InputNumber = InputNumber(1 << 31);
-
-/// How near to a friend one lands, along each axis, if there is room.
-const BESIDE: i32 = units(1.5);
 
 /// A gate that waits to hear what has become of a session.
 type Asker = (SessionKey, Address);
@@ -168,9 +165,10 @@ impl SessionManager {
             return;
         }
         let mut allocator = PlaceAllocator::new(state, &mut self.landings);
-        let mut decided = FxHashSet::default();
+        let (mut decided, mut first_put_off) = (FxHashSet::default(), None);
         self.joins.decide(|joiner| {
             let Joiner { session, ref area, ref profile, ref gates, crowded, beside, .. } = *joiner;
+            let had_run_short = allocator.landings.has_run_short();
             let inside = state.members.len() + joins.len();
             let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
             let turnaway = match state.bodies.get(&session.player) {
@@ -199,9 +197,12 @@ impl SessionManager {
                 None if !state.past.may_have_new_body(tick, session.player) => Some(Turnaway::TooOften),
                 None if cluster_state.overloaded || crowded => Some(Turnaway::Overloaded),
                 None if inside >= capacity as usize || joins.len() == MOST_JOINS_IN_A_TICK => return false,
-                None => match allocator.deal_beside(beside, area, BodyId(id as u32), profile.role) {
+                None => match allocator.deal(beside, area, BodyId(id as u32), profile.role) {
                     // They keep their turn until there is room.
-                    Ok(None) => return false,
+                    Ok(None) => {
+                        first_put_off = first_put_off.or(had_run_short.then_some(session));
+                        return false;
+                    }
                     Ok(Some(join)) => {
                         control_entry.sessions.push(session);
                         profiles
@@ -216,6 +217,8 @@ impl SessionManager {
             self.in_flight.extend(gates.iter().map(|&gate| (session, gate)));
             true
         });
+        // Or those whose searches come to nothing could use up every tick.
+        first_put_off.into_iter().for_each(|session| self.joins.go_on_from(session));
         control_entry.cursors =
             allocator.areas.into_iter().filter_map(|((area, _), dealt)| Some((area, dealt?.1))).collect();
     }
@@ -329,31 +332,22 @@ impl<'a> PlaceAllocator<'a> {
         PlaceAllocator { state, landings, areas: FxHashMap::default(), full: FxHashSet::default() }
     }
 
-    /// As near to a friend as the area has ground. A gate says where they are, so it is not believed beyond the area.
-    fn deal_beside(
+    /// None if there is no room for now. A gate says where the friend is, so it is not believed beyond the area.
+    fn deal(
         &mut self,
         friend: Option<Place>,
         area: &Area,
         body: BodyId,
         role: PlayerRole,
     ) -> Result<Option<Join>, Turnaway> {
-        let near = friend.zip(bounds(area, &self.state.open_cluster_state().venue)).and_then(|(at, area)| {
-            let nearest =
-                Place { x: at.x.min(area.max.x).max(area.min.x), y: at.y.min(area.max.y).max(area.min.y) };
-            Bounds::at(nearest).grown(BESIDE).overlap(area)
-        });
-        match near.map(|near| self.deal(&Area::Rect(near), body, role)) {
-            Some(Ok(Some(join))) => Ok(Some(join)),
-            _ => self.deal(area, body, role),
-        }
-    }
-
-    /// None if there is no room for now.
-    fn deal(&mut self, area: &Area, body: BodyId, role: PlayerRole) -> Result<Option<Join>, Turnaway> {
         let venue = &self.state.open_cluster_state().venue;
         let area = bounds(area, venue).ok_or(Turnaway::NoSuchArea)?;
-        if self.full.contains(&(area, role)) {
+        if self.full.contains(&(area, role)) || !self.landings.has_tries() {
             return Ok(None);
+        }
+        let join = |(place, elevation)| Join { body, place, elevation, lot: self.state.landing(place), role };
+        if let Some(landed) = friend.and_then(|friend| self.landings.land_beside(friend, area, role)) {
+            return Ok(Some(join(landed)));
         }
         let dealt = self
             .areas
@@ -361,9 +355,7 @@ impl<'a> PlaceAllocator<'a> {
             .or_insert_with(|| Some((self.landings.lattice(area, role), self.state.cursor(area))));
         let (lattice, cursor) = dealt.as_mut().ok_or(Turnaway::NoSuchArea)?;
         match self.landings.land(lattice, cursor) {
-            Landing::At(place, elevation) => {
-                Ok(Some(Join { body, place, elevation, lot: self.state.landing(place), role }))
-            }
+            Landing::At(place, elevation) => Ok(Some(join((place, elevation)))),
             Landing::NoRoom => {
                 self.full.insert((area, role));
                 Ok(None)

@@ -162,12 +162,14 @@ impl TicketChecker {
         TicketChecker { audience, ..self }
     }
 
-    /// Accepts these keys from now on and no other, unless there are none.
-    pub fn rotate_to(&mut self, keys: &[TicketKey]) {
+    /// Accepts these keys from now on and no other, unless there are none. Returns whether that is a change.
+    pub fn rotate_to(&mut self, keys: &[TicketKey]) -> bool {
+        let had = self.keys.clone();
         let are_ours = keys.iter().map(|key| &key.0).eq(self.keys.iter().map(VerifyingKey::as_bytes));
         if !keys.is_empty() && !are_ours {
             self.keys = keys.iter().flat_map(|key| VerifyingKey::from_bytes(&key.0)).collect();
         }
+        self.keys != had
     }
 
     /// Reads what `openssl pkey -pubout` writes.

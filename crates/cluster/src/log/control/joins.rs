@@ -40,73 +40,100 @@ pub struct Joiner {
     ticket: Arc<str>,
 }
 
+/// A request whose ticket has yet to be checked. It is only its gate's word, so it bears on no other gate's requests.
+#[derive(Debug)]
+struct Unchecked {
+    request: JoinRequest,
+    crowded: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct JoinQueue {
+    requests: BTreeMap<Address, BTreeMap<SessionKey, Unchecked>>,
     joiners: BTreeMap<SessionKey, Joiner>,
     /// Each in the order in which they first came.
     unchecked: VecDeque<(SessionKey, Address)>,
     checked: VecDeque<SessionKey>,
-    unchecked_of_gates: BTreeMap<Address, usize>,
     next_check: Time,
     next_expiry: Time,
 }
 
+impl Joiner {
+    fn hear(&mut self, gate: Address, Unchecked { request, crowded }: &Unchecked) {
+        self.gates.insert(gate);
+        (self.crowded, self.asked) = (*crowded, self.asked.max(request.asked));
+    }
+}
+
 impl JoinQueue {
     pub fn push(&mut self, now: Time, gate: Address, request: JoinRequest, crowded: bool) {
-        let JoinRequest { session, ticket, asked, beside } = request;
-        if asked + JOIN_BELIEVED_FOR < now || !self.has_room_for(session, gate) {
+        let (session, asked) = (request.session, request.asked.min(now));
+        let unchecked = Unchecked { request: JoinRequest { asked, ..request }, crowded };
+        if asked + JOIN_BELIEVED_FOR < now {
             return;
         }
-        let joiner = self.joiners.entry(session).or_insert_with(|| {
+        if let Some(joiner) =
+            self.joiners.get_mut(&session).filter(|it| it.ticket == unchecked.request.ticket)
+        {
+            return joiner.hear(gate, &unchecked);
+        }
+        let requests = self.requests.entry(gate).or_default();
+        if has_room_for(session, requests, MOST_UNCHECKED_OF_A_GATE)
+            && has_room_for(session, &self.joiners, MOST_WAITING)
+            && requests.insert(session, unchecked).is_none()
+        {
             self.unchecked.push_back((session, gate));
-            *self.unchecked_of_gates.entry(gate).or_default() += 1;
-            Joiner {
-                session,
-                area: Area::Anywhere,
-                profile: Profile::default(),
-                beside,
-                gates: BTreeSet::new(),
-                crowded,
-                asked: Time(0),
-                ticket,
-            }
-        });
-        joiner.gates.insert(gate);
-        (joiner.crowded, joiner.asked) = (crowded, joiner.asked.max(asked.min(now)));
+        }
     }
 
-    fn has_room_for(&self, session: SessionKey, gate: Address) -> bool {
-        let [first, last] = [0, u64::MAX].map(|id| SessionKey { id: SessionId(id), ..session });
-        self.joiners.contains_key(&session)
-            || (self.joiners.len() < MOST_WAITING
-                && self.unchecked_of_gates.get(&gate).is_none_or(|&count| count < MOST_UNCHECKED_OF_A_GATE)
-                && self.joiners.range(first..=last).count() < MOST_OF_ONE_PLAYER)
-    }
-
-    /// Checks a few tickets if it is time to, and returns those who had a bad one.
-    pub fn check(&mut self, now: Time, tickets: &TicketChecker) -> Vec<Joiner> {
+    /// Checks a few tickets if it is time to, and returns the bad ones' sessions, each with the gate that showed it.
+    pub fn check(&mut self, now: Time, tickets: &TicketChecker) -> Vec<(SessionKey, Address)> {
         self.expire(now);
-        let mut bad = Vec::new();
+        let (mut bad, mut checks) = (Vec::new(), 0);
         if now < self.next_check() {
             return bad;
         }
         self.next_check = now + CHECK_EVERY;
-        for (session, gate) in self.unchecked.drain(..self.unchecked.len().min(CHECKS_AT_ONCE)) {
-            self.unchecked_of_gates.entry(gate).and_modify(|count| *count -= 1);
-            let joiner = self.joiners.get_mut(&session).expect("whoever is queued is a joiner");
+        while checks < CHECKS_AT_ONCE
+            && let Some((session, gate)) = self.unchecked.pop_front()
+        {
+            let unchecked = self.requests.get_mut(&gate).and_then(|requests| requests.remove(&session));
+            let unchecked = unchecked.expect("whatever is queued is a request");
+            if !has_room_for(session, &self.joiners, MOST_WAITING) {
+                continue;
+            }
+            checks += 1;
+            let JoinRequest { ticket: token, beside, .. } = &unchecked.request;
             // It may have expired since its gate read it.
-            match tickets.check_within(&joiner.ticket, now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
+            match tickets.check_within(token, now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
                 Ok(ticket)
                     if ticket.player == session.player && ticket.profile.role != PlayerRole::Spectator =>
                 {
-                    (joiner.area, joiner.profile) = (ticket.area, ticket.profile);
-                    joiner.beside = ticket.beside.and(joiner.beside);
-                    self.checked.push_back(session);
+                    let joiner = self.joiners.entry(session).or_insert_with(|| {
+                        self.checked.push_back(session);
+                        Joiner {
+                            session,
+                            area: ticket.area,
+                            profile: ticket.profile,
+                            beside: ticket.beside.and(*beside),
+                            gates: BTreeSet::new(),
+                            crowded: false,
+                            asked: Time(0),
+                            ticket: token.clone(),
+                        }
+                    });
+                    joiner.hear(gate, &unchecked);
                 }
-                _ => bad.extend(self.joiners.remove(&session)),
+                _ => bad.push((session, gate)),
             }
         }
         bad
+    }
+
+    /// The keys have changed. Gates ask again for those who were waiting.
+    pub fn forget_checked(&mut self) {
+        self.joiners.clear();
+        self.checked.clear();
     }
 
     pub fn next_check(&self) -> Time {
@@ -130,11 +157,58 @@ impl JoinQueue {
             self.next_expiry = now + EXPIRE_EVERY;
             self.joiners.retain(|_, joiner| now <= joiner.asked + JOIN_BELIEVED_FOR);
             self.checked.retain(|session| self.joiners.contains_key(session));
-            self.unchecked.retain(|(session, _)| self.joiners.contains_key(session));
-            self.unchecked_of_gates.clear();
-            self.unchecked
-                .iter()
-                .for_each(|&(_, gate)| *self.unchecked_of_gates.entry(gate).or_default() += 1);
+            for requests in self.requests.values_mut() {
+                requests.retain(|_, it| now <= it.request.asked + JOIN_BELIEVED_FOR);
+            }
+            self.unchecked.retain(|(session, gate)| self.requests[gate].contains_key(session));
         }
+    }
+}
+
+/// In a table that may hold `most`.
+fn has_room_for<T>(session: SessionKey, table: &BTreeMap<SessionKey, T>, most: usize) -> bool {
+    let [first, last] = [0, u64::MAX].map(|id| SessionKey { id: SessionId(id), ..session });
+    table.contains_key(&session)
+        || (table.len() < most && table.range(first..=last).count() < MOST_OF_ONE_PLAYER)
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::{PlayerId, Ticket};
+
+    use super::*;
+    use crate::log::tests::issuer;
+    use crate::protocol::address::GateId;
+
+    /// The thief has no ticket. They name other sessions of their victims, and also the very ones that ask to join.
+    #[test]
+    fn forged_tickets_from_one_gate_do_not_keep_a_chosen_player_out_at_another() {
+        const VICTIMS: u64 = 100;
+        let (mut queue, tickets, mut admitted) = (JoinQueue::default(), issuer().checker(), BTreeSet::new());
+        let [thief, honest] = [0, 1].map(|id| Address::Gate(GateId(id)));
+        // The leader wakes every millisecond. An honest gate asks every 200 ms.
+        for millis in 0..500 {
+            let now = Time(1 << 50) + Duration::from_millis(millis);
+            let request = |player, id, ticket: Arc<str>| {
+                let session = SessionKey { player: PlayerId(player), id: SessionId(id) };
+                JoinRequest { session, ticket, asked: now, beside: None }
+            };
+            for (player, id) in
+                (0..VICTIMS).flat_map(|player| (0..4).map(move |id| (player, id + player % 2)))
+            {
+                queue.push(now, thief, request(player, id, "".into()), true);
+            }
+            for player in (0..VICTIMS).filter(|player| (millis + 2 * player) % 200 == 0) {
+                let ticket = issuer().issue(&Ticket::new(PlayerId(player), Area::Anywhere, Time::NEVER));
+                queue.push(now, honest, request(player, 0, ticket.into()), false);
+            }
+            assert!(queue.check(now, &tickets).iter().all(|&(_, gate)| gate == thief));
+            queue.decide(|joiner| {
+                assert!(!joiner.crowded && !joiner.gates.contains(&thief));
+                admitted.insert(joiner.session.player);
+                true
+            });
+        }
+        assert_eq!(admitted.len() as u64, VICTIMS);
     }
 }

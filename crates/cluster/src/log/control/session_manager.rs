@@ -50,6 +50,9 @@ pub struct SessionManager {
     askers: BTreeSet<Asker>,
     /// The same, for the entry that is on its way.
     in_flight: BTreeSet<Asker>,
+    /// Likewise for those whose tickets are bad, as only a commit shows that this leader's keys are the latest.
+    forgers: Vec<Asker>,
+    forgers_in_flight: Vec<Asker>,
     /// Bodies that were taken over, with those who wait to hear where the new session's numbers begin.
     fencing: BTreeMap<BodyId, BTreeSet<Asker>>,
     /// Bodies that have too few input numbers left.
@@ -143,6 +146,7 @@ impl SessionManager {
         leaving.extend(asked.map(|(body, _)| (body, Departure::Left)));
         control_entry.leaving = leaving;
         self.in_flight = std::mem::take(&mut self.askers);
+        self.forgers_in_flight = std::mem::take(&mut self.forgers);
 
         self.closed.retain(|body, _| state.leaving.contains(body));
         let gone = self.closed.iter().filter(|&(_, &reach)| reach <= state.sealed);
@@ -230,6 +234,9 @@ impl SessionManager {
                 self.tell_end(asker, SessionEnd::Unknown);
             }
         }
+        for asker in std::mem::take(&mut self.forgers_in_flight) {
+            self.tell_end(asker, SessionEnd::BadTicket);
+        }
         self.send_replies(out);
     }
 
@@ -239,11 +246,16 @@ impl SessionManager {
             .for_each(|(gate, session_reply)| out.send(gate, session_reply));
     }
 
+    /// Nobody is let in or refused by the keys that held before.
+    pub fn note_new_keys(&mut self) {
+        self.joins.forget_checked();
+        self.forgers.clear();
+    }
+
     /// Checks some tickets, and returns when it will next.
     pub fn check_tickets(&mut self, now: Time, tickets: &TicketChecker) -> Time {
-        for Joiner { session, gates, .. } in self.joins.check(now, tickets) {
-            gates.into_iter().for_each(|gate| self.tell_end((session, gate), SessionEnd::BadTicket));
-        }
+        let room = MOST_WAITING.saturating_sub(self.forgers.len());
+        self.forgers.extend(self.joins.check(now, tickets).into_iter().take(room));
         self.joins.next_check()
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quayside_wire::{
-    Answer, Area, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, Time, Turnaway,
+    Answer, Area, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey, Time, Turnaway,
 };
 use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
@@ -13,6 +13,7 @@ use super::{SHARD, ms, seconds};
 use crate::Address;
 use crate::log::MemoryDisk;
 use crate::protocol::address::{GateId, Group};
+use crate::protocol::calls::{Action, Call};
 use crate::protocol::ids::{Epoch, SessionKey};
 use crate::protocol::message::{Admitted, Findings, JoinRequest, SessionEnd, SessionRequest};
 
@@ -257,4 +258,22 @@ fn a_stolen_key_that_floods_the_door_with_forged_tickets_keeps_nobody_out() {
     rig.knock(1);
     rig.run_until("they were let in", |rig| matches!(rig.witness.players[&PlayerId(1)], Player::In(_)));
     assert!(rig.now < asked + seconds(1), "it took {:?}", rig.now.since(asked));
+}
+
+/// The venue is full of one who is leaving, so the joiner waits with a ticket that has been checked.
+#[test]
+fn a_joiner_who_is_waiting_when_the_key_is_dropped_does_not_get_in() {
+    let (mut rig, first) = quiet_venue(1);
+    rig.ask(first.body, 1, 30);
+    rig.witness.players.insert(PLAYER, Player::Leaving(first.body));
+    rig.run_until("they left", |rig| rig.witness.players[&PLAYER] == Player::Gone);
+    let (session, stolen) =
+        (SessionKey { player: PlayerId(5), id: SessionId(1) }, ticket(&issuer(), PlayerId(5)));
+    assert_eq!(rig.join_again(session, &stolen, rig.now), None);
+
+    let key = TicketKey::from_pem(&TicketIssuer::from_secret([8; 32]).checker().to_pem()).unwrap();
+    rig.witness.call(Call::by_operator(1, Action::TicketKeys(vec![key])));
+    rig.run_for(seconds(2));
+    assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (1, 1));
+    assert_eq!(rig.join_again(session, &stolen, rig.now), Some(SessionEnd::BadTicket));
 }

@@ -10,7 +10,7 @@ use quayside_cluster::log::{Disk, DurableState, Write};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
-use rustix::fs::{StatVfs, fstatvfs};
+use rustix::fs::{StatVfs, fstatvfs, statvfs};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,9 +22,13 @@ use crate::files::Files;
 const GROUP: u64 = 1;
 const SNAPSHOT_KEY: &[u8] = b"base";
 const HARD_STATE_KEY: &[u8] = b"pledge";
+/// The number of the oldest file, and the last index in each file but the newest. The engine does not tell.
+const FILES_KEY: &[u8] = b"files";
 /// Space is freed by the file. To begin a file takes several syncs, and a group's replicas write the same
 /// bytes. So each start draws a size of its own, or all their disks would be held up at the same entry.
 const FILE_BYTES: Range<u64> = 14 << 20..16 << 20;
+/// The newest file is never freed, so on a small disk the files are smaller: this many would fill it.
+const FILES_ON_A_SMALL_DISK: u64 = 32;
 /// Or an eighth of a small disk. The engine takes space 2 MB at a time, and other parts may share the disk.
 const RESERVE_BYTES: u64 = 64 << 20;
 const ENTRIES_IN_A_READ: u64 = 512;
@@ -44,6 +48,8 @@ pub struct EngineDisk {
     system: EngineFiles,
     /// For each of the engine's files, oldest first: no entry in it is later than this one.
     files: VecDeque<u64>,
+    /// Whether [`FILES_KEY`] has all of them but the newest.
+    are_files_listed: bool,
     failing: bool,
     /// It has been read through once, and found sound.
     in_service: bool,
@@ -56,7 +62,11 @@ impl EngineDisk {
     /// if the files are corrupt.
     pub fn open(files: &Files, folder: &Path) -> io::Result<EngineDisk> {
         let file_bytes = FILE_BYTES.start + getrandom::u64()? % (FILE_BYTES.end - FILE_BYTES.start);
-        EngineDisk::with_files_of(file_bytes, files, folder)
+        files.create_dir(folder)?;
+        let disk = statvfs(folder)?;
+        // A disk that does not tell its size is taken to be large.
+        let share = Some(disk.f_blocks * disk.f_frsize / FILES_ON_A_SMALL_DISK).filter(|&share| share > 0);
+        EngineDisk::with_files_of(file_bytes.min(share.unwrap_or(u64::MAX)), files, folder)
     }
 
     /// As [`EngineDisk::open`], with a chosen size of file.
@@ -85,12 +95,18 @@ impl EngineDisk {
             engine,
             system,
             files: VecDeque::new(),
+            are_files_listed: true,
             failing: false,
             in_service: false,
             set_aside: false,
             lock,
         };
         disk.vet_first_entry()?;
+        if let Some((first, lasts)) = disk.get::<(u64, Vec<u64>)>(FILES_KEY)? {
+            disk.files.extend(lasts.iter().skip(disk.file_span().0.saturating_sub(first) as usize));
+            // A power cut may have brought back files that had been freed.
+            (disk.file_span().0..first).for_each(|_| disk.files.push_front(0));
+        }
         disk.note_files();
         Ok(disk)
     }
@@ -109,7 +125,11 @@ impl EngineDisk {
 
     /// From now on corruption ends the process, whose next start sets the files aside. If it went on, a
     /// follower or an archive that needs the damaged entries would wait for them for ever.
-    pub(super) fn in_service(self) -> EngineDisk {
+    pub(super) fn in_service(mut self) -> EngineDisk {
+        // The last run may have ended between cutting the log and freeing its files.
+        if let Ok(Some(snapshot)) = self.snapshot() {
+            self.purge(snapshot.index);
+        }
         EngineDisk { in_service: true, ..self }
     }
 
@@ -145,18 +165,30 @@ impl EngineDisk {
             ..Default::default()
         });
         batch.add_entries::<Entries>(GROUP, &entries.collect::<Vec<_>>())?;
+        // With a snapshot too, or the list itself would keep an old file from being freed.
+        if !self.are_files_listed || write.snapshot.is_some() {
+            let lasts = Vec::from_iter(self.files.iter().take(self.files.len() - 1));
+            batch.put(GROUP, FILES_KEY.to_vec(), encode(&(self.file_span().0, lasts)))?;
+        }
         batch.put(GROUP, HARD_STATE_KEY.to_vec(), encode(&write.hard_state))?;
         batch.put(GROUP, END_MARK.to_vec(), Vec::new())?;
-        self.engine.write(&mut batch, true).map(drop)
+        self.engine.write(&mut batch, true)?;
+        self.are_files_listed = true;
+        Ok(())
+    }
+
+    fn file_span(&self) -> (u64, u64) {
+        self.engine.file_span(raft_engine::internals::LogQueue::Append)
     }
 
     fn file_count(&self) -> usize {
-        let (first, last) = self.engine.file_span(raft_engine::internals::LogQueue::Append);
+        let (first, last) = self.file_span();
         (last - first + 1) as usize
     }
 
     fn note_files(&mut self) {
         let last = self.engine.last_index(GROUP).unwrap_or(0);
+        self.are_files_listed &= self.files.len() == self.file_count();
         self.files.resize(self.file_count(), last);
         if let Some(newest) = self.files.back_mut() {
             *newest = last.max(*newest);
@@ -165,13 +197,14 @@ impl EngineDisk {
 
     /// If live entries are in its oldest fifth, the engine copies them to free those files, which would
     /// hold up syncs for as long as it took. So it is asked only when that fifth is dead.
-    fn purge(&mut self, snapshot: u64) -> raft_engine::Result<()> {
+    fn purge(&mut self, snapshot: u64) {
         let dead = self.files.iter().take_while(|&&last| last <= snapshot).count();
         if dead > self.files.len() / 5 {
-            self.engine.purge_expired_files()?;
+            if let Err(error) = self.engine.purge_expired_files() {
+                tracing::warn!("cannot free old log files yet: {error}");
+            }
             self.files.drain(..self.files.len().saturating_sub(self.file_count()));
         }
-        Ok(())
     }
 }
 
@@ -200,10 +233,8 @@ impl Disk for EngineDisk {
             _ => {}
         }
         self.note_files();
-        if let (Ok(()), Some(snapshot)) = (&written, &write.snapshot)
-            && let Err(error) = self.purge(snapshot.index)
-        {
-            tracing::warn!("cannot free old log files yet: {error}");
+        if let (Ok(()), Some(snapshot)) = (&written, &write.snapshot) {
+            self.purge(snapshot.index);
         }
         written
     }

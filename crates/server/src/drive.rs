@@ -1,6 +1,7 @@
 //! The loop that runs a part, and the thread that runs its worker.
 
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 use std::{io, thread};
 
 use quayside_cluster::{Outbox, Part, Worker};
@@ -9,6 +10,9 @@ use crate::Shell;
 use crate::busy_reporter::BusyReporter;
 use crate::process::Priority;
 use crate::sabotage::throttled;
+
+/// How long a part that leaves waits for its worker to put its files in order.
+const WORKER_ENDS_WITHIN: Duration = Duration::from_secs(1);
 
 /// Runs a part until it is told to leave.
 pub fn drive<P: Part>(
@@ -40,6 +44,7 @@ pub fn drive<P: Part>(
         out.jobs.drain(..).for_each(|job| worker_thread.begin(job));
         shell.dispatch(&mut out);
         if shell.may_leave(draining && part.is_drained()) {
+            worker_thread.close();
             return Ok(());
         }
         shell.wait(part.next_wake())?;
@@ -65,11 +70,19 @@ impl<P: Part> WorkerThread<P> {
             priority.assume();
             for job in begun {
                 if finish.send(throttled(|| worker.work(job))).is_err() || waker.wake().is_err() {
-                    return;
+                    break;
                 }
             }
+            // Before `finish`, whose end tells that this is done.
+            drop(worker);
         })?;
         Ok(WorkerThread { jobs, finished })
+    }
+
+    /// Lets the worker end its jobs and be dropped, unless that takes long.
+    fn close(self) {
+        drop(self.jobs);
+        while self.finished.recv_timeout(WORKER_ENDS_WITHIN).is_ok() {}
     }
 
     pub fn begin(&self, job: P::Job) {

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::engine_files::{END_MARK, EngineFiles};
 use super::folder;
+use super::high_water::HighWater;
 use crate::files::Files;
 
 /// The engine can hold many groups. A process has one.
@@ -46,6 +47,7 @@ impl MessageExt for Entries {
 pub struct EngineDisk {
     engine: Engine<EngineFiles>,
     system: EngineFiles,
+    high_water: HighWater,
     /// For each of the engine's files, oldest first: no entry in it is later than this one.
     files: VecDeque<u64>,
     /// Whether [`FILES_KEY`] has all of them but the newest.
@@ -86,7 +88,7 @@ impl EngineDisk {
         let lock = folder::lock(folder)?;
         folder::sync(files, folder)?;
         folder::vet_headers(files, folder)?;
-        let system = EngineFiles::new(files.clone());
+        let system = EngineFiles::new(files.clone()).synced_to(HighWater::vet(files, folder)?);
         let engine = Engine::open_with_file_system(config, Arc::new(system.clone())).map_err(to_io)?;
         system.check_syncs()?;
         // For a file that has just been removed, or begun.
@@ -94,6 +96,7 @@ impl EngineDisk {
         let mut disk = EngineDisk {
             engine,
             system,
+            high_water: HighWater::new(files, folder),
             files: VecDeque::new(),
             are_files_listed: true,
             failing: false,
@@ -231,6 +234,9 @@ impl Disk for EngineDisk {
             (Err(error), false) => tracing::error!("the disk takes no more ({error}); free some space"),
             (Ok(()), true) => tracing::info!("the disk takes writes again"),
             _ => {}
+        }
+        if written.is_ok() {
+            self.high_water.raise(self.system.written());
         }
         self.note_files();
         if let (Ok(()), Some(snapshot)) = (&written, &write.snapshot) {

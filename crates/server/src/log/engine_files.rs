@@ -8,16 +8,21 @@
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::high_water::Position;
 use crate::files::{Access, File, Files};
 
 /// The last key of every write. It is longer than any run of bytes that a player chooses.
 pub const END_MARK: &[u8] = b"\xffend of a write\xff";
 /// The length of the mark's empty value, and the write's checksum.
 const BYTES_AFTER_MARK: usize = 1 + 4;
+/// A power cut loses whole sectors, which then read as zeros. Real ones are longer than this.
+const SHORTEST_HOLE: usize = 32;
+/// A write begins with its length. Its first sector may hold no more of it than a part of that.
+const LENGTH_BYTES: usize = 8;
 
 /// The first error of its kind.
 #[derive(Clone, Default)]
@@ -42,11 +47,24 @@ pub struct EngineFiles {
     files: Files,
     failed_sync: Failure,
     failed_read: Failure,
+    /// How far the log is known to have been synced before this start.
+    synced: Position,
+    /// Where the last write ended.
+    written: Arc<Mutex<Position>>,
 }
 
 impl EngineFiles {
     pub fn new(files: Files) -> EngineFiles {
-        EngineFiles { files, failed_sync: Failure::default(), failed_read: Failure::default() }
+        let (failed_sync, failed_read, synced, written) = Default::default();
+        EngineFiles { files, failed_sync, failed_read, synced, written }
+    }
+
+    pub fn synced_to(self, synced: Position) -> EngineFiles {
+        EngineFiles { synced, ..self }
+    }
+
+    pub fn written(&self) -> Position {
+        *self.written.lock().expect("nothing panics while it is held")
     }
 
     /// An error for ever after a sync has failed, as nothing is then known about that file.
@@ -57,7 +75,12 @@ impl EngineFiles {
     fn open_as(&self, path: &Path, access: Access) -> io::Result<EngineFile> {
         self.check_syncs()?;
         let file = self.files.system().open(path, access)?;
-        Ok(EngineFile { file, system: self.clone(), is_newest: access != Access::Read })
+        Ok(EngineFile {
+            file,
+            number: Position::file_at(path),
+            system: self.clone(),
+            is_newest: access != Access::Read,
+        })
     }
 }
 
@@ -101,6 +124,8 @@ impl FileSystem for EngineFiles {
 
 pub struct EngineFile {
     file: Box<dyn File>,
+    /// If it is one of those to which the engine appends.
+    number: Option<u64>,
     system: EngineFiles,
     /// When it was opened.
     is_newest: bool,
@@ -113,17 +138,15 @@ impl EngineFile {
 }
 
 impl Handle for EngineFile {
-    /// Called only at a start, with the offset of a write that does not check out. Each write is synced before
-    /// the next begins. So if anything follows this one, it was once whole and may have been acknowledged.
+    /// Called only at a start, with the offset of a write that does not check out.
     fn truncate(&self, offset: usize) -> io::Result<()> {
         self.system.failed_read.check()?;
         let mut tail = vec![0; self.file_size()?.saturating_sub(offset)];
         self.file.read_at(&mut tail, offset as u64)?;
-        let mark = tail.windows(END_MARK.len()).position(|bytes| bytes == END_MARK);
-        let later =
-            mark.and_then(|at| tail.get(at + END_MARK.len() + BYTES_AFTER_MARK..)).unwrap_or_default();
-        if !self.is_newest || later.iter().any(|&byte| byte != 0) {
-            let what = format!("a write at byte {offset} of a file is damaged, and it is not the last");
+        let synced = self.system.synced;
+        let was_synced = self.number == Some(synced.file) && (offset as u64) < synced.offset;
+        if !self.is_newest || was_synced || !may_be_torn(&tail, offset) {
+            let what = format!("a write at byte {offset} of a file is damaged, and it was once whole");
             return Err(io::Error::new(io::ErrorKind::InvalidData, what));
         }
         self.for_writing()?.truncate(offset as u64)
@@ -139,6 +162,23 @@ impl Handle for EngineFile {
         }
         Ok(())
     }
+}
+
+/// Whether a power cut can have left this `tail` of a file, which begins at `offset` with a write that does not check out.
+fn may_be_torn(tail: &[u8], offset: usize) -> bool {
+    let Some(mark) = tail.windows(END_MARK.len()).position(|bytes| bytes == END_MARK) else { return true };
+    let Some((write, later)) = tail.split_at_checked(mark + END_MARK.len() + BYTES_AFTER_MARK) else {
+        return true;
+    };
+    let is_blank = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+    let first_sector = (SHORTEST_HOLE - offset % SHORTEST_HOLE).min(LENGTH_BYTES);
+    let has_its_length =
+        write.first_chunk().is_some_and(|&it| u64::from_be_bytes(it) >> 8 == write.len() as u64);
+    let has_hole = (!has_its_length && is_blank(&write[..first_sector]))
+        || write.windows(SHORTEST_HOLE).any(is_blank)
+        || write.ends_with(&[0]);
+    // Each write is synced before the next begins.
+    has_hole && is_blank(later)
 }
 
 pub struct Cursor {
@@ -163,6 +203,10 @@ impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.handle.for_writing()?.write_at(bytes, self.offset)?;
         self.offset += bytes.len() as u64;
+        if let Some(file) = self.handle.number {
+            *self.handle.system.written.lock().expect("nothing panics while it is held") =
+                Position { file, offset: self.offset };
+        }
         Ok(bytes.len())
     }
 

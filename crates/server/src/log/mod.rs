@@ -3,6 +3,7 @@
 mod engine;
 mod engine_files;
 mod folder;
+mod high_water;
 
 use std::collections::BTreeMap;
 use std::io;

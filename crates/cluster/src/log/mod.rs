@@ -101,6 +101,8 @@ pub struct Replica {
     /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
     machine_due: Time,
+    /// As the operator was last told.
+    disk_refuses: bool,
 }
 
 impl Replica {
@@ -126,10 +128,11 @@ impl Replica {
             return Err(io::Error::new(io::ErrorKind::Unsupported, objection));
         }
         let mut log = Consensus::new(&settings, nonce, store);
+        log.space.note(Time::default(), disk.is_nearly_full());
         if had_log || machine.knows_of_world() {
             log.know_of_world();
         }
-        Ok(Replica { log, machine, leading_term: None, machine_due: Time::default() })
+        Ok(Replica { log, machine, leading_term: None, machine_due: Time::default(), disk_refuses: false })
     }
 
     /// Whether this replica leads its group, as far as it knows.
@@ -194,7 +197,6 @@ impl Part for Replica {
     }
 
     fn finish(&mut self, now: Time, done: Done, out: &mut Outbox<Job>) {
-        let refused = self.log.disk_refuses();
         match done {
             Done::Written { is_nearly_full } => {
                 self.log.space.note(now, is_nearly_full);
@@ -208,8 +210,9 @@ impl Part for Replica {
                 out.messages.extend(answer);
             }
         }
-        if self.log.disk_refuses() != refused {
-            out.note(Event::DiskRefuses(!refused));
+        if self.log.disk_refuses() != self.disk_refuses {
+            self.disk_refuses = !self.disk_refuses;
+            out.note(Event::DiskRefuses(self.disk_refuses));
         }
     }
 

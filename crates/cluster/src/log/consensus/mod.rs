@@ -21,7 +21,7 @@ pub use safety::Store;
 use safety::{Phase, RaftNode, RaftRole, RollCall, roll_call};
 use space::Space;
 
-use crate::timeouts::{QUORUM_PATIENCE, RAFT_HEARTBEAT_EVERY};
+use crate::timeouts::RAFT_HEARTBEAT_EVERY;
 
 /// The pause between two reads of old entries for a follower that is far behind. At a megabyte a read, the follower
 /// catches up at about 100 MB a second, and its leader still has time for the show.
@@ -117,22 +117,6 @@ impl Consensus {
 
     pub fn may_propose(&self) -> bool {
         self.raft.may_propose() && !self.is_behind_the_world
-    }
-
-    /// For a leader: whether a commit would need a disk that is nearly full.
-    pub fn lacks_space(&self, now: Time) -> bool {
-        let is_short = |other: &ReplicaId| {
-            self.election.peers[other.index()].fitness.is_some_and(|it| it.is_nearly_full)
-        };
-        let is_any_short = self.space.is_nearly_full() || self.raft.others().any(|other| is_short(&other));
-        let able = self
-            .raft
-            .others()
-            .filter(|other| !is_short(other) && self.has_answered(now, *other, QUORUM_PATIENCE));
-        let has_room = usize::from(!self.space.is_nearly_full());
-        is_any_short
-            && self.term_led().is_some()
-            && 2 * (able.count() + has_room) <= self.layout.replicas.into()
     }
 
     /// Records whether this replica leads, and yet lacks ticks that other parts have acted on. Either it has just
@@ -248,7 +232,8 @@ impl Consensus {
 
     /// A message is timestamped as it leaves, which may be a sync later than it was made.
     fn send_outgoing(&mut self, now: Time, out: &mut Outbox<Job>) {
-        for (to, envelope) in self.raft.take_outgoing() {
+        for (to, mut envelope) in self.raft.take_outgoing() {
+            self.spare_disk_of(now, to, &mut envelope.message);
             if matches!(&envelope.message, PeerMessage::Raft(message) if message.kind == RaftKind::Snapshot) {
                 self.election.peers[to.index()].snapshot_sent = now;
             }

@@ -234,7 +234,8 @@ impl Consensus {
     /// This replica's lag, if it is able and willing to lead.
     pub(super) fn offered_lag(&self, now: Time) -> Option<Duration> {
         let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_STUCK_AFTER;
-        (self.is_trusted() && writes && !self.election.draining).then(|| self.lag.lag_at_worst())
+        (self.is_trusted() && writes && !self.election.draining && !self.is_short_alone())
+            .then(|| self.lag.lag_at_worst())
     }
 
     pub(super) fn lag_of(&self, other: ReplicaId) -> Option<Duration> {

@@ -1,0 +1,16 @@
+# Bug 61: a control group, or a minority, whose disks had filled never went on
+
+**How it showed.** The store was away until the control group's disks were full. It came back, and the venue stayed stopped. One replica with a smaller disk stayed full for good, so that a single crash then stopped its shard.
+
+**Cause.** To cut a log is a write, and so is to log that the archive has caught up. Only a shard's majority kept room for those.
+
+**Fix.** Every replica keeps its reserve (`consensus::space`).
+
+- A control group that is down to it seals at most 10 s beyond the archive. It always logs checkpoints, archived ticks and assignments. Calls, cues and other plans share 250 bytes a second, so a steward can still ban.
+- A minority that is down to it gives up the lead, and its leader takes the entries out of what it sends there. Once the leader has cut its log, the follower gets a snapshot, which empties its disk.
+
+**Tests.** `a_control_group_that_fills_its_disks_while_the_store_is_away_goes_on_once_that_is_back`, and `a_replica_with_a_smaller_disk_frees_it_once_the_store_is_back`, for leaders and followers of both kinds of group.
+
+**Cost.** A replica falls behind 64 MB sooner than it did. A control group in its reserve refuses large calls, such as a venue or a set list.
+
+**Not taken.** To have the follower drop the appends. Its leader then never learns where its log ends, and sends no snapshot.

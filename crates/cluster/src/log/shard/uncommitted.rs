@@ -104,6 +104,10 @@ impl Uncommitted {
         }
     }
 
+    pub fn has_decided(&self, body: BodyId, number: InputNumber) -> bool {
+        self.decided.contains_key(&(body, number))
+    }
+
     /// These are sent once the next entry is committed.
     pub fn owe(&mut self, gate: Address, mut answers: Vec<(BodyId, InputNumber, Answer)>) {
         self.owed += answers.len();

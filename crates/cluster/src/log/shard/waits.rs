@@ -1,4 +1,4 @@
-//! How long a shard's leader has had nothing to seal. Refusals go on coming meanwhile, and answers have to age
+//! How far a shard's seals have fallen behind the clock. Refusals go on coming meanwhile, and answers have to age
 //! without seals, or the answer windows would fill.
 
 use std::time::Duration;
@@ -17,9 +17,10 @@ pub struct Waits {
 }
 
 impl Waits {
-    /// The ticks' time to log with a batch that is proposed now.
-    pub fn take(&mut self, now: Time, seals: bool) -> u8 {
-        let counted = self.counted.filter(|_| !seals).unwrap_or(now + COUNTED_AFTER);
+    /// The ticks' time to log with a batch that is proposed now, and that seals so many ticks. Each pays for one tick's
+    /// time, or a venue that crawls would never count as waiting.
+    pub fn take(&mut self, now: Time, seals: u32) -> u8 {
+        let counted = self.counted.map_or(Time::NEVER, |it| it + TICK * seals).min(now + COUNTED_AFTER);
         let counted = counted.max(now - TICK * MOST_TICKS_IN_A_BATCH);
         let ticks = now.since(counted).as_micros().div_euclid(TICK.as_micros()) as u32;
         self.counted = Some(counted + TICK * ticks);

@@ -130,3 +130,41 @@ fn a_player_who_plays_on_while_the_venue_waits_is_answered_then_and_afterwards()
         "{unanswered} inputs had no answer, and then of the 300 in each 10 s these were accepted: {accepted:?}"
     );
 }
+
+/// P3, P9. One tick becomes final in each second.
+#[test]
+fn a_player_who_plays_on_while_finality_crawls_is_answered_then_and_afterwards() {
+    let mut rig = Rig::small(1);
+    rig.witness.chatter = 0.0;
+    let mut rig = rig.with_players(1);
+    let (body, mut number) = (rig.witness.admitted(0).body, 0);
+    let mut play = |rig: &mut Rig, seconds: u64| {
+        for _ in 0..seconds * 30 {
+            if rig.witness.unanswered.len() < 1024 {
+                number += 1;
+                let tick = rig.witness.cluster_state().schedule.tick_at(rig.now);
+                rig.witness.submit(body, InputNumber(number), tick);
+            }
+            rig.run_for(quayside_wire::TICK);
+        }
+    };
+    play(&mut rig, 80);
+    rig.witness.last_final = rig.last_seal(super::SHARD);
+    for _ in 0..300 {
+        rig.witness.last_final = rig.witness.last_final + 1;
+        play(&mut rig, 1);
+    }
+    rig.witness.last_final = quayside_world::Tick(u64::MAX);
+
+    let unanswered = rig.witness.unanswered.len();
+    play(&mut rig, 2);
+    let accepted = [(); 9].map(|()| {
+        let before = rig.accepted();
+        play(&mut rig, 10);
+        rig.accepted() - before
+    });
+    assert!(
+        unanswered < 10 && accepted.iter().all(|&count| count >= 295),
+        "{unanswered} inputs had no answer; then, of 300 in each 10 s: {accepted:?}"
+    );
+}

@@ -71,7 +71,7 @@ impl Consensus {
             me,
             raft: RaftNode::new(settings, nonce, store),
             roll_call: RollCall::new(settings, nonce),
-            election: Election::new(settings.preferred_leader, layout.replicas),
+            election: Election::new(settings.preferred_leader, layout.replicas, nonce),
             leader_term: LeaderTerm::default(),
             lag: LagMeter::default(),
             round_trips: RoundTrips::new(layout.replicas),

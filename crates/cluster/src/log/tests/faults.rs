@@ -209,3 +209,18 @@ fn one_broken_link_between_two_groups_leaders_does_not_stop_the_show() {
     rig.run_for(seconds(4));
     assert!(rig.worst_seal(struck) < ms(375), "{:?}", rig.worst_seal(struck));
 }
+
+/// P10: slowness may cost time, and no more.
+#[test]
+fn a_group_whose_disks_are_slow_can_elect_a_leader() {
+    for sync in [150, 400, 1000] {
+        let (mut rig, [leader, ..]) = super::old_disks::show::<3>();
+        rig.witness.chatter = 0.01;
+        rig.network.sync = sync * 1000..sync * 1000 + 1;
+        rig.run_for(seconds(3));
+        rig.kill(leader);
+        rig.start(leader);
+        rig.run_for(seconds(60));
+        assert!(rig.seals_within(seconds(10)), "syncs of {sync} ms: no leader a minute later");
+    }
+}

@@ -80,6 +80,8 @@ pub struct RecoveryReport {
 pub struct Fitness {
     /// If it is able and willing to lead: how long it has lately taken to wake, to sync and to be answered.
     pub lag: Option<Duration>,
+    /// How long its last write took.
+    pub last_sync: Duration,
     /// The last tick that it could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
     /// It lately led, and did not hear gates or directors that a follower did.

@@ -2,8 +2,9 @@
 //!
 //! The `raft` crate's own election timers are never run: they count calls and not time, and draw from a random
 //! generator that the simulator cannot seed. Instead replicas campaign in a fixed order, which also avoids split
-//! votes.
+//! votes. Only one that keeps failing adds some jitter, which it draws from its nonce.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use quayside_wire::Time;
@@ -24,8 +25,12 @@ const FIRST_ELECTION_STAGGER: Duration = Duration::from_millis(100);
 /// A replica that is slow or is leaving waits this much longer, so that the others campaign first.
 const POOR_CANDIDATE_DELAY: Duration = Duration::from_millis(200);
 /// How long one round of voting is given, which needs two syncs in a row. It doubles after each of the first three
-/// rounds that fail.
+/// rounds that fail, and after more of them if a disk is slow.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(60);
+const DOUBLINGS: RangeInclusive<u32> = 3..=9;
+/// From its second campaign without a leader, a replica waits a random while longer: up to one [`STAGGER`] more each
+/// time, and up to this many.
+const MOST_JITTER: u32 = 4;
 /// A leader that lags by this much hands over to a follower that lags by a third as much.
 pub const SLOW_LAG: Duration = Duration::from_millis(8);
 /// A replica whose one write has taken this long is unfit to lead.
@@ -67,6 +72,10 @@ pub struct Election {
     pub quiet_since: Option<Time>,
     /// Rounds of voting in which this replica has campaigned or voted since it last had a leader.
     pub ballots: u32,
+    /// How often it has campaigned since then, whether or not it came to a vote.
+    campaigns: u32,
+    /// A random number, drawn anew at each campaign.
+    luck: u64,
     pub peers: Vec<PeerReplica>,
     pub draining: bool,
     pub transfer_began: Time,
@@ -83,7 +92,7 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new(preferred_leader: ReplicaId, replicas: u8) -> Election {
+    pub fn new(preferred_leader: ReplicaId, replicas: u8, nonce: u64) -> Election {
         Election {
             preferred_leader,
             given_back: 0,
@@ -92,6 +101,8 @@ impl Election {
             heard_leader: Time::default(),
             quiet_since: None,
             ballots: 0,
+            campaigns: 0,
+            luck: nonce,
             peers: vec![PeerReplica::default(); replicas.into()],
             draining: false,
             transfer_began: Time::default(),
@@ -108,7 +119,7 @@ impl Election {
             let until = self.unsettled_until.max(now) + ELECTION_REMEMBERED;
             self.unsettled_until = until.min(now + ELECTION_REMEMBERED * MOST_ELECTIONS_REMEMBERED);
         }
-        (self.last_leader, self.last_term, self.ballots) = (Some(leader), term, 0);
+        (self.last_leader, self.last_term, self.ballots, self.campaigns) = (Some(leader), term, 0, 0);
     }
 
     /// Restarts the election timer. If the leader's round trip is `trails` longer than it need be, the timer starts
@@ -136,6 +147,11 @@ impl Election {
 
     pub fn lease(&self) -> Duration {
         LEASE + self.backoff
+    }
+
+    /// Without it, replicas that spoil each other's campaigns could go on doing so in step for ever.
+    fn jitter(&self) -> Duration {
+        STAGGER * self.campaigns.saturating_sub(1).min(MOST_JITTER) * (self.luck >> 56) as u32 / 256
     }
 
     fn heartbeat(&mut self, now: Time, late: Duration) {
@@ -203,7 +219,7 @@ impl Consensus {
         let wait = match election.ballots {
             0 if self.raft.term() == 0 => FIRST_CAMPAIGNS_AFTER + FIRST_ELECTION_STAGGER * place,
             0 => FIRST_CAMPAIGNS_AFTER + STAGGER * place,
-            ballots => (ELECTION_TIMEOUT + STAGGER * place) * (1 << (ballots - 1).min(3)),
+            ballots => (ELECTION_TIMEOUT + STAGGER * place) * (1 << (ballots - 1).min(self.most_doublings())),
         };
         let delay = if election.draining || self.is_slower_than_another() {
             POOR_CANDIDATE_DELAY
@@ -213,11 +229,25 @@ impl Consensus {
         election
             .quiet_since
             .filter(|_| self.raft.may_campaign())
-            .map(|since| since + wait + delay + election.backoff)
+            .map(|since| since + wait + delay + election.backoff + election.jitter())
+    }
+
+    /// A candidate asks for votes only once its own is synced. So replicas must come to campaign further apart than that
+    /// takes, or each votes for itself.
+    fn most_doublings(&self) -> u32 {
+        let theirs = self.election.peers.iter().filter_map(|peer| Some(peer.fitness?.last_sync));
+        let slowest = theirs.fold(self.lag.last_sync(), Duration::max);
+        DOUBLINGS
+            .into_iter()
+            .find(|doublings| STAGGER * (1 << doublings) > slowest)
+            .unwrap_or(*DOUBLINGS.end())
     }
 
     pub(super) fn campaign(&mut self, now: Time) {
-        self.election.quiet_since = Some(now);
+        let election = &mut self.election;
+        (election.quiet_since, election.campaigns) = (Some(now), election.campaigns.saturating_add(1));
+        // Knuth's linear congruential generator.
+        election.luck = election.luck.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         self.raft.campaign();
         self.hold_off_last_leader(now, self.me);
     }

@@ -90,6 +90,7 @@ impl Consensus {
     fn status(&self, now: Time) -> PeerMessage {
         let fitness = Fitness {
             lag: self.offered_lag(now),
+            last_sync: self.lag.last_sync(),
             may_seal: self.election.may_seal,
             missed_callers: self.callers.was_cut_off(now),
             is_nearly_full: self.space.is_nearly_full(),

@@ -42,6 +42,7 @@ pub struct LagMeter {
     period_ends: Time,
     waking: Mean,
     syncing: Mean,
+    last_sync: Duration,
     answering: Mean,
     /// In each of the last two periods: the mean lateness of a heartbeat, plus the mean sync and round trip.
     lags: [Duration; 2],
@@ -76,7 +77,12 @@ impl LagMeter {
 
     pub fn synced_in(&mut self, took: Duration) {
         self.syncing.add(took);
+        self.last_sync = took;
         self.hindrance.sync = self.hindrance.sync.max(took);
+    }
+
+    pub fn last_sync(&self) -> Duration {
+        self.last_sync
     }
 
     pub fn answered_in(&mut self, took: Duration) {

@@ -4,13 +4,15 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+use super::bookmarks::Cursor;
 use super::{Replica, control, shard};
 use crate::protocol::entry::{Entry, LogSnapshot};
-use crate::protocol::message::{ControlUpdate, PullInputs};
+use crate::protocol::message::ControlUpdate;
 use crate::{Address, Message, Worker};
 
 /// How much is read at a time. A sync that queues behind a read waits about a millisecond.
 pub(super) const READ_BYTES: usize = 1 << 20;
+const ENTRIES_IN_A_SLICE: usize = 512;
 
 /// Raft's hard state: what a replica must not forget, because it has promised it to others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,20 +67,51 @@ pub enum Job {
     Fetch {
         from: u64,
     },
-    /// Answer a pull for ticks that are no longer in memory, from the committed entries `from..=to`.
-    Recall {
-        asker: Address,
-        from: u64,
-        to: u64,
-        what: Recall,
-    },
+    /// Read the next slice for it.
+    Recall(Box<Recall>),
+}
+
+/// The answer to a pull for ticks that are no longer in memory, as far as it has been read. It is read in slices, so that
+/// syncs get their turn.
+#[derive(Debug)]
+pub struct Recall {
+    pub(super) asker: Address,
+    pub(super) cursor: Cursor,
+    /// The last entry that is known to be committed.
+    pub(super) to: u64,
+    pub(super) what: Recalled,
 }
 
 #[derive(Debug)]
-pub enum Recall {
-    Inputs(PullInputs),
+pub enum Recalled {
+    Inputs(shard::OldInputs),
     /// To be filled with tick events, from this tick on.
     TickEvents(quayside_world::Tick, ControlUpdate),
+}
+
+impl Recall {
+    /// Returns whether there is more to read.
+    fn read_slice(&mut self, disk: &mut impl Disk) -> bool {
+        let entries = disk.read(self.cursor.next(), READ_BYTES).unwrap_or_default();
+        let Some(last) = entries.iter().take(ENTRIES_IN_A_SLICE).next_back().map(|it| it.index) else {
+            return false;
+        };
+        self.cursor.move_past(last);
+        let mut slice = entries.iter().take_while(|entry| entry.index <= last.min(self.to));
+        let wants_more = slice.all(|entry| match &mut self.what {
+            Recalled::Inputs(inputs) => inputs.take(entry),
+            Recalled::TickEvents(from, control_update) => control::recall(entry, *from, control_update),
+        });
+        wants_more && self.cursor.next() <= self.to
+    }
+
+    fn answer(self) -> Option<(Address, Message)> {
+        let answer = match self.what {
+            Recalled::Inputs(inputs) => inputs.answer()?.into(),
+            Recalled::TickEvents(_, control_update) => control_update.into(),
+        };
+        Some((self.asker, answer))
+    }
 }
 
 #[derive(Debug)]
@@ -92,6 +125,7 @@ pub enum Done {
     /// The disk is full or failing. The write is given back, to be tried again.
     NotWritten(Write),
     Fetched(Vec<Entry>),
+    PartlyRecalled(Box<Recall>),
     Recalled(Option<(Address, Message)>),
 }
 
@@ -105,16 +139,10 @@ impl<D: Disk> Worker<Replica> for D {
             },
             Job::Measure => Done::Measured { is_nearly_full: self.is_nearly_full() },
             Job::Fetch { from } => Done::Fetched(self.read(from, READ_BYTES).unwrap_or_default()),
-            Job::Recall { asker, from, to, what } => {
-                let entries = entries(self, from).map_while(Result::ok).take_while(|entry| entry.index <= to);
-                let answer = match what {
-                    Recall::Inputs(pull) => shard::recall(entries, &pull).map(Message::from),
-                    Recall::TickEvents(tick, control_update) => {
-                        Some(control::recall(entries, tick, control_update).into())
-                    }
-                };
-                Done::Recalled(answer.map(|answer| (asker, answer)))
-            }
+            Job::Recall(mut recall) => match recall.read_slice(self) {
+                true => Done::PartlyRecalled(recall),
+                false => Done::Recalled(recall.answer()),
+            },
         }
     }
 }

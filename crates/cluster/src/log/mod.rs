@@ -205,6 +205,7 @@ impl Part for Replica {
             Done::Measured { is_nearly_full } => self.log.space.note(now, is_nearly_full),
             Done::NotWritten(write) => self.log.not_written(now, write),
             Done::Fetched(entries) => self.log.fetched(entries),
+            Done::PartlyRecalled(recall) => out.begin(Job::Recall(recall)),
             Done::Recalled(answer) => {
                 self.log.recalled();
                 out.messages.extend(answer);

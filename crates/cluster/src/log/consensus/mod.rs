@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use super::disk::Recall;
+use super::bookmarks::Cursor;
+use super::disk::{Recall, Recalled};
 use super::{Job, Settings, Write};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::entry::{Entry, LogSnapshot};
@@ -144,11 +145,11 @@ impl Consensus {
         self.raft.compact(snapshot);
     }
 
-    /// Starts to answer a pull from the disk, from entry `from` on, and returns whether it did. Only one such read
+    /// Starts to answer a pull from the disk, and returns whether it did. Only one such read
     /// runs at a time, so that syncs get their turn.
-    pub fn recall(&mut self, asker: Address, from: u64, what: Recall, out: &mut Outbox<Job>) -> bool {
+    pub fn recall(&mut self, asker: Address, cursor: Cursor, what: Recalled, out: &mut Outbox<Job>) -> bool {
         if !self.recalling {
-            out.begin(Job::Recall { asker, from, to: self.raft.applied(), what });
+            out.begin(Job::Recall(Recall { asker, cursor, to: self.raft.applied(), what }.into()));
         }
         !std::mem::replace(&mut self.recalling, true)
     }

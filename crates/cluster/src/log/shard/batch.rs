@@ -41,6 +41,7 @@ impl Batch {
 }
 
 /// Gathers the inputs of some bodies for some sealed ticks.
+#[derive(Debug)]
 pub struct Gathering {
     from: Tick,
     through: Tick,
@@ -89,18 +90,31 @@ impl Gathering {
 }
 
 /// Answers a pull from entries that begin no later than the first to hold an input for its ticks.
-pub fn recall(entries: impl Iterator<Item = Entry>, pull: &PullInputs) -> Option<Inputs> {
-    let mut gathering = Gathering::new(pull);
-    let (mut sealed, mut read) = (Tick::OPENING, 0);
-    for batch in entries.map(|entry| Batch::of(&entry)) {
-        for (tick, inputs) in &batch.accepted {
-            inputs.iter().for_each(|&input| gathering.offer(*tick, input));
-            read += if (pull.from..=sealed.next()).contains(tick) { inputs.len() } else { 0 };
-        }
-        sealed = sealed.max(batch.sealed);
-        if sealed >= gathering.through || (sealed >= pull.from && read > MOST_INPUTS_IN_AN_ANSWER) {
-            break;
-        }
+#[derive(Debug)]
+pub struct OldInputs {
+    tag: u64,
+    gathering: Gathering,
+    sealed: Tick,
+    read: usize,
+}
+
+impl OldInputs {
+    pub fn new(pull: &PullInputs) -> OldInputs {
+        OldInputs { tag: pull.tag, gathering: Gathering::new(pull), sealed: Tick::OPENING, read: 0 }
     }
-    (sealed >= pull.from).then(|| gathering.answer(pull.tag, sealed))
+
+    /// Returns whether it wants the next entry too.
+    pub fn take(&mut self, entry: &Entry) -> bool {
+        let (batch, from) = (Batch::of(entry), self.gathering.from);
+        for (tick, inputs) in &batch.accepted {
+            inputs.iter().for_each(|&input| self.gathering.offer(*tick, input));
+            self.read += if (from..=self.sealed.next()).contains(tick) { inputs.len() } else { 0 };
+        }
+        self.sealed = self.sealed.max(batch.sealed);
+        self.sealed < self.gathering.through && (self.sealed < from || self.read <= MOST_INPUTS_IN_AN_ANSWER)
+    }
+
+    pub fn answer(self) -> Option<Inputs> {
+        (self.sealed >= self.gathering.from).then(|| self.gathering.answer(self.tag, self.sealed))
+    }
 }

@@ -3,10 +3,11 @@
 use quayside_wire::Time;
 
 use super::AT_ONCE;
+use super::batch::OldInputs;
 use super::state::ShardState;
 use crate::log::Job;
 use crate::log::consensus::Consensus;
-use crate::log::disk::Recall;
+use crate::log::disk::Recalled;
 use crate::log::waiting::WaitingPulls;
 use crate::protocol::message::{Inputs, PullInputs, Whose};
 use crate::{Address, Outbox};
@@ -68,8 +69,9 @@ impl PullQueue {
                 let done = match pull.bodies {
                     Whose::These { since, .. } if since > state.applied => false,
                     _ if !state.has_in_memory(pull.from) => {
-                        let first = state.bookmarks.first_entry(pull.from);
-                        first.is_none_or(|first| log.recall(asker, first, Recall::Inputs(pull.clone()), out))
+                        let recall =
+                            |cursor| log.recall(asker, cursor, Recalled::Inputs(OldInputs::new(pull)), out);
+                        state.bookmarks.open_at(pull.from).is_none_or(recall)
                     }
                     _ if spent >= budget => {
                         more = true;

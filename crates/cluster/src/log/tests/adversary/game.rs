@@ -280,7 +280,9 @@ impl Game {
             Done::Written { .. } => node.log.written(node.now, out),
             Done::NotWritten(write) => node.log.not_written(node.now, write),
             Done::Fetched(entries) => node.log.fetched(entries),
-            Done::Recalled(_) | Done::Measured { .. } => unreachable!("nobody pulls"),
+            Done::PartlyRecalled(_) | Done::Recalled(_) | Done::Measured { .. } => {
+                unreachable!("nobody pulls")
+            }
         }
     }
 

@@ -1,0 +1,72 @@
+//! Old ticks are read on the thread that syncs, so a replica acknowledges nothing for as long as one read lasts (P4).
+
+use std::io;
+
+use super::old_disks::show;
+use super::{SHARD, seconds};
+use crate::log::{Disk, Done, DurableState, Job, MemoryDisk, Write};
+use crate::protocol::address::{ArchiveId, Group};
+use crate::protocol::entry::Entry;
+use crate::protocol::message::{PullInputs, Whose};
+use crate::{Address, Message, Outbox, Part, Worker};
+
+struct CountingDisk(MemoryDisk, usize);
+
+impl Disk for CountingDisk {
+    fn durable_state(&mut self) -> io::Result<DurableState> {
+        self.0.durable_state()
+    }
+
+    fn write(&mut self, write: &Write) -> io::Result<()> {
+        self.0.write(write)
+    }
+
+    /// As the real disk, 512 entries at most.
+    fn read(&mut self, from: u64, bytes: usize) -> io::Result<Vec<Entry>> {
+        let mut entries = self.0.read(from, bytes)?;
+        entries.truncate(512);
+        self.1 += entries.len();
+        Ok(entries)
+    }
+
+    fn is_nearly_full(&self) -> bool {
+        false
+    }
+}
+
+#[test]
+fn one_pull_for_a_tick_from_just_after_a_long_wait_does_not_read_the_whole_wait() {
+    let (mut rig, [_, follower, _]) = show();
+    rig.witness.chatter = 0.1;
+    let majority = rig.followers(Group::Control);
+    majority.iter().for_each(|&replica| rig.kill(replica));
+    rig.run_for(seconds(100));
+    let from = rig.last_seal(SHARD) + 60;
+    rig.witness.archiving = false;
+    majority.into_iter().for_each(|replica| rig.start(replica));
+    rig.run_for(seconds(15));
+    rig.witness.is_away = true;
+    rig.run_for(seconds(1));
+
+    let (now, mut out, node) = (rig.now, Outbox::default(), rig.node(follower));
+    let pull = PullInputs { tag: from.0 << 8, from, bodies: Whose::Sealed { through: from, only: None } };
+    let replica = node.replica.as_mut().unwrap();
+    replica.handle(now, Address::Archive(ArchiveId(1)), pull.into(), &mut out);
+    replica.wake(now, &mut out);
+    let mut job = out.jobs.into_iter().find(|job| matches!(job, Job::Recall(_))).expect("it is on the disk");
+    let mut disk = CountingDisk(node.disk.clone(), 0);
+    let inputs = loop {
+        let before = disk.1;
+        let done = disk.work(job);
+        assert!(disk.1 <= (before + 512).min(2048), "{} entries were read for one tick", disk.1);
+        match done {
+            Done::PartlyRecalled(recall) => job = Job::Recall(recall),
+            Done::Recalled(Some((_, Message::Inputs(inputs)))) => break inputs,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(inputs.sealed, from);
+    // It has had that tick from a replica's memory, and compares the two.
+    rig.witness.is_away = false;
+    rig.witness.hear(now, inputs.into());
+}

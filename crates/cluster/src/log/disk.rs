@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::bookmarks::Cursor;
 use super::{Replica, control, shard};
+use crate::protocol::address::Group;
 use crate::protocol::entry::{Entry, LogSnapshot};
-use crate::protocol::message::ControlUpdate;
+use crate::protocol::message::{ControlUpdate, LogEnd};
 use crate::{Address, Message, Worker};
 
 /// How much is read at a time. A sync that queues behind a read waits about a millisecond.
@@ -34,6 +35,8 @@ pub struct Write {
     /// Consecutive. They replace all entries from the first one's index on.
     pub entries: Vec<Entry>,
     pub hard_state: HardState,
+    /// How far other groups are known to have committed. They replace the last ones.
+    pub marks: Vec<(Group, LogEnd)>,
 }
 
 /// What a disk holds, apart from the entries themselves.
@@ -41,6 +44,7 @@ pub struct Write {
 pub struct DurableState {
     pub snapshot: Option<LogSnapshot>,
     pub hard_state: HardState,
+    pub marks: Vec<(Group, LogEnd)>,
     /// An earlier log of this replica was found corrupt and set aside, at this start or any before. So the world
     /// existed, even if this log is empty.
     pub set_aside: bool,

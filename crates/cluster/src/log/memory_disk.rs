@@ -87,6 +87,7 @@ impl Disk for MemoryDisk {
             self.entries.extend(write.entries.iter().cloned());
         }
         self.durable_state.hard_state = write.hard_state;
+        self.durable_state.marks.clone_from(&write.marks);
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod consensus;
 mod control;
 mod disk;
 mod genesis;
+mod marks;
 mod memory_disk;
 mod readable;
 mod shard;
@@ -23,13 +24,14 @@ use quayside_world::{TICKS_PER_SECOND, Venue};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::lineage::ClusterId;
-use crate::protocol::message::HailReply;
+use crate::protocol::message::{HailReply, LogEnd};
 use crate::{Address, Event, Layout, Message, Outbox, Part};
 use consensus::{Consensus, Store, ToApply};
 use control::Control;
 pub use control::SEAL_EVENTS_AFTER;
 pub use disk::{Disk, Done, DurableState, HardState, Job, Write};
 pub use genesis::{Genesis, Remains, Residents};
+use marks::MarkKeeper;
 pub use memory_disk::MemoryDisk;
 pub use readable::{Unreadable, check_entry, check_snapshot};
 use shard::Shard;
@@ -98,6 +100,7 @@ trait Machine: Send {
 pub struct Replica {
     log: Consensus,
     machine: Box<dyn Machine>,
+    marks: MarkKeeper,
     /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
     machine_due: Time,
@@ -116,6 +119,7 @@ impl Replica {
             ),
         };
         let durable_state = disk.durable_state()?;
+        let marks = MarkKeeper::new(settings.layout, settings.group, &durable_state.marks);
         let had_log = durable_state.set_aside;
         if let Some(snapshot) = &durable_state.snapshot {
             check_snapshot(settings.group, &snapshot.summary)?;
@@ -128,11 +132,19 @@ impl Replica {
             return Err(io::Error::new(io::ErrorKind::Unsupported, objection));
         }
         let mut log = Consensus::new(&settings, nonce, store);
+        log.set_mark(None);
         log.space.note(Time::default(), disk.is_nearly_full());
         if had_log || machine.knows_of_world() {
             log.know_of_world();
         }
-        Ok(Replica { log, machine, leading_term: None, machine_due: Time::default(), disk_refuses: false })
+        Ok(Replica {
+            log,
+            machine,
+            marks,
+            leading_term: None,
+            machine_due: Time::default(),
+            disk_refuses: false,
+        })
     }
 
     /// Whether this replica leads its group, as far as it knows.
@@ -192,6 +204,10 @@ impl Part for Replica {
             }
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
+            Message::Marks(marks) => {
+                self.marks.hear(from, marks);
+                self.log.set_mark(self.marks.own_mark());
+            }
             message => self.machine.handle(now, from, message, &self.log, out),
         }
     }
@@ -220,7 +236,8 @@ impl Part for Replica {
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.log.wake(now, out);
         self.settle(now, out);
-        self.log.set_behind_the_world(self.leading_term.is_some() && self.machine.is_behind_the_world());
+        let is_behind = || self.machine.is_behind_the_world() || self.marks.contradicts(&self.log);
+        self.log.set_behind_the_world(self.leading_term.is_some() && is_behind());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
         if self.log.may_compact(now)
             && let Some(snapshot) = self.machine.take_snapshot()
@@ -228,6 +245,10 @@ impl Part for Replica {
             self.log.compact(snapshot);
         }
         self.settle(now, out);
+        // Until a world has opened, a group may lose its logs and begin again.
+        let is_believed = self.log.is_trusted() && self.machine.knows_of_world();
+        let committed = if is_believed { self.log.committed() } else { LogEnd::default() };
+        self.marks.wake(now, committed, &self.log, out);
     }
 
     fn next_wake(&self) -> Time {

@@ -23,6 +23,7 @@ use crate::files::Files;
 const GROUP: u64 = 1;
 const SNAPSHOT_KEY: &[u8] = b"base";
 const HARD_STATE_KEY: &[u8] = b"pledge";
+const MARKS_KEY: &[u8] = b"marks";
 /// The number of the oldest file, and the last index in each file but the newest. The engine does not tell.
 const FILES_KEY: &[u8] = b"files";
 /// Space is freed by the file. To begin a file takes several syncs, and a group's replicas write the same
@@ -174,6 +175,7 @@ impl EngineDisk {
             batch.put(GROUP, FILES_KEY.to_vec(), encode(&(self.file_span().0, lasts)))?;
         }
         batch.put(GROUP, HARD_STATE_KEY.to_vec(), encode(&write.hard_state))?;
+        batch.put(GROUP, MARKS_KEY.to_vec(), encode(&write.marks))?;
         batch.put(GROUP, END_MARK.to_vec(), Vec::new())?;
         self.engine.write(&mut batch, true)?;
         self.are_files_listed = true;
@@ -221,6 +223,7 @@ impl Disk for EngineDisk {
         Ok(DurableState {
             snapshot: self.get(SNAPSHOT_KEY)?,
             hard_state: self.get(HARD_STATE_KEY)?.unwrap_or_default(),
+            marks: self.get(MARKS_KEY)?.unwrap_or_default(),
             set_aside: self.set_aside,
         })
     }

@@ -15,7 +15,9 @@ use super::disk::{Recall, Recalled};
 use super::{Job, Settings, Write};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::entry::{Entry, LogSnapshot};
-use crate::protocol::message::{AskOpened, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
+use crate::protocol::message::{
+    AskOpened, LogEnd, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened,
+};
 use crate::{Address, Event, Layout, Outbox};
 use leadership::{Callers, Election, HoldOff, LagMeter, LeaderTerm, RoundTrips};
 pub use safety::Store;
@@ -101,6 +103,21 @@ impl Consensus {
     /// The indexes of an entry that the machine has applied, and of the last in the log.
     pub fn applied_and_last(&self) -> (u64, u64) {
         (self.raft.applied(), self.raft.last().index)
+    }
+
+    /// The last entry that is known to be committed.
+    pub fn committed(&self) -> LogEnd {
+        self.raft.log_end(self.raft.committed())
+    }
+
+    /// Whether the log has this entry, or has been cut beyond it.
+    pub fn holds(&self, entry: LogEnd) -> bool {
+        self.raft.holds(entry)
+    }
+
+    /// Takes in how far other groups say that this one has committed. None if too few have said.
+    pub fn set_mark(&mut self, mark: Option<LogEnd>) {
+        self.raft.set_mark(mark);
     }
 
     pub fn term_led(&self) -> Option<u64> {
@@ -271,12 +288,21 @@ impl Consensus {
         let recovery = self.raft.recovery();
         match recovery.blank_majority() {
             _ if self.is_behind_the_world => {
-                roll_call::stopped("other parts have gone beyond its last seal, so most of its disks are old")
+                roll_call::stopped("other parts have gone beyond its log, so most of its disks are old")
             }
             _ if !self.is_suspect() => {
                 "this replica's group has no leader; see that a majority of it can talk, and write".into()
             }
             Some(blank) if !self.roll_call.is_first_boot() => self.roll_call.complaint(&blank),
+            _ if recovery.falls_short_of_mark() => roll_call::stopped(
+                "another group knows of a committed entry that none of its replicas has, so most of its disks are old",
+            ),
+            _ if recovery.unheard().next().is_none() => {
+                let others = if self.group == Group::Control { "a shard" } else { "the control group" };
+                format!(
+                    "this replica cannot know that its group's disks are not old; start a majority of {others}"
+                )
+            }
             _ => {
                 let unheard = recovery.unheard().map(|other| Address::Log(self.group, other).to_string());
                 let unheard = unheard.collect::<Vec<_>>().join(" and ");

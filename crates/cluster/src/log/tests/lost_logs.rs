@@ -1,12 +1,14 @@
 //! A group that may have lost entries stops and says what to do, and a full disk stops nobody (P10).
 
+use std::time::Duration;
+
 use super::old_disks::show;
-use super::rig::{Fate, Rig};
+use super::rig::{Fate, Rig, group_of};
 use super::{SHARD, for_each_seed, ms, seconds};
 use crate::Address;
 use crate::log::{Disk, MemoryDisk};
-use crate::protocol::address::Group;
-use crate::protocol::message::RaftKind;
+use crate::protocol::address::{DirectorId, Group};
+use crate::protocol::message::{DirectorHeartbeat, RaftKind};
 
 impl Rig {
     /// Restarts these with empty disks, and returns the disks that they had.
@@ -61,12 +63,115 @@ fn a_group_that_is_rewound_as_one_stops_if_the_world_has_gone_further() {
         let before = held(&rig);
         rig.run_for(seconds(3));
         assert_eq!(held(&rig), before);
-        assert!(rig.complaints[&rig.leader(group).unwrap()].contains("quayside restore"));
+        assert!(victims.iter().all(|victim| rig.complaints[victim].contains("quayside restore")));
 
         victims.into_iter().zip(disks).for_each(|(victim, disk)| rig.restart_with(victim, disk));
         rig.leaders = leaders;
         rig.assert_all_ends_well();
     }
+}
+
+impl Rig {
+    /// One replica of a group of three dies, and the others go on for a while. Returns those, with their disks from before.
+    fn go_on_without_one(&mut self, group: Group, span: Duration) -> [(Address, MemoryDisk); 2] {
+        let [follower, behind] = self.followers(group)[..] else { unreachable!() };
+        self.kill(behind);
+        let backups = [self.leader(group).unwrap(), follower].map(|it| (it, self.nodes[&it].disk.clone()));
+        self.witness.archiving = false;
+        self.run_for(span);
+        backups
+    }
+
+    /// Returns the disks that they had.
+    fn swap_disks(&mut self, disks: [(Address, MemoryDisk); 2]) -> [(Address, MemoryDisk); 2] {
+        disks.map(|(replica, disk)| {
+            self.kill(replica);
+            let had = self.nodes[&replica].disk.clone();
+            self.swap_disk(replica, disk);
+            (replica, had)
+        })
+    }
+
+    fn start_all(&mut self) {
+        self.addresses().into_iter().for_each(|replica| self.start(replica));
+    }
+
+    fn says_that_it_has_stopped(&self, group: Group) -> bool {
+        let mut complaints = self.layout.replicas_of(group).filter_map(|it| self.complaints.get(&it));
+        complaints.any(|complaint| complaint.contains("may have lost acknowledged entries"))
+    }
+}
+
+/// The other group knows better: by its memory of the last answer, or after a power cut by its disks.
+#[test]
+fn a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are_put_right() {
+    for group in [SHARD, Group::Control] {
+        for (lost, is_power_cut) in [(1000, false), (40, false), (1000, true), (100, true)] {
+            let (mut rig, _) = show::<3>();
+            let backups = rig.go_on_without_one(group, ms(lost));
+            rig.addresses().into_iter().filter(|_| is_power_cut).for_each(|replica| rig.kill(replica));
+            let latest = rig.swap_disks(backups);
+            rig.start_all();
+            rig.run_for(seconds(3));
+            assert!(rig.says_that_it_has_stopped(group), "{group:?} lost {lost} ms; {:?}", rig.complaints);
+            assert_eq!(rig.leader(group), None);
+
+            rig.swap_disks(latest);
+            rig.assert_all_ends_well();
+        }
+    }
+}
+
+#[test]
+fn a_group_that_has_gone_on_from_old_disks_stops_when_the_only_replica_that_knows_better_is_back() {
+    let (mut rig, _) = show::<3>();
+    let knower = rig.followers(Group::Control)[0];
+    let mark_reaches = move |from, to| group_of(from) != SHARD || group_of(to) == SHARD || to == knower;
+    rig.censor(move |from, to, _| if mark_reaches(from, to) { Fate::Sent } else { Fate::Lost });
+    let backups = rig.go_on_without_one(SHARD, ms(500));
+    rig.node(knower).paused = true;
+    // It would end the test at the first answer that has changed.
+    rig.witness.is_away = true;
+    rig.swap_disks(backups);
+    rig.censor(|_, _, _| Fate::Sent);
+    rig.start_all();
+    assert!(rig.seals_within(seconds(3)));
+
+    rig.node(knower).paused = false;
+    rig.run_for(seconds(2));
+    assert!(rig.says_that_it_has_stopped(SHARD) && !rig.seals_within(seconds(2)));
+}
+
+/// Bug 22, as far as it is left. All these disks are as a power cut a moment sooner would have left them.
+#[test]
+#[should_panic(expected = "nothing was said")]
+fn a_world_whose_disks_all_go_back_together_says_so() {
+    let (mut rig, _) = show::<3>();
+    let backups = Vec::from_iter(rig.nodes.iter().map(|(&replica, node)| (replica, node.disk.clone())));
+    rig.run_until_more_are_accepted();
+    backups.into_iter().for_each(|(replica, backup)| rig.swap_disk(replica, backup));
+    // Messages on their way would tell.
+    rig.run_for(ms(10));
+    rig.witness.is_away = true;
+    rig.start_all();
+    rig.run_for(seconds(3));
+    assert!(rig.says_that_it_has_stopped(SHARD), "nothing was said");
+}
+
+#[test]
+fn a_world_whose_disks_all_go_back_together_stops_if_a_director_has_seen_later_ticks() {
+    let (mut rig, _) = show::<3>();
+    let backups = Vec::from_iter(rig.nodes.iter().map(|(&replica, node)| (replica, node.disk.clone())));
+    rig.run_for(seconds(1));
+    backups.into_iter().for_each(|(replica, backup)| rig.swap_disk(replica, backup));
+    rig.run_for(ms(10));
+    rig.witness.is_away = true;
+    rig.start_all();
+    let director = Address::Director(DirectorId(0));
+    let heartbeat = DirectorHeartbeat { last_final: rig.last_seal(SHARD), fit: true };
+    rig.arrive(rig.layout.replicas_of(Group::Control).map(|to| (director, to, heartbeat.into())).collect());
+    rig.run_for(seconds(3));
+    assert!(rig.says_that_it_has_stopped(Group::Control));
 }
 
 #[test]

@@ -105,6 +105,7 @@ messages! {
     // Within the log.
     PeerEnvelope: Control | Shard => Control | Shard;
     Progress: Shard => Control;
+    Marks: Control | Shard => Control | Shard;
     Inquiry: Control => Shard;
     Findings: Shard => Control;
     AskOpened: Control | Shard => Control | Shard | Archive;

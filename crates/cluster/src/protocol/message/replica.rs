@@ -147,6 +147,18 @@ pub struct Progress {
     pub now: Time,
 }
 
+/// Between each control replica and each replica of a shard: the last entries that their groups are known to have
+/// committed. The default is no entry.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Marks {
+    pub yours: LogEnd,
+    pub ours: LogEnd,
+    /// The last `yours` that came the other way, if the sender's log holds that entry.
+    pub found: LogEnd,
+    /// The sender has just started, and waits for an answer.
+    pub asks: bool,
+}
+
 /// The control group's leader to every replica of a shard, until the shard's leader has answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inquiry {

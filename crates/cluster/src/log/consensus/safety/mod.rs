@@ -151,7 +151,13 @@ impl RaftNode {
         (0..self.recovery.vector().len() as u8).map(ReplicaId).filter(move |&other| other != me)
     }
 
-    fn log_end(&self, index: u64) -> LogEnd {
+    /// Whether the log has this entry, or has been cut beyond it.
+    pub fn holds(&self, entry: LogEnd) -> bool {
+        let cut = self.log_end(self.node.raft.raft_log.first_index() - 1);
+        self.log_end(entry.index) == entry || (entry.index < cut.index && entry.term <= cut.term)
+    }
+
+    pub fn log_end(&self, index: u64) -> LogEnd {
         LogEnd { term: self.node.raft.raft_log.term(index).unwrap_or_default(), index }
     }
 }
@@ -219,6 +225,10 @@ impl RaftNode {
             let message = convert::message_to_raft(message, from, self.me, self.node.store().members());
             self.node.step(message).expect("only messages between members get here");
         }
+    }
+
+    pub fn set_mark(&mut self, mark: Option<LogEnd>) {
+        self.recovery.set_mark(mark, self.last());
     }
 
     /// Takes from the roll call whether this is the cluster's first start: nobody knows of a world.

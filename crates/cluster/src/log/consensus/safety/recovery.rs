@@ -23,6 +23,8 @@ pub struct Recovery {
     recovered: bool,
     /// No part knows of a world, so there is nothing that this group could have lost.
     is_first_boot: bool,
+    /// Where some witness's log must reach, by what other groups know. None while they have not said.
+    mark: Option<LogEnd>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +55,7 @@ impl Recovery {
             phase: Phase::Suspect,
             recovered,
             is_first_boot: false,
+            mark: Some(LogEnd::default()),
         }
     }
 
@@ -191,6 +194,17 @@ impl Recovery {
         self.is_first_boot = is_first_boot;
     }
 
+    /// Rule 7. Other groups know that the entry at `mark` was committed, and this replica's own log ends at `last`.
+    pub fn set_mark(&mut self, mark: Option<LogEnd>, last: LogEnd) {
+        self.mark = mark.map(|mark| if last >= mark { LogEnd::default() } else { mark });
+    }
+
+    /// Whether all have reported, and no log reaches the mark. Then more disks are old than the group survives.
+    pub fn falls_short_of_mark(&self) -> bool {
+        let best = self.recovery_reports.iter().flatten().map(|other| other.last).max();
+        self.unheard().next().is_none() && best < self.mark
+    }
+
     /// Rule 3. Reports from enough other replicas that one of them must still hold whatever a majority once held:
     /// from a majority of the group who are trusted, or else from all the others.
     fn witnesses(&self) -> Option<Vec<RecoveryReport>> {
@@ -200,7 +214,8 @@ impl Recovery {
             return Some(trusted.collect());
         }
         let is_everyone = self.unheard().next().is_none();
-        (is_everyone && (self.is_first_boot || self.blank_majority().is_none())).then(|| heard.collect())
+        let is_whole = self.blank_majority().is_none() && self.mark.is_some() && !self.falls_short_of_mark();
+        (is_everyone && (self.is_first_boot || is_whole)).then(|| heard.collect())
     }
 
     fn is_well_formed(&self, from: ReplicaId, theirs: &[Incarnation]) -> bool {

@@ -12,7 +12,9 @@ use crate::log::tests::{SHARD, ms, witness};
 use crate::log::{Disk, Done, Job, MemoryDisk, Replica, Settings, encode};
 use crate::protocol::address::ReplicaId;
 use crate::protocol::entry::{Entry, LogSnapshot};
-use crate::protocol::message::{AskOpened, Incarnation, PeerEnvelope, PeerMessage, RaftKind, TellOpened};
+use crate::protocol::message::{
+    AskOpened, Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, TellOpened,
+};
 use crate::{Address, Layout, Message, Outbox, Worker};
 
 /// Whatever can take a step.
@@ -179,6 +181,9 @@ impl Game {
         | Mover::Clock(nth)
         | Mover::Proposer(nth)
         | Mover::Wake(nth)) = mover;
+        // The latest mark that another group could have must never stop one that has lost nothing.
+        let mark = self.committed.last().map(|(entry, _)| LogEnd { term: entry.term, index: entry.index });
+        self.nodes[nth].log.set_mark(Some(mark.unwrap_or_default()));
         let (mut out, log) = (Outbox::default(), &self.nodes[nth].log);
         let before = (log.is_trusted(), log.term_led());
         match mover {

@@ -64,6 +64,8 @@ pub struct Bounds {
     pub slow_disks: bool,
     /// Pairs that never talk, the lower number first.
     pub cut: &'static [(u8, u8)],
+    /// Another group knows what has been committed, and tells those who recover.
+    pub is_marked: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -146,7 +148,13 @@ impl<R: Rules> Group<R> {
     }
 
     fn deliver(&self, state: &mut State<R>, Packet { from, to, vector, body }: Packet) {
-        self.change(state, to, |node| node.receive(from, &vector, body, self.0.flaw));
+        let mark = state.committed.end();
+        self.change(state, to, |node| {
+            if self.0.is_marked && !node.is_trusted() {
+                node.rules.set_mark(mark, node.memory.log.end());
+            }
+            node.receive(from, &vector, body, self.0.flaw);
+        });
     }
 
     fn meet(&self, state: &mut State<R>, one: u8, other: u8) {

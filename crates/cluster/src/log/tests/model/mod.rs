@@ -47,6 +47,7 @@ fn group_of(replicas: u8) -> Bounds {
         meets: replicas > 3,
         slow_disks: false,
         cut: &[],
+        is_marked: false,
         flaw: None,
     }
 }
@@ -240,6 +241,22 @@ fn two_of_three_that_are_wiped_at_once_stop_rather_than_forget() {
     };
     assert_eq!(breach::<OldRules>(bounds.clone()), Some(SAVED));
     assert_safe(bounds);
+}
+
+/// Their disks look sound, so only another group can tell.
+#[test]
+fn two_of_three_that_are_rewound_at_once_stop_rather_than_forget_if_another_group_keeps_a_mark() {
+    let restarts = [&[1], &[0]].map(|victim| Restart(victim, &[Rewind], &[Lower])).into();
+    let bounds = Bounds {
+        restarts,
+        most_old_disks: 2,
+        holders: 2,
+        meets: true,
+        may_campaign: &[2],
+        ..lively(3, 2, 1)
+    };
+    assert_eq!(breach::<Recovery>(bounds.clone()), Some(SAVED));
+    assert_safe(Bounds { is_marked: true, ..bounds });
 }
 
 fn anything(replicas: u8) -> Bounds {

@@ -26,6 +26,7 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     fn holds(&mut self, in_memory: LogEnd, on_disk: LogEnd);
     /// All that is in memory is on the disk.
     fn synced(&mut self);
+    fn set_mark(&mut self, _mark: LogEnd, _last: LogEnd) {}
     const TRANSFERS_STATE: bool;
 }
 
@@ -69,6 +70,9 @@ impl Rules for Recovery {
     }
     fn synced(&mut self) {
         self.synced(self.incarnation());
+    }
+    fn set_mark(&mut self, mark: LogEnd, last: LogEnd) {
+        self.set_mark(Some(mark), last);
     }
 }
 

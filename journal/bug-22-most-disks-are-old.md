@@ -1,0 +1,20 @@
+# Bug 22: two old disks of three lost acknowledged entries, and nothing was said
+
+**How it showed.** One replica was down, and the disks of the other two went back a second. All 447 inputs that had been accepted in that second were gone, or a ban was. The group went on.
+
+**Cause.** Inside the group nothing can tell. From outside, a shard was doubted only when it was 2 s behind the control group, and only by a leader, whose election had already spoilt the third disk.
+
+**Fix.** Rule 7 of [recovery](../docs/recovery.md). The control group and the shards keep marks of each other's last committed entries, in memory and on their disks. When most of a group have restarted, they stay suspect until
+some log reaches the mark. So nothing is written, and the right folders can still be put back. A leader that hears of a mark later, from a replica that was away, stops then. A control leader also stops if a director knows of a later final tick.
+
+A leader sends its marks in the same turn as its answers, and before them, so no gate knows more than a running control replica. Gates are not asked, since one stolen gate's key could then stop any shard.
+
+The rule only refuses witnesses, so the old argument for safety stands. The model shows that it stops two rewound replicas of three. The adversary gives every replica the latest mark at each step, and no sound group stops.
+
+**What cannot be told.** Take a power cut at time T, after which some disks go back, and one at an earlier time S with no harm to any disk. If no surviving byte was written between S and T, the two leave the same disks, and no process
+runs to remember. After the second the venue must go on (P10), so it does after the first. That is so if all disks go back together, or if the loss is shorter than the gap between two writes of the other group, about 40 ms.
+To close that gap every answer would have to wait for a sync in a second group. That is a larger group, and its disks could go back too.
+
+**Tests.** In `log::tests::lost_logs`: `a_group_with_two_rewound_disks_of_three_stops_and_loses_nothing_once_they_are_put_right`, and the three after it, of which one is expected to fail.
+
+**Cost.** A new inner message: about 400 a second from each shard's leader, and 100 a second for each shard from the control leader. A few bytes in each write. After most of a group have restarted, it waits for a majority of another group.

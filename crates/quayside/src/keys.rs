@@ -17,6 +17,7 @@ pub struct Options {
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let config = Config::load(&self.config)?;
+        bundles::check_holds_only_copies(&config)?;
         keys::make_missing(&config)?;
         println!("Every part has its keys in {}.", config.keys_folder().display());
         let bundles = bundles::folder(&config);

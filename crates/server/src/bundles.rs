@@ -19,8 +19,25 @@ pub fn folder(config: &Config) -> PathBuf {
     config.beside("machines")
 }
 
+/// Fails if the cluster's own keys are in a bundle, where they would be taken for copies, and replaced.
+pub fn check_holds_only_copies(config: &Config) -> anyhow::Result<()> {
+    let Ok(own) = config.keys_folder().canonicalize() else { return Ok(()) };
+    for machine in config.machines() {
+        let copies = folder(config).join(format!("{}/keys", machine.0));
+        if copies.canonicalize().is_ok_and(|copies| own.starts_with(copies)) {
+            anyhow::bail!(misuse!(
+                "the cluster's keys are said to be in {}, which is for one machine's copies; name the folder that \
+                 has them all, by `keys` in the cluster's file or by QUAYSIDE_KEYS",
+                copies.display()
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Brings every bundle up to date with the cluster's file and keys.
 pub fn write_all(config: &Config) -> anyhow::Result<()> {
+    check_holds_only_copies(config)?;
     config.machines().into_iter().try_for_each(|machine| {
         let bundle = folder(config).join(machine.0.to_string());
         write(config, machine, &bundle).with_context(|| misuse!("cannot write {}", bundle.display()))
@@ -29,7 +46,7 @@ pub fn write_all(config: &Config) -> anyhow::Result<()> {
 
 fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<()> {
     let copy = Config { path: bundle.join("cluster.toml"), keys: "keys".into(), ..config.clone() };
-    let (from, to) = (config.keys_folder(), copy.keys_folder());
+    let (from, to) = (config.keys_folder(), copy.beside(&copy.keys));
     let mut names = BTreeSet::from(PUBLIC_FILES.map(String::from));
     for part in config.parts_on(machine) {
         names.insert(format!("{part}.pem"));
@@ -37,12 +54,15 @@ fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<(
             names.extend(<[_; 2]>::from(certificate::files(&from)).map(String::from));
         }
     }
+    // All are read first: a key that the cluster's folder lacks may have its last copy here.
+    let read = |name: String| Ok((fs::read(from.join(&name))?, to.join(name)));
+    let copies = names.into_iter().map(read).collect::<std::io::Result<Vec<_>>>()?;
     // A part that has moved leaves no key behind.
     if to.exists() {
         fs::remove_dir_all(&to)?;
     }
     fs::create_dir_all(&to)?;
-    names.iter().try_for_each(|name| write_secret(&to.join(name), &fs::read(from.join(name))?))?;
+    copies.iter().try_for_each(|(key, path)| write_secret(path, key))?;
     copy.save()
 }
 

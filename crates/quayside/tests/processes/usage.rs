@@ -1,9 +1,12 @@
 use std::net::TcpListener;
 use std::path::Path;
+use std::process::Command;
 
 use quayside_server::Config;
 
-use crate::quayside;
+use crate::generations::succeed;
+use crate::worlds::contents;
+use crate::{PROGRAM, quayside};
 
 #[test]
 fn bad_usage_exits_2_and_says_what_to_change() {
@@ -62,4 +65,19 @@ fn the_help_of_every_command_has_an_example_of_it() {
         seen += 1;
     }
     assert!(seen > 20, "only {seen} commands were found");
+}
+
+#[test]
+fn keys_deletes_no_key_whichever_folder_quayside_keys_names() {
+    let top = tempfile::tempdir().unwrap();
+    succeed(top.path(), "init --hosts a,b,c --out show");
+    let before = contents(top.path());
+    for (named, code) in [("show/keys", 0), ("show/machines/1/keys", 2)] {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&top).args(["keys", "--config", "show/cluster.toml"]).env("QUAYSIDE_KEYS", named);
+        let output = command.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(contents(top.path()) == before, "keys have changed, with {named}: {said}");
+        assert_eq!(output.status.code(), Some(code), "{said}");
+    }
 }

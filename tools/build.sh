@@ -9,6 +9,8 @@ stop() {
 
 has() { command -v "$1" >/dev/null; }
 
+is_checkout() { git ls-files --error-unmatch Cargo.toml >/dev/null 2>&1; }
+
 # Whether version $1 is at least version $2.
 is_at_least() { [ "$(printf '%s\n' "$1" "$2" | sort -V | head -n 1)" = "$2" ]; }
 

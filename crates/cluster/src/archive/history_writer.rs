@@ -134,7 +134,9 @@ impl HistoryWriter {
             gathering.copy_tick_events(control);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
             self.next_wake = gathering.pull(now, &self.sources, cluster_state.schedule, behind, out);
-            if let Some(tick_logs) = gathering.take_if_complete() {
+            // After a restart one upload must cover all that the log has not heard of, as a prune may cut there.
+            let is_in_reach = gathering.last() <= cluster_state.archived + MOST_SEGMENTS * SEGMENT_TICKS;
+            if is_in_reach && let Some(tick_logs) = gathering.take_if_complete() {
                 let (after, history_checkpoint) = (gathering.after, self.history_checkpoint.take());
                 let upload =
                     Arc::new(Upload { lineage: cluster_state.lineage, after, tick_logs, history_checkpoint });

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use quayside_cluster::archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
-use quayside_cluster::protocol::history::{Head, IdleSpan, Link, SEGMENT_TICKS};
+use quayside_cluster::protocol::history::{IdleSpan, Link, SEGMENT_TICKS};
 use quayside_world::{RULES_VERSION, Tick};
 
-use super::stored::{Damaged, Header, Kind, Opening, StoredFile};
+use super::stored::{Damaged, Header, Kind, Opening};
 use super::{Entry, History, HistoryError, Segment};
 
 /// The history of one generation.
@@ -148,30 +148,6 @@ impl History {
             return Ok(SegmentFile { last, previous, link, idle, segment });
         };
         Err(HistoryError::Fork(format!("{} {flaw}", Kind::Segment.name(last))))
-    }
-
-    /// Before `files` are added, which hold all that is to be stored from `head` through the tick `last`. Fails if the
-    /// store has a segment that they leave out as idle, or has left out one of theirs.
-    pub fn check_course(&self, head: Head, files: &[StoredFile], last: Tick) -> Result<(), HistoryError> {
-        let ours = Vec::from_iter(files.iter().filter_map(|file| Kind::Segment.tick_of(&file.name)));
-        let Some(&newest) = ours.iter().max() else { return Ok(()) };
-        let mut stored = self.segments()?.into_iter().map(|(tick, _)| tick);
-        let Some(tick) = stored.find(|tick| *tick > head.stored() && !ours.contains(tick)) else {
-            return Ok(());
-        };
-        // One that is further on may be from another of this cluster's archives.
-        let leaves_ours_out = || match self.read(Kind::Segment, tick, |file| Ok(file.segment()?.1)) {
-            Err(error) if error.is_in_the_history() => Ok(false),
-            idle => idle.map(|idle| idle.is_some_and(|idle| idle.after < newest)),
-        };
-        if tick <= last || leaves_ours_out()? {
-            return Err(HistoryError::Fork(format!(
-                "{} is from another course of this world's history. If these disks are older copies, give them a \
-                 `store` of their own, or `restore` from this one",
-                Kind::Segment.name(tick)
-            )));
-        }
-        Ok(())
     }
 
     /// The state of a stretch's world at its start, or at a stored checkpoint.

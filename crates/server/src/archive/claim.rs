@@ -6,6 +6,7 @@ use quayside_cluster::protocol::lineage::{ClusterId, Lineage, WorldId};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
+use super::course::another_course;
 use super::stored::{Header, Kind, StoredFile, damaged};
 use super::{History, HistoryError};
 
@@ -79,6 +80,9 @@ impl History {
         }
         let stored = [self.segments()?, self.ticks(Kind::Opening)?].concat();
         let last = stored.iter().map(|&(tick, _)| tick).max().unwrap_or_default();
+        if let Some(&(tick, _)) = self.ticks(Kind::Opening)?.last().filter(|&&(tick, _)| tick > archived) {
+            return Err(another_course(Kind::Opening, tick));
+        }
         if last > Tick::OPENING && !earlier.is_some_and(|claim| claim.is_of(ours)) {
             let Header { world, generation, .. } = self.last_stretch()?.header;
             if world != ours.world || generation > ours.generation || last > archived {

@@ -3,6 +3,7 @@
 mod chain;
 mod checkpoints;
 mod claim;
+mod course;
 mod folder;
 mod format;
 mod history;

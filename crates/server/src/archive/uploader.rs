@@ -10,8 +10,9 @@ use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::Tick;
 
+use super::course::another_course;
 use super::history::whose;
-use super::stored::{Header, Kind, StoredFile, Unpacked};
+use super::stored::{Header, Kind, StoredFile};
 use super::{Claim, History, HistoryError, Segment, StorePlace};
 use crate::Config;
 use crate::files::Files;
@@ -94,19 +95,24 @@ impl Uploader {
         }
         let (claim, before, lacking) = history.wait(join3(
             history.last_claim(),
-            find(history, upload.after, follows_own),
+            history.find(upload.after, follows_own),
             history.lacking(&shipment.files),
         ));
         let claim = claim?;
         let new_claim = self.check_claim(history, claim, upload, before.as_ref().ok().copied().flatten())?;
         self.excused_through = claim.map_or(Tick::OPENING, |claim| claim.excused_through);
         let is_excused = claim.is_some() && upload.after.stored() <= self.excused_through;
-        let (before, lacking) = match before {
+        let (before, mut lacking) = match before {
             Err(HistoryError::Damaged(..)) if is_excused => (None, lacking?),
             before => (before?, lacking?),
         };
-        if before.is_none() && !is_excused && !self.may_begin(upload) {
-            self.mend(history, upload.after.stored())?;
+        if before.is_none() {
+            match history.cut_within(upload.after, &shipment.files)? {
+                Some(cut) => lacking.retain(|file| Kind::Segment.tick_of(&file.name) > Some(cut)),
+                None if self.may_begin(upload) => {}
+                None if is_excused => must_end_by(history, shipment.end.0)?,
+                None => self.mend(history, upload.after.stored())?,
+            }
         }
         // Two courses that both store a tick meet at its name. They need not if either has left ticks out.
         let stores_every_tick =
@@ -217,7 +223,7 @@ impl Uploader {
 
     fn mend(&self, history: &History, missing: Tick) -> Result<(), HistoryError> {
         let reaches_back = |first: &Shipment| {
-            Ok(first.after.0 == Tick::OPENING || history.wait(find(history, first.after.1, false))?.is_some())
+            Ok(first.after.0 == Tick::OPENING || history.wait(history.find(first.after.1, false))?.is_some())
         };
         if !self.recent.front().map_or(Ok::<_, HistoryError>(false), reaches_back)? {
             return Err(HistoryError::Hole(Kind::Segment.name(missing)));
@@ -232,25 +238,12 @@ impl Uploader {
     }
 }
 
-/// Looks for the file that the log says history has reached. One that this archive wrote need not be read.
-async fn find(history: &History, head: Head, is_own: bool) -> Result<Option<Kind>, HistoryError> {
-    let (tick, link) = (head.stored(), head.link);
-    if is_own {
-        return Ok(history.exists(&Kind::Segment.name(tick)).await?.then_some(Kind::Segment));
+/// With the file before them gone, nothing shows that our ticks lead to any that the store has after them.
+fn must_end_by(history: &History, last: Tick) -> Result<(), HistoryError> {
+    match history.segments()?.last() {
+        Some(&(tick, _)) if tick > last => Err(another_course(Kind::Segment, tick)),
+        _ => Ok(()),
     }
-    // A generation may open at the tick that the last, short segment before it is named for.
-    for kind in [Kind::Opening, Kind::Segment].into_iter().filter(|_| tick > Tick::OPENING) {
-        let name = kind.name(tick);
-        let Some(bytes) = history.get(&name).await? else { continue };
-        return match Unpacked::of(&bytes) {
-            Ok(file) if file.link() == link => Ok(Some(kind)),
-            Ok(_) => {
-                Err(HistoryError::Fork(format!("{name} ({}) is not what this cluster wrote", whose(&bytes))))
-            }
-            Err(damage) => Err(HistoryError::Damaged(name, damage)),
-        };
-    }
-    Ok(None)
 }
 
 fn must_be_empty(history: &History, ours: &Lineage) -> Result<(), HistoryError> {

@@ -1,0 +1,80 @@
+//! Whether what a cluster has to add goes on from what a store holds. Archives and `upgrade` ask the same.
+
+use quayside_cluster::protocol::history::Head;
+use quayside_world::Tick;
+
+use super::history::whose;
+use super::stored::{Kind, StoredFile, Unpacked};
+use super::{History, HistoryError};
+
+impl History {
+    /// Looks for the file that the log says history has reached. One that this archive wrote need not be read.
+    pub(super) async fn find(&self, head: Head, is_own: bool) -> Result<Option<Kind>, HistoryError> {
+        let (tick, link) = (head.stored(), head.link);
+        if is_own {
+            return Ok(self.exists(&Kind::Segment.name(tick)).await?.then_some(Kind::Segment));
+        }
+        // A generation may open at the tick that the last, short segment before it is named for.
+        for kind in [Kind::Opening, Kind::Segment].into_iter().filter(|_| tick > Tick::OPENING) {
+            let name = kind.name(tick);
+            let Some(bytes) = self.get(&name).await? else { continue };
+            return match Unpacked::of(&bytes) {
+                Ok(file) if file.link() == link => Ok(Some(kind)),
+                // A prune has cut just here, and its opening stands for the segment.
+                Ok(file) if file.opening().is_ok_and(|it| it.pruned.is_some() && it.after.1 == link) => {
+                    Ok(Some(Kind::Segment))
+                }
+                Ok(_) => Err(HistoryError::Fork(format!(
+                    "{name} ({}) is not what this cluster wrote",
+                    whose(&bytes)
+                ))),
+                Err(damage) => Err(HistoryError::Damaged(name, damage)),
+            };
+        }
+        Ok(None)
+    }
+
+    /// The tick at which the store's history begins, if that is after `head`: no reader looks before it. A prune
+    /// may have cut within an upload that the log never heard of, and then `files` lead to the cut. Otherwise it fails.
+    pub(super) fn cut_within(&self, head: Head, files: &[StoredFile]) -> Result<Option<Tick>, HistoryError> {
+        let openings = self.ticks(Kind::Opening)?;
+        let Some(&(cut, _)) = openings.last().filter(|&&(tick, _)| tick > head.stored()) else {
+            return Ok(None);
+        };
+        let opening = self.read(Kind::Opening, cut, Unpacked::opening)?;
+        let ours = files.iter().find(|file| file.name == Kind::Segment.name(cut));
+        let link = ours.and_then(|file| Some(Unpacked::of(&file.bytes).ok()?.link()));
+        match opening.pruned.is_some() && link == Some(opening.after.1) {
+            true => Ok(Some(cut)),
+            false => Err(another_course(Kind::Opening, cut)),
+        }
+    }
+
+    /// Before `files` are added, which hold all that is to be stored from `head` through the tick `last`. Fails if the
+    /// store has a segment that they leave out as idle, or has left out one of theirs.
+    pub fn check_course(&self, head: Head, files: &[StoredFile], last: Tick) -> Result<(), HistoryError> {
+        let ours = Vec::from_iter(files.iter().filter_map(|file| Kind::Segment.tick_of(&file.name)));
+        let Some(&newest) = ours.iter().max() else { return Ok(()) };
+        let mut stored = self.segments()?.into_iter().map(|(tick, _)| tick);
+        let Some(tick) = stored.find(|tick| *tick > head.stored() && !ours.contains(tick)) else {
+            return Ok(());
+        };
+        // One that is further on may be from another of this cluster's archives.
+        let leaves_ours_out = || match self.read(Kind::Segment, tick, |file| Ok(file.segment()?.1)) {
+            Err(error) if error.is_in_the_history() => Ok(false),
+            idle => idle.map(|idle| idle.is_some_and(|idle| idle.after < newest)),
+        };
+        if tick <= last || leaves_ours_out()? {
+            return Err(another_course(Kind::Segment, tick));
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn another_course(kind: Kind, tick: Tick) -> HistoryError {
+    HistoryError::Fork(format!(
+        "{} is from another course of this world's history. If these disks are older copies, give them a `store` of \
+         their own, or `restore` from this one",
+        kind.name(tick)
+    ))
+}

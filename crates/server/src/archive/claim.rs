@@ -8,25 +8,28 @@ use serde::{Deserialize, Serialize};
 
 use super::course::another_course;
 use super::stored::{Header, Kind, StoredFile, damaged};
-use super::{History, HistoryError};
+use super::{History, HistoryError, Hole};
 
 const FOLDER: &str = "claims";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub number: u64,
     pub world: WorldId,
     pub generation: u32,
     pub cluster: ClusterId,
-    /// An operator has accepted that history up to this tick may be missing.
+    /// An operator has accepted that history goes on from this tick, though its file be missing or damaged.
     pub excused_through: Tick,
+    /// What was missing when the claim was made. Whatever else goes missing is reported.
+    #[serde(default)]
+    pub holes: Vec<Hole>,
 }
 
 impl Claim {
-    pub fn after(earlier: Option<Claim>, lineage: &Lineage) -> Claim {
+    pub fn after(earlier: Option<&Claim>, lineage: &Lineage) -> Claim {
         let Lineage { world, generation, cluster, .. } = *lineage;
         let number = earlier.map_or(1, |earlier| earlier.number + 1);
-        Claim { number, world, generation, cluster, excused_through: Tick::OPENING }
+        Claim { number, world, generation, cluster, excused_through: Tick::OPENING, holes: Vec::new() }
     }
 
     pub fn is_of(&self, lineage: &Lineage) -> bool {
@@ -65,7 +68,8 @@ impl History {
     /// On an operator's word: shuts out whichever cluster had the store, even if its claim cannot be read.
     pub fn add_claim(&self, ours: &Lineage, excused_through: Tick) -> Result<(), HistoryError> {
         let number = self.wait(self.list(FOLDER, ".json"))?.last().map_or(1, |&(number, _)| number + 1);
-        self.put(&[Claim { number, excused_through, ..Claim::after(None, ours) }.file()])
+        let holes = self.holes(excused_through)?;
+        self.put(&[Claim { number, excused_through, holes, ..Claim::after(None, ours) }.file()])
     }
 
     /// The same for a running cluster, whose last stored file ends at `archived`, unless that would mix two histories.
@@ -75,7 +79,9 @@ impl History {
             Err(HistoryError::Damaged(..)) => None,
             read => read?,
         };
-        if let Some(claim) = earlier.filter(|it| it.world != ours.world || it.generation > ours.generation) {
+        if let Some(claim) =
+            earlier.as_ref().filter(|it| it.world != ours.world || it.generation > ours.generation)
+        {
             return Err(claim.refuse(ours));
         }
         let stored = [self.segments()?, self.ticks(Kind::Opening)?].concat();

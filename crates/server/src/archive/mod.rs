@@ -7,6 +7,7 @@ mod course;
 mod folder;
 mod format;
 mod history;
+mod holes;
 mod place;
 pub(crate) mod stored;
 #[cfg(test)]
@@ -34,6 +35,7 @@ pub use claim::Claim;
 pub use folder::FolderStore;
 pub use format::{Entry, Segment, decode_full_checkpoint};
 pub use history::{History, HistoryError};
+pub use holes::Hole;
 pub use place::StorePlace;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked};
 pub use uploader::{Outbox, Sharing, Uploader};

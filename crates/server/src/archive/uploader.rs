@@ -1,6 +1,6 @@
 //! Writes history to the object store, but only to a store that is this cluster's and holds its history so far.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,6 +12,7 @@ use quayside_world::Tick;
 
 use super::course::another_course;
 use super::history::whose;
+use super::holes::{Hole, HoleFinder};
 use super::stored::{Header, Kind, StoredFile};
 use super::{Claim, History, HistoryError, Segment, StorePlace};
 use crate::Config;
@@ -53,12 +54,11 @@ pub struct Uploader {
     /// Consecutive, oldest first.
     recent: VecDeque<Shipment>,
     /// By the latest claim.
-    excused_through: Tick,
+    accepted: Vec<Hole>,
     /// What the last survey found, and how many uploads go before the next.
     hole: Option<String>,
     uploads_to_survey: usize,
-    /// For each segment that was found after a gap in the listing: the one that it says it follows.
-    gaps: BTreeMap<Tick, Tick>,
+    hole_finder: HoleFinder,
 }
 
 struct Shipment {
@@ -76,8 +76,8 @@ impl Shipment {
 
 impl Uploader {
     pub fn new(sharing: Sharing, build: &str) -> Uploader {
-        let (recent, excused_through, hole, uploads_to_survey, gaps) = Default::default();
-        Uploader { sharing, build: build.into(), recent, excused_through, hole, uploads_to_survey, gaps }
+        let (recent, accepted, hole, uploads_to_survey, hole_finder) = Default::default();
+        Uploader { sharing, build: build.into(), recent, accepted, hole, uploads_to_survey, hole_finder }
     }
 
     /// Whether a folder that is not there is one that has yet to be made, and not one that has vanished.
@@ -99,9 +99,10 @@ impl Uploader {
             history.lacking(&shipment.files),
         ));
         let claim = claim?;
-        let new_claim = self.check_claim(history, claim, upload, before.as_ref().ok().copied().flatten())?;
-        self.excused_through = claim.map_or(Tick::OPENING, |claim| claim.excused_through);
-        let is_excused = claim.is_some() && upload.after.stored() <= self.excused_through;
+        let new_claim =
+            self.check_claim(history, claim.as_ref(), upload, before.as_ref().ok().copied().flatten())?;
+        let is_excused = claim.as_ref().is_some_and(|claim| upload.after.stored() <= claim.excused_through);
+        self.accepted = claim.as_ref().map_or_else(Vec::new, |claim| claim.holes.clone());
         let (before, mut lacking) = match before {
             Err(HistoryError::Damaged(..)) if is_excused => (None, lacking?),
             before => (before?, lacking?),
@@ -121,7 +122,12 @@ impl Uploader {
             history.check_course(upload.after, &shipment.files, shipment.end.0)?;
         }
         if new_claim {
-            history.put(&[Claim::after(claim, ours).file()])?;
+            // A new generation needs nothing from before it, and is the remedy for what was lost there.
+            if before == Some(Kind::Opening) {
+                self.accepted = history.holes(upload.after.stored())?;
+            }
+            let holes = self.accepted.clone();
+            history.put(&[Claim { holes, ..Claim::after(claim.as_ref(), ours) }.file()])?;
         }
         history.wait(history.create_all(&lacking))?;
 
@@ -150,37 +156,18 @@ impl Uploader {
     }
 
     fn first_missing(&mut self, history: &History) -> Result<Option<String>, HistoryError> {
-        let (stored, openings) = (history.segments()?, history.ticks(Kind::Opening)?);
+        let mut stored = BTreeSet::from_iter(history.segments()?.into_iter().map(|(tick, _)| tick));
         self.uploads_to_survey = UPLOADS_TO_A_SURVEY + stored.len() / 100;
-        let start = openings.last().map_or(Tick::OPENING, |&(tick, _)| tick).max(self.excused_through);
+        let start = history.ticks(Kind::Opening)?.last().map_or(Tick::OPENING, |&(tick, _)| tick);
         let end = self.recent.back().map_or(start, |shipment| shipment.end.1.stored());
-        let mut stored = BTreeSet::from_iter(stored.into_iter().map(|(tick, _)| tick));
         for file in self.recent.iter().flat_map(|shipment| &shipment.files) {
             if Kind::Segment.tick_of(&file.name).is_some_and(|tick| tick > start && stored.insert(tick)) {
                 history.put(std::slice::from_ref(file))?;
             }
         }
-        let mut reached = start;
-        for &tick in stored.iter().filter(|&&tick| start < tick && tick <= end) {
-            let next = reached + SEGMENT_TICKS;
-            if tick > next && self.follows(history, tick)? > reached {
-                return Ok(Some(Kind::Segment.name(self.gaps[&tick])));
-            }
-            reached = tick;
-        }
-        Ok((reached < end).then(|| Kind::Segment.name(end)))
-    }
-
-    /// The segment that comes before this one in a whole history. Only idle ticks lie between them.
-    fn follows(&mut self, history: &History, tick: Tick) -> Result<Tick, HistoryError> {
-        if let Some(&before) = self.gaps.get(&tick) {
-            return Ok(before);
-        }
-        let idle = match history.read(Kind::Segment, tick, |file| Ok(file.segment()?.1)) {
-            Err(error) if error.is_in_the_history() => None,
-            read => read?,
-        };
-        Ok(*self.gaps.entry(tick).or_insert(idle.map_or(tick - SEGMENT_TICKS, |idle| idle.after)))
+        let holes = self.hole_finder.find(history, &Vec::from_iter(stored), end)?;
+        let is_new = |hole: &&Hole| !self.accepted.iter().any(|accepted| accepted.covers(hole));
+        Ok(holes.iter().find(is_new).map(|hole| Kind::Segment.name(hole.through)))
     }
 
     fn pack(&self, upload: &Upload) -> Shipment {
@@ -202,12 +189,12 @@ impl Uploader {
     fn check_claim(
         &self,
         history: &History,
-        claim: Option<Claim>,
+        claim: Option<&Claim>,
         upload: &Upload,
         before: Option<Kind>,
     ) -> Result<bool, HistoryError> {
         let (ours, opens) = (&upload.lineage, before == Some(Kind::Opening));
-        let is_earlier = |claim: Claim| match self.sharing {
+        let is_earlier = |claim: &Claim| match self.sharing {
             Sharing::Shared => opens && claim.generation < ours.generation,
             Sharing::Private | Sharing::Scattered => claim.generation <= ours.generation,
         };

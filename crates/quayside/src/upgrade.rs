@@ -43,6 +43,11 @@ impl Options {
         println!(
             "The history before that stays, with every accepted input, and build {earlier_build} replays it."
         );
+        if shards.is_some() {
+            println!(
+                "On several machines, each needs the new cluster.toml and its keys too, as in its bundle."
+            );
+        }
         println!("The old disks are kept in {}.", old_parts.display());
         Ok(ExitCode::SUCCESS)
     }

@@ -43,13 +43,13 @@ const WALKING: [(u64, u32, f64, f64); 6] = [
 /// Written by build e83258b, whose `up` was stopped after 90 s while 200 bots pressed towards the stage. Both logs have
 /// been cut, and calls of most kinds were made before the cut and after it. They end at tick 2710, ten after the last
 /// checkpoint. `places.csv` has that tick from that build's own replay, and `ada.token` is its one steward's.
-const PIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-e83258b.tar.zst");
+pub const PIT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-e83258b.tar.zst");
 
 fn unpack_old_world(folder: &Path) {
     unpack(OLD_WORLD, folder);
 }
 
-fn unpack(world: &str, folder: &Path) {
+pub fn unpack(world: &str, folder: &Path) {
     fs::create_dir_all(folder).unwrap();
     let mut tar = Command::new("tar").args(["-x", "-C"]).arg(folder).stdin(Stdio::piped()).spawn().unwrap();
     zstd::stream::copy_decode(File::open(world).unwrap(), tar.stdin.take().unwrap()).unwrap();

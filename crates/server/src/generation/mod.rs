@@ -23,7 +23,7 @@ pub use self::upgrade::{Upgrade, Upgraded, check_is_current};
 use crate::Config;
 use crate::archive::{Checkpoints, Header, Opening, StoredFile};
 use crate::files::Files;
-use crate::log::EngineDisk;
+use crate::log::{EngineDisk, owner};
 use crate::membership::Stamp;
 use crate::recorder::wall_time;
 
@@ -105,8 +105,14 @@ impl Generation {
             files.create_dir_all(&folder)?;
             Stamp::new(self.genesis.lineage).write(&files, &folder)?;
             match part {
-                Address::Log(group, _) => EngineDisk::open(&files, &folder.join("log"))?
-                    .write(&self.genesis.first_write(config.layout, group, now))?,
+                Address::Log(group, _) => {
+                    owner::claim(&files, part, config.layout, &folder)?;
+                    EngineDisk::open(&files, &folder.join("log"))?.write(&self.genesis.first_write(
+                        config.layout,
+                        group,
+                        now,
+                    ))?
+                }
                 _ => Checkpoints::open(files.clone(), &folder)?.save(&self.genesis.full_checkpoint)?,
             }
         }

@@ -21,7 +21,7 @@ use super::{Ending, first_format};
 use crate::archive::stored::FIRST_FORMATS_BUILD;
 use crate::archive::{self, Header, History, Kind, Segment, StoredFile, decode_full_checkpoint};
 use crate::files::Files;
-use crate::log::EngineDisk;
+use crate::log::{EngineDisk, owner};
 use crate::membership::{Found, Stamp};
 use crate::misuse;
 
@@ -158,7 +158,12 @@ impl Stopped {
         let (mut logs, mut lacking) = (Vec::new(), Vec::new());
         for replica in self.layout.replicas_of(group) {
             let name = replica.to_string();
-            match Log::read(&self.parts.join(&name).join("log"), &scratch.join(&name)) {
+            let folder = self.parts.join(&name);
+            if self.lineage.is_some() {
+                owner::is_claimed_by(&Files::real(), replica, self.layout, &folder)
+                    .with_context(|| misuse!("cannot use {}", folder.display()))?;
+            }
+            match Log::read(&folder.join("log"), &scratch.join(&name)) {
                 Ok(log) if log.end() > (0, 0) => logs.push(log),
                 Ok(_) => lacking.push(format!("{name} is empty")),
                 Err(error) => lacking.push(format!("{name}: {error}")),

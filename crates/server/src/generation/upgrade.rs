@@ -21,7 +21,7 @@ use crate::config::Post;
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::membership::{Found, Stamp, outdated};
-use crate::{Config, keys, misuse};
+use crate::{Config, bundles, keys, misuse};
 
 pub struct Upgrade<'a> {
     pub folder: &'a Path,
@@ -120,6 +120,9 @@ impl Upgrade<'_> {
             reshard(&mut config, shards)?;
             config.save()?;
             keys::make_missing(&config)?;
+            if bundles::folder(&config).exists() {
+                bundles::write_all(&config)?;
+            }
         }
         generation.prepare_disks(&config, &new.disks())?;
         config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;

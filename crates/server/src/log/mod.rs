@@ -4,6 +4,7 @@ mod engine;
 mod engine_files;
 mod folder;
 mod high_water;
+pub(crate) mod owner;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,9 +12,9 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::Context;
+use quayside_cluster::Address;
 use quayside_cluster::log::{INPUTS_DECIDED_IN_A_WAKE, MOST_UNKEPT_TICKS, Replica, Settings};
 use quayside_cluster::protocol::address::{Group, ReplicaId};
-use quayside_cluster::{Address, Layout};
 
 pub use self::engine::EngineDisk;
 use crate::files::Files;
@@ -49,7 +50,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
 /// A corrupt log is set aside, and the replica starts with an empty one, and knows why.
 pub fn recover(files: &Files, settings: &Settings, data: &Path) -> io::Result<(Replica, EngineDisk)> {
     files.create_dir_all(data)?;
-    claim(files, settings, data)?;
+    owner::claim(files, Address::Log(settings.group, settings.replica), settings.layout, data)?;
     let folder = data.join("log");
     let attempt = || {
         let set_aside = files.list(data)?.iter().any(|path| is_set_aside(path));
@@ -75,24 +76,6 @@ pub fn recover(files: &Files, settings: &Settings, data: &Path) -> io::Result<(R
 fn is_set_aside(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     SET_ASIDE.iter().any(|start| name.starts_with(start))
-}
-
-/// Another replica's log, or one that was sharded otherwise, would read well and give wrong answers.
-fn claim(files: &Files, settings: &Settings, data: &Path) -> io::Result<()> {
-    let Layout { shards, replicas, .. } = settings.layout;
-    let ours = format!(
-        "{} with {shards} shards of {replicas} replicas",
-        Address::Log(settings.group, settings.replica)
-    );
-    let owner = data.join("owner");
-    let theirs = if owner.try_exists()? { files.read(&owner)? } else { Vec::new() };
-    match String::from_utf8_lossy(&theirs) {
-        theirs if theirs == ours => Ok(()),
-        theirs if theirs.is_empty() => files.replace(&owner, ours.as_bytes()),
-        theirs => Err(io::Error::other(format!(
-            "it belongs to {theirs}, and this is {ours}; only `quayside upgrade --shards` changes a layout"
-        ))),
-    }
 }
 
 /// For each group in turn, the replica on the machine that has the fewest leaders so far.

@@ -50,6 +50,7 @@ pub struct Residents {
 /// What the logs of a stopped cluster hold.
 #[derive(Debug, Default)]
 pub struct Remains {
+    pub lineage: Lineage,
     pub rules: u32,
     pub kept: Tick,
     pub archived: (Tick, Head),
@@ -98,6 +99,7 @@ impl Remains {
             );
         }
         let Some(cluster_state) = &state.cluster_state else { return };
+        self.lineage = cluster_state.lineage;
         (self.rules, self.kept, self.archived) =
             (cluster_state.rules, cluster_state.kept.tick, (cluster_state.archived, cluster_state.head));
         self.unsealed =

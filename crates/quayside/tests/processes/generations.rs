@@ -209,7 +209,9 @@ fn an_upgrade_that_is_killed_or_fails_leaves_the_folder_as_it_was() {
     fs::rename(&logs[0].1, &logs[0].0).unwrap();
     let mut lacking_one = old;
     lacking_one.retain(|path, _| !path.starts_with(&logs[1].0));
+    assert_eq!(quayside(folder, "upgrade --data show").status.code(), Some(2));
     assert!(contents(&show) == lacking_one);
+    fs::create_dir(&logs[1].0).unwrap();
     assert!(succeed(folder, "upgrade --data show").contains("with 12 bodies") && !draft.exists());
 }
 

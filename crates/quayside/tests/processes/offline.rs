@@ -5,10 +5,13 @@ use std::path::Path;
 use std::process::Command;
 
 use quayside_server::Config;
+use quayside_server::launcher::Signal;
 
 use crate::generations::{WORLD_OF_E83258B, succeed, unpack};
-use crate::worlds::{contents, copy};
-use crate::{PROGRAM, quayside};
+use crate::operator::operate;
+use crate::up::Up;
+use crate::worlds::{archived, contents, copy};
+use crate::{PROGRAM, quayside, take_turn, wait_until};
 
 /// A folder that holds `show`, which has never been upgraded.
 fn old_world() -> tempfile::TempDir {
@@ -51,4 +54,54 @@ fn a_prepared_folder_is_refused_with_an_old_cluster_file_and_by_another_part() {
         assert!(output.status.code() == Some(2) && said.contains("it belongs to"), "{said}");
     }
     assert!(refused(folder, "upgrade --data show --anew").contains("it belongs to"));
+}
+
+/// Runs `show` until a ban is archived, and stops it.
+fn run_with_a_ban(folder: &Path, player: u64) {
+    let up = Up::start(folder, 2);
+    operate(&up.config, &format!("ban {player}")).unwrap();
+    let before = archived(&up.config);
+    wait_until("it is archived", || archived(&up.config) > before + 120);
+    up.stop(Signal::INT);
+}
+
+/// Puts `parts` from the folder `from` in place of those in `show`.
+fn put_in(folder: &Path, from: &str, parts: &[&str]) {
+    for part in parts {
+        let place = folder.join("show/parts").join(part);
+        _ = fs::remove_dir_all(&place);
+        copy(&folder.join(from).join(part), &place);
+    }
+}
+
+#[test]
+fn upgrade_refuses_disks_from_which_a_live_group_would_not_go_on() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, parts) = (top.path(), top.path().join("show/parts"));
+    run_with_a_ban(folder, 1);
+    copy(&parts, &folder.join("old"));
+    run_with_a_ban(folder, 2);
+    copy(&parts, &folder.join("latest"));
+    copy(&folder.join("show"), &folder.join("trial/show"));
+    run_with_a_ban(&folder.join("trial"), 3);
+
+    for part in ["control-1", "shard0-1"] {
+        fs::remove_dir_all(parts.join(part)).unwrap();
+        assert!(refused(folder, "upgrade --data show --anew").contains("only copy"));
+        put_in(folder, "trial/show/parts", &[part]);
+        assert!(refused(folder, "upgrade --data show --anew").contains("a copy that has run"));
+        put_in(folder, "latest", &[part]);
+    }
+
+    // Every log is old, and only an archive's checkpoint tells.
+    let logs = ["control-0", "control-1", "control-2", "shard0-0", "shard0-1", "shard0-2"];
+    put_in(folder, "old", &logs);
+    fs::remove_dir_all(folder.join("show/history")).unwrap();
+    for archive in ["archive-0", "archive-1", "archive-2"] {
+        copy(&folder.join("old").join(archive).join("."), &parts.join(archive));
+    }
+    assert!(refused(folder, "upgrade --data show --anew").contains("an archive has the final state"));
+
+    put_in(folder, "latest", &logs[1..]);
+    succeed(folder, "upgrade --data show --anew");
 }

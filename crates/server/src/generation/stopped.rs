@@ -1,8 +1,8 @@
 //! The end of a generation, as the disks of its stopped cluster have it.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::Context;
 use quayside_cluster::archive::Replayer;
@@ -70,10 +70,7 @@ impl Stopped {
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
             let log = self.longest_log(group, scratch)?;
             let read = match self.lineage {
-                Some(_) => {
-                    let mut read = || Ok(remains.read(group, log.snapshot.as_ref(), &log.entries)?);
-                    if self.is_of_second_format { added::left_out(read) } else { read() }
-                }
+                Some(_) => self.take_in(&mut remains, group, &log),
                 None => old.read(group, &log, &mut remains),
             };
             read.with_context(|| {
@@ -153,20 +150,38 @@ impl Stopped {
         Ok(Header { world, generation, rules, build: build.unwrap_or("unknown".into()) })
     }
 
-    /// By Raft's own order, so it has every entry that was committed, if a majority's logs are there.
+    /// By Raft's own order. It has every entry that was committed, unless more disks are old than a group survives.
     fn longest_log(&self, group: Group, scratch: &Path) -> anyhow::Result<Log> {
+        let logs = self.logs(group, scratch)?;
+        if let Some(stamped) = self.lineage.filter(|_| group == Group::Control) {
+            self.check_start_was_committed(&stamped, &logs)?;
+        }
+        Ok(logs.into_iter().max_by_key(Log::end).expect("there is a majority"))
+    }
+
+    /// As after a restart of a whole group, every replica must be a witness, and most must have a log. A majority
+    /// alone is not enough: one of it may be old, and the others behind.
+    fn logs(&self, group: Group, scratch: &Path) -> anyhow::Result<Vec<Log>> {
         let (mut logs, mut lacking) = (Vec::new(), Vec::new());
         for replica in self.layout.replicas_of(group) {
-            let name = replica.to_string();
-            let folder = self.parts.join(&name);
-            if self.lineage.is_some() {
+            let folder = self.parts.join(replica.to_string());
+            let name = folder.display();
+            if !folder.is_dir() {
+                anyhow::bail!(misuse!(
+                    "{name} is not there, and it may hold the only copy of acknowledged inputs or calls. Gather \
+                     every machine's parts. If that disk is gone for good, make an empty folder of that name"
+                ));
+            } else if self.lineage.is_some() {
                 owner::is_claimed_by(&Files::real(), replica, self.layout, &folder)
-                    .with_context(|| misuse!("cannot use {}", folder.display()))?;
+                    .with_context(|| misuse!("cannot use {name}"))?;
             }
-            match Log::read(&folder.join("log"), &scratch.join(&name)) {
+            match Log::read(&folder.join("log"), &scratch.join(replica.to_string())) {
                 Ok(log) if log.end() > (0, 0) => logs.push(log),
-                Ok(_) => lacking.push(format!("{name} is empty")),
-                Err(error) => lacking.push(format!("{name}: {error}")),
+                Ok(_) => lacking.push(format!("{replica} is empty")),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    lacking.push(format!("{replica}: {error}"))
+                }
+                Err(error) => return Err(error).with_context(|| misuse!("cannot read the log in {name}")),
             }
         }
         if logs.len() <= lacking.len() {
@@ -177,7 +192,34 @@ impl Stopped {
             )
             .into());
         }
-        Ok(logs.into_iter().max_by_key(Log::end).expect("there is a majority"))
+        lacking.iter().for_each(|why| tracing::warn!("going on with the other logs of a group: {why}"));
+        Ok(logs)
+    }
+
+    /// A folder is stamped with a start once that is committed. If most control logs lack it, then they are old, or
+    /// the folder is from a copy that has run.
+    fn check_start_was_committed(&self, stamped: &Lineage, logs: &[Log]) -> anyhow::Result<()> {
+        let mut lacking = 0;
+        for log in logs {
+            let mut remains = Remains::default();
+            self.take_in(&mut remains, Group::Control, log)?;
+            lacking += usize::from(
+                remains.lineage.starts < stamped.starts || remains.lineage.reconcile(stamped).is_err(),
+            );
+        }
+        if lacking == logs.len() || 2 * lacking > self.layout.replicas.into() {
+            anyhow::bail!(misuse!(
+                "a folder in {} is stamped with {stamped}, a start that most control logs lack. Either those are \
+                 old, or that folder is from a copy that has run. Put each part's latest folder there",
+                self.parts.display()
+            ));
+        }
+        Ok(())
+    }
+
+    fn take_in(&self, remains: &mut Remains, group: Group, log: &Log) -> anyhow::Result<()> {
+        let mut read = || Ok(remains.read(group, log.snapshot.as_ref(), &log.entries)?);
+        if self.is_of_second_format { added::left_out(read) } else { read() }
     }
 
     /// An archive saves only what is final, so one that is later than the kept one is as good.
@@ -193,18 +235,28 @@ impl Stopped {
         let opening = remains.tick_events.get(&Tick(1)).and_then(|tick_events| tick_events.venue.clone());
         let opening = opening
             .map(|venue| FullCheckpoint { checkpoint: Checkpoint::opening(venue).into(), lots: Vec::new() });
-        let usable = full_checkpoints
-            .chain(opening)
-            .filter(|it| (remains.kept..=sealed).contains(&it.checkpoint.tick));
+        let usable = full_checkpoints.chain(opening).filter(|it| remains.kept <= it.checkpoint.tick);
         let kept = remains.kept;
         let lost =
             || misuse!("no archive has the checkpoint of tick {kept}; run the world until one is kept");
-        Ok(usable.max_by_key(|full_checkpoint| full_checkpoint.checkpoint.tick).ok_or_else(lost)?)
+        let latest = usable.max_by_key(|full_checkpoint| full_checkpoint.checkpoint.tick).ok_or_else(lost)?;
+        let (tick, sealed) = (latest.checkpoint.tick, remains.seals.values().fold(sealed, |a, &b| a.min(b)));
+        if tick > sealed {
+            anyhow::bail!(misuse!(
+                "an archive has the final state of tick {tick}, and one group's logs end at {sealed}, so they are \
+                 old. Put each part's latest folder in {}, or use `quayside restore`",
+                self.parts.display()
+            ));
+        }
+        Ok(latest)
     }
 }
 
 impl Log {
-    fn read(folder: &Path, copy: &Path) -> anyhow::Result<Log> {
+    fn read(folder: &Path, copy: &Path) -> io::Result<Log> {
+        if !folder.try_exists()? {
+            return Ok(Log { snapshot: None, entries: Vec::new() });
+        }
         fs::create_dir_all(copy)?;
         for file in Files::real().list(folder)? {
             fs::copy(&file, copy.join(file.file_name().expect("it was listed")))?;
@@ -215,7 +267,7 @@ impl Log {
             log.entries.extend_from_slice(entries);
         }
         drop(disk);
-        Ok(fs::remove_dir_all(copy).map(|()| log)?)
+        fs::remove_dir_all(copy).map(|()| log)
     }
 
     /// Its last term and index.

@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use quayside_server::Config;
+use quayside_server::archive::History;
 use quayside_server::launcher::Signal;
+use quayside_server::{Config, Operator};
 
 use crate::generations::{WORLD_OF_E83258B, succeed, unpack};
 use crate::operator::operate;
@@ -104,4 +105,41 @@ fn upgrade_refuses_disks_from_which_a_live_group_would_not_go_on() {
 
     put_in(folder, "latest", &logs[1..]);
     succeed(folder, "upgrade --data show --anew");
+}
+
+/// Moves the store out of the folder.
+fn keep_the_store_elsewhere(folder: &Path) {
+    fs::rename(folder.join("show/history"), folder.join("store")).unwrap();
+    let config = Config::load(&folder.join("show/cluster.toml")).unwrap();
+    Config { store: "../store".into(), ..config }.save().unwrap();
+}
+
+#[test]
+fn upgrade_refuses_a_store_in_its_folder_that_a_restore_has_taken_over() {
+    let top = old_world();
+    succeed(top.path(), "upgrade --data show");
+    succeed(top.path(), "restore --store show/history --data new --take-over");
+    assert!(refused(top.path(), "upgrade --data show --anew").contains("another course"));
+}
+
+#[test]
+fn upgrade_refuses_disks_that_were_put_back_and_have_run_past_the_end_of_their_store() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (folder, parts) = (top.path(), top.path().join("show/parts"));
+    run_with_a_ban(folder, 1);
+    keep_the_store_elsewhere(folder);
+    copy(&parts, &folder.join("snapshot"));
+    run_with_a_ban(folder, 2);
+    let stored = History::in_folder(&folder.join("store")).unwrap().segments().unwrap().pop().unwrap().0;
+
+    // As from a machine's snapshot, each folder stays what it is.
+    contents(&parts).keys().for_each(|file| fs::remove_file(file).unwrap());
+    copy(&folder.join("snapshot/."), &parts);
+    let up = Up::start(folder, 2);
+    let operator = Operator::new(up.config.clone()).unwrap();
+    wait_until("it is past the store's end", || {
+        operator.cluster_state().is_ok_and(|it| it.kept.tick > stored)
+    });
+    up.stop(Signal::INT);
+    assert!(refused(folder, "upgrade --data show --anew").contains("forked"));
 }

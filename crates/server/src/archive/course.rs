@@ -1,6 +1,6 @@
 //! Whether what a cluster has to add goes on from what a store holds. Archives and `upgrade` ask the same.
 
-use quayside_cluster::protocol::history::Head;
+use quayside_cluster::protocol::history::{Head, Link};
 use quayside_world::Tick;
 
 use super::history::whose;
@@ -48,6 +48,20 @@ impl History {
             true => Ok(Some(cut)),
             false => Err(another_course(Kind::Opening, cut)),
         }
+    }
+
+    /// Only reads. Fails unless the store can take `files`, which go on from `head`. Its file may be lost or damaged.
+    pub fn check_takes(&self, head: Head, files: &[StoredFile]) -> Result<(), HistoryError> {
+        let is_on_its_way = files.iter().any(|file| file.name == Kind::Opening.name(head.stored()));
+        // The first format has no links.
+        if !is_on_its_way && head.link != Link::default() {
+            match self.wait(self.find(head, false)) {
+                Ok(_) | Err(HistoryError::Damaged(..)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.cut_within(head, files)?;
+        self.wait(self.lacking(files)).map(drop)
     }
 
     /// Before `files` are added, which hold all that is to be stored from `head` through the tick `last`. Fails if the

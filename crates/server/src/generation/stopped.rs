@@ -11,7 +11,7 @@ use quayside_cluster::protocol::added;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
-use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
+use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Layout};
@@ -64,8 +64,8 @@ impl Stopped {
         Ok(Stopped { parts, layout, lineage: Some(lineage), is_of_second_format })
     }
 
-    /// With the segments that the store lacks, and the last tick that it had been given. Logs are opened in `scratch`, as opening one may mend it.
-    pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>, Tick)> {
+    /// With the segments that the store lacks, and how what it had been given ends. Logs are opened in `scratch`, as opening one may mend it.
+    pub fn read(&self, store: &History, scratch: &Path) -> anyhow::Result<(Ending, Vec<StoredFile>, Head)> {
         let (mut remains, mut old) = (Remains::default(), first_format::Tail::default());
         for group in [Group::Control].into_iter().chain(self.layout.shards().map(Group::Shard)) {
             let log = self.longest_log(group, scratch)?;
@@ -137,7 +137,7 @@ impl Stopped {
         Ok((
             Ending { replayer, residents: remains.residents, header, link, horizon: last, account },
             files,
-            if self.lineage.is_some() { head.stored() } else { archived },
+            if self.lineage.is_some() { head } else { Head::at(archived, Link::default()) },
         ))
     }
 

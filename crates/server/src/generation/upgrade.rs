@@ -101,7 +101,7 @@ impl Upgrade<'_> {
         if is_shared {
             self.check_claim(&store, stopped.lineage, old, &config)?;
         }
-        let (ending, mut files, archived) = stopped.read(&store, &scratch)?;
+        let (ending, mut files, head) = stopped.read(&store, &scratch)?;
         fs::remove_dir_all(scratch)?;
         let (account, earlier_build) = (ending.account.clone(), ending.header.build.clone());
         let generation = Generation::after(ending, self.build)?;
@@ -112,8 +112,10 @@ impl Upgrade<'_> {
         }
         files.sort_by(|a, b| a.name.cmp(&b.name));
         files.dedup();
+        let cannot = || misuse!("cannot go on in {}", config.store);
+        store.check_takes(head, &files).with_context(cannot)?;
         if is_shared {
-            check_reaches(&store, archived, &files).with_context(|| misuse!("cannot go on in {place}"))?;
+            check_reaches(&store, head.stored(), &files).with_context(cannot)?;
         }
 
         if let Some(shards) = self.shards.filter(|&shards| shards != config.layout.shards) {

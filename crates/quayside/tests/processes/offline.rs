@@ -143,3 +143,21 @@ fn upgrade_refuses_disks_that_were_put_back_and_have_run_past_the_end_of_their_s
     up.stop(Signal::INT);
     assert!(refused(folder, "upgrade --data show --anew").contains("forked"));
 }
+
+#[test]
+fn upgrade_is_undone_if_a_store_elsewhere_takes_only_some_of_the_old_history() {
+    let top = old_world();
+    let (folder, openings) = (top.path(), top.path().join("store/openings"));
+    keep_the_store_elsewhere(folder);
+    // Nothing can be written through a link that leads nowhere, even by root.
+    std::os::unix::fs::symlink("nowhere", &openings).unwrap();
+    let stored = || ["segments", "checkpoints"].map(|kind| contents(&folder.join("store").join(kind)));
+    let before = (contents(&folder.join("show")), stored());
+    let output = quayside(folder, "upgrade --data show --take-over");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && said.contains("does not take"), "{said}");
+    assert!((contents(&folder.join("show")), stored()) == before);
+
+    fs::remove_file(openings).unwrap();
+    succeed(folder, "upgrade --data show --take-over");
+}

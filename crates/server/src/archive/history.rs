@@ -106,7 +106,20 @@ impl History {
         self.wait(async { self.create_all(&self.lacking(files).await?).await })
     }
 
-    /// Only for `prune`.
+    pub(crate) fn names_lacking(&self, files: &[StoredFile]) -> Result<Vec<String>, HistoryError> {
+        Ok(self.wait(self.lacking(files))?.into_iter().map(|file| file.name.clone()).collect())
+    }
+
+    /// Deletes those of these files that a failed `upgrade` has just added, the last first.
+    pub(crate) fn take_back(&self, names: &[String]) -> Result<(), HistoryError> {
+        for name in names.iter().rev() {
+            if self.wait(self.exists(name))? {
+                self.delete(vec![name.clone()])?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn delete(&self, names: Vec<String>) -> Result<(), HistoryError> {
         let paths = stream::iter(names).map(|name| Ok(Path::from(name))).boxed();
         Ok(self.wait(self.store.delete_stream(paths).try_for_each(async |_| Ok(())))?)

@@ -16,7 +16,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::Generation;
 use super::stopped::Stopped;
-use crate::archive::{History, Kind, Outbox, Sharing, StorePlace, StoredFile};
+use crate::archive::{History, HistoryError, Hole, Kind, Outbox, Sharing, StorePlace, StoredFile};
 use crate::config::Post;
 use crate::files::Files;
 use crate::launcher::Home;
@@ -68,22 +68,11 @@ impl Upgrade<'_> {
         if check_is_current(&old).is_ok() && same_shards && !self.anew {
             return Ok(None);
         }
-        let built = self.build_in(&new, &old, &config).and_then(|upgraded| {
-            renameat_with(CWD, &new.0, CWD, &old.0, RenameFlags::EXCHANGE)
-                .with_context(|| misuse!("cannot exchange two folders; {}", needs(&old)))?;
-            Ok(upgraded)
-        });
-        let synced = Files::real().system().sync_dir(old.0.parent().unwrap_or(&old.0));
+        let built = self.build_in(&new, &old, &config);
+        let upgraded = built.and_then(|upgraded| put_in_place(&new, &old, &config).map(|()| upgraded));
         // What is left there is now either a draft, or second names of files that the new folder has too.
-        let _ = synced.as_ref().map(|()| fs::remove_dir_all(&new.0));
-        let upgraded = built?;
-        synced?;
-        if let Err(error) = deliver(&Config::load(&old.config())?, &old, Sharing::Shared) {
-            tracing::warn!(
-                "the archives will take the end of the old history to the store when they start: {error}"
-            );
-        }
-        Ok(Some(upgraded))
+        let _ = sync_above(&old).map(|()| fs::remove_dir_all(&new.0));
+        upgraded.map(Some)
     }
 
     fn build_in(&self, new: &Home, old: &Home, config: &Config) -> anyhow::Result<Upgraded> {
@@ -128,7 +117,12 @@ impl Upgrade<'_> {
         }
         generation.prepare_disks(&config, &new.disks())?;
         config.layout.archives().try_for_each(|archive| Outbox::of(&new.disk(archive)).fill(&files))?;
-        deliver(&config, new, Sharing::Private)?;
+        if Sharing::of(&config, &place) == Sharing::Private {
+            deliver(&store, &config, new)?;
+            if let Some(Hole { after, through }) = store.holes(generation.tick())?.first() {
+                tracing::warn!("the earlier history lacks ticks {} to {through}", after.next());
+            }
+        }
         rustix::fs::syncfs(File::open(&new.0)?)?;
 
         let (lineage, bodies) = (generation.genesis.lineage, generation.genesis.residents.players.len());
@@ -177,13 +171,47 @@ fn check_reaches(store: &History, archived: Tick, on_their_way: &[StoredFile]) -
     Ok(())
 }
 
-/// Empties the archives' outboxes into the store, if that is of this kind.
-fn deliver(config: &Config, home: &Home, kind: Sharing) -> anyhow::Result<()> {
-    if Sharing::of(config, &StorePlace::of(config)?) == kind {
-        let store = History::of(config)?;
-        config.layout.archives().try_for_each(|archive| Outbox::of(&home.disk(archive)).deliver(&store))?;
+/// Exchanges the folders, and then gives a store outside them the end of the old history. If the store does not take
+/// that, both are undone: the only copies would be in the archives' folders, which an operator may replace.
+fn put_in_place(new: &Home, old: &Home, config: &Config) -> anyhow::Result<()> {
+    let exchange = || {
+        renameat_with(CWD, &new.0, CWD, &old.0, RenameFlags::EXCHANGE)
+            .with_context(|| misuse!("cannot exchange two folders; {}", needs(old)))?;
+        anyhow::Ok(sync_above(old)?)
+    };
+    let place = StorePlace::of(config)?;
+    if Sharing::of(config, &place) != Sharing::Shared {
+        return exchange();
+    }
+    let (store, archive) = (History::create(&place)?, config.layout.archives().next().expect("there is one"));
+    let files = Outbox::of(&new.disk(archive)).files()?;
+    let added = store.names_lacking(&files)?;
+    exchange()?;
+    let stored = files.chunks(1).try_for_each(|file| store.put(file));
+    if let Err(error) = &stored
+        && store.take_back(&added).is_ok()
+    {
+        exchange()?;
+        anyhow::bail!(misuse!(
+            "{place} does not take the end of the history ({error}); mend it, and try again"
+        ));
+    }
+    if let Err(error) = deliver(&store, config, old) {
+        tracing::warn!(
+            "the archives will take the end of the old history to the store when they start. Keep their folders \
+             until `status` says that all is well: {error}"
+        );
     }
     Ok(())
+}
+
+fn sync_above(home: &Home) -> io::Result<()> {
+    Files::real().system().sync_dir(home.0.parent().unwrap_or(&home.0))
+}
+
+/// Empties the archives' outboxes into the store.
+fn deliver(store: &History, config: &Config, home: &Home) -> Result<(), HistoryError> {
+    config.layout.archives().try_for_each(|archive| Outbox::of(&home.disk(archive)).deliver(store))
 }
 
 /// A new shard's replicas go on the machines of the first shard's, at the next free ports.

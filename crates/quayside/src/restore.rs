@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use quayside_rehearsal::replay;
-use quayside_server::archive::{History, StorePlace};
+use quayside_server::archive::{History, Sharing, StorePlace};
 use quayside_server::config::{Ports, Size};
 use quayside_server::generation::{self, Restored};
 use quayside_server::launcher::Home;
@@ -15,7 +15,7 @@ use quayside_server::{Config, keys, misuse};
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside restore --store s3://bucket/show --data show")]
 pub struct Options {
-    /// A folder, or s3://bucket/prefix. It is only read, and its history is copied to DIR/history
+    /// A folder, or s3://bucket/prefix. It is only read, and its history is copied to DIR/history, which becomes the `store`
     #[arg(long, value_name = "PLACE")]
     store: PathBuf,
     /// The folder to make
@@ -43,6 +43,7 @@ impl Options {
             );
         }
         let _lock = home.occupy()?;
+        let named_store = Config::load(&home.config()).ok().map(|config| config.store);
         let (config, had_keys) = (self.plan(&home, &place)?, home.0.join("keys").exists());
         let restored = generation::restore(&place, self.take_over, &config, &home, crate::BUILD)?;
         if !had_keys {
@@ -57,6 +58,16 @@ impl Options {
             println!("The store has ticks up to {last_stored}, but they cannot be used: {flaw}.");
         }
         println!("{name} now holds {lineage}, with {bodies} bodies. It goes on after tick {opens_after}.");
+        if let Some(named) = named_store.filter(|named| *named != config.store) {
+            println!("In {name}/cluster.toml, `store` was {named:?}, and is now {:?}.", config.store);
+        }
+        if Sharing::of(&config, &StorePlace::of(&config)?) == Sharing::Scattered {
+            println!(
+                "So each archive will keep its part of the history on its own machine, and a lost disk loses that \
+                 part. For a real show, copy {name}/history to an empty store that all of them reach, and name that \
+                 in `store`, before you start."
+            );
+        }
         if !had_keys {
             println!("It has new keys. To keep your tickets, put your own keys/ there in their place.");
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use quayside_server::archive::History;
-use quayside_server::launcher::Signal;
+use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::{Config, Operator};
 
 use crate::generations::{WORLD_OF_E83258B, succeed, unpack};
@@ -160,4 +160,33 @@ fn upgrade_is_undone_if_a_store_elsewhere_takes_only_some_of_the_old_history() {
 
     fs::remove_file(openings).unwrap();
     succeed(folder, "upgrade --data show --take-over");
+}
+
+#[test]
+fn a_world_that_is_restored_for_several_machines_says_where_its_store_is_and_can_be_restored_again() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let folder = top.path();
+    run_with_a_ban(folder, 1);
+    keep_the_store_elsewhere(folder);
+    let mut config = Config {
+        path: folder.join("new/cluster.toml"),
+        ..Config::load(&folder.join("show/cluster.toml")).unwrap()
+    };
+    for post in config.parts.values_mut() {
+        post.inner = post.inner.replace("127.0.0.1", &format!("127.0.0.{}", 1 + post.machine.0));
+    }
+    copy(&folder.join("show/keys"), &folder.join("new/keys"));
+    config.save().unwrap();
+    let said = succeed(folder, "restore --store store --data new");
+    assert!(said.contains(r#"`store` was "../store""#) && said.contains("its own machine"), "{said}");
+
+    // The machines get their folders and the file, and not `history`.
+    fs::remove_dir_all(folder.join("new/history")).unwrap();
+    let config = Config::load(&config.path).unwrap();
+    let mut machines = Launcher::new(Path::new(PROGRAM), config.clone(), Home(folder.join("new")));
+    config.parts.keys().for_each(|&part| machines.start(part).unwrap());
+    let stored = || History::of(&config).unwrap().segments().unwrap().len();
+    wait_until("history is stored", || stored() > 0);
+    drop(machines);
+    succeed(folder, "restore --store new/history --data again");
 }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use quayside_cluster::Address;
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
 use super::register::Register;
 use super::{Ending, Generation};
-use crate::archive::{Damaged, History, HistoryError, Kind, StorePlace, Stretch, Unpacked};
+use crate::archive::{Damaged, History, HistoryError, Kind, Outbox, Sharing, StorePlace, Stretch, Unpacked};
 use crate::files::Files;
 use crate::launcher::Home;
 use crate::recorder::wall_time;
@@ -70,6 +71,11 @@ pub fn restore(
         fs::remove_dir_all(&draft)?;
     }
     generation.prepare_disks(config, &draft)?;
+    // Each machine will have a store of its own, which only its archive can give the opening.
+    if Sharing::of(config, &StorePlace::of(config)?) == Sharing::Scattered {
+        let fill = |archive: Address| Outbox::of(&draft.join(archive.to_string())).fill(&generation.files);
+        config.layout.archives().try_for_each(fill)?;
+    }
     if take_over {
         target.add_claim(&lineage, Tick::OPENING)?;
     } else {

@@ -8,9 +8,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, RetryConfig};
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_wire::Time;
 use quayside_world::Tick;
 use tokio::runtime::Runtime;
 
@@ -140,6 +141,13 @@ impl History {
         self.ticks(Kind::Segment)
     }
 
+    /// The last tick of each segment, and when the store says that it was written, in order.
+    pub fn segment_dates(&self) -> Result<Vec<(Tick, Time)>, HistoryError> {
+        let numbered = self.wait(self.list(Kind::Segment.folder(), ".bin"))?;
+        let date = |file: &ObjectMeta| Time(file.last_modified.timestamp_micros().max(0) as u64);
+        Ok(numbered.iter().map(|(tick, file)| (Tick(*tick), date(file))).collect())
+    }
+
     /// The tick and the size in bytes of each checkpoint, in order.
     pub fn checkpoints(&self) -> Result<Vec<(Tick, u64)>, HistoryError> {
         self.ticks(Kind::Checkpoint)
@@ -151,7 +159,7 @@ impl History {
 
     pub fn ticks(&self, kind: Kind) -> Result<Vec<(Tick, u64)>, HistoryError> {
         let numbered = self.wait(self.list(kind.folder(), ".bin"))?;
-        Ok(numbered.into_iter().map(|(tick, size)| (Tick(tick), size)).collect())
+        Ok(numbered.into_iter().map(|(tick, file)| (Tick(tick), file.size)).collect())
     }
 
     pub fn file(&self, kind: Kind, tick: Tick) -> Result<StoredFile, HistoryError> {
@@ -233,13 +241,17 @@ impl History {
         }
     }
 
-    /// The number and the size of each file that is named by one, in order.
-    pub(super) async fn list(&self, folder: &str, ending: &str) -> Result<Vec<(u64, u64)>, HistoryError> {
+    /// Each file that is named by a number, with that, in order.
+    pub(super) async fn list(
+        &self,
+        folder: &str,
+        ending: &str,
+    ) -> Result<Vec<(u64, ObjectMeta)>, HistoryError> {
         let objects = self.store.list_with_delimiter(Some(&folder.into())).await?.objects;
         let number = |path: &Path| path.filename()?.strip_suffix(ending)?.parse().ok();
         let mut found =
-            Vec::from_iter(objects.iter().filter_map(|it| Some((number(&it.location)?, it.size))));
-        found.sort();
+            Vec::from_iter(objects.into_iter().filter_map(|it| Some((number(&it.location)?, it))));
+        found.sort_by_key(|&(number, _)| number);
         Ok(found)
     }
 }

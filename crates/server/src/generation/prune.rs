@@ -5,6 +5,7 @@ use quayside_cluster::protocol::history::Link;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use super::dates::first_young;
 use super::register::Register;
 use crate::archive::{Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch};
 
@@ -14,12 +15,12 @@ pub struct Pruned {
     pub bytes: u64,
 }
 
-/// Keeps every tick that started after `before`, and the checkpoint that they follow.
+/// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
 pub fn prune(history: &History, before: Time) -> Result<Pruned, HistoryError> {
-    let stretches = history.stretches()?;
+    let (stretches, young) = (history.stretches()?, first_young(history, before)?);
     let mut begins_after = stretches[0].start.0;
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
-        let Some(tick) = choose_cut(history, stretch, before)? else { continue };
+        let Some(tick) = choose_cut(history, stretch, before, young)? else { continue };
         let opening = opening_at(history, stretch, tick)?;
         history.put(&[StoredFile::opening(&stretch.header, &opening).0])?;
         begins_after = tick;
@@ -39,7 +40,12 @@ pub fn prune(history: &History, before: Time) -> Result<Pruned, HistoryError> {
 
 /// The latest sound checkpoint that is old enough. A live cluster may need to rebuild its kept checkpoint from the
 /// store, so it is none later than that: digests are logged only as checkpoints are kept.
-fn choose_cut(history: &History, stretch: &Stretch, before: Time) -> Result<Option<Tick>, HistoryError> {
+fn choose_cut(
+    history: &History,
+    stretch: &Stretch,
+    before: Time,
+    young: Option<Tick>,
+) -> Result<Option<Tick>, HistoryError> {
     let (mut schedule, mut old, mut kept) =
         (Register::at_start_of(stretch).schedule, stretch.start.0, Tick::OPENING);
     for read in history.follow(stretch, stretch.start.0) {
@@ -47,6 +53,7 @@ fn choose_cut(history: &History, stretch: &Stretch, before: Time) -> Result<Opti
             schedule = tick_events.schedule.or(schedule);
             // Never past a tick that is too young, though a wrong clock may date later ones earlier.
             if old.next() == tick_events.tick
+                && young.is_none_or(|young| tick_events.tick < young)
                 && schedule.is_some_and(|it| it.start_of(tick_events.tick) <= before)
             {
                 old = tick_events.tick;

@@ -1,0 +1,53 @@
+//! How young stored history may be, by the store's own dates. The venue's clock does not tell: it is set at a cold
+//! start, and stays wrong when the wall clocks are put right.
+
+use std::time::Duration;
+
+use quayside_wire::{TICK, Time};
+use quayside_world::Tick;
+
+use crate::archive::{History, HistoryError, Kind};
+
+/// A smaller step in the files' dates is taken for a slow upload, without a look at the files.
+const SMALL_STEP: Duration = Duration::from_secs(5);
+/// A cluster that starts again stores the tick of its restart within this long of its first upload.
+const RESTART_IS_STORED_WITHIN: Duration = Duration::from_secs(60);
+
+/// What the oldest segment is named for that may have been stored after `before`.
+///
+/// A file's date is as wrong as the clock was that wrote it. While a cluster runs, ticks and dates keep step. So
+/// where dates leap ahead with no restart, a clock was put right, and the earlier files are younger by that much.
+pub(super) fn first_young(history: &History, before: Time) -> Result<Option<Tick>, HistoryError> {
+    let (dated, openings) = (history.segment_dates()?, history.ticks(Kind::Opening)?);
+    let (mut young, mut behind_us) = (None, 0_i64);
+    for (at, &(tick, date)) in dated.iter().enumerate().rev() {
+        if let Some(&(next, next_date)) = dated.get(at + 1) {
+            let opens = openings.iter().any(|&(opening, _)| (tick..next).contains(&opening));
+            let played_us = if opens { 0 } else { next.since(tick) as i64 * TICK.as_nanos() as i64 / 1000 };
+            let step_us = next_date.0 as i64 - date.0 as i64 - played_us;
+            let is_large = step_us > SMALL_STEP.as_micros() as i64;
+            behind_us = match is_large && (opens || restarts(history, &dated[at + 1..])?) {
+                true => behind_us.max(0),
+                false => behind_us + step_us,
+            };
+        }
+        if date.0.saturating_add(behind_us.max(0) as u64) > before.0 {
+            young = Some(tick);
+        }
+    }
+    Ok(young)
+}
+
+/// Whether the schedule starts afresh in the first of these segments, or in those that were stored soon after it.
+fn restarts(history: &History, dated: &[(Tick, Time)]) -> Result<bool, HistoryError> {
+    for &(tick, _) in dated.iter().take_while(|(_, date)| *date <= dated[0].1 + RESTART_IS_STORED_WITHIN) {
+        match history.segment(tick) {
+            Ok(segment) if segment.entries.iter().any(|it| it.tick_events.schedule.is_some()) => {
+                return Ok(true);
+            }
+            Err(error) if !error.is_in_the_history() => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(false)
+}

@@ -8,7 +8,7 @@ use quayside_server::archive::History;
 use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::{Config, Operator};
 
-use crate::generations::{WORLD_OF_E83258B, succeed, unpack};
+use crate::generations::{PIT, succeed, unpack};
 use crate::operator::operate;
 use crate::up::Up;
 use crate::worlds::{archived, contents, copy};
@@ -17,7 +17,7 @@ use crate::{PROGRAM, quayside, take_turn, wait_until};
 /// A folder that holds `show`, which has never been upgraded.
 fn old_world() -> tempfile::TempDir {
     let top = tempfile::tempdir().unwrap();
-    unpack(WORLD_OF_E83258B, top.path());
+    unpack(PIT, top.path());
     top
 }
 

@@ -44,12 +44,8 @@ fn a_prepared_folder_is_refused_with_an_old_cluster_file_and_by_another_part() {
     fs::remove_dir_all(parts.join("shard0-1")).unwrap();
     copy(&parts.join("shard1-1"), &parts.join("shard0-1"));
     for (file, part) in [("old.toml", "shard0-0"), ("cluster.toml", "shard0-1")] {
-        let mut config = Config::load(&folder.join("show").join(file)).unwrap();
-        let post = config.parts.get_mut(&part.parse().unwrap()).unwrap();
-        (post.inner, post.monitor) = ("127.0.0.1:0".into(), None);
-        config.save().unwrap();
         let mut run = Command::new("timeout");
-        run.args(["60", PROGRAM, "run", part, "--data", "show", "--config"]).arg(&config.path);
+        run.args(["60", PROGRAM, "run", part, "--data", "show", "--config"]).arg(format!("show/{file}"));
         let output = run.current_dir(folder).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(2) && said.contains("it belongs to"), "{said}");

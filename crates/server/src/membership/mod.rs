@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 
+use anyhow::Context;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage, LineageMismatch};
 use quayside_cluster::{Address, Layout};
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use self::stamp::Stamper;
 pub use self::stamp::{FOLDER_FORMAT, Found, Stamp};
+use crate::files::Files;
+use crate::log::owner;
 use crate::{Launch, Misuse, misuse};
 
 /// What a part says of itself in its hello.
@@ -81,6 +84,10 @@ impl Membership {
             Some(Found::Stamp(stamp)) if stamp.lineage.is_named() => Some(stamp),
             _ => None,
         };
+        if let Address::Log(..) = me {
+            owner::is_claimed_by(&Files::real(), *me, config.layout, data)
+                .with_context(|| misuse!("cannot go on with the log in {}", data.display()))?;
+        }
         let provenance = stamp.map_or_else(Provenance::default, |stamp| {
             let folder = if Stamp::is_copy(data, &host) { Folder::Copy } else { Folder::Original };
             Provenance { lineage: stamp.lineage, folder }

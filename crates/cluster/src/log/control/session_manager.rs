@@ -180,6 +180,8 @@ impl SessionManager {
                 _ if state.body_of(session).is_some() || state.past.end_of(session).is_some() => None,
                 _ if state.bans.has(session.player) => None,
                 _ if !decided.insert(session.player) => return false,
+                _ if !state.past.has_room_for(session.player) => return false,
+                _ if !state.past.may_begin_session(session.player) => Some(Turnaway::TooOften),
                 // They get a new body once the old one has gone.
                 Some(body) if state.leaving.contains(body) || control_entry.leaving.contains_key(body) => {
                     return false;

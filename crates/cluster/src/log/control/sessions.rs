@@ -11,8 +11,11 @@ use crate::protocol::ids::SessionKey;
 use crate::protocol::message::SessionEnd;
 use crate::timeouts::SESSIONS_KEPT_TICKS;
 
-/// For each player. One who begins more sessions than this in that time can confuse only themselves.
-const MOST_REMEMBERED: usize = 16;
+/// No ending is forgotten before its time. So a player who has this many is turned away. It is more than one who is
+/// turned away by overload, and tries again as soon as they may, can have.
+const TOO_OFTEN: usize = 100;
+/// Each refusal is remembered too. One who has this many endings gets no answer until some are forgotten.
+const MOST_REMEMBERED: usize = 128;
 const FORGET_EVERY: u64 = 20 * TICKS_PER_SECOND;
 
 /// Until a world has used this many body ids, a player may come and go as often as they like.
@@ -41,6 +44,22 @@ struct Past {
     last_end: Tick,
     /// When the player's bucket of new bodies will be full again.
     refilled: Tick,
+    /// When each of the `ends` came. An older program did not note that.
+    #[serde(with = "crate::protocol::added")]
+    ended: Vec<Tick>,
+}
+
+impl Past {
+    fn date_ends(&mut self) {
+        self.ended.resize(self.ends.len(), self.last_end);
+    }
+
+    fn forget_ends(&mut self, tick: Tick) {
+        self.date_ends();
+        let old = self.ended.iter().take_while(|&&ended| tick >= ended + SESSIONS_KEPT_TICKS).count();
+        self.ends.drain(..old);
+        self.ended.drain(..old);
+    }
 }
 
 impl PastSessions {
@@ -55,11 +74,19 @@ impl PastSessions {
 
     pub fn end(&mut self, tick: Tick, session: SessionKey, end: SessionEnd) {
         let past = self.players.entry(session.player).or_default();
-        if past.ends.len() == MOST_REMEMBERED {
-            past.ends.remove(0);
-        }
+        past.date_ends();
+        past.ended.push(tick);
         past.ends.push((session.id, end));
         past.last_end = tick;
+    }
+
+    /// Whether one more of the player's sessions may be decided, if only to turn it away.
+    pub fn has_room_for(&self, player: PlayerId) -> bool {
+        self.players.get(&player).is_none_or(|past| past.ends.len() < MOST_REMEMBERED)
+    }
+
+    pub fn may_begin_session(&self, player: PlayerId) -> bool {
+        self.players.get(&player).is_none_or(|past| past.ends.len() < TOO_OFTEN)
     }
 
     pub fn may_have_new_body(&self, tick: Tick, player: PlayerId) -> bool {
@@ -78,6 +105,7 @@ impl PastSessions {
     /// Called for every tick.
     pub fn forget_old(&mut self, tick: Tick) {
         if tick.0.is_multiple_of(FORGET_EVERY) {
+            self.players.values_mut().for_each(|past| past.forget_ends(tick));
             self.players.retain(|_, past| tick < past.refilled.max(past.last_end + SESSIONS_KEPT_TICKS));
         }
     }

@@ -277,3 +277,26 @@ fn a_joiner_who_is_waiting_when_the_key_is_dropped_does_not_get_in() {
     assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (1, 1));
     assert_eq!(rig.join_again(session, &stolen, rig.now), Some(SessionEnd::BadTicket));
 }
+
+#[test]
+fn no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended() {
+    let (mut rig, first) = quiet_venue(9);
+    let (accepted, own) = (rig.ask(first.body, 1, 0), ticket(&issuer(), PLAYER));
+    rig.witness.sessions.remove(&PLAYER);
+    let session = |id: u64| SessionKey { player: PLAYER, id: SessionId(1 << 40 | id) };
+    let replies = Vec::from_iter((0..130).map(|id| rig.join_again(session(id), &own, rig.now)));
+    let too_often = Some(SessionEnd::TurnedAway(Turnaway::TooOften));
+
+    assert_eq!(
+        rig.join_again(first.session, &own, rig.now),
+        Some(SessionEnd::Replaced(first.body, first.epoch))
+    );
+    assert!(matches!(accepted, Some(Answer::Accepted(_))) && rig.ask(first.body, 1, 0) == accepted);
+    assert!(
+        replies[..100] == [None; 100] && replies[100..128] == [too_often; 28] && replies[128..] == [None; 2]
+    );
+    assert_eq!([99, 100].map(|id| rig.join_again(session(id), &own, rig.now)), [None, too_often]);
+
+    rig.run_for(seconds(125));
+    assert_eq!(rig.join_again(session(200), &own, rig.now), None, "they are still turned away");
+}

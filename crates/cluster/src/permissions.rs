@@ -85,7 +85,7 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
         Message::PeerEnvelope(_) => {
             matches!((from, to), (Address::Log(theirs, _), Address::Log(ours, _)) if theirs == ours)
         }
-        Message::WallOffset(_) => from == to,
+        Message::WallOffset(_) | Message::SpectatorSeated(_) => from == to,
         Message::Proposal(proposal) => proposer(proposal).includes(from),
         _ => true,
     }

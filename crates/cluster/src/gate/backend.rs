@@ -135,6 +135,7 @@ impl Backend {
                 (Message::SessionRequest(session_request), _) => {
                     out.send(to, SessionRequest { thread: nth as u8, ..session_request })
                 }
+                (seated @ Message::SpectatorSeated(_), _) => self.updates.push(Update::Message(to, seated)),
                 (other, _) => out.send(to, other),
             }
         }

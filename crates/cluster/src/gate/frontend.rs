@@ -43,12 +43,13 @@ pub struct Frontend {
 }
 
 impl Frontend {
-    pub fn new(layout: Layout, id: GateId, tickets: TicketChecker) -> Frontend {
+    /// The `nth` of its gate.
+    pub fn new(layout: Layout, id: GateId, nth: usize, tickets: TicketChecker) -> Frontend {
         Frontend {
             layout,
             context: Context::default(),
             connections: Connections::default(),
-            sessions: Sessions::new(layout, id, tickets),
+            sessions: Sessions::new(layout, id, nth as u8, tickets),
             ingress: Ingress::new(layout),
             egress: Egress::default(),
             lookups: Lookups::default(),
@@ -194,12 +195,7 @@ impl Frontend {
             Update::TicketKeys(keys) => self.sessions.pending.rotate_to(&keys),
             Update::BanLease(until) => {
                 self.context.ban_lease = until;
-                self.sessions.settle_doubts(
-                    now,
-                    self.egress.is_overloaded(),
-                    &self.context,
-                    &mut self.connections,
-                );
+                self.sessions.settle_doubts(now, &self.context, &mut self.connections);
                 self.connections.send_waiting_welcomes(&self.context);
             }
             Update::Drain => self.sessions.start_drain(),
@@ -247,6 +243,7 @@ impl Frontend {
                 sessions.pending.follow(replica);
                 sessions.hear_session_reply(session_reply, context, connections);
             }
+            (_, Message::SpectatorSeated(seated)) => sessions.spectators.hear(seated, connections),
             (_, Message::WallOffset(offset)) => sessions.pending.tickets.set_wall_offset(offset.micros),
             (_, Message::ControlUpdate(control_update)) => {
                 control_update.leader.into_iter().for_each(|leader| sessions.pending.follow(leader));
@@ -277,9 +274,10 @@ impl Frontend {
         }
         let Frontend { layout, context, connections, sessions, ingress, egress, lookups, cues, .. } = self;
         sessions.wake_drain(now, connections);
+        sessions.spectators.wake(out);
 
         let Some(cluster_state) = context.config.as_ref().map(|config| &config.cluster_state) else { return };
-        sessions.check_tickets(now, egress.is_overloaded(), context, connections);
+        sessions.check_tickets(now, context, connections);
         sessions.pending.send_session_request(
             now,
             egress.is_overloaded(),

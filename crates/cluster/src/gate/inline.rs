@@ -18,7 +18,7 @@ pub struct Gate {
 impl Gate {
     pub fn new(layout: Layout, me: Identity, tickets: &TicketChecker, frontends: usize) -> Gate {
         Gate {
-            frontends: (0..frontends).map(|_| Frontend::new(layout, me.id, tickets.clone())).collect(),
+            frontends: (0..frontends).map(|nth| Frontend::new(layout, me.id, nth, tickets.clone())).collect(),
             backend: Backend::new(layout, me, frontends),
             said: Out::default(),
         }

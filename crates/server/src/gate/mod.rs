@@ -33,7 +33,7 @@ pub fn run(mut shell: Shell, id: GateId) -> anyhow::Result<()> {
     let (shared, tickets) = (Arc::new(Shared::new(&shell)), keys::ticket_checker(config)?);
     let (reporter, reports) = mpsc::channel();
     let start = |(nth, hub)| {
-        let frontend = Frontend::new(config.layout, id, tickets.clone());
+        let frontend = Frontend::new(config.layout, id, nth, tickets.clone());
         FrontendThread::start(nth, frontend, hub, shared.clone(), reporter.clone())
     };
     let hubs = listen(&shell.launch, &public)?;

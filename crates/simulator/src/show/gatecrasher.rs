@@ -1,5 +1,5 @@
-//! Someone whom the log never hears of, and whom the steward bans again and again. They keep coming to every gate on new
-//! connections, to watch or to stand by, so only a gate's own copy of the ban list keeps them out.
+//! Someone with no body, whom the steward bans again and again. They keep coming to every gate on new
+//! connections, to watch or to stand by, so a gate's own copy of the ban list must put them out.
 
 use std::time::Duration;
 

@@ -1,14 +1,16 @@
 //! All who are in, through this gate: where each is kept, and the order in which they get their frames.
 
-use quayside_wire::{PlayerId, Seat, Time};
+use quayside_wire::{NO_BODY, PlayerId, Seat, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
 use super::meters::PlayerMeter;
 use super::outgoing::ConnectionId;
 use super::player::Player;
+use super::seat::SeatAttempt;
 use crate::gate::ingress::LastHeard;
 use crate::gate::sessions::{Duty, Partnership};
+use crate::protocol::ids::SessionKey;
 
 /// Spectators are known by the last so many numbers, which bodies never reach.
 const SPECTATOR_KEYS: u32 = 1 << 24;
@@ -91,6 +93,12 @@ impl Players {
         });
         let free = || keys.find(|key| !self.by_body.contains_key(key));
         self.spectators.get(&player).copied().or_else(free).expect("there are more keys than seats")
+    }
+
+    /// Where a session sits, if it does. A spectator's has [`NO_BODY`].
+    pub fn seat_of(&mut self, session: SessionKey, body: BodyId) -> Option<SeatAttempt> {
+        let key = if body == NO_BODY { *self.spectators.get(&session.player)? } else { body };
+        self.get(key).filter(|player| player.session == session).map(|player| player.caller())
     }
 
     pub fn get(&mut self, body: BodyId) -> Option<&mut Player> {

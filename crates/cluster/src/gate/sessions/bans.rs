@@ -1,4 +1,4 @@
-//! A gate's copy of who is banned. The log refuses them too, but it never hears of a spectator or a standby.
+//! A gate's copy of who is banned. The log refuses them too, but it never hears of a standby, and is slow to reach a seat.
 
 use std::collections::BTreeMap;
 

@@ -25,6 +25,7 @@ pub use self::pending::Hello;
 use self::pending::{Arrival, PendingSessions};
 use self::relief::Referrals;
 pub use self::retired::Retired;
+use self::spectators::SpectatorSeats;
 use self::standby::Standbys;
 use super::connections::{Connections, Ending, Outlet, Player, SeatAttempt, SeatEntry, SeatState};
 use super::context::Context;
@@ -41,6 +42,7 @@ pub struct Sessions {
     pub pending: PendingSessions,
     pub partners: Matchmaker,
     pub retired: Retired,
+    pub spectators: SpectatorSeats,
     bans: BanList,
     standbys: Standbys,
     referrals: Referrals,
@@ -49,11 +51,12 @@ pub struct Sessions {
 }
 
 impl Sessions {
-    pub fn new(layout: Layout, gate: GateId, tickets: TicketChecker) -> Sessions {
+    pub fn new(layout: Layout, gate: GateId, thread: u8, tickets: TicketChecker) -> Sessions {
         Sessions {
             pending: PendingSessions::new(layout, tickets),
             partners: Matchmaker::new(gate),
             retired: Retired::default(),
+            spectators: SpectatorSeats::new(gate, thread),
             bans: BanList::default(),
             standbys: Standbys::default(),
             referrals: Referrals::default(),
@@ -106,39 +109,22 @@ impl Sessions {
 
     pub fn leave(&mut self, body: BodyId, connections: &mut Connections) {
         let player = connections.players.get(body).expect("a seat's player is in");
-        let SeatAttempt { outlet, seat, .. } = player.caller();
-        if player.is_spectator() {
-            connections.end_seat(outlet.connection, seat, Ending::Left(NO_BODY));
-        } else {
-            self.pending.queue_leave(player.session);
-        }
+        self.pending.queue_leave(player.session);
     }
 
     /// Checks the tickets whose turn has come, and sends each who showed a good one on their way.
-    pub fn check_tickets(
-        &mut self,
-        now: Time,
-        is_overloaded: bool,
-        context: &Context,
-        connections: &mut Connections,
-    ) {
+    pub fn check_tickets(&mut self, now: Time, context: &Context, connections: &mut Connections) {
         if self.pending.start_checks(now) {
             while let Some(arrival) = self.pending.next_arrival(now, context, connections) {
-                self.admit(now, arrival, is_overloaded, context, connections);
+                self.admit(now, arrival, context, connections);
             }
         }
     }
 
     /// The lease has been renewed, so the tickets that waited for that can be judged.
-    pub fn settle_doubts(
-        &mut self,
-        now: Time,
-        is_overloaded: bool,
-        context: &Context,
-        connections: &mut Connections,
-    ) {
+    pub fn settle_doubts(&mut self, now: Time, context: &Context, connections: &mut Connections) {
         for arrival in self.pending.doubts.settle(context, connections) {
-            self.admit(now, arrival, is_overloaded, context, connections);
+            self.admit(now, arrival, context, connections);
         }
     }
 
@@ -150,23 +136,34 @@ impl Sessions {
     ) {
         for (session, end) in session_reply.ended {
             self.pending.note_ended(session);
-            let seated = end.body().and_then(|(body, _)| connections.players.get(body));
-            if let Some(caller) = seated.filter(|it| it.session == session).map(|it| it.caller()) {
+            let body = end.body().map_or(NO_BODY, |(body, _)| body);
+            if let Some(caller) = connections.players.seat_of(session, body) {
                 self.retire(caller, session.player, end, context, connections);
             }
-            if let Some((caller, _)) = self.pending.take_joining(session, connections) {
+            if let Some((caller, ..)) = self.pending.take_joining(session, connections) {
                 self.retire(caller, session.player, end, context, connections);
             }
         }
         for (body, session) in session_reply.surplus {
-            let seated = connections.players.get(body).filter(|player| player.session == session);
-            if let Some(SeatAttempt { outlet, seat, .. }) = seated.map(|player| player.caller()) {
+            if let Some(SeatAttempt { outlet, seat, .. }) = connections.players.seat_of(session, body) {
                 connections.displace(outlet, seat);
             }
         }
         for admitted in session_reply.admitted {
-            if let Some((caller, purpose)) = self.pending.take_joining(admitted.session, connections) {
-                self.seat_player(caller, purpose, admitted, context, connections);
+            let Some((caller, purpose, role)) = self.pending.take_joining(admitted.session, connections)
+            else {
+                continue;
+            };
+            match [role, admitted.role].map(|role| role == PlayerRole::Spectator) {
+                [false, false] => self.seat_player(caller, purpose, admitted, context, connections),
+                [true, true] => {
+                    match spectators::sanction(&self.bans, admitted.session.player, admitted.since) {
+                        Some(reason) => spectators::close(caller, reason, connections),
+                        None => self.spectators.seat(caller, admitted, context, connections),
+                    }
+                }
+                // A spectator's ticket resumes no body, and no other ticket a spectator's session.
+                _ => self.retire(caller, admitted.session.player, SessionEnd::Unknown, context, connections),
             }
         }
     }
@@ -296,14 +293,7 @@ impl Sessions {
         }
     }
 
-    fn admit(
-        &mut self,
-        now: Time,
-        arrival: Arrival,
-        is_overloaded: bool,
-        context: &Context,
-        connections: &mut Connections,
-    ) {
+    fn admit(&mut self, now: Time, arrival: Arrival, context: &Context, connections: &mut Connections) {
         let (caller, player) = (arrival.caller, arrival.ticket.player);
         let is_spectator = arrival.ticket.profile.role == PlayerRole::Spectator;
         // One who resumes with a body may be owed answers, so the log tells them.
@@ -319,13 +309,11 @@ impl Sessions {
         let Some(hello) = arrival.hello else {
             return self.standbys.add(now, player, caller, context, connections);
         };
-        if !is_spectator {
-            return self.pending.queue_join(now, arrival, hello, connections);
-        }
-        let Some(config) = &context.config else { return };
-        match spectators::refusal(hello.purpose, &config.cluster_state, is_overloaded) {
-            Some(refusal) => self.retire(caller, player, refusal, context, connections),
-            None => spectators::seat(caller, SessionKey { player, id: hello.session }, context, connections),
+        match hello.purpose {
+            Purpose::Partner { .. } if is_spectator => {
+                self.retire(caller, player, SessionEnd::Unknown, context, connections)
+            }
+            _ => self.pending.queue_join(now, arrival, hello, connections),
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use quayside_wire::{
     BadTicket, MAX_TICKET_BYTES, PlayerId, Purpose, Reason, SessionId, Ticket, TicketChecker, TicketKey, Time,
 };
+use quayside_world::PlayerRole;
 
 use super::doubts::Doubts;
 use super::fair_queue::FairQueue;
@@ -58,6 +59,7 @@ struct Joining {
     caller: SeatAttempt,
     session: SessionKey,
     purpose: Purpose,
+    role: PlayerRole,
     ticket: Arc<str>,
     asked: Option<Time>,
     /// The friend to arrive beside, and until when they are looked for.
@@ -182,7 +184,15 @@ impl PendingSessions {
         let session = SessionKey { player: ticket.player, id: hello.session };
         let beside =
             ticket.beside.filter(|_| purpose == Purpose::Join).map(|it| (it, now + LOOK_FOR_A_FRIEND));
-        let mut joining = Joining { caller, session, purpose, ticket: token, asked: None, beside };
+        let mut joining = Joining {
+            caller,
+            session,
+            purpose,
+            role: ticket.profile.role,
+            ticket: token,
+            asked: None,
+            beside,
+        };
         if let Some(mut other) =
             self.joining.remove(&session.player).filter(|it| connections.is_waiting(it.caller))
         {
@@ -194,15 +204,15 @@ impl PendingSessions {
         self.joining.insert(session.player, joining);
     }
 
-    /// The control group has decided about this session. Returns who still waits to hear, and what they came for.
+    /// The control group has decided about this session. Returns who still waits to hear, what they came for, and their ticket's role.
     pub fn take_joining(
         &mut self,
         session: SessionKey,
         connections: &Connections,
-    ) -> Option<(SeatAttempt, Purpose)> {
+    ) -> Option<(SeatAttempt, Purpose, PlayerRole)> {
         self.joining.get(&session.player).filter(|joining| joining.session == session)?;
-        let Joining { caller, purpose, .. } = self.joining.remove(&session.player)?;
-        connections.is_waiting(caller).then_some((caller, purpose))
+        let Joining { caller, purpose, role, .. } = self.joining.remove(&session.player)?;
+        connections.is_waiting(caller).then_some((caller, purpose, role))
     }
 
     pub fn queue_leave(&mut self, session: SessionKey) {
@@ -234,7 +244,7 @@ impl PendingSessions {
             due
         };
         let mut session_request = SessionRequest { crowded, ..SessionRequest::default() };
-        for Joining { caller, session, purpose, ticket, asked, beside } in self.joining.values_mut() {
+        for Joining { caller, session, purpose, ticket, asked, beside, .. } in self.joining.values_mut() {
             let friend = beside.map_or(Some(None), |(friend, until)| {
                 directory.seek(now, friend).or((now >= until).then_some(None))
             });
@@ -271,8 +281,7 @@ impl PendingSessions {
     /// it goes to every replica: nothing else would tell a quiet gate that the leader has changed.
     pub fn call_the_roll(&mut self, connections: &Connections, out: &mut Out) {
         self.joining.retain(|_, joining| connections.is_waiting(joining.caller));
-        let present: Vec<_> =
-            connections.players.iter().filter(|it| !it.is_spectator()).map(|player| player.session).collect();
+        let present: Vec<_> = connections.players.iter().map(|player| player.session).collect();
         for replica in self.layout.replicas_of(Group::Control) {
             out.send(replica, SessionRequest { present: present.clone(), ..SessionRequest::default() });
         }

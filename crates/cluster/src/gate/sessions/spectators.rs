@@ -1,65 +1,98 @@
-//! Spectators, who have no body and take no place. The log never hears of them: any gate lets one in on their ticket alone.
+//! Spectators, who have no body and take no place. The log admits them, as it does anyone, and each gate gives one a
+//! single seat.
 
-use quayside_wire::{NO_BODY, Purpose, Reason, Turnaway};
-use quayside_world::{InputNumber, PlayerRole};
+use quayside_wire::{NO_BODY, PlayerId, Reason};
+use quayside_world::Tick;
 
 use super::bans::BanList;
 use super::partnership::Duty;
+use crate::Address;
+use crate::gate::Out;
 use crate::gate::connections::{Connections, Player, SeatAttempt};
 use crate::gate::context::Context;
 use crate::gate::cues::CueCursor;
-use crate::protocol::control::ClusterState;
+use crate::protocol::address::GateId;
 use crate::protocol::ids::{Epoch, SessionKey};
-use crate::protocol::message::{Admitted, SessionEnd};
+use crate::protocol::message::{Admitted, SpectatorSeated};
 
-/// Why one who is not banned may not come in, if they may not.
-pub fn refusal(
-    purpose: Purpose,
-    cluster_state: &ClusterState,
-    is_gate_overloaded: bool,
-) -> Option<SessionEnd> {
-    match purpose {
-        Purpose::Join if cluster_state.closed => Some(SessionEnd::TurnedAway(Turnaway::Closed)),
-        Purpose::Join if cluster_state.overloaded || is_gate_overloaded => {
-            Some(SessionEnd::TurnedAway(Turnaway::Overloaded))
+/// One thread's part in seeing that a session has one seat among all of its gate's threads (P11).
+#[derive(Debug)]
+pub struct SpectatorSeats {
+    gate: GateId,
+    thread: u8,
+    /// What the other threads have yet to be told.
+    untold: Vec<SpectatorSeated>,
+}
+
+impl SpectatorSeats {
+    pub fn new(gate: GateId, thread: u8) -> SpectatorSeats {
+        SpectatorSeats { gate, thread, untold: Vec::new() }
+    }
+
+    pub fn seat(
+        &mut self,
+        caller: SeatAttempt,
+        admitted: Admitted,
+        context: &Context,
+        connections: &mut Connections,
+    ) {
+        let Some(config) = &context.config else { return };
+        let (session, key) =
+            (admitted.session, connections.players.key_for_spectator(admitted.session.player));
+        match connections.players.get(key).map(|it| (it.caller(), it.session, it.answers.since)) {
+            Some((.., since)) if since > admitted.since => {
+                return close(caller, Reason::Replaced, connections);
+            }
+            Some((other, seated, _)) if seated != session => close(other, Reason::Replaced, connections),
+            Some((other, ..)) if other.attempt > caller.attempt => {
+                return connections.displace(caller.outlet, caller.seat);
+            }
+            Some((other, ..)) => connections.displace(other.outlet, other.seat),
+            None => {}
         }
-        Purpose::Join | Purpose::Resume { .. } => None,
-        Purpose::Partner { .. } => Some(SessionEnd::Unknown),
+        let player = Player::new(context.now, Admitted { body: key, ..admitted }, caller, Duty::Spectate);
+        let Some(player) = connections.seat(player) else { return };
+        player.cues = CueCursor::of_newcomer(config.terms.schedule.tick_at(context.now));
+        connections.welcome(context, key);
+        self.tell(session, caller);
+    }
+
+    /// Of two seats the one with the lower attempt goes, whichever came first.
+    pub fn hear(&mut self, other: SpectatorSeated, connections: &mut Connections) {
+        let own = connections.players.seat_of(other.session, NO_BODY).filter(|_| other.thread != self.thread);
+        match own {
+            Some(own) if (own.attempt, self.thread) > (other.attempt, other.thread) => {
+                self.tell(other.session, own)
+            }
+            Some(own) => connections.displace(own.outlet, own.seat),
+            None => {}
+        }
+    }
+
+    fn tell(&mut self, session: SessionKey, SeatAttempt { attempt, .. }: SeatAttempt) {
+        self.untold.push(SpectatorSeated { session, attempt, thread: self.thread });
+    }
+
+    pub fn wake(&mut self, out: &mut Out) {
+        self.untold.drain(..).for_each(|seated| out.send(Address::Gate(self.gate), seated));
     }
 }
 
-pub fn seat(caller: SeatAttempt, session: SessionKey, context: &Context, connections: &mut Connections) {
-    let Some(config) = &context.config else { return };
-    let since = config.terms.schedule.tick_at(context.now);
-    let key = connections.players.key_for_spectator(session.player);
-    match connections.players.get(key) {
-        Some(&mut Player { outlet, seat, session: seated, .. }) if seated != session => {
-            connections.close_seat(outlet.connection, seat, Reason::Replaced, Reason::Replaced.ending());
-        }
-        Some(seated) if seated.attempt > caller.attempt => {
-            return connections.displace(caller.outlet, caller.seat);
-        }
-        Some(&mut Player { outlet, seat, .. }) => connections.displace(outlet, seat),
-        None => {}
-    }
-    let (epoch, last_input, role) = (Epoch::default(), InputNumber(0), PlayerRole::Spectator);
-    let admitted = Admitted { session, body: key, epoch, since, last_input, role };
-    let Some(player) = connections.seat(Player::new(context.now, admitted, caller, Duty::Spectate)) else {
-        return;
-    };
-    player.cues = CueCursor::of_newcomer(since);
-    connections.welcome(context, key);
+/// Why a session that began in the tick `since` is over, if a steward has ended it.
+pub fn sanction(bans: &BanList, player: PlayerId, since: Tick) -> Option<Reason> {
+    let removed = || bans.end_of(player, since, NO_BODY, Epoch(0)).map(|_| Reason::Removed);
+    bans.has(player).then_some(Reason::Banned).or_else(removed)
+}
+
+pub fn close(SeatAttempt { outlet, seat, .. }: SeatAttempt, reason: Reason, connections: &mut Connections) {
+    connections.close_seat(outlet.connection, seat, reason, reason.ending());
 }
 
 /// Ends the seats of those whom stewards have removed or banned.
 pub fn impose(bans: &BanList, connections: &mut Connections) {
-    let ending = |it: &Player| {
-        let removed =
-            bans.end_of(it.session.player, it.answers.since, NO_BODY, it.epoch).map(|_| Reason::Removed);
-        Some((it.caller(), bans.has(it.session.player).then_some(Reason::Banned).or(removed)?))
-    };
+    let ending = |it: &Player| Some((it.caller(), sanction(bans, it.session.player, it.answers.since)?));
     let spectators = connections.players.iter().filter(|it| it.is_spectator());
-    for (SeatAttempt { outlet, seat, .. }, reason) in Vec::from_iter(spectators.filter_map(ending)) {
-        connections.close_seat(outlet.connection, seat, reason, reason.ending());
+    for (caller, reason) in Vec::from_iter(spectators.filter_map(ending)) {
+        close(caller, reason, connections);
     }
 }

@@ -18,15 +18,17 @@ use quayside_cluster::protocol::message::{
 use quayside_cluster::sim::Publisher;
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_wire::{
-    Answer, Area, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Ticket, TicketIssuer, Time, Turnaway,
-    Up, VERSION,
+    Answer, Area, NO_BODY, PlayerId, Purpose, Reason, Schedule, Seat, SessionId, Ticket, TicketIssuer, Time,
+    Turnaway, Up, VERSION,
 };
-use quayside_world::{Body, BodyId, Bounds, Digest, InputNumber, Place, RULES_VERSION, Tick};
+use quayside_world::{Body, BodyId, Bounds, Digest, InputNumber, Place, PlayerRole, RULES_VERSION, Tick};
 
 use super::crowd::Crowd;
 
 pub const SCHEDULE: Schedule = Schedule { tick: Tick(1000), starts: Time(1_800_000_000_000_000) };
 const LAYOUT: Layout = Layout { shards: 2, replicas: 3, directors: 1, archives: 1 };
+/// The one player whom the log takes for a spectator.
+pub const SPECTATOR: u32 = 90_000;
 const COMMIT: Duration = ms(5);
 
 pub const fn ms(millis: u64) -> Duration {
@@ -45,6 +47,11 @@ pub fn ticket(player: u32) -> String {
 /// Its session is the first of its player's.
 pub fn hello(version: u16, attempt: u32, ticket: &str) -> Up<'_> {
     Up::Hello { version, attempt, session: SessionId(0), purpose: Purpose::Join, ticket }
+}
+
+fn new_gate(id: GateId, threads: usize) -> Gate {
+    let me = Identity { id, machine: MachineId(id.0), address: "here:1".into() };
+    Gate::new(LAYOUT, me, &TicketIssuer::from_secret([7; 32]).checker(), threads)
 }
 
 pub type Loss = Box<dyn FnMut(Address, &Message) -> bool>;
@@ -84,6 +91,8 @@ pub struct Rig {
     /// Real time, in the gate and in the publishers.
     pub spent: [Duration; 2],
 
+    /// With the tick in which each began.
+    spectators: BTreeMap<SessionKey, Tick>,
     publishers: Vec<Publisher>,
     committing: VecDeque<(Time, Address, Message)>,
     next_provisional: Tick,
@@ -116,12 +125,7 @@ impl Rig {
         };
         let mut rig = Rig {
             id,
-            gate: Gate::new(
-                LAYOUT,
-                Identity { id, machine: MachineId(id.0), address: "here:1".into() },
-                &TicketIssuer::from_secret([7; 32]).checker(),
-                1,
-            ),
+            gate: new_gate(id, 1),
             now: SCHEDULE.starts,
             crowd,
             cluster_state,
@@ -142,6 +146,7 @@ impl Rig {
             submitted: 0,
             heard_reports: Vec::new(),
             spent: Default::default(),
+            spectators: BTreeMap::new(),
             publishers: (0..lots).map(|_| Publisher::default()).collect(),
             committing: VecDeque::new(),
             next_provisional: SCHEDULE.tick,
@@ -150,6 +155,12 @@ impl Rig {
         };
         rig.run(ms(200));
         rig
+    }
+
+    /// With so many threads. Unless a test says otherwise, players come to the first.
+    pub fn restart_gate(&mut self, threads: usize) {
+        self.gate = new_gate(self.id, threads);
+        self.run(ms(1000));
     }
 
     /// Each player gets a connection of their own, with their own number.
@@ -378,14 +389,35 @@ impl Rig {
     /// Whoever has no body in the crowd finds the venue full. A session's id is its epoch, and the thousands
     /// of its input numbers.
     fn session_request(&mut self, leader: Address, session_request: SessionRequest) {
-        let had = |session: SessionKey| (BodyId(session.player.0 as u32), Epoch(session.id.0 as u32));
+        let had = |session: SessionKey| match session.player.0 as u32 {
+            SPECTATOR => (NO_BODY, Epoch(0)),
+            player => (BodyId(player), Epoch(session.id.0 as u32)),
+        };
         let left = |session| (session, SessionEnd::Left(had(session).0, had(session).1));
         let mut session_reply = SessionReply {
             ended: session_request.leaves.into_iter().map(left).collect(),
             ..SessionReply::default()
         };
+        for join in session_request.joins.iter().filter(|_| !self.cluster_state.closed) {
+            self.spectators.entry(join.session).or_insert(SCHEDULE.tick_at(self.now));
+        }
         for session in session_request.joins.iter().map(|join| join.session).chain(session_request.resumes) {
             let (body, epoch) = had(session);
+            if session.player == PlayerId(SPECTATOR.into()) {
+                let (last_input, role) = (InputNumber(0), PlayerRole::Spectator);
+                match self.spectators.get(&session) {
+                    Some(&since) => session_reply.admitted.push(Admitted {
+                        session,
+                        body,
+                        epoch,
+                        since,
+                        last_input,
+                        role,
+                    }),
+                    None => session_reply.ended.push((session, SessionEnd::TurnedAway(Turnaway::Closed))),
+                }
+                continue;
+            }
             let why = if session_request.crowded { Turnaway::Overloaded } else { Turnaway::Full };
             match self.crowd.homes.binary_search_by_key(&body, |&(id, _)| id) {
                 Ok(_) => {

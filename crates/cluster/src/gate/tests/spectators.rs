@@ -12,15 +12,14 @@ use quayside_world::{BodyId, InputNumber, Place, PlayerRole};
 use super::audience::{Line, Viewer, watch};
 use super::crowd::Crowd;
 use super::inputs::input;
-use super::rig::{Loss, Rig, ms};
+use super::rig::{Loss, Rig, SPECTATOR, ms};
 use super::small_venue;
 use crate::gate::{Carrier, ConnectionId};
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::calls::{Sanction, Sanctions};
 use crate::{Address, Message};
 
-/// The rig's log has no body for this player, and would turn them away.
-const PLAYER: u32 = 90_000;
+const PLAYER: u32 = SPECTATOR;
 
 fn ticket() -> String {
     let profile = Profile { role: PlayerRole::Spectator, ..Profile::default() };
@@ -49,7 +48,7 @@ fn a_spectator_is_shown_the_whole_crowd_and_can_leave_and_come_back() {
     assert!(viewers[0].session.is_spectator() && viewers[0].seen.shown_share() == 1.0);
     viewers[0].assert_holds_the_truth(&rig);
     assert!(viewers[0].session.crowd().unwrap().latest().any(|(_, fines)| !fines.is_empty()));
-    assert!(rig.submitted == 0 && rig.heard_reports.is_empty(), "the log has heard of them");
+    assert!(rig.submitted == 0 && rig.heard_reports.is_empty(), "a shard has heard of them");
 
     viewers[0].session.leave(ms(0));
     watch(&mut rig, &mut viewers, ms(500), 100);
@@ -127,7 +126,7 @@ fn a_spectator_who_is_removed_may_come_back_and_one_who_is_banned_may_not() {
     );
 }
 
-/// The log, which refuses a banned fan's return, never hears of a spectator's.
+/// The rig's log knows of no ban, so this is the gate's own doing.
 #[test]
 fn a_banned_spectator_is_sent_nothing_more_and_can_neither_resume_nor_stand_by_until_they_are_unbanned() {
     let mut rig = small_venue();
@@ -159,6 +158,39 @@ fn a_banned_spectator_is_sent_nothing_more_and_can_neither_resume_nor_stand_by_u
     impose(&mut rig, 3, PLAYER, Sanction::Unbanned);
     come(&mut rig, 4, 2);
     assert_eq!((rig.gate.players(), rig.closes.len()), (1, 3));
+}
+
+fn resume(rig: &mut Rig, thread: usize, connection: u32, attempt: u32) {
+    let (ticket, purpose, mut packet) =
+        (&ticket(), Purpose::Resume { last_input: InputNumber(0) }, Vec::new());
+    Up::Hello { version: VERSION, attempt, session: SessionId(1), purpose, ticket }
+        .encode(Seat(0), &mut packet);
+    let (frontend, connection) = (&mut rig.gate.frontends[thread], ConnectionId(connection.into()));
+    frontend.opened(rig.now, connection, Carrier::Datagrams);
+    frontend.received(rig.now, rig.now, connection, &packet);
+    rig.run(ms(100));
+}
+
+#[test]
+fn a_spectator_who_was_never_in_does_not_pass_closed_doors_by_claiming_to_resume() {
+    let mut rig = small_venue();
+    (rig.cluster_state.closed, rig.cluster_state.version) = (true, rig.cluster_state.version + 1);
+    rig.run(ms(300));
+    resume(&mut rig, 0, 1, 1);
+    assert!(!is_served(&rig, 1));
+}
+
+#[test]
+fn a_spectator_has_one_seat_among_all_of_a_gates_threads_and_it_is_that_of_their_highest_attempt() {
+    let mut rig = small_venue();
+    rig.restart_gate(4);
+    come(&mut rig, 1, 1);
+    for (thread, attempt) in [(1, 5), (2, 5), (3, 4), (0, 3)] {
+        resume(&mut rig, thread, 10 + thread as u32, attempt);
+    }
+    rig.packets.clear();
+    rig.run(ms(200));
+    assert_eq!([1, 10, 11, 12, 13].map(|it| is_served(&rig, it)), [false, false, false, true, false]);
 }
 
 fn is_served(rig: &Rig, connection: u32) -> bool {

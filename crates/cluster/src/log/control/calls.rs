@@ -59,11 +59,13 @@ impl ControlState {
         match *action {
             Action::Remove { player, .. } => {
                 record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Removed));
+                self.stop_watching(player, Departure::Removed);
                 self.sanction(player, Sanction::Removed(record.tick), record);
             }
             Action::Ban { player, .. } if !self.bans.has_room_for(player) => return Err(CallError::ListFull),
             Action::Ban { player, .. } => {
                 record.body.into_iter().for_each(|body| self.begin_leaving(body, Departure::Banned));
+                self.stop_watching(player, Departure::Banned);
                 self.sanction(player, Sanction::Banned(record.tick), record);
             }
             Action::Unban { player } => self.sanction(player, Sanction::Unbanned, record),

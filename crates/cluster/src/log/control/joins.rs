@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_wire::{Area, Profile, SessionId, TicketChecker, Time};
-use quayside_world::{Place, PlayerRole};
+use quayside_world::Place;
 
 use crate::Address;
 use crate::protocol::ids::SessionKey;
@@ -106,9 +106,7 @@ impl JoinQueue {
             let JoinRequest { ticket: token, beside, .. } = &unchecked.request;
             // It may have expired since its gate read it.
             match tickets.check_within(token, now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY) {
-                Ok(ticket)
-                    if ticket.player == session.player && ticket.profile.role != PlayerRole::Spectator =>
-                {
+                Ok(ticket) if ticket.player == session.player => {
                     let joiner = self.joiners.entry(session).or_insert_with(|| {
                         self.checked.push_back(session);
                         Joiner {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use quayside_wire::PlayerId;
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
@@ -23,6 +24,8 @@ pub struct Presence {
     /// Those that their shards are being asked about, and those that the shards have missed too.
     pub missed: BTreeSet<BodyId>,
     absent: BTreeSet<BodyId>,
+    spectators_named: FxHashMap<PlayerId, u64>,
+    spectators_from: Option<PlayerId>,
 }
 
 impl Presence {
@@ -34,6 +37,25 @@ impl Presence {
         self.named.entry(body).and_modify(|named| *named = self.clock);
         self.missed.remove(&body);
         self.absent.remove(&body);
+    }
+
+    pub fn name_spectator(&mut self, player: PlayerId) {
+        self.spectators_named.insert(player, self.clock);
+    }
+
+    /// Returns some of the spectators who are to be shown out. No shard hears of those.
+    pub fn sweep_spectators(&mut self, state: &ControlState) -> Vec<PlayerId> {
+        let mut players =
+            state.spectators.from(self.spectators_from.unwrap_or(PlayerId(0))).map(|session| session.player);
+        let is_absent = |player: &PlayerId| {
+            self.clock - *self.spectators_named.entry(*player).or_insert(self.clock) > SHOWN_OUT_TICKS
+        };
+        let absent = players.by_ref().take(SWEEP).filter(is_absent).collect();
+        self.spectators_from = players.next();
+        if self.spectators_from.is_none() {
+            self.spectators_named.retain(|&player, _| state.spectators.since(player).is_some());
+        }
+        absent
     }
 
     pub fn hear_shard(&mut self, body: BodyId, missed_too: bool) {

@@ -12,7 +12,8 @@ use crate::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 
 /// At a gate and its partner, the two that these are replacing, and two that have just been given up.
 const MOST_SEATS: usize = 6;
-const COUNTED_FOR: Duration = SWEEP_EVERY.saturating_mul(ROLL_EVERY_SWEEPS as u32);
+/// A seat counts until its thread's next roll is overdue. Any less, and seats could take turns at being counted.
+const COUNTED_FOR: Duration = SWEEP_EVERY.saturating_mul(ROLL_EVERY_SWEEPS as u32 + 1);
 /// Whoever has had too many is given a new one only so often, for so long, or they would take them all again.
 const RATION_EVERY: Duration = Duration::from_secs(5);
 const RATIONED_FOR: Duration = Duration::from_secs(60);
@@ -22,8 +23,9 @@ type Thread = (Address, u8);
 
 #[derive(Debug, Default)]
 pub struct Seats {
-    seats: FxHashMap<PlayerId, [Option<Thread>; MOST_SEATS]>,
-    count_ends: Time,
+    /// Each with until when it counts.
+    seats: FxHashMap<PlayerId, [(Option<Thread>, Time); MOST_SEATS]>,
+    next_sweep: Time,
     rations: FxHashMap<PlayerId, Ration>,
 }
 
@@ -36,22 +38,28 @@ struct Ration {
 impl Seats {
     /// Counts a seat that a roll has named. Returns whether the player may keep it.
     pub fn count(&mut self, now: Time, player: PlayerId, thread: Thread) -> bool {
-        if now >= self.count_ends {
-            self.count_ends = now + COUNTED_FOR;
-            self.seats.clear();
+        if now >= self.next_sweep {
+            self.next_sweep = now + COUNTED_FOR;
+            self.seats.retain(|_, seats| seats.iter().any(|&(_, until)| now < until));
             self.rations.retain(|_, ration| now < ration.ends);
         }
-        let mut seats = self.seats.entry(player).or_default().iter_mut();
-        let may_keep = seats.any(|seat| *seat.get_or_insert(thread) == thread);
-        if !may_keep {
-            self.rations.entry(player).or_default().ends = now + RATIONED_FOR;
+        let seats = self.seats.entry(player).or_default();
+        let own = seats.iter().position(|&(holder, _)| holder == Some(thread));
+        let place = own.or_else(|| seats.iter().position(|&(_, until)| now >= until));
+        match place {
+            Some(place) => seats[place] = (Some(thread), now + COUNTED_FOR),
+            None => self.rations.entry(player).or_default().ends = now + RATIONED_FOR,
         }
-        may_keep
+        place.is_some()
     }
 
     /// Whether a player's hello is to be answered now. Its gate asks again.
     pub fn may_ask(&mut self, now: Time, player: PlayerId) -> bool {
         let Some(ration) = self.rations.get_mut(&player).filter(|it| now < it.ends) else { return true };
+        // Or each ration would be a seventh seat until its thread's next roll.
+        if self.seats.get(&player).is_some_and(|seats| seats.iter().all(|&(_, until)| now < until)) {
+            return false;
+        }
         let is_due = now >= ration.next_seat;
         if is_due {
             ration.next_seat = now + RATION_EVERY;

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quayside_wire::{Area, Profile, TicketChecker, Time, Turnaway};
+use quayside_wire::{Area, NO_BODY, Profile, TicketChecker, Time, Turnaway};
 use quayside_world::{
     BodyId, Bounds, Headcount, InputNumber, Landing, Landings, Lattice, Place, PlayerRole, Tick, Venue,
 };
@@ -45,6 +45,7 @@ pub struct SessionManager {
     /// All that have spoken to this leader. Any of them may hold a session that is replaced.
     gates: BTreeSet<Address>,
     leaves: BTreeMap<BodyId, Epoch>,
+    spectators_leaving: BTreeSet<SessionKey>,
     /// Requests that are answered once the next tick's entry is committed. Only a commit shows that this leader's
     /// state is the latest, and so that a session which it does not know really does not exist.
     askers: BTreeSet<Asker>,
@@ -84,11 +85,12 @@ impl SessionManager {
             self.answer_soon((session, gate), state);
         }
         for session in session_request.present {
-            match state.body_of(session) {
-                Some(body) if self.seats.count(now, session.player, (gate, session_request.thread)) => {
-                    self.presence.name(body)
+            match state.body_of(session).or(state.spectators.has(session).then_some(NO_BODY)) {
+                Some(body) if !self.seats.count(now, session.player, (gate, session_request.thread)) => {
+                    self.replies.entry(gate).or_default().surplus.push((body, session))
                 }
-                Some(body) => self.replies.entry(gate).or_default().surplus.push((body, session)),
+                Some(NO_BODY) => self.presence.name_spectator(session.player),
+                Some(body) => self.presence.name(body),
                 None => self.answer_soon((session, gate), state),
             }
         }
@@ -96,6 +98,10 @@ impl SessionManager {
             match state.body_of(session) {
                 Some(body) => {
                     self.leaves.insert(body, state.members[&body].epoch);
+                    self.answer_later((session, gate));
+                }
+                None if state.spectators.has(session) => {
+                    self.spectators_leaving.insert(session);
                     self.answer_later((session, gate));
                 }
                 None => self.answer_soon((session, gate), state),
@@ -112,6 +118,11 @@ impl SessionManager {
             } else if self.fencing.entry(body).or_default().insert(asker) {
                 self.next_inquiry = Time::default();
             }
+            return true;
+        }
+        if let Some(admitted) = state.spectators.admitted(session) {
+            self.presence.name_spectator(session.player);
+            self.replies.entry(gate).or_default().admitted.push(admitted);
             return true;
         }
         let ban = state.bans.has(session.player).then_some(SessionEnd::Banned(None));
@@ -145,6 +156,11 @@ impl SessionManager {
         let asked = std::mem::take(&mut self.leaves).into_iter().filter(is_current);
         leaving.extend(asked.map(|(body, _)| (body, Departure::Left)));
         control_entry.leaving = leaving;
+        let absent = self.presence.sweep_spectators(state).into_iter().map(|it| (it, Departure::ShownOut));
+        let asked =
+            std::mem::take(&mut self.spectators_leaving).into_iter().filter(|&it| state.spectators.has(it));
+        control_entry.spectators_leaving =
+            absent.chain(asked.map(|it| (it.player, Departure::Left))).collect();
         self.in_flight = std::mem::take(&mut self.askers);
         self.forgers_in_flight = std::mem::take(&mut self.forgers);
 
@@ -177,11 +193,24 @@ impl SessionManager {
             let id = u64::from(state.last_body.0) + 1 + joins.len() as u64;
             let turnaway = match state.bodies.get(&session.player) {
                 // It was asked again while its entry was on its way.
-                _ if state.body_of(session).is_some() || state.past.end_of(session).is_some() => None,
+                _ if state.has_decided(session) => None,
                 _ if state.bans.has(session.player) => None,
                 _ if !decided.insert(session.player) => return false,
                 _ if !state.past.has_room_for(session.player) => return false,
                 _ if !state.past.may_begin_session(session.player) => Some(Turnaway::TooOften),
+                _ if profile.role == PlayerRole::Spectator => match () {
+                    _ if cluster_state.closed => Some(Turnaway::Closed),
+                    _ if state.spectators.is_full() => Some(Turnaway::Full),
+                    _ if cluster_state.overloaded || crowded => Some(Turnaway::Overloaded),
+                    _ if control_entry.spectators.len() == MOST_JOINS_IN_A_TICK => return false,
+                    _ => {
+                        if let Some(older) = state.spectators.session_of(session.player) {
+                            self.in_flight.extend(self.gates.iter().map(|&gate| (older, gate)));
+                        }
+                        control_entry.spectators.push(session);
+                        None
+                    }
+                },
                 // They get a new body once the old one has gone.
                 Some(body) if state.leaving.contains(body) || control_entry.leaving.contains_key(body) => {
                     return false;

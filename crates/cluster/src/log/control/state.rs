@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quayside_wire::{PlayerId, Profile, SessionId, Turnaway};
+use quayside_wire::{NO_BODY, PlayerId, Profile, SessionId, Turnaway};
 use quayside_world::{BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::bans::Bans;
 use super::sessions::PastSessions;
+use super::spectators::Spectators;
 use super::staff::Staff;
 use crate::Address;
 use crate::cues::CueBook;
@@ -47,6 +48,11 @@ pub struct ControlEntry {
     pub calls: Vec<Call>,
     /// In the first entry that a replica proposes in its life.
     pub start: Option<Start>,
+    /// Spectators' sessions that end, and then those that begin, each in the place of its player's last.
+    #[serde(with = "crate::protocol::added")]
+    pub spectators_leaving: BTreeMap<PlayerId, Departure>,
+    #[serde(with = "crate::protocol::added")]
+    pub spectators: Vec<SessionKey>,
 }
 
 impl ControlEntry {
@@ -66,6 +72,20 @@ pub enum Departure {
     OutOfNumbers,
     /// Its player has shown a ticket for another role, and is to get a new body.
     NewRole,
+}
+
+impl Departure {
+    /// None if the session goes on.
+    fn end(self, body: BodyId, epoch: Epoch) -> Option<SessionEnd> {
+        match self {
+            Departure::Left => Some(SessionEnd::Left(body, epoch)),
+            Departure::ShownOut => Some(SessionEnd::ShownOut(body, epoch)),
+            Departure::NewRole => Some(SessionEnd::Replaced(body, epoch)),
+            Departure::Removed => Some(SessionEnd::Removed(body, epoch)),
+            Departure::Banned => Some(SessionEnd::Banned(Some((body, epoch)))),
+            Departure::OutOfNumbers => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -113,6 +133,8 @@ pub struct ControlState {
     pub cues: CueBook,
     landings: Vec<(LotId, Bounds)>,
     cursors: Vec<(Bounds, u64)>,
+    #[serde(with = "crate::protocol::added")]
+    pub spectators: Spectators,
 }
 
 impl ControlState {
@@ -152,10 +174,15 @@ impl ControlState {
         (self.members[body].session == session && !self.leaving.contains(body)).then_some(*body)
     }
 
+    /// Whether it has begun or been turned away, as far as that is remembered.
+    pub fn has_decided(&self, session: SessionKey) -> bool {
+        self.body_of(session).is_some() || self.spectators.has(session) || self.past.end_of(session).is_some()
+    }
+
     /// The last tick in which a session of this player's began or ended, as far as that is remembered.
     pub fn last_change(&self, player: PlayerId) -> Option<Tick> {
         let joined = self.bodies.get(&player).map(|body| self.members[body].since);
-        joined.max(self.past.last_end(player))
+        joined.max(self.spectators.since(player)).max(self.past.last_end(player))
     }
 
     pub fn admitted(&self, body: BodyId, last_input: InputNumber) -> Admitted {
@@ -202,15 +229,15 @@ impl ControlState {
     pub(super) fn begin_leaving(&mut self, body: BodyId, departure: Departure) {
         if let Some(&Member { session, epoch, .. }) = self.members.get(&body)
             && self.leaving.insert(body)
+            && let Some(end) = departure.end(body, epoch)
         {
-            let end = match departure {
-                Departure::Left => SessionEnd::Left(body, epoch),
-                Departure::ShownOut => SessionEnd::ShownOut(body, epoch),
-                Departure::NewRole => SessionEnd::Replaced(body, epoch),
-                Departure::Removed => SessionEnd::Removed(body, epoch),
-                Departure::Banned => SessionEnd::Banned(Some((body, epoch))),
-                Departure::OutOfNumbers => return,
-            };
+            self.past.end(self.sealed, session, end);
+        }
+    }
+
+    /// Ends the player's session as a spectator, if they have one.
+    pub(super) fn stop_watching(&mut self, player: PlayerId, departure: Departure) {
+        if let Some((session, end)) = self.spectators.end(player).zip(departure.end(NO_BODY, Epoch(0))) {
             self.past.end(self.sealed, session, end);
         }
     }
@@ -222,6 +249,15 @@ impl ControlState {
             self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
             // A body runs out of input numbers long before it could run out of epochs.
             (member.session.id, member.epoch) = (id, Epoch(member.epoch.0.saturating_add(1)));
+        }
+        for (&player, &departure) in &control_entry.spectators_leaving {
+            self.stop_watching(player, departure);
+        }
+        for &session in &control_entry.spectators {
+            if let Some(older) = self.spectators.end(session.player) {
+                self.past.end(self.sealed, older, SessionEnd::Replaced(NO_BODY, Epoch(0)));
+            }
+            self.spectators.begin(self.sealed, session);
         }
         for &(session, why) in &control_entry.turned_away {
             self.past.end(self.sealed, session, SessionEnd::TurnedAway(why));

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use quayside_wire::{
-    Answer, Area, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey, Time, Turnaway,
+    Answer, Area, NO_BODY, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer, TicketKey, Time,
+    Turnaway,
 };
 use quayside_world::{BodyId, InputNumber, PlayerRole, Tick};
 
@@ -240,7 +241,9 @@ fn one_ticket_keeps_only_a_few_seats_and_cannot_take_the_others_again() {
     let roll = SessionRequest { present: vec![session], ..SessionRequest::default() };
     let hello = SessionRequest { resumes: vec![session], ..SessionRequest::default() };
     assert_eq!([at_gates(4, roll.clone()), at_gates(4, hello.clone())], [(0, 0), (4, 0)]);
-    assert_eq!([at_gates(60, roll), at_gates(60, hello)], [(0, 54), (1, 0)]);
+    assert_eq!([at_gates(60, roll), at_gates(60, hello.clone())], [(0, 54), (0, 0)]);
+    // By now no roll names those six.
+    assert_eq!(at_gates(60, hello), (1, 0));
 }
 
 #[test]
@@ -299,4 +302,65 @@ fn no_number_of_newer_sessions_makes_the_log_forget_one_that_has_just_ended() {
 
     rig.run_for(seconds(125));
     assert_eq!(rig.join_again(session(200), &own, rig.now), None, "they are still turned away");
+}
+
+fn spectator(id: u64) -> SessionKey {
+    SessionKey { player: PlayerId(70), id: SessionId(id) }
+}
+
+impl Rig {
+    fn watch(&mut self, session: SessionKey) -> Option<SessionEnd> {
+        let profile = Profile { role: PlayerRole::Spectator, ..Profile::default() };
+        let ticket = Ticket { profile, ..Ticket::new(session.player, Area::Anywhere, Time::NEVER) };
+        self.join_again(session, &issuer().issue(&ticket), self.now)
+    }
+
+    fn resume(&mut self, session: SessionKey) -> Result<(), SessionEnd> {
+        self.witness.ends.remove(&session);
+        self.witness.seats_given = 0;
+        self.witness.session_request(SessionRequest { resumes: vec![session], ..SessionRequest::default() });
+        self.run_for(ms(300));
+        if self.witness.seats_given > 0 { Ok(()) } else { Err(self.witness.ends[&session]) }
+    }
+}
+
+#[test]
+fn closed_doors_keep_out_a_new_spectator_and_let_one_who_was_in_resume() {
+    let (mut rig, _) = quiet_venue(1);
+    assert_eq!(rig.watch(spectator(1)), None);
+    rig.witness.call(Call::by_operator(1, Action::Doors { closed: true }));
+    rig.run_for(ms(300));
+    rig.kill(rig.leader(Group::Control).unwrap());
+    rig.run_for(seconds(1));
+    assert_eq!(rig.watch(spectator(2)), Some(SessionEnd::TurnedAway(Turnaway::Closed)));
+    assert_eq!([1, 3].map(|id| rig.resume(spectator(id))), [Ok(()), Err(SessionEnd::Unknown)]);
+    assert_eq!(rig.witness.history.joined.len(), 1);
+}
+
+#[test]
+fn a_spectators_session_ends_when_it_is_replaced_leaves_is_removed_or_is_long_away() {
+    let (mut rig, _) = quiet_venue(1);
+    assert_eq!([1, 2].map(|id| rig.watch(spectator(id))), [None; 2]);
+    rig.witness.session_request(SessionRequest { leaves: vec![spectator(2)], ..SessionRequest::default() });
+    rig.run_for(ms(300));
+    rig.watch(spectator(3));
+    rig.witness
+        .call(Call::by_operator(1, Action::Remove { player: spectator(3).player, reason: String::new() }));
+    rig.run_for(ms(300));
+    rig.watch(spectator(4));
+    rig.run_for(seconds(95));
+    let ends = [SessionEnd::Replaced, SessionEnd::Left, SessionEnd::Removed, SessionEnd::ShownOut];
+    assert_eq!([1, 2, 3, 4].map(|id| rig.resume(spectator(id))), ends.map(|end| Err(end(NO_BODY, Epoch(0)))));
+}
+
+#[test]
+fn a_spectators_ticket_keeps_only_a_few_seats() {
+    let (mut rig, _) = quiet_venue(1);
+    rig.watch(spectator(1));
+    let roll = SessionRequest { present: vec![spectator(1)], ..SessionRequest::default() };
+    (1..=20).for_each(|gate| {
+        rig.witness.tell_all(Address::Gate(GateId(gate)), Group::Control, roll.clone().into())
+    });
+    rig.run_for(ms(100));
+    assert_eq!(rig.witness.seats_taken, 14);
 }

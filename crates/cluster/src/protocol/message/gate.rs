@@ -6,6 +6,7 @@ use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::{GateId, MachineId};
+use crate::protocol::ids::SessionKey;
 
 /// A gate to every director, a few times a second: send me each
 /// [`Announcement`](crate::protocol::finality::Announcement).
@@ -65,4 +66,12 @@ pub struct GateHeartbeat {
     pub wants_reply: bool,
     /// Where the receiver's players can reach it. None if it takes none, or does not hear the receiver.
     pub address: Option<String>,
+}
+
+/// One of a gate's threads to all the others. A spectator keeps only the seat of their highest attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SpectatorSeated {
+    pub session: SessionKey,
+    pub attempt: u32,
+    pub thread: u8,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quayside_wire::{Answer, Person, PlayerId, Refusal, Time, Turnaway};
+use quayside_wire::{Answer, NO_BODY, Person, PlayerId, Refusal, Time, Turnaway};
 use quayside_world::{BodyId, Input, InputNumber, Place, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,7 @@ pub struct SessionReply {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Admitted {
     pub session: SessionKey,
+    /// A spectator has [`NO_BODY`], here and in all else that is said of their session.
     pub body: BodyId,
     pub epoch: Epoch,
     /// The tick in which the body joined, and the first for which it can have an input.
@@ -136,14 +137,15 @@ pub enum SessionEnd {
 impl SessionEnd {
     /// The body that the session had, and under which epoch.
     pub fn body(self) -> Option<(BodyId, Epoch)> {
-        match self {
+        let had = match self {
             Self::Left(body, epoch)
             | Self::ShownOut(body, epoch)
             | Self::Replaced(body, epoch)
             | Self::Removed(body, epoch) => Some((body, epoch)),
             Self::Banned(had) => had,
             Self::TurnedAway(_) | Self::BadTicket | Self::Unknown => None,
-        }
+        };
+        had.filter(|&(body, _)| body != NO_BODY)
     }
 }
 

@@ -127,6 +127,7 @@ messages! {
 
     // Between gates.
     GateHeartbeat: Gate => Gate;
+    SpectatorSeated: Gate => Gate;
 
     // Between sim nodes.
     Halo: Sim => Sim;

@@ -1,0 +1,14 @@
+# Bug 54: a new spectator passes closed doors and overload by claiming to resume
+
+**How it showed.** A spectator who had never been in said "resume", and was shown the venue.
+
+**Cause.** The log never heard of spectators, so no gate could tell who had been in, and each believed the claim.
+
+**Fix.** A spectator has a session in the control group's log, with no body (`control::spectators`). The leader checks its ticket, and decides about the doors and overload. A resume is answered only for a session that is in.
+It ends as a fan's does: by leaving, a newer session, a steward, or 90 s in which no gate names it. A signed proof in `Welcome` was not chosen: it would change the players' protocol, and could not be taken back.
+
+**Tests.** `closed_doors_keep_out_a_new_spectator_and_let_one_who_was_in_resume`, `a_spectators_session_ends_when_it_is_replaced_leaves_is_removed_or_is_long_away`,
+`a_spectator_who_was_never_in_does_not_pass_closed_doors_by_claiming_to_resume`, and the players' story `shut-doors`.
+
+**Cost.** A spectator's join takes a commit, and a resume or a leave needs the control group's leader, as a fan's does. One ticket now watches in one place. At most 262,144 spectators are in at once.
+The control group's entries and snapshots have new fields. The players' protocol does not change.

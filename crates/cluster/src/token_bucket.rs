@@ -17,6 +17,10 @@ impl<const RATE: u64, const BURST: u64> TokenBucket<RATE, BURST> {
         BURST.saturating_sub(owed) as usize
     }
 
+    pub fn used(self, now: Time) -> usize {
+        BURST as usize - self.left(now)
+    }
+
     /// May run into debt.
     pub fn spend(&mut self, now: Time, tokens: usize) {
         self.full_at = self.full_at.max(now) + Duration::from_micros(tokens as u64 * 1_000_000 / RATE);

@@ -11,7 +11,6 @@ use crate::Layout;
 use crate::protocol::address::Group;
 use crate::protocol::control::Proposal;
 use crate::protocol::cue_sheet::{CueSheet, PerformersCue};
-use crate::token_bucket::TokenBucket;
 
 /// A gate does not wait a round trip to learn that a cue was lost. It repeats it for as long as it may be in time,
 /// and then seldom.
@@ -32,10 +31,8 @@ pub struct CueCursor {
     broke_off: CueNumber,
     repeats: u8,
     next_repeat: Time,
-    giving: TokenBucket<20, 20>,
-    /// The latest of their own cues that was passed on. Each new one sends every gate the sheet, even if it is refused.
+    /// The latest of their own cues that was passed on.
     given: u64,
-    new_cues: TokenBucket<3, 10>,
 }
 
 impl CueCursor {
@@ -139,13 +136,13 @@ impl CueRelay {
     ) {
         let (key, draft) = match message {
             CueUp::Heard(number) => return player.cues.hear(number),
-            CueUp::Give { body, .. } if body != player.body || !player.cues.giving.take(now) => return,
+            CueUp::Give { body, .. } if body != player.body || !player.meter.cues.take(now) => return,
             CueUp::Give { key, draft, .. } => (key, draft),
         };
         let refusal = (player.role != PlayerRole::Performer).then_some(CueRefusal::NotAllowed);
         match sheet.verdict(player.body, key).or(refusal.or(draft.check_size().err()).map(Err)) {
             Some(verdict) => player.send(now, Down::Cue(CueDown::Verdict { key, verdict }), outgoing),
-            None if key == player.cues.given || player.cues.new_cues.take(now) => {
+            None if key == player.cues.given || player.meter.new_cues.take(now) => {
                 player.cues.given = key;
                 self.0.push(PerformersCue { session: player.session, key, draft });
             }

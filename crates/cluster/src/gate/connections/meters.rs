@@ -25,6 +25,11 @@ pub struct PlayerMeter {
     pub queries: TokenBucket<5, 10>,
     /// Final ticks that are sent again. Each is searched for outside the cache, and costs more than a whole frame.
     pub missed: TokenBucket<4, 128>,
+    /// About who is who.
+    pub questions: TokenBucket<6, 10>,
+    /// Their own cues, and of those the new ones. Each new one sends every gate the sheet, even if it is refused.
+    pub cues: TokenBucket<20, 20>,
+    pub new_cues: TokenBucket<3, 10>,
 }
 
 impl PlayerMeter {
@@ -34,6 +39,9 @@ impl PlayerMeter {
             && self.new_inputs.is_full(now)
             && self.queries.is_full(now)
             && self.missed.is_full(now)
+            && self.questions.is_full(now)
+            && self.cues.is_full(now)
+            && self.new_cues.is_full(now)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::token_bucket::TokenBucket;
 /// So that no backlog of answers is too large ever to be sent.
 const MOST_OWED_BYTES: usize = 8_000;
 
-/// Its fields are in this order so that an input needs only its first two cache lines, and an answer four.
+/// Its fields are in this order so that an input needs only its first few cache lines.
 #[derive(Debug)]
 #[repr(C, align(64))]
 pub struct Player {

@@ -4,15 +4,12 @@ use quayside_wire::{FOLLOWED_EVERY, PlayerId, Record};
 use quayside_world::BodyId;
 
 use crate::gate::view::ProvisionalView;
-use crate::token_bucket::TokenBucket;
 
 #[derive(Debug, Default)]
 pub struct Friends {
     friends: Box<[Friend]>,
     /// Which share of the followed the next frame shows.
     turn: u8,
-    /// About who is who.
-    pub questions: TokenBucket<6, 10>,
 }
 
 /// One who has a body.

@@ -9,6 +9,7 @@ use quayside_wire::{
 use quayside_world::{BodyId, Tick};
 
 use super::overload::Pace;
+use super::resends::ResendBudget;
 use crate::gate::connections::{Outgoing, Player};
 use crate::gate::view::{CELLS_PER_FRAME, CoarseGrid, Neighbours, SpatialIndex};
 use crate::protocol::delta::Notes;
@@ -44,10 +45,12 @@ pub struct FrameBuilder {
     /// How many more cells of the coarse grid the player is due.
     cells: usize,
     is_only_finals: bool,
+    pub resends: ResendBudget,
 }
 
 impl FrameBuilder {
     pub fn begin(&mut self, now: Time, player: &mut Player, pace: Pace) {
+        self.resends.count_frame();
         self.writer.clear();
         self.full.clear();
         (self.seat, self.is_only_finals) = (player.seat, false);

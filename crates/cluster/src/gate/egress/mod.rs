@@ -12,6 +12,7 @@ mod crowd;
 mod followed;
 mod frame;
 mod overload;
+mod resends;
 mod select;
 mod viewer;
 

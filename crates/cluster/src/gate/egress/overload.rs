@@ -29,10 +29,16 @@ pub struct OverloadDetector {
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     round: Duration,
+    /// Of the last two rounds, and the one that is under way.
+    longest: Duration,
     overloaded: bool,
 }
 
 impl Pace {
+    pub fn has_time_to_spare(self) -> bool {
+        self.longest < TICK / 3
+    }
+
     /// Not even one packet for each player fits in a tick.
     pub fn is_slow(self) -> bool {
         self.round > SLOW
@@ -63,7 +69,11 @@ impl OverloadDetector {
     /// so a single pause changes nothing.
     pub fn pace(&self, so_far: Duration) -> Pace {
         let [one, other] = self.last_rounds;
-        Pace { round: so_far.clamp(one.min(other), one.max(other)), overloaded: self.overloaded }
+        Pace {
+            round: so_far.clamp(one.min(other), one.max(other)),
+            longest: so_far.max(one).max(other),
+            overloaded: self.overloaded,
+        }
     }
 
     pub fn note_round(&mut self, took: Duration) {

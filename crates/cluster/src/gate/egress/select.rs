@@ -223,9 +223,11 @@ impl Visible<'_> {
             .take(MOST_MISSED);
         while frame.affords_more()
             && player.meter.missed.left(self.now) > 0
+            && frame.resends.allows(self.pace, player.meter.missed.used(self.now))
             && let Some(view) = views.next()
         {
             player.meter.missed.spend(self.now, 1);
+            frame.resends.count_search();
             add_final_scene(player.body, &mut finals.clone(), view, frame, found);
         }
     }

@@ -40,7 +40,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn hear_player(&mut self, now: Time, question: WhoUp, player: &mut Player, outgoing: &mut Outgoing) {
-        if player.friends.questions.take(now)
+        if player.meter.questions.take(now)
             && let Some(rest) = self.serve(now, question, player, outgoing)
             && self.queued.len() < MOST_QUEUED
         {

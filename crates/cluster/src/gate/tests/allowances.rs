@@ -1,0 +1,91 @@
+//! What a ticket's holder may cost a gate, however they go about it (P11).
+
+use std::time::Duration;
+
+use quayside_wire::{CueDraft, CueUp, Down, Missed, Seat, TICK, Up, WhoDown, WhoUp};
+use quayside_world::BodyId;
+
+use super::crowd::Crowd;
+use super::rig::{Rig, SCHEDULE, ms};
+use super::small_venue;
+use crate::Message;
+use crate::protocol::control::Proposal;
+
+/// Each round takes half a tick. One more player asks for a single tick, a second after the others have begun.
+#[test]
+fn players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_busy_threads_searches() {
+    const PLAYERS: u32 = 100;
+    const FRAMES: usize = 60;
+    let mut rig = Rig::new(Crowd::scattered(1, 1, &[(400, [2.0, 2.0, 20.0, 20.0])]), 2);
+    rig.admit(1..=PLAYERS + 1);
+    rig.packet_cost = Duration::from_micros(150);
+    rig.run(ms(2000));
+    rig.packets.clear();
+    let began = rig.now;
+    for frame in 0..FRAMES {
+        let all = Missed { newest: rig.tick() - 20, lacks: u64::MAX };
+        (1..=PLAYERS).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
+        if frame == FRAMES / 2 {
+            rig.say(PLAYERS + 1, Seat(0), Up::Missed(Missed { lacks: 1, ..all }));
+        }
+        rig.run(TICK);
+    }
+    let old_ticks =
+        |player| rig.scenes(player).filter(|(at, it)| at.since(SCHEDULE.start_of(it.tick)) > ms(500)).count();
+    let frames = PLAYERS as usize * rig.now.since(began).div_duration_f32(TICK) as usize;
+    let sent: usize = (1..=PLAYERS).map(old_ticks).sum();
+    assert!(sent <= frames / 4, "{sent} old ticks were searched for, beside {frames} frames");
+    assert_eq!(old_ticks(PLAYERS + 1), 1);
+}
+
+#[test]
+fn saying_hello_again_earns_no_more_questions_about_names() {
+    let answered = |says_hello: bool| {
+        let mut rig = small_venue();
+        rig.admit([1]);
+        rig.say(1, Seat(0), Up::Who(WhoUp::Ask(vec![BodyId(2)])));
+        rig.run(ms(2000));
+        rig.packets.clear();
+        for attempt in 2..22 {
+            (0..10).for_each(|_| rig.say(1, Seat(0), Up::Who(WhoUp::Ask(vec![BodyId(2)]))));
+            if says_hello {
+                rig.hello(1, Seat(0), attempt, 1);
+            }
+            rig.run(ms(100));
+        }
+        rig.heard(1).filter(|(_, it)| matches!(it, Down::Who(WhoDown::People(_)))).count()
+    };
+    let (control, renewed) = (answered(false), answered(true));
+    assert!(control <= 23, "without the hellos: {control}");
+    assert!(renewed <= 23, "{renewed} were answered in 2 s, and {control} without the hellos");
+}
+
+/// Each new cue, even one that is refused, is an entry in the control group's log, and sends every gate the whole sheet.
+#[test]
+fn saying_hello_again_earns_a_performer_no_more_cues() {
+    let passed_on = |says_hello: bool| {
+        let (mut rig, mut keys) = (small_venue(), std::collections::BTreeSet::new());
+        rig.crowd.performers = 1;
+        rig.admit([1]);
+        for attempt in 2..22 {
+            for key in (0..10).map(|nth| 10 * u64::from(attempt) + nth) {
+                let draft = CueDraft { topic: "song".into(), ..CueDraft::default() };
+                rig.say(1, Seat(0), Up::Cue(CueUp::Give { body: BodyId(1), key, draft }));
+            }
+            let mut out = crate::Outbox::default();
+            rig.gate.frontends[0].wake(rig.now, &mut out);
+            keys.extend(out.messages.into_iter().filter_map(|(_, message)| match message {
+                Message::Proposal(Proposal::Cue(cue)) => Some(cue.key),
+                _ => None,
+            }));
+            if says_hello {
+                rig.hello(1, Seat(0), attempt, 1);
+            }
+            rig.run(ms(100));
+        }
+        keys.len()
+    };
+    let (control, renewed) = (passed_on(false), passed_on(true));
+    assert!(control <= 17, "without the hellos: {control}");
+    assert!(renewed <= 17, "{renewed} went to the log in 2 s, and {control} without the hellos");
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parry3d_f64::glamx::DMat4;
 use parry3d_f64::math::Vector2;
-use quayside_world::{Bounds, PlayerRole, Zone};
+use quayside_world::{Bounds, Place, PlayerRole, Slab, Zone};
 use serde_json::Value;
 
 use crate::geometry::{Polygon, grid_hull};
@@ -31,6 +31,9 @@ impl ZoneNode {
     }
 
     fn zone(&self, outline: &Polygon, venue: Bounds) -> Result<Zone, String> {
+        // Corners are rounded to the grain, which must not take them past a wall.
+        let [x, y] = [venue.max.x, venue.max.y].map(|side| side / Slab::GRAIN * Slab::GRAIN);
+        let venue = Bounds { max: Place { x, y }, ..venue };
         let mut outline = grid_hull(&outline.within(venue).0);
         let rect = Bounds::around(outline.iter().copied()).ok_or("it has no area inside the venue")?;
         let admits = match &self.extras["admits"] {
@@ -46,7 +49,7 @@ impl ZoneNode {
             Value::Number(number) => number.as_f64() != Some(0.0),
             _ => return Err("`calm` is true or false".into()),
         };
-        let is_corner = |at: &quayside_world::Place| {
+        let is_corner = |at: &Place| {
             [rect.min.x, rect.max.x].contains(&at.x) && [rect.min.y, rect.max.y].contains(&at.y)
         };
         if outline.len() == 4 && outline.iter().all(is_corner) {

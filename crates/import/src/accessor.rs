@@ -7,8 +7,17 @@ use gltf::json::validation::Checked;
 
 use crate::file::File;
 
-/// An accessor with no buffer may claim any count.
-const MOST_ITEMS: u64 = 1 << 26;
+const MOST_ITEMS: u64 = 1 << 25;
+/// An accessor with no buffer may claim any count, and is all zeros but for its sparse items. It is believed for so
+/// many more than those.
+const MOST_ZEROS: u64 = 1 << 16;
+/// In one file. Any number of primitives and nodes may name the same accessor.
+const MOST_ITEMS_READ: u64 = 1 << 28;
+
+/// How many items it claims to have. Nothing is read.
+pub fn count(file: &File, index: usize) -> u64 {
+    file.root.accessors.get(index).map_or(0, |accessor| accessor.count.0)
+}
 
 /// Items of `N` numbers each.
 pub fn read<const N: usize>(file: &File, index: usize) -> Result<Vec<[f64; N]>, String> {
@@ -17,23 +26,32 @@ pub fn read<const N: usize>(file: &File, index: usize) -> Result<Vec<[f64; N]>, 
     let (Checked::Valid(kind), Checked::Valid(shape)) = (accessor.component_type, accessor.type_) else {
         return Err(format!("accessor {index} is of an unknown type"));
     };
-    if shape.multiplicity() != N || accessor.count.0 > MOST_ITEMS {
+    let (kind, count, offset) = (kind.0, accessor.count.0, accessor.byte_offset.unwrap_or_default().0);
+    let sparse = accessor.sparse.as_ref().map_or(0, |sparse| sparse.count.0);
+    let has_no_data = accessor.buffer_view.is_none() && count > sparse.saturating_add(MOST_ZEROS);
+    if shape.multiplicity() != N || count > MOST_ITEMS || sparse > count || has_no_data {
         return Err(format!("accessor {index} is of the wrong type, or too long"));
     }
-    let (kind, count, offset) = (kind.0, accessor.count.0, accessor.byte_offset.unwrap_or_default().0);
-    let mut items = match accessor.buffer_view {
-        Some(view) => run(file, view, offset, count, kind)?,
-        None => vec![[0.0; N]; count as usize],
-    };
+    file.items_read.update(|read| read + count + sparse);
+    if file.items_read.get() > MOST_ITEMS_READ {
+        return Err(format!("the scene's meshes name over {MOST_ITEMS_READ} points and indices"));
+    }
+    // These come first, so that no room is made for items that the file does not have.
+    let mut changes = Vec::new();
     if let Some(gltf::json::accessor::sparse::Sparse { count, indices, values, .. }) = &accessor.sparse {
         let Checked::Valid(index_kind) = indices.component_type else {
             return Err(format!("accessor {index} has sparse indices of an unknown type"));
         };
         let places = run(file, indices.buffer_view, indices.byte_offset.0, count.0, index_kind.0)?;
         let values = run(file, values.buffer_view, values.byte_offset.0, count.0, kind)?;
-        for ([place], value) in places.into_iter().zip(values) {
-            *items.get_mut(place as usize).ok_or("a sparse index is out of range")? = value;
-        }
+        changes.extend(places.into_iter().zip(values));
+    }
+    let mut items = match accessor.buffer_view {
+        Some(view) => run(file, view, offset, count, kind)?,
+        None => vec![[0.0; N]; count as usize],
+    };
+    for ([place], value) in changes {
+        *items.get_mut(place as usize).ok_or("a sparse index is out of range")? = value;
     }
     let full = match kind {
         ComponentType::I8 => i8::MAX.into(),

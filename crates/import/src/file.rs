@@ -5,6 +5,7 @@
 //! ourselves.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -21,6 +22,8 @@ pub struct File<'a> {
     pub root: Root,
     /// Each buffer, or why it cannot be had.
     pub buffers: Vec<Result<Cow<'a, [u8]>, String>>,
+    /// By all accessors so far.
+    pub items_read: Cell<u64>,
     bin: Option<Cow<'a, [u8]>>,
 }
 
@@ -49,7 +52,13 @@ impl<'a> File<'a> {
             None => bin.clone().ok_or_else(|| "the file has no binary chunk".to_owned()),
             Some(uri) => fetch(uri, folder).map(Cow::Owned),
         };
-        Ok(File { buffers: root.buffers.iter().map(load).collect(), json, root, bin })
+        Ok(File {
+            buffers: root.buffers.iter().map(load).collect(),
+            json,
+            root,
+            items_read: Cell::new(0),
+            bin,
+        })
     }
 
     /// The file as a client draws it: binary, and with the offset in its asset's extras.

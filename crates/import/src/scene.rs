@@ -23,7 +23,7 @@ const COMPRESSIONS: [&str; 3] =
     ["KHR_draco_mesh_compression", "EXT_meshopt_compression", "KHR_meshopt_compression"];
 /// Those of zones count too.
 const MOST_FACES: usize = 1 << 23;
-const MOST_INSTANCES: usize = 1 << 20;
+const MOST_INSTANCES: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Scene {
@@ -123,8 +123,14 @@ impl Scene {
         let Some(mesh) = node.mesh else { return Vec::new() };
         let Some(mesh) = file.root.meshes.get(mesh) else { return vec!["its mesh is not there".into()] };
         let add = |primitive: &Primitive| {
+            let instances = node.instances(file)?;
+            let count = triangle_count(file, primitive).saturating_mul(instances.len());
+            if count > MOST_FACES - self.triangles {
+                return Err(format!("the scene has over {MOST_FACES} triangles"));
+            }
             let triangles = triangles(file, primitive)?;
-            for pose in node.instances(file)?.into_iter().map(|instance| pose * instance) {
+            self.triangles += count;
+            for pose in instances.into_iter().map(|instance| pose * instance) {
                 // In a mirror the corners go round the other way.
                 let order = if pose.determinant() < 0.0 { [0, 2, 1] } else { [0, 1, 2] };
                 let posed = Vec::from_iter(
@@ -132,10 +138,7 @@ impl Scene {
                 );
                 if !posed.as_flattened().iter().all(|corner| corner.is_finite()) {
                     return Err("it has a place that is not a number".to_owned());
-                } else if self.triangles + posed.len() > MOST_FACES {
-                    return Err(format!("the scene has over {MOST_FACES} triangles"));
                 }
-                self.triangles += posed.len();
                 match purpose {
                     Purpose::Solid => {
                         self.faces.extend(posed.into_iter().map(|corners| Face { corners, node: index }))
@@ -161,7 +164,12 @@ impl Node {
     /// Where each copy of its mesh is, from the node.
     fn instances(&self, file: &File) -> Result<Vec<DMat4>, String> {
         fn column<const N: usize>(file: &File, index: &Value) -> Result<Vec<[f64; N]>, String> {
-            index.as_u64().map_or(Ok(Vec::new()), |index| accessor::read(file, index as usize))
+            match index.as_u64().map(|index| index as usize) {
+                Some(index) if accessor::count(file, index) > MOST_INSTANCES => {
+                    Err(format!("it has over {MOST_INSTANCES} instances"))
+                }
+                index => index.map_or(Ok(Vec::new()), |index| accessor::read(file, index)),
+            }
         }
         let attributes = &self.extensions[INSTANCING]["attributes"];
         let scales = column(file, &attributes["SCALE"])?;
@@ -170,10 +178,7 @@ impl Node {
         let one = |nth| {
             transform(scales.get(nth).copied(), rotations.get(nth).copied(), translations.get(nth).copied())
         };
-        match scales.len().max(rotations.len()).max(translations.len()).max(1) {
-            count @ ..=MOST_INSTANCES => Ok((0..count).map(one).collect()),
-            _ => Err(format!("it has over {MOST_INSTANCES} instances")),
-        }
+        Ok((0..scales.len().max(rotations.len()).max(translations.len()).max(1)).map(one).collect())
     }
 }
 
@@ -222,6 +227,18 @@ fn check_extensions(file: &File, problems: &mut Problems) -> Result<(), Unusable
         }
     }
     Ok(())
+}
+
+/// How many [`triangles`] would give, if it is sound. Nothing is read.
+fn triangle_count(file: &File, primitive: &Primitive) -> usize {
+    let corners =
+        primitive.indices.or(primitive.attributes.get(&Checked::Valid(Semantic::Positions)).copied());
+    let corners = corners.map_or(0, |index| accessor::count(file, index.value())) as usize;
+    match primitive.mode {
+        Checked::Valid(Mode::Triangles) => corners / 3,
+        Checked::Valid(Mode::TriangleStrip | Mode::TriangleFan) => corners.saturating_sub(2),
+        _ => 0,
+    }
 }
 
 fn triangles(file: &File, primitive: &Primitive) -> Result<Vec<[Vector3; 3]>, String> {

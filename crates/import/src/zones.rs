@@ -49,9 +49,8 @@ impl ZoneNode {
             Value::Number(number) => number.as_f64() != Some(0.0),
             _ => return Err("`calm` is true or false".into()),
         };
-        let is_corner = |at: &Place| {
-            [rect.min.x, rect.max.x].contains(&at.x) && [rect.min.y, rect.max.y].contains(&at.y)
-        };
+        let is_corner =
+            |at: &Place| [rect.min.x, rect.max.x].contains(&at.x) && [rect.min.y, rect.max.y].contains(&at.y);
         if outline.len() == 4 && outline.iter().all(is_corner) {
             outline.clear();
         }
